@@ -1,6 +1,6 @@
 # B176: a supplier can splice two attempts of a form, and so cut what honest members said
 
-Status: open
+Status: mended
 
 ## How it showed
 

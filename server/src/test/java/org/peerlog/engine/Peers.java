@@ -89,6 +89,8 @@ final class Peers {
   private IntPredicate lacksOrigin = _ -> false;
   private boolean othersServe = true;
   private boolean hasSeals;
+  private boolean keepsOriginsRules;
+  private final Map<Long, Program> originsEarlierPrograms = new HashMap<>();
   private final Map<Integer, Hints> hints = new HashMap<>();
   private boolean originLacksNewcomer;
   private final Map<Integer, Integer> busyPercents = new HashMap<>();
@@ -269,9 +271,12 @@ final class Peers {
             isOwner,
             Query.parse(text, programs.getFirst(), isOwner),
             asOf,
+            Map.of(),
             Dates.TODAY,
             Duration.ofMinutes(1),
-            wantsProof);
+            Duration.ZERO,
+            wantsProof,
+            keepsOriginsRules ? new Question.ReadBy(latestVersion, programs.getFirst()) : null);
     var answer = new Answer();
     answer.query = random.nextLong();
     origin().ask(answer.query, question, answer);
@@ -436,6 +441,19 @@ final class Peers {
     programs.set(0, Program.parse(rules));
   }
 
+  /** Queries say by which rules they were read, as those that come by HTTP do. */
+  Peers keepingOriginsRules() {
+    keepsOriginsRules = true;
+    return this;
+  }
+
+  /** As {@link #installAtOrigin}, but in a new version. */
+  void writeRulesAtOrigin(String rules) {
+    originsEarlierPrograms.put(latestVersion, programs.getFirst());
+    write();
+    installAtOrigin(rules);
+  }
+
   /** The peer now answers by other rules, and claims the same version and history as before. */
   void changeStory(char peer, String rules) {
     programs.set(peer - 'a', Program.parse(rules));
@@ -530,7 +548,7 @@ final class Peers {
     long epoch = epochs.getOrDefault(peer.id(), 1L);
     return new Reading.Ready(
         new RulesOnly(
-            program,
+            peer.id() == 0 ? originsEarlierPrograms.getOrDefault(version, program) : program,
             newerPrograms.getOrDefault(peer.id(), program),
             version,
             epoch,

@@ -147,8 +147,8 @@ final class BillOfMaterials {
           && !Objects.equals(each.name(), product.name())) {
         throw Failure.badInput(
             ("%1$s: '%2$s' supplies both the product and '%3$s'. If it is your company, give"
-                 + " --supplier '%2$s=%4$s'. If it is a distributor, name the product's"
-                 + " manufacturer")
+                    + " --supplier '%2$s=%4$s'. If it is a distributor, name the product's"
+                    + " manufacturer")
                 .formatted(name, product.company(), each.name(), owner));
       }
       checkSellsNothingElse(name, product, each.components());

@@ -2,8 +2,10 @@ package org.peerlog.engine.api;
 
 import java.time.Duration;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
 import org.peerlog.fairness.Asker;
+import org.peerlog.language.Program;
 import org.peerlog.language.Query;
 import org.peerlog.value.Date;
 
@@ -20,6 +22,7 @@ import org.peerlog.value.Date;
  * @param timeLeft until the deadline
  * @param waited since it was asked
  * @param wantsProof whether each row is to be a {@link org.peerlog.proof.Proof} of the body
+ * @param readBy null if the origin's rules can't change before the query runs
  */
 public record Question(
     Peer origin,
@@ -31,7 +34,14 @@ public record Question(
     Date today,
     Duration timeLeft,
     Duration waited,
-    boolean wantsProof) {
+    boolean wantsProof,
+    @Nullable ReadBy readBy) {
+
+  /**
+   * The origin's version and rules when the query was read. Other rules may give it another
+   * meaning.
+   */
+  public record ReadBy(long version, Program program) {}
 
   public Question(
       Peer origin,
@@ -42,7 +52,18 @@ public record Question(
       Date today,
       Duration timeLeft,
       boolean wantsProof) {
-    this(origin, token, isOwner, query, asOf, Map.of(), today, timeLeft, Duration.ZERO, wantsProof);
+    this(
+        origin,
+        token,
+        isOwner,
+        query,
+        asOf,
+        Map.of(),
+        today,
+        timeLeft,
+        Duration.ZERO,
+        wantsProof,
+        null);
   }
 
   public Question(
@@ -76,12 +97,23 @@ public record Question(
         today,
         spent.compareTo(timeLeft) < 0 ? timeLeft.minus(spent) : Duration.ZERO,
         waited.plus(spent),
-        wantsProof);
+        wantsProof,
+        readBy);
   }
 
   /** Another question from the same asker. */
   public Question about(Query other, Map<String, Long> versions, boolean proof) {
     return new Question(
-        origin, token, isOwner, other, versions, notBefore, today, timeLeft, Duration.ZERO, proof);
+        origin,
+        token,
+        isOwner,
+        other,
+        versions,
+        notBefore,
+        today,
+        timeLeft,
+        Duration.ZERO,
+        proof,
+        readBy);
   }
 }

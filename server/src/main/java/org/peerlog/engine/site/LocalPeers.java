@@ -14,6 +14,7 @@ import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Disclosures;
 import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.api.Question;
 import org.peerlog.engine.evaluation.Exports;
 import org.peerlog.engine.evaluation.OwnReads;
 import org.peerlog.engine.evaluation.PeerContext;
@@ -50,6 +51,7 @@ final class LocalPeers {
   private final Int2ObjectMap<PeerContext> checked = new Int2ObjectOpenHashMap<>(0);
   private final List<PeerContext> unreported = new ArrayList<>();
   private final Consumer<PeerContext> onUnreportedWork = unreported::add;
+  private Question.@Nullable ReadBy readBy;
 
   LocalPeers(
       SiteContext context,
@@ -63,6 +65,11 @@ final class LocalPeers {
     this.firstVersions = opening.versions();
     this.query = query;
     this.outbox = outbox;
+  }
+
+  /** If the origin's rules have changed since the query was read, it stays at that version. */
+  void keepOriginsRules(Question.@Nullable ReadBy rules) {
+    readBy = rules;
   }
 
   /**
@@ -114,9 +121,19 @@ final class LocalPeers {
 
   private Reading read(Peer peer) {
     Pin pin = terms.pinOf(peer);
-    return pin instanceof Pin.Latest
-        ? firstVersions.open(peer, query.memory())
-        : context.snapshots().open(peer, pin);
+    Reading reading =
+        pin instanceof Pin.Latest
+            ? firstVersions.open(peer, query.memory())
+            : context.snapshots().open(peer, pin);
+    if (readBy != null
+        && peer.id() == query.origin().id()
+        && !(pin instanceof Pin.Served)
+        && reading instanceof Reading.Ready(Snapshot found)
+        && found.version() != readBy.version()
+        && !found.program().equals(readBy.program())) {
+      return context.snapshots().open(peer, new Pin.Served(readBy.version()));
+    }
+    return reading;
   }
 
   private PeerContext contextOf(Peer peer, Snapshot snapshot, Consumer<PeerContext> listener) {

@@ -136,6 +136,7 @@ public final class Site {
 
   /** Makes this the origin's site, which evaluates the query's own text. */
   public void ask(Question question) {
+    peers.keepOriginsRules(question.readBy());
     agenda.workFor(question.origin().id());
     agenda.add(
         0,

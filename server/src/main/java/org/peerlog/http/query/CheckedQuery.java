@@ -34,7 +34,7 @@ sealed interface CheckedQuery {
   /**
    * @param current the latest rules, whose exports apply even to an old version
    */
-  record Sound(QueryRequest request, Query query, Program program, Program current)
+  record Sound(QueryRequest request, Query query, long version, Program program, Program current)
       implements CheckedQuery {
     Question askedIn(Call call) {
       return new Question(
@@ -47,7 +47,8 @@ sealed interface CheckedQuery {
               request.today(),
               request.deadline(),
               Duration.ZERO,
-              /* wantsProof= */ false)
+              /* wantsProof= */ false,
+              new Question.ReadBy(version, program))
           .after(call.exchange().sinceArrival());
     }
 

@@ -123,6 +123,7 @@ public final class QueryChecker {
             yield new CheckedQuery.Sound(
                 request,
                 parse(call, request, snapshot.program()),
+                snapshot.version(),
                 snapshot.program(),
                 snapshot.currentProgram());
           }
