@@ -12,7 +12,7 @@ The product's `supplier` outranked `metadata.manufacture`, and was taken for the
 
 ## Fix
 
-The product's manufacturer outranks its supplier, wherever it stands, and two different ones are refused. If only a supplier is named, and it supplies a component too, the document is refused unless `--supplier` says that it is the importer. A company with details and no name is refused.
+The product's manufacturer outranks its supplier, wherever it stands, and two different ones are refused. No company is taken for the importer unless its name or `--supplier` says so ([B185](B185-import-takes-a-suppliers-document-for-its-own.md)). A company with details and no name is refused.
 
 ## Test
 

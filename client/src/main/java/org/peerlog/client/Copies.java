@@ -84,8 +84,8 @@ final class Copies {
   /** Tries each copy in turn, with the read-only form of the token. */
   byte[] read(Call call) throws IOException {
     return fromFirstAble(
-        node -> {
-          try (InputStream body = fetch(node, call)) {
+        (node, turns) -> {
+          try (InputStream body = fetch(node, call, turns)) {
             return body.readAllBytes();
           }
         });
@@ -93,13 +93,14 @@ final class Copies {
 
   /** As {@link #read}, for a reply too large to hold. */
   InputStream download(Call call) throws IOException {
-    return fromFirstAble(node -> fetch(node, call));
+    return fromFirstAble((node, turns) -> fetch(node, call, turns));
   }
 
   /** The body of a reply, which breaks off if the node falls silent. */
-  private InputStream fetch(URI node, Call call) throws IOException {
+  private InputStream fetch(URI node, Call call, Turns turns) throws IOException {
     var reply = open(node, call);
-    var watchdog = new Watchdog(reply, silence -> worthWaiting(node, reply.isDone(), silence));
+    var watchdog =
+        new Watchdog(reply, silence -> worthWaiting(node, reply.isDone(), silence, turns));
     try {
       HttpResponse<InputStream> response = watchdog.response();
       InputStream body = watchdog.watched(response.body());
@@ -114,28 +115,31 @@ final class Copies {
   }
 
   /** A node that seems dead is left at once if there is another to ask, and otherwise later. */
-  private boolean worthWaiting(URI node, boolean hasBegun, Duration silence) {
+  private boolean worthWaiting(URI node, boolean hasBegun, Duration silence, Turns turns) {
     if (hasBegun && silence.compareTo(LONGEST_PAUSE_IN_A_REPLY) > 0) {
       return false;
     }
-    boolean isBestHope = hasBegun || node.equals(nodes.getLast());
-    return (isBestHope && silence.compareTo(LONGEST_SILENCE) < 0) || responds(node);
+    if (!hasBegun && turns.leaves(node)) {
+      return false;
+    }
+    return silence.compareTo(LONGEST_SILENCE) < 0 || responds(node);
   }
 
   private interface Attempt<T> {
-    T at(URI node) throws IOException;
+    T at(URI node, Turns turns) throws IOException;
   }
 
   private <T> T fromFirstAble(Attempt<T> attempt) throws IOException {
     var problems = new StringJoiner("; ");
     int notFound = 0;
-    for (URI node : nodes) {
+    var turns = new Turns(nodes, this::responds);
+    while (turns.next() instanceof URI node) {
       try {
-        return attempt.at(node);
+        return attempt.at(node, turns);
       } catch (RefusedException e) {
         // The peer may have moved from this node. Only if all say so is there no such peer.
         boolean mayBeElsewhere = e.isFromNoCopy() && ++notFound < nodes.size();
-        if (!mayBeElsewhere && (e.status() != 503 || node.equals(nodes.getLast()))) {
+        if (!mayBeElsewhere && (e.status() != 503 || !turns.hasNext())) {
           throw e;
         }
         problems.add(Http.describe(node, e));

@@ -22,19 +22,21 @@ final class QueryCall {
   private final Copies copies;
   private final Query query;
   private final RowListener listener;
+  private final Turns turns;
   private final long startNanos = System.nanoTime();
 
   QueryCall(Copies copies, Query query, RowListener listener) {
     this.copies = copies;
     this.query = query;
     this.listener = listener;
+    this.turns = new Turns(copies.nodes(), copies::responds);
   }
 
   Outcome run() throws IOException {
     var problems = new StringJoiner("; ");
     Duration remaining = query.deadline();
     int notFound = 0;
-    for (URI node : copies.nodes()) {
+    while (turns.next() instanceof URI node) {
       var stream = new AnswerStream(listener);
       try {
         return attempt(node, remaining, stream);
@@ -56,7 +58,7 @@ final class QueryCall {
       }
       remaining = remaining();
       if (remaining.toMillis() <= 0
-          || isLast(node)
+          || !turns.hasNext()
           || (stream.gaveRows() && !listener.startOver())) {
         break;
       }
@@ -77,11 +79,7 @@ final class QueryCall {
 
   /** With nowhere else to go, even a node that seems dead is the best hope. */
   private boolean worthWaiting(URI node) {
-    return remaining().plus(GRACE).isPositive() && (isLast(node) || copies.responds(node));
-  }
-
-  private boolean isLast(URI node) {
-    return node.equals(copies.nodes().getLast());
+    return remaining().plus(GRACE).isPositive() && !turns.leaves(node);
   }
 
   private Duration remaining() {

@@ -162,6 +162,34 @@ class PeerClientTest {
   }
 
   @Test
+  void aPausedNodeIsWaitedForIfTheOtherIsDown() throws IOException {
+    URI down = URI.create("http://127.0.0.1:1");
+    assertThat(client(paused(COLUMNS + NEW_ROWS + COMPLETE), down).ask("?- q.").rows())
+        .isEqualTo(NEW_ANSWER);
+    assertThat(client(paused("{\"members\":[\"acme\"]}"), down).members()).containsExactly("acme");
+  }
+
+  @Test
+  void aPausedNodeIsAskedAgainIfTheOtherCannotServe() throws IOException {
+    URI waiting = node(503, "{}");
+    assertThat(client(paused(COLUMNS + NEW_ROWS + COMPLETE), waiting).ask("?- q.").rows())
+        .isEqualTo(NEW_ANSWER);
+    assertThat(client(paused("{\"members\":[\"acme\"]}"), waiting).members())
+        .containsExactly("acme");
+  }
+
+  /** It fails every probe, and takes longer over a request than a probe waits. */
+  private URI paused(String body) throws IOException {
+    return node(
+        exchange -> {
+          if (!exchange.getRequestURI().getPath().equals("/healthz")) {
+            LockSupport.parkNanos(Duration.ofSeconds(3).toNanos());
+            reply(exchange, 200, body);
+          }
+        });
+  }
+
+  @Test
   void aSlowQueryAtALiveNodeIsWaitedFor() throws IOException {
     URI slow =
         node(

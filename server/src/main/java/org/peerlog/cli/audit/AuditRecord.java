@@ -142,6 +142,9 @@ public record AuditRecord(
   String question() {
     return form == null
         ? query
+            + (parameters.isEmpty()
+                ? ""
+                : "\nwith " + Screen.harmless(new TreeMap<>(parameters).toString()))
         : Screen.harmless("the form " + form + ", with " + new TreeMap<>(parameters));
   }
 

@@ -51,9 +51,6 @@ final class BillOfMaterials {
 
   private final Map<String, Item> itemsByReference = new HashMap<>();
 
-  /** What the document that is being read calls the owner. */
-  private @Nullable String ownName;
-
   private int components;
   private int foreignLinks;
 
@@ -81,16 +78,15 @@ final class BillOfMaterials {
     itemsByReference.clear();
     contents.clear();
     Component product = document.product();
-    String maker = product.company();
-    ownName = maker == null || members.contains(simplified(maker)) ? null : maker;
     Item root = item(product, owner);
     if (!root.maker().equals(owner)) {
+      String advice =
+          members.contains(root.maker())
+              ? ""
+              : ". If that is your company, give --supplier '%s=%s'"
+                  .formatted(product.company(), owner);
       throw Failure.badInput(
-          "%s describes a product of %s, not of %s".formatted(name, root.maker(), owner));
-    }
-    if (ownName != null && document.manufacturer() == null && !isNamedOwner(ownName)) {
-      checkSellsNothingElse(name, product, product.components());
-      checkSellsNothingElse(name, product, document.components());
+          "%s describes a product of %s, not of %s%s".formatted(name, root.maker(), owner, advice));
     }
     products.add(root.id());
     add(document, product, root, root);
@@ -134,25 +130,6 @@ final class BillOfMaterials {
     doubted.stream()
         .filter(item -> assemblies.contains(List.of(item.id(), item.maker())))
         .forEach(item -> partial.add(item.id()));
-  }
-
-  private boolean isNamedOwner(String company) {
-    return peersBySupplier.getOrDefault(company, simplified(company)).equals(owner);
-  }
-
-  /** A product's supplier may be the owner under another name, or a distributor. */
-  private void checkSellsNothingElse(String name, Component product, List<Component> others) {
-    for (Component each : others) {
-      if (Objects.equals(each.company(), product.company())
-          && !Objects.equals(each.name(), product.name())) {
-        throw Failure.badInput(
-            ("%1$s: '%2$s' supplies both the product and '%3$s'. If it is your company, give"
-                    + " --supplier '%2$s=%4$s'. If it is a distributor, name the product's"
-                    + " manufacturer")
-                .formatted(name, product.company(), each.name(), owner));
-      }
-      checkSellsNothingElse(name, product, each.components());
-    }
   }
 
   /** Refuses documents that are ambiguous when they are taken together. Call it after the last. */
@@ -386,9 +363,7 @@ final class BillOfMaterials {
   }
 
   private String peerFor(String company) {
-    String peer =
-        peersBySupplier.getOrDefault(
-            company, company.equals(ownName) ? owner : simplified(company));
+    String peer = peersBySupplier.getOrDefault(company, simplified(company));
     if (!Names.isValid(peer) && isMember.test(peer)) {
       throw Failure.badInput(
           "no peer's name can be made from the supplier '%s'; give one with --supplier '%s=PEER'"

@@ -120,7 +120,7 @@ final class CycloneDxDocument {
   }
 
   /** The product's. Before 1.6, it stood beside the product and not in it. */
-  @Nullable String manufacturer() {
+  private @Nullable String manufacturer() {
     String inside = company(bom.at("/metadata/component"), "manufacturer");
     String beside = company(bom.path("metadata"), "manufacture");
     if (inside != null && beside != null && !inside.equals(beside)) {

@@ -98,6 +98,18 @@ class AuditRecordTest {
   }
 
   @Test
+  void theQuestionIsShownWithItsParameters() {
+    assertThat(DATED.question()).contains("$n", "n=3");
+  }
+
+  @Test
+  void nothingMayFollowARecordInItsFile() throws Exception {
+    String two = RecordJson.print(RECORD) + RecordJson.print(DATED);
+    assertThatThrownBy(() -> RecordJson.parse("r.json", two))
+        .hasMessageContaining("not valid JSON");
+  }
+
+  @Test
   void aDateThatIsNotTheDayOfAskingIsPointedOut() {
     assertThat(DATED.warningOfDate()).contains("as if the date were 2026-12-01");
     assertThat(RECORD.warningOfDate()).isEmpty();

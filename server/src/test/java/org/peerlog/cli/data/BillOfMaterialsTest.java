@@ -25,7 +25,12 @@ class BillOfMaterialsTest {
 
   private final BillOfMaterials bill =
       new BillOfMaterials(
-          "acme", Map.of("Smelt & Sons", "smelt"), false, false, Set.of("acme"), _ -> true);
+          "acme",
+          Map.of("Smelt & Sons", "smelt", "Acme Aerospace Ltd", "acme"),
+          false,
+          false,
+          Set.of("acme"),
+          _ -> true);
 
   @Test
   void aNonMembersPartsAndWhatIsInThemAreKeptWithTheirQuantities() {

@@ -209,8 +209,9 @@ class MisreadDocumentTest {
   }
 
   @Test
-  void oneDocumentsMakerIsNotTheOwnerInAnother() {
-    json("name: 'radio', manufacturer: {name: 'Waves'}", "components: []");
+  void soIsANonMembersSinceNothingSaysThatItIsOurCompany() {
+    assertThatThrownBy(() -> json("name: 'radio', manufacturer: {name: 'Waves'}", "components: []"))
+        .hasMessageContaining("--supplier 'Waves=acme'");
     json("name: 'P'", "components: [{name: 'a', supplier: {name: 'Waves'}}]");
     assertThat(lines()).containsOnly("P a Waves 1");
   }
