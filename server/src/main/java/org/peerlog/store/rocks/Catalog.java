@@ -112,7 +112,7 @@ final class Catalog {
     long seed = 0;
     int count = 0;
     for (byte[] from = prefix; from != null; ) {
-      Scan scan = Scan.of(database, source, prefix, from, version, version);
+      Scan scan = Scan.of(database, source, prefix, from, version);
       List<Value> page = Arrays.asList(scan.cells(source));
       for (int row = 0; row < scan.events().size(); row++) {
         // For each row, since defaults can make a page thousands of times larger.

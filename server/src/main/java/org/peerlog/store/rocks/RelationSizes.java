@@ -30,7 +30,7 @@ final class RelationSizes {
     byte[] from = start;
     long facts = 0;
     for (int page = 0; page < MOST_PAGES; page++) {
-      Scan scan = Scan.of(database, index, start, from, version, version);
+      Scan scan = Scan.of(database, index, start, from, version);
       facts += scan.events().size();
       from = scan.resume();
       if (from == null) {

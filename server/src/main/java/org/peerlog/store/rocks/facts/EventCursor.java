@@ -13,8 +13,8 @@ public final class EventCursor {
   private final Cursor cursor;
   private final StoredIndex index;
   private final byte[] prefix;
-  private final byte[] from;
   private final Deque<byte[]> unpacked = new ArrayDeque<>();
+  private byte[] from;
   private byte @Nullable [] key;
 
   /**
@@ -26,6 +26,13 @@ public final class EventCursor {
     this.index = index;
     this.prefix = prefix;
     this.from = from;
+    seek(from);
+  }
+
+  /** Goes on, or back, to the first event that is not before these bytes. */
+  void seek(byte[] from) throws RocksDBException {
+    this.from = from;
+    unpacked.clear();
     if (from.length == MetadataKeys.SPACE_BYTES) {
       cursor.seek(from);
     } else {

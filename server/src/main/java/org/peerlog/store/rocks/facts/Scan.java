@@ -33,6 +33,9 @@ public record Scan(
   /** Bounds the memory that a page takes where facts are large. */
   private static final int MOST_BYTES = 1 << 20;
 
+  /** Of one fact's events after the floor. A fact has two for each version at the most. */
+  private static final int MOST_RECENT_BYTES = 1 << 20;
+
   /** Gives events in order, and then null. */
   private interface Source<E extends Exception> {
     byte @Nullable [] next() throws E;
@@ -44,11 +47,17 @@ public record Scan(
   }
 
   /**
-   * Reads the database.
+   * Reads the database at one version.
    *
    * @param from the prefix itself, or where an earlier scan said to resume
    */
   public static Scan of(
+      Database database, StoredIndex index, byte[] prefix, byte[] from, long version) {
+    return requireNonNull(ofVersions(database, index, prefix, from, version, version));
+  }
+
+  /** The same for several versions, or null if some fact's events in them take too much memory. */
+  public static @Nullable Scan ofVersions(
       Database database, StoredIndex index, byte[] prefix, byte[] from, long floor, long through) {
     if (prefix.length > MetadataKeys.SPACE_BYTES) {
       byte[] key = Arrays.copyOf(prefix, Events.bucketLength(prefix));
@@ -62,17 +71,20 @@ public record Scan(
       }
     }
     var empty = new Scan(floor, through, List.of(), null, false);
-    return database.scan(
+    return database.<@Nullable Scan>scan(
         index.id(),
-        cursor -> empty.fill(new EventCursor(cursor, index, prefix, from)::next, FACTS_READ));
+        cursor -> {
+          var events = new EventCursor(cursor, index, prefix, from);
+          return empty.fill(new HistorySkipper(events, floor, through)::next, FACTS_READ);
+        });
   }
 
   /**
-   * The same range, for later versions.
+   * The same range, for later versions, or null as for {@link #ofVersions}.
    *
    * @param later every event after {@link #through}, up to the new one, of any index
    */
-  public Scan advance(
+  public @Nullable Scan advance(
       byte[] prefix, byte[] from, List<byte[]> later, long newFloor, long newThrough) {
     List<byte[]> all = new ArrayList<>(events);
     for (byte[] event : later) {
@@ -90,18 +102,24 @@ public record Scan(
   }
 
   /** This scan with other events: those of a source that its versions depend on. */
-  private <E extends Exception> Scan fill(Source<E> source, int mostFacts) throws E {
+  private <E extends Exception> @Nullable Scan fill(Source<E> source, int mostFacts) throws E {
     List<byte[]> kept = new ArrayList<>();
     byte[] event = source.next();
     long bytes = 0;
     for (int facts = 0, seen = 0;
         event != null && facts < mostFacts && seen < MOST_EVENTS && bytes < MOST_BYTES; ) {
       int before = kept.size();
+      long recentBytes = 0;
       for (byte[] fact = event;
           event != null && Events.sameFact(event, fact);
           event = source.next(), seen++) {
         bytes += event.length;
-        if (Events.version(Events.stamp(event)) <= through) {
+        long version = Events.version(Events.stamp(event));
+        if (version <= through) {
+          recentBytes += version > floor ? event.length : 0;
+          if (recentBytes > MOST_RECENT_BYTES) {
+            return null;
+          }
           Events.keepIfNeeded(kept, event, floor);
         }
       }

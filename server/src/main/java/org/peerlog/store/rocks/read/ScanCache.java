@@ -103,10 +103,13 @@ public final class ScanCache {
     if (scan != null && later != null) {
       scan = scan.advance(prefix, from, later, floor, through);
     } else {
-      scan = Scan.of(database, index, prefix, from, floor, through);
-      if (scan.isOneBucket()) {
+      scan = Scan.ofVersions(database, index, prefix, from, floor, through);
+      if (scan != null && scan.isOneBucket()) {
         hashIndexes.missed(index);
       }
+    }
+    if (scan == null) {
+      scan = Scan.of(database, index, prefix, from, wanted);
     }
     scans.put(key, scan);
     return scan.at(wanted);
