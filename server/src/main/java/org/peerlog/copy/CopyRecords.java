@@ -1,5 +1,6 @@
 package org.peerlog.copy;
 
+import org.peerlog.replication.Reach;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 
@@ -77,7 +78,7 @@ final class CopyRecords {
     for (Machine other : record.others()) {
       words.addAll(List.of(String.valueOf(other.node()), other.firstKey(), other.key()));
     }
-    Position handedOver = record.handedOver();
+    Position handedOver = record.handedOver().furthest();
     words.add(
         Stream.of(
                 handedOver.version(),
@@ -86,7 +87,8 @@ final class CopyRecords {
                 record.endsInOthersWrite(),
                 record.lastMeeting().placedAtMillis(),
                 record.lastMeeting().key(),
-                record.lastMeeting().serial())
+                record.lastMeeting().serial(),
+ text(record.handedOver()))
             .map(String::valueOf)
             .collect(joining(":")));
     String name = HostedCopy.nameOf(peer);
@@ -124,7 +126,7 @@ final class CopyRecords {
                 Standing.valueOf(words[1]),
                 others,
                 Long.parseLong(words[3]),
-                new Position(Long.parseLong(rest[0]), Long.parseLong(rest[1])),
+                rest.length > 7 ? reach(rest[7]) : Reach.of(position(rest)),
                 Long.parseLong(rest[2]),
                 Boolean.parseBoolean(rest[3]),
                 rest.length > 4
@@ -136,6 +138,25 @@ final class CopyRecords {
       }
     }
     LOG.warn("{} is damaged, and is ignored", file);
+  }
+
+  private static String text(Reach reach) {
+    return reach.marks().stream()
+        .map(mark -> mark.place().version() + "/" + mark.place().epoch() + "/" + mark.adopted())
+        .collect(joining(","));
+  }
+
+  private static Reach reach(String text) {
+    return new Reach(
+        Stream.of(text.split(",", -1))
+            .filter(mark -> !mark.isEmpty())
+            .map(mark -> mark.split("/", -1))
+            .map(numbers -> new Reach.Mark(position(numbers), Long.parseLong(numbers[2])))
+            .toList());
+  }
+
+  private static Position position(String[] numbers) {
+    return new Position(Long.parseLong(numbers[0]), Long.parseLong(numbers[1]));
   }
 
   private static String seal(String body) {

@@ -8,7 +8,7 @@ import java.util.List;
  * @param firstKey see {@link Machine#firstKey}
  * @param others every other machine that may be serving the peer, as far as this one knows
  * @param settledAtMillis a placement under which no former copy could still be serving, or 0
- * @param handedOver the last place that was known to a copy which has left, this one included. It
+ * @param handedOver how far the copies that have left had come, this one included. It
  *     is kept until the two present copies are in step, since only one disk may have it till then.
  * @param inStepAtMillis a placement under which the two copies were in step while a former one was
  *     still to answer, or 0
@@ -19,7 +19,7 @@ public record CopyRecord(
     Standing standing,
     List<Machine> others,
     long settledAtMillis,
-    Position handedOver,
+    Reach handedOver,
     long inStepAtMillis,
     boolean endsInOthersWrite,
     Meeting lastMeeting) {
@@ -39,7 +39,7 @@ public record CopyRecord(
 
   public CopyRecord(
       String firstKey, Standing standing, List<Machine> others, long settledAtMillis) {
-    this(firstKey, standing, others, settledAtMillis, Position.START, 0, false, Meeting.NONE);
+    this(firstKey, standing, others, settledAtMillis, Reach.NONE, 0, false, Meeting.NONE);
   }
 
   public CopyRecord with(Standing newStanding) {
@@ -70,7 +70,7 @@ public record CopyRecord(
         lastMeeting);
   }
 
-  CopyRecord with(Position newHandedOver) {
+  CopyRecord with(Reach newHandedOver) {
     return new CopyRecord(
         firstKey,
         standing,
@@ -100,7 +100,7 @@ public record CopyRecord(
         standing,
         others,
         newSettledAtMillis,
-        Position.START,
+        Reach.NONE,
         newInStepAtMillis,
         endsInOthersWrite,
         lastMeeting);

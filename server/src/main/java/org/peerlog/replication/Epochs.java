@@ -122,14 +122,27 @@ final class Epochs {
 
   /** Whether this copy's log has every entry of the partner's that a client may have seen. */
   boolean covers(LogSummary partner) {
-    if (!partner.known().isIn(store)) {
-      return false;
-    }
-    return partner.end().isIn(store)
-        || Stream.concat(ends.stream(), partner.ends().stream())
-            .filter(end -> end.epoch() == partner.end().epoch())
+    return partner.known().isIn(store)
+        && covers(new Reach.Mark(partner.end(), partner.adopted()), partner.ends());
+  }
+
+  /** The same, for any log that ends at this mark. */
+  boolean covers(Reach.Mark mark, List<End> partnersEnds) {
+    return mark.place().isIn(store)
+        || Stream.concat(ends.stream(), partnersEnds.stream())
+            .filter(end -> end.epoch() == mark.place().epoch())
             .map(End::position)
-            .anyMatch(last -> partner.adopted() <= last.version() && last.isIn(store));
+            .anyMatch(last -> mark.adopted() <= last.version() && last.isIn(store));
+  }
+
+  /**
+   * What this copy hands over when it leaves.
+   *
+   * @param wasServing otherwise a power cut may have taken its note of what was acknowledged, so
+   *     that any write in its log may have been
+   */
+  Reach reach(boolean wasServing) {
+    return Reach.of(known).and(wasServing ? Reach.NONE : Reach.of(Position.endOf(store), adopted));
   }
 
   /** An epoch begins. From now on every entry in the log may be read, even an unconfirmed one. */

@@ -33,13 +33,11 @@ public final class Handover {
   /**
    * The record of a copy that has left, and whose store this was.
    *
-   * @param wasServing otherwise a power cut may have taken its note of what was acknowledged, so
-   *     that any write in its log may have been
+   * @param wasServing see {@link Epochs#reach}
    */
   public static CopyRecord leave(CopyRecord record, Store store, boolean wasServing) {
-    Position noted = new Epochs(store, record.standing()).known();
-    Position known = wasServing ? noted : noted.max(Position.endOf(store));
-    return record.with(Standing.LEFT).with(record.handedOver().max(known));
+    Reach own = new Epochs(store, record.standing()).reach(wasServing);
+    return record.with(Standing.LEFT).with(record.handedOver().and(own));
   }
 
   /**
@@ -61,7 +59,7 @@ public final class Handover {
     }
     var vacated =
         record == null
-            ? new Vacated(new Machine(node, key, key), List.of(), Position.START)
+            ? new Vacated(new Machine(node, key, key), List.of(), Reach.NONE)
             : new Vacated(
                 new Machine(node, record.firstKey(), key), record.others(), record.handedOver());
     return new ReplicationFrame(question.peer(), question.reconciliation(), vacated).encode();

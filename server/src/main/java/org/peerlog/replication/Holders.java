@@ -20,9 +20,9 @@ import org.peerlog.value.MalformedException;
  * acknowledged that a serving copy lacks. Two copies meet only under the same placement, so every
  * machine on the list came under this placement or an earlier one.
  *
- * <p>A machine that leaves takes one of the peer's two disks with it. So it also hands over the
- * last place that it knew, and two copies of which neither is serving open no epoch until each such
- * machine has done that and their log has the place, or the owner has signed that it is off.
+ * <p>A machine that leaves takes one of the peer's two disks with it. So it also hands over its
+ * {@link Reach}, and two copies of which neither is serving open no epoch until each such
+ * machine has done that and their log covers it, or the owner has signed that it is off.
  */
 final class Holders {
   /** The longest list that a frame may carry. */
@@ -207,9 +207,9 @@ final class Holders {
 
   /**
    * @param itsOthers those that it knew of, which this copy may never have met
-   * @param known the last place that it may have known
+   * @param reach how far it may have taken the peer
    */
-  void stopped(Machine machine, List<Machine> itsOthers, Position known) {
+  void stopped(Machine machine, List<Machine> itsOthers, Reach reach) {
     if (formers().stream().noneMatch(machine::isSameAs)) {
       return;
     }
@@ -217,8 +217,9 @@ final class Holders {
     if (stopped.size() >= MOST_STOPPED) {
       throw new MalformedException("over " + MOST_STOPPED + " machines are said to have stopped");
     }
-    if (known.version() > record.handedOver().version()) {
-      save(record.with(known));
+    Reach all = record.handedOver().and(reach);
+    if (!all.equals(record.handedOver())) {
+      save(record.with(all));
     }
     stopped.add(machine);
     var others = new ArrayList<>(record.others());
@@ -227,9 +228,9 @@ final class Holders {
     replace(others);
   }
 
-  /** The place that a log must have, if no serving copy vouches for it. */
-  Position required() {
-    return moves().areAllOthersOff() ? Position.START : record.handedOver();
+  /** What a log must cover, if no serving copy vouches for it. */
+  Reach required() {
+    return moves().areAllOthersOff() ? Reach.NONE : record.handedOver();
   }
 
   /** Those that are cleared by the word of the machine with this key, which has been replaced. */
@@ -268,7 +269,7 @@ final class Holders {
     long now = moves().placedAtMillis();
     boolean waits = hasFormers();
     boolean settles = !formers.isEmpty() && isUnsettled(formers.getLast()) && !waits;
-    if (settles || (waits && record.inStepAtMillis() != now) || record.handedOver().version() > 0) {
+    if (settles || (waits && record.inStepAtMillis() != now) || !record.handedOver().isEmpty()) {
       save(
           record.paired(
               settles ? now : record.settledAtMillis(), waits ? now : record.inStepAtMillis()));

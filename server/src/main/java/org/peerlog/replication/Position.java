@@ -18,10 +18,6 @@ public record Position(long version, long epoch) {
     return new Position(version, store.epochAt(version));
   }
 
-  Position max(Position other) {
-    return other.version > version ? other : this;
-  }
-
   boolean isIn(Store store) {
     return version <= store.lastVersion() && store.epochAt(version) == epoch;
   }

@@ -89,8 +89,8 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
           case KeptVersions(Map<OpenQuery, Long> versions) ->
               put(out.putByte(KEPT_VERSIONS), versions);
           case Vacate(long serial) -> out.putByte(VACATE).putVarint(serial);
-          case Vacated(Machine machine, List<Machine> others, Position known) ->
-              put(put(out.putByte(VACATED), machine, others), known);
+          case Vacated(Machine machine, List<Machine> others, Reach reach) ->
+              put(put(out.putByte(VACATED), machine, others), reach);
           case Conflict _ -> out.putByte(CONFLICT);
           case Fetch(Position end) -> put(out.putByte(FETCH), end);
           case Entries(List<Entry> entries, Map<Long, Long> times) ->
@@ -145,7 +145,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
       case READERS -> new Readers(queries(in));
       case KEPT_VERSIONS -> new KeptVersions(versions(in));
       case VACATE -> new Vacate(number(in));
-      case VACATED -> new Vacated(machine(in), machines(in), position(in));
+      case VACATED -> new Vacated(machine(in), machines(in), reach(in));
       case CONFLICT -> new Conflict();
       case FETCH -> new Fetch(position(in));
       case ENTRIES -> new Entries(entries(in));
@@ -178,6 +178,20 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
 
   private static ByteWriter put(ByteWriter out, Position position) {
     return out.putVarint(position.version()).putVarint(position.epoch());
+  }
+
+  static ByteWriter put(ByteWriter out, Reach reach) {
+    out.putVarint(reach.marks().size());
+    reach.marks().forEach(mark -> put(out, mark.place()).putVarint(mark.adopted()));
+    return out;
+  }
+
+  static Reach reach(ByteReader in) {
+    var marks = new ArrayList<Reach.Mark>();
+    for (int left = in.getInt(Reach.MOST_MARKS); left > 0; left--) {
+      marks.add(new Reach.Mark(position(in), number(in)));
+    }
+    return new Reach(marks);
   }
 
   private static ByteWriter put(ByteWriter out, LogSummary summary) {

@@ -110,9 +110,9 @@ sealed interface ReplicationMessage {
   /**
    * This machine has stopped serving. It may have left these others running.
    *
-   * @param known the last place that it knew the peer to have reached
+   * @param reach how far it may have taken the peer
    */
-  record Vacated(Machine machine, List<Machine> others, Position known)
+  record Vacated(Machine machine, List<Machine> others, Reach reach)
       implements ReplicationMessage {}
 
   /** Ends the reconciliation. */

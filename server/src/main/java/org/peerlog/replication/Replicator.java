@@ -198,13 +198,13 @@ public abstract sealed class Replicator permits Primary, Replica {
           serving || reconciliation == null ? epochs.known() : reconciliation.partnersLog.known();
       holders
           .formersThatMayDepart(key)
-          .forEach(former -> guard(() -> vacated(new Vacated(former, List.of(), known))));
+          .forEach(former -> guard(() -> vacated(new Vacated(former, List.of(), Reach.of(known)))));
     }
   }
 
   /** A serving copy has all that the former one knew, and need not take its word. */
   private void stopped(Vacated news) {
-    holders.stopped(news.machine(), news.others(), serving ? epochs.known() : news.known());
+    holders.stopped(news.machine(), news.others(), serving ? Reach.of(epochs.known()) : news.reach());
   }
 
   private void vacated(Vacated news) {
@@ -245,7 +245,7 @@ public abstract sealed class Replicator permits Primary, Replica {
       Reconciliation current, LogSummary theirs, ReplicationMessage.Introduction introduction) {
     boolean isVouchedFor = serving || theirs.serving();
     for (Machine settled : holders.meet(introduction, theirs.standing(), isVouchedFor)) {
-      send(new Vacated(settled, List.of(), Position.START));
+      send(new Vacated(settled, List.of(), Reach.NONE));
     }
     beginRound();
     current.match(theirs);
@@ -372,14 +372,17 @@ public abstract sealed class Replicator permits Primary, Replica {
 
   /** Once the logs match: ends the reconciliation if they lack what a former copy knew. */
   final boolean leaveIfBehindFormer(Reconciliation current) {
-    Position required = holders.required();
-    boolean isBehind = !required.isIn(store) && needsFormersWord(current);
+    List<Reach.Mark> lacking =
+        holders.required().marks().stream()
+            .filter(mark -> !epochs.covers(mark, current.partnersLog.ends()))
+            .toList();
+    boolean isBehind = !lacking.isEmpty() && needsFormersWord(current);
     if (isBehind) {
       leave(
           ("a copy had reached version %d before it was moved, and these two copies, at version"
                   + " %d, lack that write. Keep the former copy's folder, and place the peer back"
                   + " on its node; see the runbook")
-              .formatted(required.version(), store.lastVersion()));
+              .formatted(lacking.getFirst().place().version(), store.lastVersion()));
     }
     return isBehind;
   }

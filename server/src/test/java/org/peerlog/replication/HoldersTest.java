@@ -69,7 +69,7 @@ class HoldersTest {
       var next = new Machine(3, "key" + (n + 1), "key" + (n + 1));
       var vacated =
           new ReplicationMessage.Vacated(
-              new Machine(3, "key" + n, "key" + n), List.of(next), Position.START);
+              new Machine(3, "key" + n, "key" + n), List.of(next), Reach.NONE);
       byte[] frame = new ReplicationFrame(Value.of("acme"), round, vacated).encode();
       primary.event(copy -> copy.receivedFromFormer(3, frame));
     }
@@ -99,7 +99,7 @@ class HoldersTest {
         new Vacated(
             new Machine(FORMER, "key2", "key2"),
             List.of(new Machine(0, "key0", "key0")),
-            Position.START);
+            Reach.NONE);
     byte[] answer = new ReplicationFrame(SimulatedNode.PEER, asked.getLast(), vacated).encode();
     primary.event(copy -> copy.receivedFromFormer(FORMER, answer));
     assertThat(takesAWrite()).isTrue();
@@ -145,7 +145,7 @@ class HoldersTest {
     Image partnersOldDisk = partner.disk();
     CopyRecord oldRecord = survivor.record;
     pair.save("second");
-    Position reached = Position.endOf(survivor.store());
+    Reach reached = Reach.of(Position.endOf(survivor.store()));
     var asked = new ArrayList<Long>();
     survivor.toFormer = (_, ask) -> asked.add(ReplicationFrame.decode(ask).reconciliation());
     var formers = new ArrayList<>(List.of(left("key2", 5)));
@@ -193,13 +193,61 @@ class HoldersTest {
     assertThat(takesAWrite()).isTrue();
   }
 
-  private void answer(SimulatedNode asker, List<Long> rounds, Machine former) {
-    answer(asker, rounds, former, Position.START);
+  @Test
+  void aWriteThatTheSurvivorIsKnownNeverToHaveConfirmedDoesNotStopAMove() {
+    var _ = pair.strand("unconfirmed");
+    replica.event(Replicator::lost);
+    moveThePrimaryAndRestartTheReplicaOn(replica.disk());
+    assertThat(takesAWrite()).isTrue();
+    assertThat(Pair.latest(replica)).containsExactly("first", "next");
   }
 
-  private void answer(SimulatedNode asker, List<Long> rounds, Machine former, Position known) {
+  @Test
+  void butOneThatTheCopiesAdoptedLaterDoes() {
+    var _ = pair.strand("adopted");
+    replica.event(Replicator::lost);
+    Image old = replica.disk();
+    pair.restart(primary, primary.disk());
+    pair.settle();
+    assertThat(Pair.latest(replica)).endsWith("adopted");
+    moveThePrimaryAndRestartTheReplicaOn(old);
+    assertThat(replica.status().serving()).isFalse();
+    assertThat(primary.status().reason()).contains("a copy had reached version 2");
+  }
+
+  @Test
+  void aMarkThatMayBeDisprovedHidesNoLowerOne() {
+    Reach lower = Reach.of(new Position(6, 2), 5);
+    Reach both = Reach.of(new Position(7, 1), 5).and(lower).and(Reach.of(new Position(5, 1)));
+    assertThat(both.marks()).hasSize(3).containsAll(lower.marks());
+    assertThat(both.and(Reach.of(new Position(7, 2)))).isEqualTo(Reach.of(new Position(7, 2)));
+  }
+
+  private void moveThePrimaryAndRestartTheReplicaOn(Image disk) {
+    primary.crash();
+    Reach reach =
+        Handover.leave(requireNonNull(primary.record), primary.store(), false).handedOver();
+    var former = new Machine(FORMER, "key0", "key0");
+    replica.record = requireNonNull(replica.record).with(List.of(former));
+    primary.key = "key5";
+    primary.record = null;
+    var asked = new ArrayList<Long>();
+    replica.toFormer = (_, ask) -> asked.add(ReplicationFrame.decode(ask).reconciliation());
+    var moves = new Moves(4, 0, List.of(left("key2", 2), left("key0", 4)));
+    primary.assignment = new Assignment(4, 0, 1, "key1", moves, _ -> FORMER);
+    replica.assignment = new Assignment(4, 1, 0, "key5", moves, _ -> FORMER);
+    pair.restartBoth(Image.EMPTY, disk);
+    pair.settle();
+    answer(replica, asked, former, reach);
+  }
+
+  private void answer(SimulatedNode asker, List<Long> rounds, Machine former) {
+    answer(asker, rounds, former, Reach.NONE);
+  }
+
+  private void answer(SimulatedNode asker, List<Long> rounds, Machine former, Reach reach) {
     var self = new Machine(asker.assignment.node(), asker.key, asker.key);
-    var vacated = new Vacated(former, List.of(self), known);
+    var vacated = new Vacated(former, List.of(self), reach);
     byte[] frame = new ReplicationFrame(SimulatedNode.PEER, rounds.getLast(), vacated).encode();
     asker.event(copy -> copy.receivedFromFormer(former.node(), frame));
     asker.flush();

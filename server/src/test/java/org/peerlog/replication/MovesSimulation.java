@@ -612,7 +612,7 @@ final class MovesSimulation {
 
   /** Judged by what the simulation saw of the former copy's log, and not by that copy's word. */
   private boolean awaitsAnUnacknowledgedWrite(Host host, String reason) {
-    Position place = host.copy.record == null ? Position.START : host.copy.record.handedOver();
+    Position place = host.copy.record == null ? Position.START : host.copy.record.handedOver().furthest();
     List<String> log = unsureEnds.get(place);
     return log != null
         && !place.isIn(host.copy.store())
