@@ -1,5 +1,6 @@
 package org.peerlog.config;
 
+import java.util.function.BiConsumer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
@@ -46,11 +47,12 @@ public final class NodeFolder implements Supplier<Directory> {
   private final NodeAddress address;
   private final List<Consumer<Directory>> directoryListeners = new CopyOnWriteArrayList<>();
   private final List<Runnable> credentialListeners = new CopyOnWriteArrayList<>();
-  private final List<Consumer<String>> departureListeners = new CopyOnWriteArrayList<>();
+  private final List<BiConsumer<String, byte[]>> departureListeners = new CopyOnWriteArrayList<>();
   private final FileWatch directoryWatch;
   private final FileWatch certificateWatch;
   private volatile SignedDirectory signed;
   private volatile Credentials credentials;
+  private volatile Supplier<byte[]> farewell = () -> new byte[0];
 
   /** What this node acts on: the signed directory, less the peers that it has been relieved of. */
   private volatile Directory inUse;
@@ -202,15 +204,25 @@ public final class NodeFolder implements Supplier<Directory> {
 
   /**
    * Listeners get the fingerprint of a key that the directory no longer lists, whose holder has
-   * said that it serves no more. They may be told again and again, and must not block.
+   * said that it serves no more, and its {@link #farewell}. They may be told again and again, and must not block.
    */
-  public void onDeparture(Consumer<String> listener) {
+  public void onDeparture(BiConsumer<String, byte[]> listener) {
     departureListeners.add(listener);
   }
 
   /** See {@link #onDeparture}. The caller has seen that key prove itself. */
-  public void departed(String key) {
-    departureListeners.forEach(listener -> listener.accept(key));
+  public void departed(String key, byte[] itsFarewell) {
+    departureListeners.forEach(listener -> listener.accept(key, itsFarewell));
+  }
+
+  /** What this node tells the others once it {@link #hasStoppedServing}. It may be empty. */
+  public byte[] farewell() {
+    return farewell.get();
+  }
+
+  /** The source must not block. */
+  public void setFarewell(Supplier<byte[]> source) {
+    farewell = source;
   }
 
   /** For a renewed certificate, or a new key of this node's or the authority's. */

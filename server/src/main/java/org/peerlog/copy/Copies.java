@@ -1,5 +1,11 @@
 package org.peerlog.copy;
 
+import org.peerlog.replication.Reach;
+import org.peerlog.replication.Farewell;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.TreeSet;
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.stream.Collectors.toMap;
 
 import io.micrometer.core.instrument.MeterRegistry;
@@ -84,6 +90,14 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
   private final Map<Path, CompletableFuture<Void>> vacating = new HashMap<>();
   private final WatchedReads reads = new WatchedReads();
   private boolean closed;
+
+  /** The peers whose copies were serving when they were last closed here. */
+  private final Set<String> closedServing = new HashSet<>();
+
+  /** Worked out when it is first wanted, and again after each directory. */
+  private final AtomicReference<@Nullable CompletableFuture<Farewell>> farewell =
+      new AtomicReference<>();
+
   private volatile boolean isStuck;
 
   /** The directory that {@link #hosted} follows. */
@@ -157,8 +171,11 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
     if (closed || next.serial() < directory.serial()) {
       return;
     }
+    farewell.set(null);
     List<Peer> served =
         all().stream().filter(copy -> copy.status().serving()).map(Copy::peer).toList();
+    all().forEach(copy -> closedServing.remove(HostedCopy.nameOf(copy.peer())));
+    served.forEach(peer -> closedServing.add(HostedCopy.nameOf(peer)));
     host(next.peers().stream().filter(peer -> peer.livesOn(resources.node())).toList(), next);
     directory = next;
     for (Peer peer : next.peers()) {
@@ -181,8 +198,50 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
   }
 
   /** The machine with this key, which the directory no longer lists, has stopped serving. */
-  public void departed(String formerKey) {
-    hosted.values().forEach(copy -> copy.departed(formerKey));
+  public void departed(String formerKey, Farewell itsFarewell) {
+    hosted.values().forEach(copy -> copy.departed(formerKey, itsFarewell));
+  }
+
+  /** For a node that has been dismissed, and hosts nothing. It does not block. */
+  public Farewell farewell() {
+    if (farewell.get() instanceof CompletableFuture<Farewell> begun) {
+      return begun.getNow(Farewell.UNKNOWN);
+    }
+    var fresh = new CompletableFuture<Farewell>();
+    if (farewell.compareAndSet(null, fresh)) {
+      timer.execute(Failures.guarded(() -> fresh.complete(readFarewell())));
+    }
+    return Farewell.UNKNOWN;
+  }
+
+  private synchronized Farewell readFarewell() {
+    if (closed || !hosted.isEmpty()) {
+      return Farewell.UNKNOWN;
+    }
+    vacating.values().forEach(CompletableFuture::join);
+    Map<String, CopyRecord> records = resources.records().all();
+    var peers = new TreeSet<>(records.keySet());
+    if (dataFolder.resolve("peers").toFile().list() instanceof String[] folders) {
+      peers.addAll(List.of(folders));
+    }
+    var byPeer = new HashMap<String, Reach>();
+    for (String peer : peers) {
+      CopyRecord record = records.get(peer);
+      boolean hasLeft = record != null && record.standing() == Standing.LEFT;
+      try (Store store = hasLeft ? null : openIfThere(folderOf(dataFolder, peer))) {
+        if (Handover.atDismissal(record, store, closedServing.contains(peer))
+            instanceof Reach reach) {
+          byPeer.put(peer, reach);
+        }
+      } catch (StoreFailedException _) {
+        byPeer.put(peer, Reach.NONE);
+      }
+    }
+    return Farewell.of(byPeer);
+  }
+
+  private @Nullable Store openIfThere(Path folder) {
+    return Files.isDirectory(folder) ? resources.stores().open(folder) : null;
   }
 
   private @Nullable CopyRecord lastRecord(Peer peer) {

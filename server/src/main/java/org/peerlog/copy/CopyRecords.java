@@ -1,5 +1,6 @@
 package org.peerlog.copy;
 
+import java.util.HashMap;
 import org.peerlog.replication.Reach;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
@@ -63,6 +64,13 @@ final class CopyRecords {
   @Nullable CopyRecord get(Peer peer) {
     Saved saved = byName.get(HostedCopy.nameOf(peer));
     return saved == null || saved.peerId != peer.id() ? null : saved.record;
+  }
+
+  /** By name, whatever number each peer had. */
+  Map<String, CopyRecord> all() {
+    var all = new HashMap<String, CopyRecord>();
+    byName.forEach((name, saved) -> all.put(name, saved.record));
+    return all;
   }
 
   /** Its machines' numbers may have changed since. */

@@ -1,5 +1,7 @@
 package org.peerlog.copy;
 
+import org.peerlog.replication.Reach;
+import org.peerlog.replication.Farewell;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -326,8 +328,9 @@ final class HostedCopy implements Copy, Mailbox.Owner {
         });
   }
 
-  void departed(String key) {
-    tell("departed " + key, copy -> copy.departed(key));
+  void departed(String key, Farewell farewell) {
+    Reach reach = farewell.reachOf(nameOf(peer));
+    tell("departed " + key, copy -> copy.departed(key, reach));
   }
 
   void lost() {

@@ -16,6 +16,14 @@ public record Moves(long placedAtMillis, long signedOffAtMillis, List<FormerCopy
     formerCopies = List.copyOf(formerCopies);
   }
 
+  /** The same, less the former copies with these keys. */
+  public Moves without(List<String> keys) {
+    return new Moves(
+        placedAtMillis,
+        signedOffAtMillis,
+        formerCopies.stream().filter(copy -> !keys.contains(copy.key())).toList());
+  }
+
   /** Whether the placement in force vouches that only its own two nodes can be serving. */
   public boolean areAllOthersOff() {
     return signedOffAtMillis > 0 && signedOffAtMillis == placedAtMillis;

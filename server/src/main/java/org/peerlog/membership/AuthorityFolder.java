@@ -125,7 +125,7 @@ public final class AuthorityFolder {
               register = register.without(node);
             }
           }
-          removed.add(before.placement(name));
+          removed.add(before.placement(name), before.move(name).neverHeld());
           return register;
         });
   }

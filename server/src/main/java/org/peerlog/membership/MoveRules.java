@@ -37,7 +37,9 @@ final class MoveRules {
       Placement next = after.placement(name);
       List<String> keys = keysOf(after, after.peer(name).orElseThrow());
       if (!next.equals(was) || !keys.stream().allMatch(was::names)) {
-        checked = checked.withMove(name, check(was, before.move(name), next, keys));
+        Register.Move last = before.move(name);
+        List<String> neverHeld = neverHeld(was, last.neverHeld(), next, removed.forgotten(name));
+        checked = checked.withMove(name, check(was, last, next, keys).withNeverHeld(neverHeld));
       }
     }
     for (Peer peer : after.peers()) {
@@ -48,10 +50,37 @@ final class MoveRules {
           checkOffMarksAreCurrent(earlier, after.placement(name));
           checkNoHolderIsForgotten(earlier, after.placement(name));
         }
-        checked = checked.withMove(name, checkReturn(was, after.placement(name)));
+        Placement next = after.placement(name);
+        List<String> neverHeld =
+            neverHeld(was, removed.neverHeld(name), next, removed.forgotten(name));
+        checked = checked.withMove(name, checkReturn(was, next).withNeverHeld(neverHeld));
       }
     }
     return checked;
+  }
+
+  /**
+   * An owner's folder lists the nodes of every placement that it has signed, and copies would wait
+   * for a machine that never was a member. Placements come into force in the order of their times,
+   * so one that was signed between these two never did. In any doubt a key counts as a holder's.
+   *
+   * @param before the same for {@code was}
+   * @param forgotten see {@link RemovedPeers#forgotten}
+   */
+  static List<String> neverHeld(
+      Placement was, List<String> before, Placement next, List<Placement> forgotten) {
+    return next.history().formerCopies().stream()
+        .filter(copy -> before.contains(copy.host().key()) || isUnheardOf(copy, was, forgotten))
+        .map(copy -> copy.host().key())
+        .toList();
+  }
+
+  private static boolean isUnheardOf(
+      History.FormerCopy copy, Placement was, List<Placement> forgotten) {
+    String key = copy.host().key();
+    return copy.leftAtMillis() > was.signedAtMillis()
+        && !isKnown(was, key)
+        && forgotten.stream().noneMatch(earlier -> isKnown(earlier, key));
   }
 
   /**

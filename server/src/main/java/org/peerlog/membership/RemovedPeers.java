@@ -15,13 +15,28 @@ import org.peerlog.trust.Placement;
  * would refuse the whole directory if the peer came back to them against that owner's word.
  */
 record RemovedPeers(Path folder) {
-  void add(Placement last) {
-    Path file = fileOf(last.peer());
-    if (Files.exists(file)) {
-      TextFiles.replace(file, last.text());
-    } else {
-      TextFiles.create(file, last.text());
+  /**
+   * @param neverHeld see {@link org.peerlog.trust.Register.Move#neverHeld}
+   */
+  void add(Placement last, List<String> neverHeld) {
+    Path keys = neverHeldOf(last.peer());
+    if (!neverHeld.isEmpty() || Files.exists(keys)) {
+      save(keys, String.join("\n", neverHeld));
     }
+    save(fileOf(last.peer()), last.text());
+  }
+
+  private static void save(Path file, String text) {
+    if (Files.exists(file)) {
+      TextFiles.replace(file, text);
+    } else {
+      TextFiles.create(file, text);
+    }
+  }
+
+  List<String> neverHeld(String peer) {
+    Path file = neverHeldOf(peer);
+    return Files.exists(file) ? TextFiles.read(file).lines().toList() : List.of();
   }
 
   Optional<Placement> lastPlacement(String peer) {
@@ -57,6 +72,10 @@ record RemovedPeers(Path folder) {
 
   private Path forgottenOf(String peer) {
     return folder.resolve(peer + ".forgotten");
+  }
+
+  private Path neverHeldOf(String peer) {
+    return folder.resolve(peer + ".never-held");
   }
 
   private Path fileOf(String peer) {

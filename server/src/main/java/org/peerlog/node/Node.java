@@ -1,5 +1,6 @@
 package org.peerlog.node;
 
+import org.peerlog.replication.Farewell;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -190,7 +191,8 @@ public final class Node implements AutoCloseable {
     mesh.listen(Lane.QUERY, workers);
     folder.onDirectoryChange(_ -> follow(keyrings, copies));
     folder.onCredentialsChange(() -> hostAddedPeers(keyrings, copies));
-    folder.onDeparture(copies::departed);
+    folder.onDeparture((key, farewell) -> copies.departed(key, Farewell.decode(farewell)));
+    folder.setFarewell(() -> copies.farewell().encode());
     disclosures.begin(
         folder.get().peers().stream().filter(peer -> peer.livesOn(id)).map(Peer::name).toList());
     mesh.start();

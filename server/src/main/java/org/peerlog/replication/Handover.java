@@ -41,6 +41,24 @@ public final class Handover {
   }
 
   /**
+   * What a dismissed machine says of a copy in its {@link Farewell}. The record stays as it is,
+   * since the machine may only be waiting for its new key.
+   *
+   * @param store null if it is gone or can't be read
+   * @return null if the peer has had no write here
+   */
+  public static @Nullable Reach atDismissal(
+      @Nullable CopyRecord record, @Nullable Store store, boolean wasServing) {
+    Standing standing = record == null ? Standing.FOUNDING : record.standing();
+    Reach own = store == null ? Reach.NONE : new Epochs(store, standing).reach(wasServing);
+    if (own.isEmpty() && standing == Standing.WRITTEN) {
+      return Reach.NONE;
+    }
+    Reach all = record == null ? own : record.handedOver().and(own);
+    return all.isEmpty() ? null : all;
+  }
+
+  /**
    * Confirms that this node has stopped serving a peer, if the frame asks that and it is so. The
    * asker must have the same directory, since any other may give the peer back to this node.
    *

@@ -189,17 +189,26 @@ public abstract sealed class Replicator permits Primary, Replica {
   }
 
   /**
-   * The machine with this key, which the directory no longer lists, has said that it stopped. It
-   * does not say how far it had come, so only a copy that is serving can make up for that.
+   * The machine with this key, which the directory no longer lists, has said that it stopped.
+   *
+   * @param itsReach null if it can't say, for which only a copy that is serving can make up
    */
-  public final void departed(String key) {
-    if (reconciliation == null ? serving : isVouchedFor(reconciliation)) {
-      Position known =
-          serving || reconciliation == null ? epochs.known() : reconciliation.partnersLog.known();
+  public final void departed(String key, @Nullable Reach itsReach) {
+    Reach reach = vouchedReach() instanceof Reach known ? known : itsReach;
+    if (reach != null) {
       holders
           .formersThatMayDepart(key)
-          .forEach(former -> guard(() -> vacated(new Vacated(former, List.of(), Reach.of(known)))));
+          .forEach(former -> guard(() -> vacated(new Vacated(former, List.of(), reach))));
     }
+  }
+
+  private @Nullable Reach vouchedReach() {
+    if (serving) {
+      return Reach.of(epochs.known());
+    }
+    return reconciliation != null && reconciliation.partnersLog.serving()
+        ? Reach.of(reconciliation.partnersLog.known())
+        : null;
   }
 
   /** A serving copy has all that the former one knew, and need not take its word. */

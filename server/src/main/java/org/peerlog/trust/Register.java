@@ -69,9 +69,24 @@ public record Register(
    *     since it came, or {@link Placement#NOBODY}
    * @param formerPrimary the key of the primary that was in force before the present one, or {@link
    *     Placement#NOBODY} if that is not known
+   * @param neverHeld the keys that the placement lists as former copies, though no placement that
+   *     named them was in force
    */
-  public record Move(long primarySinceMillis, String newcomer, String formerPrimary) {
+  public record Move(
+      long primarySinceMillis, String newcomer, String formerPrimary, List<String> neverHeld) {
     public static final Move NONE = new Move(0, Placement.NOBODY, Placement.NOBODY);
+
+    public Move {
+      neverHeld = List.copyOf(neverHeld);
+    }
+
+    public Move(long primarySinceMillis, String newcomer, String formerPrimary) {
+      this(primarySinceMillis, newcomer, formerPrimary, List.of());
+    }
+
+    public Move withNeverHeld(List<String> keys) {
+      return new Move(primarySinceMillis, newcomer, formerPrimary, keys);
+    }
   }
 
   public Register {
@@ -102,6 +117,11 @@ public record Register(
 
   public Move move(String peer) {
     return moves.getOrDefault(peer, Move.NONE);
+  }
+
+  /** Where a listed peer has really been. */
+  public Moves movesOf(String peer) {
+    return placement(peer).moves().without(move(peer).neverHeld);
   }
 
   public Register withMove(String peer, Move move) {
@@ -235,7 +255,7 @@ public record Register(
 
   Directory directory() {
     var signed = new HashMap<Integer, Moves>();
-    peers.forEach(peer -> signed.put(peer.id(), placement(peer.name().toString()).moves()));
+    peers.forEach(peer -> signed.put(peer.id(), movesOf(peer.name().toString())));
     return new Directory(
         serial,
         nodes.stream().map(Node::address).toList(),
@@ -265,6 +285,9 @@ public record Register(
       Move move = move(peer.name().toString());
       if (!move.equals(Move.NONE)) {
         text.append(" " + move.primarySinceMillis + " " + move.newcomer + " " + move.formerPrimary);
+      }
+      if (!move.neverHeld.isEmpty()) {
+        text.append(" " + String.join(",", move.neverHeld));
       }
       text.append("\n");
     }
@@ -323,7 +346,8 @@ public record Register(
                 name, words[5], signedAt, primary.host(), replica.host(), words[7], words[8]));
         if (words.length > 9) {
           String formerPrimary = words.length > 11 ? words[11] : Placement.NOBODY;
-          moves.put(name, new Move(Long.parseLong(words[9]), words[10], formerPrimary));
+          List<String> neverHeld = words.length > 12 ? List.of(words[12].split(",", -1)) : List.of();
+          moves.put(name, new Move(Long.parseLong(words[9]), words[10], formerPrimary, neverHeld));
         }
       }
     }

@@ -1,5 +1,7 @@
 package org.peerlog.copy;
 
+import org.peerlog.replication.Reach;
+import org.peerlog.replication.Farewell;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -396,6 +398,44 @@ class CopiesTest {
     rack.start(2, old);
     rack.start(3, folder.resolve("n3"));
     assertWaits(rack.copy(2, back), "had reached version 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRemovedPeerComesBackOnTheWordOfADismissedNodeIfItHasWhatThatNodeHad(boolean isDiskOld)
+      throws IOException {
+    Path old = backUpInto("old");
+    save(add(0, 1));
+    rack.place();
+    rack.cutOff.add(1);
+    rack.stop(0);
+    var back = new Peer(ACME.id() + 1, ACME.name(), 0, 2);
+    rack.move(back, 1, /* isOff= */ false);
+    rack.start(0, isDiskOld ? old : folder.resolve("n0"));
+    rack.start(2, folder.resolve("n2"));
+    assertWaits(rack.copy(0, back), "--former-is-off");
+
+    rack.node(0).departed("key1", farewellOf(1));
+    if (isDiskOld) {
+      assertWaits(rack.copy(0, back), "had reached version 2");
+    } else {
+      rack.awaitPaired();
+      assertThat(rack.copy(0, back).write(add(1, 2)).join()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void aDismissedNodeThatHasLostAPeersFactsDoesNotSayThatItHadNone() {
+    rack.place();
+    rack.stop(1);
+    rack.start(1, folder.resolve("emptied"));
+    assertThat(farewellOf(1).reachOf("acme")).isNull();
+    assertThat(farewellOf(1).reachOf("never-held")).isEqualTo(Reach.NONE);
+  }
+
+  private Farewell farewellOf(int node) {
+    Rack.await(() -> rack.node(node).farewell().encode().length > 0);
+    return Farewell.decode(rack.node(node).farewell().encode());
   }
 
   @Test

@@ -1,5 +1,7 @@
 package org.peerlog.membership;
 
+import org.peerlog.directory.FormerCopy;
+import org.peerlog.directory.Directory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -423,6 +425,43 @@ class JoiningTest {
     assertRefused(() -> admin.place(withTokens, false), "what has been revoked");
     admin.place(
         owner.place("acme", earlier, fresh, new OwnerChoices(true, true, true, List.of())), false);
+  }
+
+  @Test
+  void aMachineThatWasOnlySignedForIsNoFormerCopy() {
+    request("never", "never", "acme");
+    sign("acme", "a1", "never");
+    admit(false, request("b1", "b1", "acme"), request("b2", "b2", "acme", "other"));
+    place("acme", "a1", "b1");
+    assertThat(formerKeys()).containsExactly(key("a2"));
+    place("acme", "a1", "b2");
+    assertThat(formerKeys()).containsExactly(key("a2"), key("b1"));
+
+    admin.removePeer("acme");
+    admit(false, member("a1").lastRequest(), member("b2").lastRequest());
+    place("acme", "a1", "b2");
+    assertThat(formerKeys()).containsExactly(key("a2"), key("b1"));
+  }
+
+  @Test
+  void butOneIsThatARestoredOwnersFolderHadForgotten() throws IOException {
+    Path file = new OwnerFolder(folder.resolve("acme")).placementFile();
+    String backup = Files.readString(file);
+    admit(false, request("b1", "b1", "acme"));
+    place("acme", "a1", "b1");
+    String latest = Files.readString(file);
+    Files.writeString(file, backup);
+    place("acme", "a1", "a2");
+    Files.writeString(file, latest);
+    place("acme", "a1", "a2");
+    assertThat(formerKeys()).containsExactly(key("b1"));
+  }
+
+  private List<String> formerKeys() {
+    Directory directory = admin.directory().directory();
+    return directory.formerCopies(directory.peers().getFirst()).stream()
+        .map(FormerCopy::key)
+        .toList();
   }
 
   @Test

@@ -31,7 +31,7 @@ public final class SimulatedAuthority {
   }
 
   public Moves inForce() {
-    return register.placement(PEER).moves();
+    return register.movesOf(PEER);
   }
 
   /** The owner signs, and the authority judges. Empty if it refuses. */
@@ -58,7 +58,9 @@ public final class SimulatedAuthority {
     nowMillis++;
     lastSigned = placement(first, second, Succession.of(was, first, second, nowMillis, choices));
     try {
-      Register.Move move = MoveRules.checkReturn(was, lastSigned);
+      List<String> neverHeld =
+          MoveRules.neverHeld(was, register.move(PEER).neverHeld(), lastSigned, List.of());
+      Register.Move move = MoveRules.checkReturn(was, lastSigned).withNeverHeld(neverHeld);
       register = withLastSigned(primary, replica, keys).withMove(PEER, move);
       return Optional.of(inForce());
     } catch (ConfigException _) {

@@ -35,7 +35,7 @@ class HoldersTest {
   void theWordOfAReplacedMachineIsEnoughAfterAnEarlierMoveThatWasSettled() {
     replaceTheReplica(new Moves(4, 0, List.of(left("key2", 2), left("key1", 4))));
     assertThat(takesAWrite()).isFalse();
-    primary.event(copy -> copy.departed("key1"));
+    primary.event(copy -> copy.departed("key1", null));
     assertThat(takesAWrite()).isTrue();
   }
 
@@ -43,7 +43,7 @@ class HoldersTest {
   @Test
   void butNotIfThatNodeHasHeldThePeerAgainSince() {
     replaceTheReplica(new Moves(6, 0, List.of(left("key2", 5), left("key1", 6))));
-    primary.event(copy -> copy.departed("key1"));
+    primary.event(copy -> copy.departed("key1", null));
     assertThat(takesAWrite()).isFalse();
   }
 
@@ -127,11 +127,28 @@ class HoldersTest {
     pair.restart(primary, old);
     primary.inFlight.clear();
     replaceTheReplica(new Moves(4, 0, List.of(left("key2", 2), left("key1", 4))));
-    primary.event(copy -> copy.departed("key1"));
+    primary.event(copy -> copy.departed("key1", null));
     primary.tick(100);
     pair.settle();
     assertThat(primary.status().serving()).isFalse();
     assertThat(primary.status().reason()).contains("--former-is-off");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unlessItSaysHowFarItHadComeAndTheSurvivorHasThat(boolean isDiskOld) {
+    Image old = primary.disk();
+    pair.save("second");
+    replica.stop();
+    Reach reach = Handover.atDismissal(replica.record, replica.store(), true);
+    pair.restart(primary, isDiskOld ? old : primary.disk());
+    primary.inFlight.clear();
+    replaceTheReplica(new Moves(4, 0, List.of(left("key2", 2), left("key1", 4))));
+    primary.event(copy -> copy.departed("key1", reach));
+    primary.flush();
+    pair.settle();
+    assertThat(primary.status().serving()).isEqualTo(!isDiskOld);
+    assertThat(replica.status().serving()).isEqualTo(!isDiskOld);
   }
 
   /** Node 2 held the replica from placement 4 to 5, and the old folder has never heard of that. */

@@ -82,6 +82,7 @@ final class MovesSimulation {
     boolean isRunning = true;
     boolean isDestroyed;
     boolean isCutOff;
+    boolean closedServing;
     int returnsSeen;
     Image oldDisk = Image.EMPTY;
 
@@ -107,6 +108,9 @@ final class MovesSimulation {
 
   /** The logs of copies that were not serving when they left, by the place at which they end. */
   private final Map<Position, List<String>> unsureEnds = new HashMap<>();
+
+  /** For each of those, the last version that its copy had adopted. */
+  private final Map<Position, Long> adoptedAt = new HashMap<>();
 
   private final int logEntries;
   private final int crashesInThousand;
@@ -387,9 +391,11 @@ final class MovesSimulation {
     SimulatedNode copy = host.copy;
     boolean wasServing = false;
     if (host.returnsSeen != edition.returns || !edition.holds(host)) {
+      boolean wasUp = copy.isUp();
       wasServing = copy.status().serving();
       copy.event(open -> open.close("the copy has left its node"));
       wasServing &= copy.isUp();
+      host.closedServing = wasUp ? wasServing : host.closedServing;
       copy.crash();
       collect(host);
     }
@@ -407,13 +413,13 @@ final class MovesSimulation {
       }
       if (copy.record != null && copy.record.standing() != Standing.LEFT && hasMovedAway) {
         if (!wasServing) {
-          List<String> log = copy.disk().content();
-          unsureEnds.put(Position.endOf(copy.store()), List.copyOf(log));
+          noteUnsureEnd(copy);
         }
         copy.record = Handover.leave(copy.record, copy.store(), wasServing);
       }
       return;
     }
+    host.closedServing = false;
     CopyRole role = host.node == edition.primary ? CopyRole.PRIMARY : CopyRole.REPLICA;
     int partner = role == CopyRole.PRIMARY ? edition.replica : edition.primary;
     var next =
@@ -442,11 +448,13 @@ final class MovesSimulation {
     if (host.isDestroyed) {
       return;
     }
+    host.closedServing &= host.isRunning;
     host.isRunning = true;
     if (!host.copy.isUp()) {
       follow(host);
     }
     if (!host.edition.lists(host) && !host.isCutOff) {
+      Reach reach = farewellOf(host);
       hosts.stream()
           .filter(
               other ->
@@ -454,11 +462,27 @@ final class MovesSimulation {
                       && !other.edition.lists(host)
                       && other.edition.serial >= host.edition.serial)
           .filter(_ -> random.nextBoolean())
-          .forEach(other -> other.copy.event(copy -> copy.departed(host.copy.key)));
+          .forEach(other -> other.copy.event(copy -> copy.departed(host.copy.key, reach)));
     }
     host.copy.tick(1 + random.nextInt(3));
     write(host);
     hosts.forEach(this::collect);
+  }
+
+  private @Nullable Reach farewellOf(Host host) {
+    SimulatedNode copy = host.copy;
+    CopyRecord record = copy.record == null ? copy.recordFromBeforeRemoval : copy.record;
+    boolean hasLeft = record != null && record.standing() == Standing.LEFT;
+    if (!hasLeft && !host.closedServing) {
+      noteUnsureEnd(copy);
+    }
+    Reach reach = Handover.atDismissal(record, hasLeft ? null : copy.store(), host.closedServing);
+    return Farewell.of(reach == null ? Map.of() : Map.of("acme", reach)).reachOf("acme");
+  }
+
+  private void noteUnsureEnd(SimulatedNode copy) {
+    unsureEnds.put(Position.endOf(copy.store()), List.copyOf(copy.disk().content()));
+    adoptedAt.merge(Position.endOf(copy.store()), summaryOf(copy).adopted(), Math::max);
   }
 
   private void write(Host host) {
@@ -595,8 +619,9 @@ final class MovesSimulation {
   }
 
   /**
-   * No copy is serving, and a former one can't say which writes were acknowledged: it was replaced,
-   * or has restarted with a write that the survivor lacks.
+   * No copy is serving, and nobody can say which writes were acknowledged: a former copy has
+   * restarted with a write that the survivor lacks, and no replica saw that epoch end before it; or
+   * a replaced machine has lost its disk.
    */
   private boolean cannotRuleOutAnOldDisk(Edition last) {
     String reason = holders(last).getFirst().copy.status().reason();
@@ -607,17 +632,37 @@ final class MovesSimulation {
             && holders(last).stream().anyMatch(host -> awaitsAnUnacknowledgedWrite(host, reason)))
         || (reason.startsWith("this disk may be old")
             && hosts.stream()
-                .anyMatch(host -> !last.lists(host) && reason.contains(host.copy.key)));
+                .anyMatch(host -> !last.lists(host) && hasLostItsDisk(host) && reason.contains(host.copy.key)));
   }
 
   /** Judged by what the simulation saw of the former copy's log, and not by that copy's word. */
   private boolean awaitsAnUnacknowledgedWrite(Host host, String reason) {
-    Position place = host.copy.record == null ? Position.START : host.copy.record.handedOver().furthest();
-    List<String> log = unsureEnds.get(place);
-    return log != null
-        && !place.isIn(host.copy.store())
-        && reason.contains("had reached version " + place.version() + " ")
-        && !acknowledged.contains(log.getLast());
+    Reach reach = host.copy.record == null ? Reach.NONE : host.copy.record.handedOver();
+    return reach.marks().stream()
+        .map(Reach.Mark::place)
+        .anyMatch(
+            place ->
+                unsureEnds.get(place) instanceof List<String> log
+                    && !place.isIn(host.copy.store())
+                    && reason.contains("had reached version " + place.version() + " ")
+                    && !acknowledged.contains(log.getLast())
+                    && !isDisproved(place, host.copy));
+  }
+
+  /** Whether a present copy knows that the replica left that epoch before this place. */
+  private boolean isDisproved(Position place, SimulatedNode copy) {
+    return holders(editions.getLast()).stream()
+        .flatMap(host -> summaryOf(host.copy).ends().stream())
+        .filter(end -> end.epoch() == place.epoch() && end.position().isIn(copy.store()))
+        .anyMatch(end -> end.position().version() >= adoptedAt.getOrDefault(place, 0L));
+  }
+
+  private static LogSummary summaryOf(SimulatedNode copy) {
+    return new Epochs(copy.store(), Standing.WRITTEN).summary(false, Standing.WRITTEN);
+  }
+
+  private static boolean hasLostItsDisk(Host host) {
+    return host.isDestroyed || host.copy.store().lastVersion() == 0;
   }
 
   private void observe() {

@@ -153,7 +153,7 @@ final class Session implements Connection.Owner, IoThread.Watched {
       case CERTIFICATE -> renewals.received(frame);
       case SERIAL -> gossip.receivedSerial(frame);
       case DIRECTORY -> gossip.receivedDirectory(frame);
-      case HELLO, REFUSAL, OFFER, ACCEPT, DISMISSAL ->
+      case HELLO, REFUSAL, OFFER, ACCEPT, DISMISSAL, FAREWELL ->
           throw new MalformedException("a frame of kind " + frame.kind() + " came out of turn");
     }
   }

@@ -86,13 +86,14 @@ class ChangingMembersTest {
   @Test
   void aReplacedMachineStopsServingAndSaysSo() throws Exception {
     var departed = new CopyOnWriteArrayList<String>();
-    nodes.get(0).folder.onDeparture(departed::add);
+    nodes.get(0).folder.onDeparture((key, farewell) -> departed.add(key + " " + farewell.length));
     NodeFolder old = nodes.get(1).folder;
+    old.setFarewell(() -> new byte[100_000]);
     Path home = folder.resolve("elsewhere");
     enrol(home, Claims.of("n1", List.of("p0", "p1")), freeEndpoint(), false);
     nodes.get(0).folder.offer(admin.directory().text());
 
-    TestMesh.await("its word that it stopped", () -> departed.contains(old.get().keyOf(1)));
+    TestMesh.await("its word that it stopped", () -> departed.contains(old.get().keyOf(1) + " 100000"));
     assertThat(old.get().peers()).noneMatch(peer -> peer.livesOn(1));
     assertThat(old.get().serial()).as("an outsider is told nothing").isOne();
     assertThat(NodeFolder.open(cluster.home(1)).get().peers()).noneMatch(peer -> peer.livesOn(1));

@@ -33,6 +33,7 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
 
   private enum Stage {
     HELLO,
+    FAREWELL,
     DIRECTORY,
     ADOPTING,
     /** The other end's refusal follows. */
@@ -85,6 +86,9 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
   public void secured(Connection which) {
     ownSerial = folder.hasStoppedServing() ? Hello.DISMISSED : folder.get().serial();
     connection.send(new Hello(lane, ownSerial).frame());
+    if (ownSerial == Hello.DISMISSED) {
+      connection.send(Frame.farewell(folder.farewell()));
+    }
   }
 
   @Override
@@ -97,6 +101,8 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
     try {
       if (stage == Stage.HELLO && frame.kind() == Frame.Kind.HELLO) {
         greeted(Hello.read(frame.payload()));
+      } else if (stage == Stage.FAREWELL && frame.kind() == Frame.Kind.FAREWELL) {
+        takeFarewell(frame.payload());
       } else if (stage == Stage.DIRECTORY && frame.kind() == Frame.Kind.DIRECTORY) {
         adopt(frame.payload());
       } else if (stage == Stage.DIRECTORY && frame.kind() == Frame.Kind.DISMISSAL) {
@@ -133,7 +139,11 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
     if (dialler == null) {
       lane = hello.lane();
     }
-    if (theirSerial > ownSerial) {
+    if (theirSerial == Hello.DISMISSED) {
+      stage = Stage.FAREWELL;
+      connection.allowFrames(Frame.MAX_FAREWELL_BYTES);
+      connection.chargeTo(share());
+    } else if (theirSerial > ownSerial) {
       stage = Stage.DIRECTORY;
       handshaker.awaitDirectory(this, certificate());
       connection.allowFrames(Frame.MAX_DIRECTORY_BYTES);
@@ -141,6 +151,15 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
     } else {
       handOver();
     }
+  }
+
+  private void takeFarewell(byte[] farewell) {
+    connection.allowFrames(Frame.MAX_CONTROL_BYTES);
+    String key = Keys.fingerprint(certificate().getPublicKey());
+    if (!folder.signedDirectory().register().listsKey(key)) {
+      folder.departed(key, farewell);
+    }
+    handOver();
   }
 
   private FrameQuota.Share share() {
@@ -189,12 +208,9 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
   /** A node that is merely refused would go on answering its clients from the past. */
   private void tellIfDismissed(SignedDirectory directory) {
     String key = Keys.fingerprint(certificate().getPublicKey());
-    if (directory.register().listsKey(key)) {
-      return;
-    }
-    if (theirSerial == Hello.DISMISSED) {
-      folder.departed(key);
-    } else if (theirSerial < ownSerial
+    if (!directory.register().listsKey(key)
+        && theirSerial != Hello.DISMISSED
+        && theirSerial < ownSerial
         && directory.register().dismissal(key).orElse(null) instanceof Dismissal notice) {
       connection.send(new Frame(Frame.Kind.DISMISSAL, notice.line().getBytes(UTF_8)));
     }

@@ -15,6 +15,9 @@ public record Frame(Kind kind, byte[] payload) {
   /** Room for some 25,000 nodes. */
   public static final int MAX_DIRECTORY_BYTES = 4 << 20;
 
+  /** Room for some 4,000 peers. */
+  public static final int MAX_FAREWELL_BYTES = 256 << 10;
+
   public static final Frame ACCEPT = new Frame(Kind.ACCEPT, new byte[0]);
   public static final Frame PING = new Frame(Kind.PING, new byte[0]);
   public static final Frame PONG = new Frame(Kind.PONG, new byte[0]);
@@ -48,7 +51,9 @@ public record Frame(Kind kind, byte[] payload) {
     /** Comes before a refusal: the authority's word that the receiver's key is out. */
     DISMISSAL(12),
     /** The sender's renewed certificate, by which the link is judged from now on. */
-    CERTIFICATE(13);
+    CERTIFICATE(13),
+    /** Follows the hello of a node that has been dismissed: how far its copies had come. */
+    FAREWELL(14);
 
     public final int code;
 
@@ -64,6 +69,11 @@ public record Frame(Kind kind, byte[] payload) {
 
   public static Frame directory(String text) {
     return new Frame(Kind.DIRECTORY, text.getBytes(UTF_8));
+  }
+
+  /** One that is too long is left empty, which says nothing. */
+  public static Frame farewell(byte[] payload) {
+    return new Frame(Kind.FAREWELL, payload.length > MAX_FAREWELL_BYTES ? new byte[0] : payload);
   }
 
   public static Frame serial(long serial) {

@@ -1,0 +1,67 @@
+package org.peerlog.replication;
+
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.ByteWriter;
+import org.peerlog.value.MalformedException;
+
+/**
+ * How far a dismissed machine had come with each of its peers. It has no link on which it could be
+ * asked, so it says this whenever it says that it has stopped.
+ */
+public final class Farewell {
+  /** From a machine that has not finished reading its stores. */
+  public static final Farewell UNKNOWN = new Farewell(null);
+
+  /** A peer that has had writes, and whose store is gone, is listed with no mark. */
+  private final @Nullable Map<String, Reach> byPeer;
+
+  private Farewell(@Nullable Map<String, Reach> byPeer) {
+    this.byPeer = byPeer;
+  }
+
+  /**
+   * @param byPeer each peer that has had a write on this machine
+   */
+  public static Farewell of(Map<String, Reach> byPeer) {
+    return new Farewell(new TreeMap<>(byPeer));
+  }
+
+  /** Null if the machine can't say. */
+  public @Nullable Reach reachOf(String peer) {
+    if (byPeer == null) {
+      return null;
+    }
+    Reach reach = byPeer.get(peer);
+    if (reach == null) {
+      return Reach.NONE;
+    }
+    return reach.isEmpty() ? null : reach;
+  }
+
+  public byte[] encode() {
+    var out = new ByteWriter(256);
+    if (byPeer != null) {
+      out.putVarint(byPeer.size());
+      byPeer.forEach((peer, reach) -> ReplicationFrame.put(out.putString(peer), reach));
+    }
+    return out.toArray();
+  }
+
+  /**
+   * @throws MalformedException if the bytes are anything else
+   */
+  public static Farewell decode(byte[] bytes) {
+    if (bytes.length == 0) {
+      return UNKNOWN;
+    }
+    var in = new ByteReader(bytes);
+    var byPeer = new TreeMap<String, Reach>();
+    for (int left = in.getCount(); left > 0; left--) {
+      byPeer.put(in.getString(), ReplicationFrame.reach(in));
+    }
+    return new Farewell(byPeer);
+  }
+}
