@@ -1,5 +1,7 @@
 package org.peerlog.access;
 
+import org.peerlog.directory.Moves;
+import java.util.LinkedHashSet;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
@@ -97,6 +99,9 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     /** Null at the replica. */
     final @Nullable Takeover takeover;
 
+    /** Null at the replica. */
+    final @Nullable FormerReplicas formerReplicas;
+
     final List<CompletableFuture<Boolean>> waiting = new ArrayList<>();
 
     /** Starts at random, so that a reply to an earlier process confirms nothing. */
@@ -119,7 +124,10 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
 
     volatile long placedAtMillis;
 
-    Exchange(Text peer, Term term, Keyring keyring, @Nullable Takeover takeover) {
+    volatile Moves moves = Moves.NONE;
+
+    Exchange(Text peer, Term term, Keyring keyring, @Nullable Takeover takeover, @Nullable FormerReplicas formerReplicas) {
+      this.formerReplicas = formerReplicas;
       this.peer = peer;
       this.term = term;
       this.keyring = keyring;
@@ -167,7 +175,24 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
       if (last == null || !hosted.contains(peer.name()) || !last.term.equals(term)) {
         begin(peer, placement, term, last);
       }
-      exchange(peer).placedAtMillis = placement.signedAtMillis();
+      Exchange exchange = exchange(peer);
+        exchange.placedAtMillis = placement.signedAtMillis();
+        exchange.moves = movesOf(peer, placement);
+        later(() -> saveWhoIsHeard(exchange));
+    }
+  }
+
+  private Moves movesOf(Peer peer, Placement placement) {
+    return placement.moves().without(signers.moves().apply(peer).neverHeld());
+  }
+
+  private static void saveWhoIsHeard(Exchange exchange) {
+    try {
+      if (exchange.formerReplicas != null) {
+        exchange.formerReplicas.save(exchange.moves, exchange.heardFromPartner);
+      }
+    } catch (IOException e) {
+      LOG.warn("{}: former replicas will be asked again after a restart: {}", exchange.peer, e.toString());
     }
   }
 
@@ -212,8 +237,15 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
                     signers.moves().apply(peer).formerPrimary(),
                     saved,
                     granted)
+                : null,
+            term.isPrimary
+                ? new FormerReplicas(
+                    granted,
+                    Math.max(term.sinceMillis, term.droppedAtMillis),
+                    signers.inStepAtMillis().applyAsLong(peer))
                 : null);
     exchange.isCurrent = last != null && last.isCurrent && hosted.contains(peer.name());
+    exchange.moves = movesOf(peer, placement);
     byPeer.put(peer.name(), exchange);
     hosted.add(peer.name());
     if (last != null) {
@@ -395,17 +427,19 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
       if (message.hashes() == null) {
         // Until this node knows of the move, it may take further revocations.
         if (peer.primary() == from) {
-          links.send(
-              from, new Revocations(peer.name(), message.question(), revokedOf(peer)).encode());
+          links.send(from, answer(peer, message.question(), now.keyOf(from)).encode());
           links.flush();
         }
       } else if (byPeer.get(peer.name()) instanceof Exchange exchange
           && exchange.takeover != null
-          && exchange.takeover.takeAnswer(now.keyOf(from), message.question(), message.hashes())) {
-        offerAfresh(exchange);
-        List<Token> own = exchange.keyring.tokens();
-        if (!own.isEmpty()) { // Even an empty file may pass for the mark of a takeover.
-          exchange.keyring.merge(exchange.takeover.withRevocations(own));
+          && message.question() == exchange.takeover.question()) {
+        boolean wasReplica = takeOwnList(exchange, now.keyOf(from), message.list());
+        if (exchange.takeover.takeAnswer(now.keyOf(from), message.hashes()) || wasReplica) {
+          offerAfresh(exchange);
+          List<Token> own = exchange.keyring.tokens();
+          if (!own.isEmpty()) { // Even an empty file may pass for the mark of a takeover.
+            exchange.keyring.merge(exchange.takeover.withRevocations(own));
+          }
         }
       }
     } catch (IOException e) {
@@ -413,8 +447,22 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     }
   }
 
+  /** Returns whether that is a former replica whose answer was awaited. */
+  private static boolean takeOwnList(Exchange exchange, String key, @Nullable SignedTokens list)
+      throws IOException {
+    if (exchange.formerReplicas == null || !awaitedReplicas(exchange).contains(key)) {
+      return false;
+    }
+    if (list != null
+        && list.isSignedByOneOf(List.of(exchange.term.primaryKey), exchange.subject())) {
+      exchange.keyring.merge(list.tokens());
+    }
+    exchange.formerReplicas.answered(key);
+    return true;
+  }
+
   /** This node may have restarted since the peer left it. */
-  private List<String> revokedOf(Peer peer) throws IOException {
+  private Revocations answer(Peer peer, long question, String askersKey) throws IOException {
     Placement placement = signers.placements().apply(peer);
     long droppedAtMillis = placement.history().tokensDroppedAtMillis();
     Keyring keyring =
@@ -424,25 +472,36 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
             : new Keyring(
                 TokenFile.of(nodeFolder, placement.peer()).since(droppedAtMillis),
                 TokenFile.of(data, placement.peer()).since(droppedAtMillis));
-    return keyring.tokens().stream().filter(Token::revoked).map(Token::sha256).toList();
+    SignedTokens list = keyring.primarysList();
+    return new Revocations(
+        peer.name(),
+        question,
+        keyring.tokens().stream().filter(Token::revoked).map(Token::sha256).toList(),
+        list != null && Keys.sha256(list.signer()).equals(askersKey) ? list : null);
   }
 
-  /** Whether this is a new primary that has yet to hear which tokens the former one revoked. */
-  public boolean awaitsFormerPrimary(Peer peer) {
+  /** Whether this is a primary that has yet to hear from a former copy which tokens are revoked. */
+  public boolean awaitsFormerCopy(Peer peer) {
     return !awaitedNodes(exchange(peer), peer).isEmpty();
   }
 
   /** A machine that the directory no longer lists can't be asked, and counts as lost. */
   private List<Integer> awaitedNodes(Exchange exchange, Peer peer) {
-    if (exchange.takeover == null || exchange.takeover.formerPrimaries().isEmpty()) {
-      return List.of();
+    var keys = new LinkedHashSet<>(awaitedReplicas(exchange));
+    if (exchange.takeover != null && !exchange.takeover.formerPrimaries().isEmpty()) {
+      keys.addAll(exchange.takeover.awaited(signers.placements().apply(peer)));
+      signers.moves().apply(peer).neverHeld().forEach(keys::remove);
     }
-    return exchange.takeover.awaited(signers.placements().apply(peer)).stream()
-        .flatMap(key -> directory.get().nodeWithKey(key).stream().boxed())
-        .toList();
+    return keys.stream().flatMap(key -> directory.get().nodeWithKey(key).stream().boxed()).toList();
   }
 
-  private void askFormerPrimaries(Exchange exchange, Peer peer) {
+  private static List<String> awaitedReplicas(Exchange exchange) {
+    return exchange.formerReplicas == null || exchange.heardFromPartner
+        ? List.of()
+        : exchange.formerReplicas.awaited(exchange.moves);
+  }
+
+  private void askFormerCopies(Exchange exchange, Peer peer) {
     if (exchange.takeover != null && peer.primary() == node) {
       byte[] question = new Revocations(exchange.peer, exchange.takeover.question(), null).encode();
       awaitedNodes(exchange, peer).forEach(former -> links.send(former, question));
@@ -527,6 +586,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     }
     exchange.keyring.forgetPrimarysList();
     exchange.heard();
+    saveWhoIsHeard(exchange);
     if (isFirst || !before.equals(exchange.keyring.tokens())) {
       offerAfresh(exchange);
     }
@@ -587,7 +647,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
           new KeyringMessage(
               exchange.peer, isReply, exchange.term.isPrimary, offer, listOf(exchange));
       links.send(peer.partnerOf(node), message.encode());
-      askFormerPrimaries(exchange, peer);
+      askFormerCopies(exchange, peer);
       links.flush();
     }
   }

@@ -9,15 +9,20 @@ import org.peerlog.value.MalformedException;
 import org.peerlog.value.Text;
 
 /**
- * A new primary's question to a former one, or its answer. The answer says nothing of live tokens,
- * since a node can't check the placement of a peer that has left it, and so who is asking.
+ * A primary's question to a former copy, or its answer. The answer shows live tokens only to the
+ * key that signed them, since a node can't check the placement of a peer that has left it.
  *
  * @param question a random number, which the answer repeats
  * @param hashes of the tokens that have been revoked; null in the question
+ * @param list the asker's own, if the former copy was its replica
  */
-record Revocations(Text peer, long question, @Nullable List<String> hashes) {
+record Revocations(Text peer, long question, @Nullable List<String> hashes, @Nullable SignedTokens list) {
   /** In the place of a {@link KeyringMessage}'s format. */
   private static final int KIND = 'R';
+
+  Revocations(Text peer, long question, @Nullable List<String> hashes) {
+    this(peer, question, hashes, null);
+  }
 
   static boolean isIn(byte[] frame) {
     return frame.length > 0 && frame[0] == KIND;
@@ -29,7 +34,7 @@ record Revocations(Text peer, long question, @Nullable List<String> hashes) {
       out.putVarint(hashes.size());
       hashes.forEach(out::putString);
     }
-    return out.toArray();
+    return (list == null ? out : list.encode(out)).toArray();
   }
 
   /**
@@ -46,6 +51,6 @@ record Revocations(Text peer, long question, @Nullable List<String> hashes) {
     for (int left = in.getInt(Keyring.MOST_KEPT); left > 0; left--) {
       hashes.add(in.getString(Token.HASH_DIGITS));
     }
-    return new Revocations(peer, question, hashes);
+    return new Revocations(peer, question, hashes, in.remaining() == 0 ? null : SignedTokens.decode(in));
   }
 }

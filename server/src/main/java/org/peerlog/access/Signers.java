@@ -1,5 +1,6 @@
 package org.peerlog.access;
 
+import java.util.function.ToLongFunction;
 import java.security.KeyPair;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -13,8 +14,11 @@ import org.peerlog.trust.Register;
  * @param node this node's own
  * @param placements what each peer's owner has signed
  * @param moves how each peer's primary came to be one, as the authority has it
+ * @param inStepAtMillis the last placement under which this node's copy of each peer was in step
+ *     with its partner after a move, or 0
  */
 public record Signers(
     Supplier<KeyPair> node,
     Function<Peer, Placement> placements,
-    Function<Peer, Register.Move> moves) {}
+    Function<Peer, Register.Move> moves,
+ ToLongFunction<Peer> inStepAtMillis) {}

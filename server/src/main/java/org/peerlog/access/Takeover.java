@@ -107,8 +107,8 @@ final class Takeover {
   }
 
   /** Returns whether it is that former primary's first answer to this term's question. */
-  boolean takeAnswer(String key, long toQuestion, List<String> hashes) {
-    boolean counts = toQuestion == question && formerPrimaries.contains(key) && answered.add(key);
+  boolean takeAnswer(String key, List<String> hashes) {
+    boolean counts = formerPrimaries.contains(key) && answered.add(key);
     if (counts) {
       revoked.addAll(hashes);
     }

@@ -68,7 +68,23 @@ public final class TokenFile {
 
   /** The time of the placement under which a {@link Takeover} was last marked here, or -1. */
   long readTakeover() throws IOException {
-    Path file = takeoverPath();
+    return readTime(takeoverPath());
+  }
+
+  /** The time that {@link FormerReplicas} last saved here, or -1. */
+  long readHeard() throws IOException {
+    return readTime(heardPath());
+  }
+
+  void writeHeard(long placementMillis) throws IOException {
+    replace(heardPath(), (placementMillis + "\n").getBytes(ISO_8859_1));
+  }
+
+  private Path heardPath() {
+    return path.resolveSibling(path.getFileName() + ".heard");
+  }
+
+  private static long readTime(Path file) throws IOException {
     String text = Files.exists(file) ? Files.readString(file, ISO_8859_1).strip() : "";
     return text.matches("\\d{1,18}") ? Long.parseLong(text) : -1;
   }

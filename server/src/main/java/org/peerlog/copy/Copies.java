@@ -244,6 +244,12 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
     return Files.isDirectory(folder) ? resources.stores().open(folder) : null;
   }
 
+  /** The last placement under which a peer's copies were in step after a move, or 0. */
+  public long inStepAtMillis(Peer peer) {
+    CopyRecord record = resources.records().get(peer);
+    return record == null ? 0 : Math.max(record.settledAtMillis(), record.inStepAtMillis());
+  }
+
   private @Nullable CopyRecord lastRecord(Peer peer) {
     // A node that was admitted again has a new number, under which the peer may be its own.
     return directory.keyOf(resources.node()).equals(key.get())

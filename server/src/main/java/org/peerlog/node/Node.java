@@ -153,7 +153,8 @@ public final class Node implements AutoCloseable {
         new Signers(
             () -> folder.credentials().keys(),
             peer -> folder.signedDirectory().register().placement(peer.name().toString()),
-            peer -> folder.signedDirectory().register().move(peer.name().toString()));
+            peer -> folder.signedDirectory().register().move(peer.name().toString()),
+ copies::inStepAtMillis);
     Keyrings keyrings =
         own(new Keyrings(id, () -> agreed, signers, mesh.links(Lane.ACCESS), folder.root(), data));
     var secret = new ByteWriter(64).putBytes(folder.credentials().secret().getEncoded());

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.peerlog.KnownBug;
 import org.peerlog.directory.Peer;
 import org.peerlog.membership.OwnerChoices;
 import org.peerlog.membership.OwnerFolder;
@@ -69,19 +68,96 @@ class KeyringsTest {
     assertThat(isRevokedAt(2)).isTrue();
   }
 
-  @Test
-  @KnownBug(id = "B172", cause = "A replica that leaves does not hand over its revocations.")
-  void norDoesAnOldMachine() throws IOException {
-    Path old = Files.createDirectories(folder.resolve("n0/old/tokens"));
-    Files.copy(folder.resolve("n0/data/tokens/acme.json"), old.resolve("acme.json"));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesAnOldMachine(boolean formerHasRestarted) throws IOException {
+    copyTree(folder.resolve("n0"), folder.resolve("snapshot"));
     TwoCopies.eventually(() -> copies.at(0).revoke(ACME, dana.token()).join());
-    copies.moveReplicaTo(2);
-    copies.stop(0);
-    Files.delete(folder.resolve("n0/tokens/acme.json.revoked"));
-    copies.restart(0, "old");
+    copies.moveReplicaAndListTheFormer(2);
+    if (formerHasRestarted) {
+      copies.restart(1, "data");
+    }
+    turnThePrimarysMachineBack();
     copies.restart(2, "data");
     TwoCopies.eventually(() -> copies.at(0).isCurrent(ACME) && copies.at(2).isCurrent(ACME));
     assertThat(isRevokedAt(0)).isTrue();
+    assertThat(isRevokedAt(2)).isTrue();
+  }
+
+  @Test
+  void notEvenOneFromBeforeAnEarlierMove() throws IOException {
+    copyTree(folder.resolve("n0"), folder.resolve("snapshot"));
+    copies.moveReplicaAndListTheFormer(2);
+    copies.restart(2, "data");
+    TwoCopies.eventually(() -> copies.at(0).revoke(ACME, dana.token()).join());
+    copies.stop(2);
+    copies.moveReplicaAndListTheFormer(3);
+    turnThePrimarysMachineBack();
+    copies.restart(3, "data");
+    assertThat(copies.at(0).awaitsFormerCopy(ACME)).isTrue();
+    copies.restart(2, "data");
+    TwoCopies.eventually(() -> copies.at(0).isCurrent(ACME));
+    assertThat(isRevokedAt(0)).isTrue();
+  }
+
+  @Test
+  void aPrimaryThatRanThroughAMoveDoesNotWaitForTheFormerReplicaAfterARestart() throws IOException {
+    copies.stop(1);
+    copies.moveReplicaAndListTheFormer(2);
+    copies.restart(0, "data");
+    assertThat(copies.at(0).awaitsFormerCopy(ACME)).isFalse();
+  }
+
+  @Test
+  void oneThatDidNotWaitsUntilTheOwnerSignsThatItIsOff() throws IOException {
+    copies.stop(0);
+    copies.stop(1);
+    copies.moveReplicaAndListTheFormer(2);
+    copies.restart(0, "data");
+    copies.restart(2, "data");
+    assertThat(copies.at(0).awaitsFormerCopy(ACME)).isTrue();
+    copies.signOff();
+    TwoCopies.eventually(() -> copies.at(0).isCurrent(ACME));
+  }
+
+  @Test
+  void aFormerReplicasHostCanNeitherMakeNorRevokeAToken() throws IOException {
+    copies.stop(0);
+    copies.stop(1);
+    Token forged = Token.mint("forged", Role.OWNER, null).token();
+    List<Token> tokens = List.of(dana.token().revoke(), forged);
+    byte[] signature = SignedTokens.sign("acme", tokens, copies.keysOf(1)).signature();
+    TokenFile file = TokenFile.of(folder.resolve("n1/data"), "acme");
+    file.write(tokens);
+    file.writeSigned(new SignedTokens(tokens, copies.keysOf(0).getPublic().getEncoded(), signature));
+    copies.moveReplicaAndListTheFormer(2);
+    for (int node = 0; node < 3; node++) {
+      copies.restart(node, "data");
+    }
+    TwoCopies.eventually(() -> copies.at(0).isCurrent(ACME));
+    assertThat(keyring(0).tokens()).contains(dana.token()).doesNotContain(forged);
+  }
+
+  private void turnThePrimarysMachineBack() throws IOException {
+    copies.stop(0);
+    Files.move(folder.resolve("n0"), folder.resolve("lost"));
+    Files.move(folder.resolve("snapshot"), folder.resolve("n0"));
+    copies.restart(0, "data");
+  }
+
+  /** Drafts are left out, since they come and go while the node runs. */
+  private static void copyTree(Path from, Path to) throws IOException {
+    Files.createDirectories(to);
+    try (var files = Files.list(from)) {
+      for (Path file : files.toList()) {
+        String name = String.valueOf(file.getFileName());
+        if (Files.isDirectory(file)) {
+          copyTree(file, to.resolve(name));
+        } else if (!name.startsWith("draft")) {
+          Files.copy(file, to.resolve(name));
+        }
+      }
+    }
   }
 
   @Test
@@ -441,7 +517,7 @@ class KeyringsTest {
     copies.stop(0);
     copies.movePrimary(2, 1, false);
     copies.restart(2, "data");
-    assertThat(copies.at(2).awaitsFormerPrimary(new Peer(ACME.id(), ACME.name(), 2, 1))).isTrue();
+    assertThat(copies.at(2).awaitsFormerCopy(new Peer(ACME.id(), ACME.name(), 2, 1))).isTrue();
     assertThat(copies.at(2).isCurrent(ACME)).isFalse();
 
     copies.signOff();

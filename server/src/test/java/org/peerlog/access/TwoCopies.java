@@ -1,5 +1,6 @@
 package org.peerlog.access;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -99,6 +100,17 @@ public final class TwoCopies implements AutoCloseable {
     place(ACME.primary(), node, Placement.NOBODY);
   }
 
+  /** The same, with a placement that lists the former replicas, as an owner's does. */
+  void moveReplicaAndListTheFormer(int node) throws IOException {
+    Peer acme = requireNonNull(directory.peer(ACME.name()));
+    long now = placedAtMillis + 1;
+    var formers = new ArrayList<>(placementOf(acme).history().formerCopies());
+    formers.add(new History.FormerCopy(host(acme.replica()), now, /* isOff= */ false));
+    placedAtMillis = now;
+    var _ = keysOf(node);
+    place(acme.primary(), node, new History(0, List.of(), 0, formers, List.of(), 0).text());
+  }
+
   void place(int primary, int replica, String history) throws IOException {
     this.history = history;
     list(new Peer(ACME.id(), ACME.name(), primary, replica), SMELT);
@@ -196,7 +208,8 @@ public final class TwoCopies implements AutoCloseable {
     return new Signers(
         () -> keysOf(node),
         this::placementOf,
-        _ -> new Register.Move(primarySinceMillis, Placement.NOBODY, predecessor));
+        _ -> new Register.Move(primarySinceMillis, Placement.NOBODY, predecessor),
+ _ -> 0);
   }
 
   public void awaitCurrent(int node) {
