@@ -44,9 +44,9 @@ final class FormerReplicas {
         .toList();
   }
 
-  /** What it sent is on disk. */
-  void answered(String key) {
-    answered.add(key);
+  /** What it sent is on disk. Returns whether that is its first answer. */
+  boolean answered(String key) {
+    return answered.add(key);
   }
 
   /**

@@ -1,7 +1,5 @@
 package org.peerlog.access;
 
-import org.peerlog.directory.Moves;
-import java.util.LinkedHashSet;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
@@ -12,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,8 +22,10 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
+import org.peerlog.directory.Moves;
 import org.peerlog.directory.Peer;
 import org.peerlog.process.Failures;
 import org.peerlog.transport.LinkNews;
@@ -53,6 +54,9 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   private static final Duration OFFER_AGAIN = Duration.ofSeconds(1);
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
+  /** A node keeps one list of a peer for each time that its tokens were dropped. */
+  private static final int MOST_LEFT_LISTS = 16;
+
   private final int node;
   private final Supplier<Directory> directory;
   private final Links links;
@@ -74,6 +78,9 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("tokens").daemon().factory());
+
+  /** Read when they are first wanted, and again after each directory. */
+  private volatile @Nullable LeftLists leftLists;
 
   /** This node's public key, as that thread last saw it. */
   private byte[] signingKey = new byte[0];
@@ -126,7 +133,12 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
 
     volatile Moves moves = Moves.NONE;
 
-    Exchange(Text peer, Term term, Keyring keyring, @Nullable Takeover takeover, @Nullable FormerReplicas formerReplicas) {
+    Exchange(
+        Text peer,
+        Term term,
+        Keyring keyring,
+        @Nullable Takeover takeover,
+        @Nullable FormerReplicas formerReplicas) {
       this.formerReplicas = formerReplicas;
       this.peer = peer;
       this.term = term;
@@ -167,6 +179,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
    */
   public synchronized void follow(Directory current) throws IOException {
     List<Peer> here = current.peers().stream().filter(peer -> peer.livesOn(node)).toList();
+    leftLists = null;
     hosted.retainAll(here.stream().map(Peer::name).collect(toSet()));
     for (Peer peer : here) {
       Placement placement = signers.placements().apply(peer);
@@ -176,9 +189,9 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
         begin(peer, placement, term, last);
       }
       Exchange exchange = exchange(peer);
-        exchange.placedAtMillis = placement.signedAtMillis();
-        exchange.moves = movesOf(peer, placement);
-        later(() -> saveWhoIsHeard(exchange));
+      exchange.placedAtMillis = placement.signedAtMillis();
+      exchange.moves = movesOf(peer, placement);
+      later(() -> saveWhoIsHeard(exchange));
     }
   }
 
@@ -192,7 +205,10 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
         exchange.formerReplicas.save(exchange.moves, exchange.heardFromPartner);
       }
     } catch (IOException e) {
-      LOG.warn("{}: former replicas will be asked again after a restart: {}", exchange.peer, e.toString());
+      LOG.warn(
+          "{}: former replicas will be asked again after a restart: {}",
+          exchange.peer,
+          e.toString());
     }
   }
 
@@ -433,7 +449,10 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
       } else if (byPeer.get(peer.name()) instanceof Exchange exchange
           && exchange.takeover != null
           && message.question() == exchange.takeover.question()) {
-        boolean wasReplica = takeOwnList(exchange, now.keyOf(from), message.list());
+        List<SignedTokens> lists = Stream.ofNullable(message.list()).toList();
+        boolean wasReplica =
+            awaitedReplicas(exchange).contains(now.keyOf(from))
+                && takeOwnLists(exchange, now.keyOf(from), lists);
         if (exchange.takeover.takeAnswer(now.keyOf(from), message.hashes()) || wasReplica) {
           offerAfresh(exchange);
           List<Token> own = exchange.keyring.tokens();
@@ -447,18 +466,83 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     }
   }
 
-  /** Returns whether that is a former replica whose answer was awaited. */
-  private static boolean takeOwnList(Exchange exchange, String key, @Nullable SignedTokens list)
+  /**
+   * For a node that has been dismissed: the lists that the node with this key had signed for it.
+   * Null until they have been read. It does not block.
+   */
+  public byte @Nullable [] farewell(String key) {
+    if (leftLists instanceof LeftLists lists) {
+      return lists.encodeFor(key);
+    }
+    news.tell(NOBODY, "farewell", Keyrings::readLeftLists);
+    return null;
+  }
+
+  private synchronized void readLeftLists() {
+    try {
+      leftLists = LeftLists.read(data);
+    } catch (IOException e) {
+      LOG.error("can't read the tokens that this node held: {}", e.toString());
+    }
+  }
+
+  /**
+   * Takes the {@link #farewell} of a machine that the directory no longer lists.
+   *
+   * @param then runs once it has been taken
+   */
+  public void departed(String key, byte[] farewell, Runnable then) {
+    if (byPeer.values().stream().noneMatch(exchange -> hasLeft(exchange, key))) {
+      then.run();
+      return;
+    }
+    news.tell(
+        NOBODY,
+        "departed " + key,
+        _ -> {
+          takeLeftLists(key, farewell);
+          then.run();
+        });
+  }
+
+  private void takeLeftLists(String key, byte[] farewell) {
+    try {
+      List<LeftLists.Left> all = LeftLists.decode(farewell).lists();
+      for (Exchange exchange : byPeer.values()) {
+        List<SignedTokens> lists =
+            all.stream()
+                .filter(left -> left.peer().equals(exchange.peer.toString()))
+                .map(LeftLists.Left::list)
+                .limit(MOST_LEFT_LISTS)
+                .toList();
+        if (takeOwnLists(exchange, key, lists)) {
+          offerAfresh(exchange);
+        }
+      }
+    } catch (IOException | MalformedException e) {
+      LOG.warn("can't take the tokens that a dismissed node held: {}", e.toString());
+    }
+  }
+
+  private static boolean hasLeft(Exchange exchange, String key) {
+    return exchange.formerReplicas != null
+        && exchange.moves.formerCopies().stream()
+            .anyMatch(copy -> !copy.isOff() && copy.key().equals(key));
+  }
+
+  /** From a former replica. Returns whether anything has changed. */
+  private static boolean takeOwnLists(Exchange exchange, String key, List<SignedTokens> lists)
       throws IOException {
-    if (exchange.formerReplicas == null || !awaitedReplicas(exchange).contains(key)) {
+    if (exchange.formerReplicas == null || !hasLeft(exchange, key)) {
       return false;
     }
-    if (list != null
-        && list.isSignedByOneOf(List.of(exchange.term.primaryKey), exchange.subject())) {
-      exchange.keyring.merge(list.tokens());
+    List<Token> before = exchange.keyring.tokens();
+    for (SignedTokens list : lists) {
+      if (list.isSignedByOneOf(List.of(exchange.term.primaryKey), exchange.subject())) {
+        exchange.keyring.merge(list.tokens());
+      }
     }
-    exchange.formerReplicas.answered(key);
-    return true;
+    return exchange.formerReplicas.answered(key) || !before.equals(exchange.keyring.tokens());
   }
 
   /** This node may have restarted since the peer left it. */
@@ -482,10 +566,23 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
 
   /** Whether this is a primary that has yet to hear from a former copy which tokens are revoked. */
   public boolean awaitsFormerCopy(Peer peer) {
-    return !awaitedNodes(exchange(peer), peer).isEmpty();
+    return awaitsFormerCopy(exchange(peer), peer);
   }
 
-  /** A machine that the directory no longer lists can't be asked, and counts as lost. */
+  /**
+   * A former replica that the directory no longer lists gives its list back when it says that it
+   * has stopped. Only the peer's copies can tell that its key is just an old one of the present
+   * replica's, so the wait ends once they are in step.
+   */
+  private boolean awaitsFormerCopy(Exchange exchange, Peer peer) {
+    List<String> replicas = awaitedReplicas(exchange);
+    return !awaitedNodes(exchange, peer).isEmpty()
+        || exchange.moves.formerCopies().stream()
+            .filter(copy -> replicas.contains(copy.key()))
+            .anyMatch(copy -> copy.leftAtMillis() > signers.inStepAtMillis().applyAsLong(peer));
+  }
+
+  /** A machine that the directory no longer lists can't be asked. */
   private List<Integer> awaitedNodes(Exchange exchange, Peer peer) {
     var keys = new LinkedHashSet<>(awaitedReplicas(exchange));
     if (exchange.takeover != null && !exchange.takeover.formerPrimaries().isEmpty()) {
@@ -525,8 +622,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
         if (message.isFromPrimary()) {
           return; // A reply would tell it that its revocation is safe here.
         }
-        if (!awaitedNodes(exchange, peer).isEmpty()
-            && !isInDoubt(exchange, exchange.takeover, list)) {
+        if (awaitsFormerCopy(exchange, peer) && !isInDoubt(exchange, exchange.takeover, list)) {
           return; // The replica's list may lack a revocation. It will be offered again.
         }
         takeBack(exchange, exchange.takeover, list);

@@ -16,7 +16,8 @@ import org.peerlog.value.Text;
  * @param hashes of the tokens that have been revoked; null in the question
  * @param list the asker's own, if the former copy was its replica
  */
-record Revocations(Text peer, long question, @Nullable List<String> hashes, @Nullable SignedTokens list) {
+record Revocations(
+    Text peer, long question, @Nullable List<String> hashes, @Nullable SignedTokens list) {
   /** In the place of a {@link KeyringMessage}'s format. */
   private static final int KIND = 'R';
 
@@ -51,6 +52,7 @@ record Revocations(Text peer, long question, @Nullable List<String> hashes, @Nul
     for (int left = in.getInt(Keyring.MOST_KEPT); left > 0; left--) {
       hashes.add(in.getString(Token.HASH_DIGITS));
     }
-    return new Revocations(peer, question, hashes, in.remaining() == 0 ? null : SignedTokens.decode(in));
+    return new Revocations(
+        peer, question, hashes, in.remaining() == 0 ? null : SignedTokens.decode(in));
   }
 }

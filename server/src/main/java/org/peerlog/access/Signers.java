@@ -1,9 +1,9 @@
 package org.peerlog.access;
 
-import java.util.function.ToLongFunction;
 import java.security.KeyPair;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.peerlog.directory.Peer;
 import org.peerlog.trust.Placement;
 import org.peerlog.trust.Register;
@@ -21,4 +21,4 @@ public record Signers(
     Supplier<KeyPair> node,
     Function<Peer, Placement> placements,
     Function<Peer, Register.Move> moves,
- ToLongFunction<Peer> inStepAtMillis) {}
+    ToLongFunction<Peer> inStepAtMillis) {}

@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.file.Durable;
 import org.peerlog.trust.Keys;
@@ -29,6 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class TokenFile {
   private static final Logger LOG = LoggerFactory.getLogger(TokenFile.class);
+  private static final String SIGNED = ".signed";
   private static final JsonMapper JSON =
       JsonMapper.builder()
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
@@ -53,6 +55,22 @@ public final class TokenFile {
   /** The file for {@code peer} under a node's folder, or under its data folder. */
   public static TokenFile of(Path folder, String peer) {
     return new TokenFile(folder.resolve("tokens").resolve(peer + ".json"));
+  }
+
+  /** Those under a data folder that have a primary's list beside them. */
+  static List<TokenFile> withSignedLists(Path data) {
+    Path folder = data.resolve("tokens");
+    return Stream.ofNullable(folder.toFile().list())
+        .flatMap(Stream::of)
+        .filter(name -> name.contains(".json") && name.endsWith(SIGNED))
+        .map(name -> name.substring(0, name.length() - SIGNED.length()))
+        .map(name -> new TokenFile(folder.resolve(name)))
+        .toList();
+  }
+
+  String peer() {
+    String name = String.valueOf(path.getFileName());
+    return name.substring(0, name.lastIndexOf(".json"));
   }
 
   /** Once an owner has dropped a peer's tokens, those that it makes have a file of their own. */
@@ -163,7 +181,7 @@ public final class TokenFile {
   }
 
   private Path signedPath() {
-    return path.resolveSibling(path.getFileName() + ".signed");
+    return path.resolveSibling(path.getFileName() + SIGNED);
   }
 
   private static void replace(Path file, byte[] bytes) throws IOException {

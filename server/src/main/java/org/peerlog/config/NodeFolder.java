@@ -1,6 +1,5 @@
 package org.peerlog.config;
 
-import java.util.function.BiConsumer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
@@ -8,7 +7,9 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.peerlog.directory.Directory;
@@ -52,7 +53,7 @@ public final class NodeFolder implements Supplier<Directory> {
   private final FileWatch certificateWatch;
   private volatile SignedDirectory signed;
   private volatile Credentials credentials;
-  private volatile Supplier<byte[]> farewell = () -> new byte[0];
+  private volatile Function<String, byte[]> farewell = _ -> new byte[0];
 
   /** What this node acts on: the signed directory, less the peers that it has been relieved of. */
   private volatile Directory inUse;
@@ -204,7 +205,8 @@ public final class NodeFolder implements Supplier<Directory> {
 
   /**
    * Listeners get the fingerprint of a key that the directory no longer lists, whose holder has
-   * said that it serves no more, and its {@link #farewell}. They may be told again and again, and must not block.
+   * said that it serves no more, and its {@link #farewell}. They may be told again and again, and
+   * must not block.
    */
   public void onDeparture(BiConsumer<String, byte[]> listener) {
     departureListeners.add(listener);
@@ -215,13 +217,15 @@ public final class NodeFolder implements Supplier<Directory> {
     departureListeners.forEach(listener -> listener.accept(key, itsFarewell));
   }
 
-  /** What this node tells the others once it {@link #hasStoppedServing}. It may be empty. */
-  public byte[] farewell() {
-    return farewell.get();
+  /**
+   * What this node tells the holder of a key once it {@link #hasStoppedServing}. It may be empty.
+   */
+  public byte[] farewell(String key) {
+    return farewell.apply(key);
   }
 
   /** The source must not block. */
-  public void setFarewell(Supplier<byte[]> source) {
+  public void setFarewell(Function<String, byte[]> source) {
     farewell = source;
   }
 

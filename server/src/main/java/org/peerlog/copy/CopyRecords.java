@@ -1,7 +1,5 @@
 package org.peerlog.copy;
 
-import java.util.HashMap;
-import org.peerlog.replication.Reach;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 
@@ -12,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,6 +22,7 @@ import org.peerlog.replication.CopyRecord;
 import org.peerlog.replication.CopyRecord.Meeting;
 import org.peerlog.replication.Machine;
 import org.peerlog.replication.Position;
+import org.peerlog.replication.Reach;
 import org.peerlog.replication.Standing;
 import org.peerlog.store.StoreFailedException;
 import org.slf4j.Logger;
@@ -96,7 +96,7 @@ final class CopyRecords {
                 record.lastMeeting().placedAtMillis(),
                 record.lastMeeting().key(),
                 record.lastMeeting().serial(),
- text(record.handedOver()))
+                text(record.handedOver()))
             .map(String::valueOf)
             .collect(joining(":")));
     String name = HostedCopy.nameOf(peer);

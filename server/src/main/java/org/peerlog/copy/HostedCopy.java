@@ -1,7 +1,5 @@
 package org.peerlog.copy;
 
-import org.peerlog.replication.Reach;
-import org.peerlog.replication.Farewell;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -21,8 +19,10 @@ import org.peerlog.replication.Assignment;
 import org.peerlog.replication.CopyRecord;
 import org.peerlog.replication.CopyRole;
 import org.peerlog.replication.CopyState;
+import org.peerlog.replication.Farewell;
 import org.peerlog.replication.Handover;
 import org.peerlog.replication.Pins;
+import org.peerlog.replication.Reach;
 import org.peerlog.replication.ReplicationLimits;
 import org.peerlog.replication.Replicator;
 import org.peerlog.replication.ReplicatorHost;

@@ -1,6 +1,7 @@
 package org.peerlog.directory;
 
 import java.util.List;
+import java.util.Map;
 
 /**
  * What a peer's owner has signed of where the peer has been. Times are those of placements.
@@ -8,12 +9,32 @@ import java.util.List;
  * @param placedAtMillis the placement in force
  * @param signedOffAtMillis the last one that vouched that every other copy was off, or 0
  * @param formerCopies the latest nodes that the peer has left, oldest first
+ * @param returned by key, when the peer left a node that was then signed off, and that it has now
+ *     come back to. This is the authority's word.
  */
-public record Moves(long placedAtMillis, long signedOffAtMillis, List<FormerCopy> formerCopies) {
+public record Moves(
+    long placedAtMillis,
+    long signedOffAtMillis,
+    List<FormerCopy> formerCopies,
+    Map<String, Long> returned) {
   public static final Moves NONE = new Moves(0, 0, List.of());
 
   public Moves {
     formerCopies = List.copyOf(formerCopies);
+    returned = Map.copyOf(returned);
+  }
+
+  public Moves(long placedAtMillis, long signedOffAtMillis, List<FormerCopy> formerCopies) {
+    this(placedAtMillis, signedOffAtMillis, formerCopies, Map.of());
+  }
+
+  /**
+   * @param leftAtMillis 0 if that node has not come back
+   */
+  public Moves withReturn(String key, long leftAtMillis) {
+    return leftAtMillis == 0
+        ? this
+        : new Moves(placedAtMillis, signedOffAtMillis, formerCopies, Map.of(key, leftAtMillis));
   }
 
   /** The same, less the former copies with these keys. */
@@ -21,7 +42,8 @@ public record Moves(long placedAtMillis, long signedOffAtMillis, List<FormerCopy
     return new Moves(
         placedAtMillis,
         signedOffAtMillis,
-        formerCopies.stream().filter(copy -> !keys.contains(copy.key())).toList());
+        formerCopies.stream().filter(copy -> !keys.contains(copy.key())).toList(),
+        returned);
   }
 
   /** Whether the placement in force vouches that only its own two nodes can be serving. */

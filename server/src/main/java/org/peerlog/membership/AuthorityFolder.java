@@ -249,6 +249,7 @@ public final class AuthorityFolder {
   private void change(UnaryOperator<Register> step) {
     locked(
         before -> {
+          removed.catchUp(before.register().removals());
           Register after = step.apply(before.register());
           if (!after.equals(before.register())) {
             keepForgottenPlacements(before.register(), after);

@@ -108,13 +108,15 @@ final class MoveRules {
       checkNothingOldIsRevived(was, next, dropsTokens);
     }
     String newcomer = added.size() == 1 ? added.getFirst() : Placement.NOBODY;
+    long leftAtMillis = leftAtMillis(was, newcomer);
     if (primary.equals(was.primary().key())) {
-      return new Register.Move(0, newcomer, Placement.NOBODY);
+      return new Register.Move(0, newcomer, Placement.NOBODY, leftAtMillis, List.of());
     }
     if (!dropsTokens && !was.names(primary) && was.names(next.replica().key())) {
       checkTokensFollow(was, next, primary, Placement.NOBODY);
     }
-    return new Register.Move(next.signedAtMillis(), newcomer, was.primary().key());
+    return new Register.Move(
+        next.signedAtMillis(), newcomer, was.primary().key(), leftAtMillis, List.of());
   }
 
   /** Neither of the peer's last two nodes stays, so none has its last writes and revocations. */
@@ -191,16 +193,45 @@ final class MoveRules {
     if (complete.isEmpty()) {
       throw keys.contains(unfilled) ? tooSoon(was, unfilled) : bothAtOnce(was.peer());
     }
+    checkNewOwnerSawTheSurvivor(was, next, keys);
     String primary = keys.getFirst();
     if (!dropsTokens(was, next) && !complete.contains(primary)) {
       checkTokensFollow(was, next, primary, unfilled);
       checkLastPrimaryWasMet(was, next, primary);
     }
     boolean primaryStays = primary.equals(was.primary().key());
+    String newcomer =
+        keys.stream().filter(key -> !complete.contains(key)).findAny().orElse(Placement.NOBODY);
     return new Register.Move(
         primaryStays ? last.primarySinceMillis() : next.signedAtMillis(),
-        keys.stream().filter(key -> !complete.contains(key)).findAny().orElse(Placement.NOBODY),
-        primaryStays ? last.formerPrimary() : was.primary().key());
+        newcomer,
+        primaryStays ? last.formerPrimary() : was.primary().key(),
+        was.names(newcomer) ? last.newcomerLeftAtMillis() : leftAtMillis(was, newcomer),
+        List.of());
+  }
+
+  /** A new owner's folder does not know that a copy is leaving, so it has checked nothing. */
+  private static void checkNewOwnerSawTheSurvivor(
+      Placement was, Placement next, List<String> keys) {
+    List<String> staying = keys.stream().filter(was::names).toList();
+    if (!next.ownerKey().equals(was.ownerKey())
+        && staying.size() == 1
+        && next.history().completeCopies().stream()
+            .noneMatch(copy -> staying.contains(copy.key()))) {
+      throw tooSoon(was, staying.getFirst());
+    }
+  }
+
+  /**
+   * See {@link Register.Move#newcomerLeftAtMillis}. A copy that was not signed off either heard
+   * that it had left, or held up every write since.
+   */
+  private static long leftAtMillis(Placement was, String newcomer) {
+    return was.history().formerCopies().stream()
+        .filter(copy -> copy.isOff() && copy.host().key().equals(newcomer))
+        .mapToLong(History.FormerCopy::leftAtMillis)
+        .max()
+        .orElse(0);
   }
 
   /** The survivor would write without waiting for a node that may be serving. */

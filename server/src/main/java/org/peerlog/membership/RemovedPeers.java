@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.peerlog.config.ConfigException;
 import org.peerlog.config.TextFiles;
 import org.peerlog.trust.Placement;
+import org.peerlog.trust.Removal;
 
 /**
  * The last placement of each peer that was removed. Nodes remember a peer's owner for ever, and
@@ -24,6 +25,17 @@ record RemovedPeers(Path folder) {
       save(keys, String.join("\n", neverHeld));
     }
     save(fileOf(last.peer()), last.text());
+  }
+
+  /** The folder may be from a backup that is older than a removal. */
+  void catchUp(List<Removal> removals) {
+    for (Removal removal : removals) {
+      Placement last = removal.last();
+      Path file = fileOf(last.peer());
+      if (!Files.exists(file) || !TextFiles.read(file).equals(last.text())) {
+        add(last, removal.neverHeld());
+      }
+    }
   }
 
   private static void save(Path file, String text) {

@@ -1,6 +1,5 @@
 package org.peerlog.node;
 
-import org.peerlog.replication.Farewell;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -154,7 +153,7 @@ public final class Node implements AutoCloseable {
             () -> folder.credentials().keys(),
             peer -> folder.signedDirectory().register().placement(peer.name().toString()),
             peer -> folder.signedDirectory().register().move(peer.name().toString()),
- copies::inStepAtMillis);
+            copies::inStepAtMillis);
     Keyrings keyrings =
         own(new Keyrings(id, () -> agreed, signers, mesh.links(Lane.ACCESS), folder.root(), data));
     var secret = new ByteWriter(64).putBytes(folder.credentials().secret().getEncoded());
@@ -192,8 +191,9 @@ public final class Node implements AutoCloseable {
     mesh.listen(Lane.QUERY, workers);
     folder.onDirectoryChange(_ -> follow(keyrings, copies));
     folder.onCredentialsChange(() -> hostAddedPeers(keyrings, copies));
-    folder.onDeparture((key, farewell) -> copies.departed(key, Farewell.decode(farewell)));
-    folder.setFarewell(() -> copies.farewell().encode());
+    var farewells = new Farewells(copies, keyrings);
+    folder.onDeparture(farewells::read);
+    folder.setFarewell(farewells::write);
     disclosures.begin(
         folder.get().peers().stream().filter(peer -> peer.livesOn(id)).map(Peer::name).toList());
     mesh.start();

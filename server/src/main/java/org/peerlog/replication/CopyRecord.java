@@ -8,8 +8,8 @@ import java.util.List;
  * @param firstKey see {@link Machine#firstKey}
  * @param others every other machine that may be serving the peer, as far as this one knows
  * @param settledAtMillis a placement under which no former copy could still be serving, or 0
- * @param handedOver how far the copies that have left had come, this one included. It
- *     is kept until the two present copies are in step, since only one disk may have it till then.
+ * @param handedOver how far the copies that have left had come, this one included. It is kept until
+ *     the two present copies are in step, since only one disk may have it till then.
  * @param inStepAtMillis a placement under which the two copies were in step while a former one was
  *     still to answer, or 0
  * @param endsInOthersWrite whether another machine made the last write that this copy secured

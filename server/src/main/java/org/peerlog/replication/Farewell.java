@@ -15,6 +15,8 @@ public final class Farewell {
   /** From a machine that has not finished reading its stores. */
   public static final Farewell UNKNOWN = new Farewell(null);
 
+  private static final int MOST_PEERS = 4096;
+
   /** A peer that has had writes, and whose store is gone, is listed with no mark. */
   private final @Nullable Map<String, Reach> byPeer;
 
@@ -26,7 +28,7 @@ public final class Farewell {
    * @param byPeer each peer that has had a write on this machine
    */
   public static Farewell of(Map<String, Reach> byPeer) {
-    return new Farewell(new TreeMap<>(byPeer));
+    return byPeer.size() > MOST_PEERS ? UNKNOWN : new Farewell(new TreeMap<>(byPeer));
   }
 
   /** Null if the machine can't say. */
@@ -59,7 +61,7 @@ public final class Farewell {
     }
     var in = new ByteReader(bytes);
     var byPeer = new TreeMap<String, Reach>();
-    for (int left = in.getCount(); left > 0; left--) {
+    for (int left = in.getInt(MOST_PEERS); left > 0; left--) {
       byPeer.put(in.getString(), ReplicationFrame.reach(in));
     }
     return new Farewell(byPeer);

@@ -21,8 +21,8 @@ import org.peerlog.value.MalformedException;
  * machine on the list came under this placement or an earlier one.
  *
  * <p>A machine that leaves takes one of the peer's two disks with it. So it also hands over its
- * {@link Reach}, and two copies of which neither is serving open no epoch until each such
- * machine has done that and their log covers it, or the owner has signed that it is off.
+ * {@link Reach}, and two copies of which neither is serving open no epoch until each such machine
+ * has done that and their log covers it, or the owner has signed that it is off.
  */
 final class Holders {
   /** The longest list that a frame may carry. */
@@ -47,6 +47,12 @@ final class Holders {
     record = saved != null ? saved : inferred(host.assignment(), host.key(), store);
     if (saved == null && host.recordFromBeforeRemoval() instanceof CopyRecord earlier) {
       recall(earlier);
+    }
+    // The record of a copy that was off when it left has no note of that.
+    long leftAtMillis = moves().returned().getOrDefault(host.key(), 0L);
+    if (record.standing() == Standing.WRITTEN
+        && record.lastMeeting().placedAtMillis() < leftAtMillis) {
+      record = record.with(Standing.LEFT);
     }
   }
 

@@ -213,7 +213,8 @@ public abstract sealed class Replicator permits Primary, Replica {
 
   /** A serving copy has all that the former one knew, and need not take its word. */
   private void stopped(Vacated news) {
-    holders.stopped(news.machine(), news.others(), serving ? Reach.of(epochs.known()) : news.reach());
+    holders.stopped(
+        news.machine(), news.others(), serving ? Reach.of(epochs.known()) : news.reach());
   }
 
   private void vacated(Vacated news) {

@@ -33,11 +33,14 @@ public record Register(
     List<Peer> peers,
     Map<String, Placement> placements,
     Map<String, Move> moves,
-    List<Dismissal> dismissals) {
+    List<Dismissal> dismissals,
+    List<Removal> removals) {
   public static final Register EMPTY =
-      new Register(0, 0, 0, List.of(), List.of(), Map.of(), Map.of(), List.of());
+      new Register(0, 0, 0, List.of(), List.of(), Map.of(), Map.of(), List.of(), List.of());
 
   private static final int MOST_DISMISSALS = 2048;
+
+  private static final int MOST_REMOVALS = 128;
 
   private static final String ADDED_PEERS = "added-peers";
   private static final String HEADING = "peerlog-directory 3";
@@ -69,11 +72,17 @@ public record Register(
    *     since it came, or {@link Placement#NOBODY}
    * @param formerPrimary the key of the primary that was in force before the present one, or {@link
    *     Placement#NOBODY} if that is not known
+   * @param newcomerLeftAtMillis if the newcomer has held the peer before and was signed off, the
+   *     placement that took the peer from it; otherwise 0. It may never have heard of that.
    * @param neverHeld the keys that the placement lists as former copies, though no placement that
    *     named them was in force
    */
   public record Move(
-      long primarySinceMillis, String newcomer, String formerPrimary, List<String> neverHeld) {
+      long primarySinceMillis,
+      String newcomer,
+      String formerPrimary,
+      long newcomerLeftAtMillis,
+      List<String> neverHeld) {
     public static final Move NONE = new Move(0, Placement.NOBODY, Placement.NOBODY);
 
     public Move {
@@ -81,11 +90,11 @@ public record Register(
     }
 
     public Move(long primarySinceMillis, String newcomer, String formerPrimary) {
-      this(primarySinceMillis, newcomer, formerPrimary, List.of());
+      this(primarySinceMillis, newcomer, formerPrimary, 0, List.of());
     }
 
     public Move withNeverHeld(List<String> keys) {
-      return new Move(primarySinceMillis, newcomer, formerPrimary, keys);
+      return new Move(primarySinceMillis, newcomer, formerPrimary, newcomerLeftAtMillis, keys);
     }
   }
 
@@ -95,6 +104,7 @@ public record Register(
     placements = Map.copyOf(placements);
     moves = Map.copyOf(moves);
     dismissals = List.copyOf(dismissals);
+    removals = List.copyOf(removals);
   }
 
   public Optional<Node> node(String name) {
@@ -121,13 +131,18 @@ public record Register(
 
   /** Where a listed peer has really been. */
   public Moves movesOf(String peer) {
-    return placement(peer).moves().without(move(peer).neverHeld);
+    Move move = move(peer);
+    return placement(peer)
+        .moves()
+        .without(move.neverHeld)
+        .withReturn(move.newcomer, move.newcomerLeftAtMillis);
   }
 
   public Register withMove(String peer, Move move) {
     var changed = new HashMap<>(moves);
     changed.compute(peer, (_, _) -> move.equals(Move.NONE) ? null : move);
-    return new Register(serial, nextNode, nextPeer, nodes, peers, placements, changed, dismissals);
+    return new Register(
+        serial, nextNode, nextPeer, nodes, peers, placements, changed, dismissals, removals);
   }
 
   public boolean listsKey(String key) {
@@ -148,7 +163,8 @@ public record Register(
             .filter(dismissal -> !listsKey(dismissal.key()))
             .toList();
     List<Dismissal> latest = all.subList(Math.max(0, all.size() - MOST_DISMISSALS), all.size());
-    return new Register(serial, nextNode, nextPeer, nodes, peers, placements, moves, latest);
+    return new Register(
+        serial, nextNode, nextPeer, nodes, peers, placements, moves, latest, removals);
   }
 
   public List<String> peersOn(int node) {
@@ -172,14 +188,16 @@ public record Register(
         peers,
         placements,
         moves,
-        dismissals);
+        dismissals,
+        removals);
   }
 
   /** See {@link Node#addedPeers}. */
   public Register withAddedPeers(Function<Node, List<String>> added) {
     List<Node> changed =
         nodes.stream().map(node -> new Node(node.address, node.key, added.apply(node))).toList();
-    return new Register(serial, nextNode, nextPeer, changed, peers, placements, moves, dismissals);
+    return new Register(
+        serial, nextNode, nextPeer, changed, peers, placements, moves, dismissals, removals);
   }
 
   /** Adds the peer, or changes the nodes of the one with that name. */
@@ -194,20 +212,34 @@ public record Register(
     var signed = new HashMap<>(placements);
     signed.put(name, placement);
     return new Register(
-        serial, nextNode, Math.max(nextPeer, id + 1), nodes, changed, signed, moves, dismissals);
+        serial,
+        nextNode,
+        Math.max(nextPeer, id + 1),
+        nodes,
+        changed,
+        signed,
+        moves,
+        dismissals,
+        removals);
   }
 
   public Register without(Node node) {
     List<Node> rest = nodes.stream().filter(other -> !other.equals(node)).toList();
-    return new Register(serial, nextNode, nextPeer, rest, peers, placements, moves, dismissals);
+    return new Register(
+        serial, nextNode, nextPeer, rest, peers, placements, moves, dismissals, removals);
   }
 
   public Register without(Peer peer) {
     List<Peer> rest = peers.stream().filter(other -> !other.equals(peer)).toList();
     var signed = new HashMap<>(placements);
     signed.remove(peer.name().toString());
-    return new Register(serial, nextNode, nextPeer, nodes, rest, signed, moves, dismissals)
-        .withMove(peer.name().toString(), Move.NONE);
+    String name = peer.name().toString();
+    var all = new ArrayList<>(removals);
+    all.removeIf(earlier -> earlier.last().peer().equals(name));
+    all.add(new Removal(placement(name), move(name).neverHeld));
+    List<Removal> latest = all.subList(Math.max(0, all.size() - MOST_REMOVALS), all.size());
+    return new Register(serial, nextNode, nextPeer, nodes, rest, signed, moves, dismissals, latest)
+        .withMove(name, Move.NONE);
   }
 
   /**
@@ -250,7 +282,7 @@ public record Register(
 
   Register withNextSerial() {
     return new Register(
-        serial + 1, nextNode, nextPeer, nodes, peers, placements, moves, dismissals);
+        serial + 1, nextNode, nextPeer, nodes, peers, placements, moves, dismissals, removals);
   }
 
   Directory directory() {
@@ -286,12 +318,14 @@ public record Register(
       if (!move.equals(Move.NONE)) {
         text.append(" " + move.primarySinceMillis + " " + move.newcomer + " " + move.formerPrimary);
       }
-      if (!move.neverHeld.isEmpty()) {
-        text.append(" " + String.join(",", move.neverHeld));
+      if (move.newcomerLeftAtMillis > 0 || !move.neverHeld.isEmpty()) {
+        text.append(" " + move.newcomerLeftAtMillis);
+        move.neverHeld.forEach(key -> text.append(" " + key));
       }
       text.append("\n");
     }
     dismissals.forEach(dismissal -> text.append(dismissal.line()));
+    removals.forEach(removal -> text.append(removal.line()));
     return text.toString();
   }
 
@@ -314,7 +348,12 @@ public record Register(
     var placements = new HashMap<String, Placement>();
     var moves = new HashMap<String, Move>();
     var dismissals = new ArrayList<Dismissal>();
+    var removals = new ArrayList<Removal>();
     for (String[] words : lines.subList(3, lines.size())) {
+      if (words[0].equals(Removal.WORD)) {
+        removals.add(Removal.parse(words));
+        continue;
+      }
       if (words[0].equals(Dismissal.WORD)) {
         dismissals.add(Dismissal.parse(words));
         continue;
@@ -346,8 +385,11 @@ public record Register(
                 name, words[5], signedAt, primary.host(), replica.host(), words[7], words[8]));
         if (words.length > 9) {
           String formerPrimary = words.length > 11 ? words[11] : Placement.NOBODY;
-          List<String> neverHeld = words.length > 12 ? List.of(words[12].split(",", -1)) : List.of();
-          moves.put(name, new Move(Long.parseLong(words[9]), words[10], formerPrimary, neverHeld));
+          long leftAt = words.length > 12 ? Long.parseLong(words[12]) : 0;
+          List<String> neverHeld = Stream.of(words).skip(13).toList();
+          moves.put(
+              name,
+              new Move(Long.parseLong(words[9]), words[10], formerPrimary, leftAt, neverHeld));
         }
       }
     }
@@ -360,7 +402,8 @@ public record Register(
         List.copyOf(peers.values()),
         placements,
         moves,
-        dismissals);
+        dismissals,
+        removals);
   }
 
   private static <K, V> void putOnce(Map<K, V> map, K key, V value) {

@@ -101,6 +101,26 @@ class KeyringsTest {
   }
 
   @Test
+  void norOneWhoseFormerReplicaHasBeenDismissed() throws IOException {
+    copyTree(folder.resolve("n0"), folder.resolve("snapshot"));
+    TwoCopies.eventually(() -> copies.at(0).revoke(ACME, dana.token()).join());
+    Placement before = copies.placementOf(ACME);
+    TwoCopies.eventually(() -> copies.at(1).farewell(before.primary().key()) != null);
+    byte[] farewell = requireNonNull(copies.at(1).farewell(before.primary().key()));
+    assertThat(copies.at(1).farewell("another key")).isEmpty();
+    copies.stop(1);
+    Files.move(folder.resolve("n1"), folder.resolve("replaced"));
+    copies.moveReplicaAndListTheFormer(1);
+    turnThePrimarysMachineBack();
+    copies.restart(1, "data");
+    assertThat(copies.at(0).awaitsFormerCopy(ACME)).isTrue();
+
+    copies.at(0).departed(before.replica().key(), farewell, () -> {});
+    TwoCopies.eventually(() -> copies.at(0).isCurrent(ACME));
+    assertThat(isRevokedAt(0)).isTrue();
+  }
+
+  @Test
   void aPrimaryThatRanThroughAMoveDoesNotWaitForTheFormerReplicaAfterARestart() throws IOException {
     copies.stop(1);
     copies.moveReplicaAndListTheFormer(2);
@@ -129,7 +149,8 @@ class KeyringsTest {
     byte[] signature = SignedTokens.sign("acme", tokens, copies.keysOf(1)).signature();
     TokenFile file = TokenFile.of(folder.resolve("n1/data"), "acme");
     file.write(tokens);
-    file.writeSigned(new SignedTokens(tokens, copies.keysOf(0).getPublic().getEncoded(), signature));
+    file.writeSigned(
+        new SignedTokens(tokens, copies.keysOf(0).getPublic().getEncoded(), signature));
     copies.moveReplicaAndListTheFormer(2);
     for (int node = 0; node < 3; node++) {
       copies.restart(node, "data");

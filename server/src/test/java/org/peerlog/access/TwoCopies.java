@@ -1,6 +1,5 @@
 package org.peerlog.access;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.KeyPair;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -100,13 +100,19 @@ public final class TwoCopies implements AutoCloseable {
     place(ACME.primary(), node, Placement.NOBODY);
   }
 
-  /** The same, with a placement that lists the former replicas, as an owner's does. */
+  /**
+   * The same, with a placement that lists the former replicas. At the same node, the machine is
+   * replaced.
+   */
   void moveReplicaAndListTheFormer(int node) throws IOException {
     Peer acme = requireNonNull(directory.peer(ACME.name()));
     long now = placedAtMillis + 1;
     var formers = new ArrayList<>(placementOf(acme).history().formerCopies());
     formers.add(new History.FormerCopy(host(acme.replica()), now, /* isOff= */ false));
     placedAtMillis = now;
+    if (node == acme.replica()) {
+      keys.put(node, Keys.generate());
+    }
     var _ = keysOf(node);
     place(acme.primary(), node, new History(0, List.of(), 0, formers, List.of(), 0).text());
   }
@@ -209,7 +215,7 @@ public final class TwoCopies implements AutoCloseable {
         () -> keysOf(node),
         this::placementOf,
         _ -> new Register.Move(primarySinceMillis, Placement.NOBODY, predecessor),
- _ -> 0);
+        _ -> 0);
   }
 
   public void awaitCurrent(int node) {

@@ -1,7 +1,5 @@
 package org.peerlog.copy;
 
-import org.peerlog.replication.Reach;
-import org.peerlog.replication.Farewell;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -33,7 +31,9 @@ import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.language.error.InvalidException;
 import org.peerlog.replication.CopyState;
+import org.peerlog.replication.Farewell;
 import org.peerlog.replication.Machine;
+import org.peerlog.replication.Reach;
 import org.peerlog.replication.UnavailableException;
 import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Pin;

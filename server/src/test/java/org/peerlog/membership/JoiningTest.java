@@ -1,7 +1,5 @@
 package org.peerlog.membership;
 
-import org.peerlog.directory.FormerCopy;
-import org.peerlog.directory.Directory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -27,6 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.config.TextFiles;
+import org.peerlog.directory.Directory;
+import org.peerlog.directory.FormerCopy;
 import org.peerlog.trust.Claims;
 import org.peerlog.trust.Endpoint;
 import org.peerlog.trust.History;
@@ -371,6 +371,21 @@ class JoiningTest {
         Pem.of(new JcaX509CertificateConverter().getCertificate(asThatReleaseIssuedIt)));
     admin.removePeer("acme");
     Files.delete(folder.resolve("admin/removed/acme.txt")); // That release kept no such record.
+    Register now = admin.directory().register();
+    var withoutRemovals =
+        new Register(
+            now.serial(),
+            now.nextNode(),
+            now.nextPeer(),
+            now.nodes(),
+            now.peers(),
+            now.placements(),
+            now.moves(),
+            now.dismissals(),
+            List.of());
+    Files.writeString(
+        admin.directoryFile(),
+        admin.current().publish(withoutRemovals, admin.directory().authorities()).text());
     JoinRequest b1 = request("b1", "b1", "acme");
     JoinRequest b2 = request("b2", "b2", "acme");
     admit(false, b1, b2, request("spare", "spare", "acme"));
@@ -455,6 +470,49 @@ class JoiningTest {
     Files.writeString(file, latest);
     place("acme", "a1", "a2");
     assertThat(formerKeys()).containsExactly(key("b1"));
+  }
+
+  @Test
+  void theDirectorySaysWhenANodeThatComesBackWasLeftAndSignedOff() {
+    JoinRequest b1 = request("b1", "b1", "acme");
+    admit(false, b1);
+    Placement away =
+        new OwnerFolder(folder.resolve("acme"))
+            .place(
+                "acme", member("a1").lastRequest(), b1, new OwnerChoices(false, true, List.of()));
+    admin.place(away, false);
+    for (int i = 0; i < 2; i++) {
+      place("acme", "a1", "a2");
+      assertThat(admin.directory().register().movesOf("acme").returned())
+          .isEqualTo(Map.of(key("a2"), away.signedAtMillis()));
+    }
+  }
+
+  @Test
+  void anAuthorityThatIsRestoredKnowsWhereARemovedPeerLastWas() throws IOException {
+    admit(false, request("b1", "b1", "acme"));
+    place("acme", "a1", "b1");
+    admin.removePeer("acme");
+    Files.move(folder.resolve("admin/removed"), folder.resolve("not-in-the-backup"));
+    JoinRequest earlier = request("a2", "a2", "acme");
+    JoinRequest fresh = request("c1", "c1", "acme");
+    admit(false, earlier, fresh);
+    Placement unaware =
+        new OwnerFolder(folder.resolve("acme"))
+            .place("acme", earlier, fresh, new OwnerChoices(false, true, false, List.of()));
+    assertRefused(() -> admin.place(unaware, false), "which it had left before");
+  }
+
+  @Test
+  void aNewOwnerMovesACopyOnlyIfItHasSeenTheOneThatStays() throws IOException {
+    JoinRequest a1 = member("a1").lastRequest();
+    JoinRequest b1 = request("b1", "b1", "acme");
+    admit(false, b1);
+    var owner = new OwnerFolder(folder.resolve("new-owner"));
+    Placement blind = owner.place("acme", a1, b1, OwnerChoices.NONE);
+    assertRefused(() -> admin.place(blind, true), "has not been seen to have its facts");
+    var seen = List.of(new History.CompleteCopy(key("a1"), 1));
+    admin.place(owner.place("acme", a1, b1, new OwnerChoices(false, false, seen)), true);
   }
 
   private List<String> formerKeys() {

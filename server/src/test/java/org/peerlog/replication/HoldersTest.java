@@ -313,6 +313,26 @@ class HoldersTest {
     assertThat(back.status().reason()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFolderThatWasOffWhenItLeftDoesNotFillAnEmptiedPartner(boolean isEmptied) {
+    Image old = primary.disk();
+    CopyRecord unaware = primary.record;
+    pair.save("second");
+    primary.record = unaware;
+    var moves = new Moves(6, 6, List.of()).withReturn("key0", 4);
+    primary.assignment = new Assignment(6, 0, 1, "key1", moves, _ -> 0);
+    replica.assignment = new Assignment(6, 1, 0, "key0", moves, _ -> 1);
+    pair.restartBoth(old, isEmptied ? Image.EMPTY : replica.disk());
+    pair.settle();
+    if (isEmptied) {
+      assertThat(primary.status().reason()).contains("left over from before the peer was moved");
+      assertThat(replica.status().serving()).isFalse();
+    } else {
+      assertThat(Pair.latest(primary)).containsExactly("first", "second");
+    }
+  }
+
   private static FormerCopy left(String key, long atMillis) {
     return new FormerCopy(key, "", atMillis, /* isOff= */ false);
   }

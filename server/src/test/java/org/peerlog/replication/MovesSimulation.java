@@ -632,7 +632,11 @@ final class MovesSimulation {
             && holders(last).stream().anyMatch(host -> awaitsAnUnacknowledgedWrite(host, reason)))
         || (reason.startsWith("this disk may be old")
             && hosts.stream()
-                .anyMatch(host -> !last.lists(host) && hasLostItsDisk(host) && reason.contains(host.copy.key)));
+                .anyMatch(
+                    host ->
+                        !last.lists(host)
+                            && hasLostItsDisk(host)
+                            && reason.contains(host.copy.key)));
   }
 
   /** Judged by what the simulation saw of the former copy's log, and not by that copy's word. */

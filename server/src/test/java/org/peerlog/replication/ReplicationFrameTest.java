@@ -41,7 +41,8 @@ class ReplicationFrameTest {
           new ReplicationMessage.Readers(
               List.of(new OpenQuery(7, 0, 1), new OpenQuery(Long.MIN_VALUE, 300, 2))),
           new ReplicationMessage.Vacate(7),
-          new ReplicationMessage.Vacated(MACHINE, List.of(MACHINE), Reach.of(new Position(7, 9), 5)),
+          new ReplicationMessage.Vacated(
+              MACHINE, List.of(MACHINE), Reach.of(new Position(7, 9), 5)),
           new ReplicationMessage.Conflict(),
           new ReplicationMessage.Fetch(END),
           new ReplicationMessage.Entries(List.of(new Entry(301, 8L << 24, new byte[] {1, 2}, -5))),

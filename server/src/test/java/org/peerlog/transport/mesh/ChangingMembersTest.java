@@ -88,12 +88,13 @@ class ChangingMembersTest {
     var departed = new CopyOnWriteArrayList<String>();
     nodes.get(0).folder.onDeparture((key, farewell) -> departed.add(key + " " + farewell.length));
     NodeFolder old = nodes.get(1).folder;
-    old.setFarewell(() -> new byte[100_000]);
+    old.setFarewell(_ -> new byte[100_000]);
     Path home = folder.resolve("elsewhere");
     enrol(home, Claims.of("n1", List.of("p0", "p1")), freeEndpoint(), false);
     nodes.get(0).folder.offer(admin.directory().text());
 
-    TestMesh.await("its word that it stopped", () -> departed.contains(old.get().keyOf(1) + " 100000"));
+    TestMesh.await(
+        "its word that it stopped", () -> departed.contains(old.get().keyOf(1) + " 100000"));
     assertThat(old.get().peers()).noneMatch(peer -> peer.livesOn(1));
     assertThat(old.get().serial()).as("an outsider is told nothing").isOne();
     assertThat(NodeFolder.open(cluster.home(1)).get().peers()).noneMatch(peer -> peer.livesOn(1));
@@ -236,6 +237,7 @@ class ChangingMembersTest {
             register.peers(),
             register.placements(),
             register.moves(),
+            List.of(),
             List.of());
     String stale = formerKey.publish(later, AuthorityChain.of(formerKey.certificate())).text();
     assertThatThrownBy(() -> restarted.folder.offer(stale)).hasMessageContaining("not signed by");

@@ -86,9 +86,6 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
   public void secured(Connection which) {
     ownSerial = folder.hasStoppedServing() ? Hello.DISMISSED : folder.get().serial();
     connection.send(new Hello(lane, ownSerial).frame());
-    if (ownSerial == Hello.DISMISSED) {
-      connection.send(Frame.farewell(folder.farewell()));
-    }
   }
 
   @Override
@@ -138,6 +135,10 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
     theirSerial = hello.serial();
     if (dialler == null) {
       lane = hello.lane();
+    }
+    if (ownSerial == Hello.DISMISSED) {
+      String key = Keys.fingerprint(certificate().getPublicKey());
+      connection.send(Frame.farewell(folder.farewell(key)));
     }
     if (theirSerial == Hello.DISMISSED) {
       stage = Stage.FAREWELL;

@@ -15,8 +15,8 @@ public record Frame(Kind kind, byte[] payload) {
   /** Room for some 25,000 nodes. */
   public static final int MAX_DIRECTORY_BYTES = 4 << 20;
 
-  /** Room for some 4,000 peers. */
-  public static final int MAX_FAREWELL_BYTES = 256 << 10;
+  /** Room for some 40,000 tokens. */
+  public static final int MAX_FAREWELL_BYTES = 4 << 20;
 
   public static final Frame ACCEPT = new Frame(Kind.ACCEPT, new byte[0]);
   public static final Frame PING = new Frame(Kind.PING, new byte[0]);
@@ -52,7 +52,7 @@ public record Frame(Kind kind, byte[] payload) {
     DISMISSAL(12),
     /** The sender's renewed certificate, by which the link is judged from now on. */
     CERTIFICATE(13),
-    /** Follows the hello of a node that has been dismissed: how far its copies had come. */
+    /** Follows the hello of a node that has been dismissed: what its copies hand over. */
     FAREWELL(14);
 
     public final int code;

@@ -1,0 +1,44 @@
+package org.peerlog.trust;
+
+import java.util.List;
+import java.util.StringJoiner;
+
+/**
+ * What the authority must remember of a peer that it has removed. Nodes make no use of it. It is in
+ * the directory because an authority's folder that is restored gets that back from a node.
+ *
+ * @param neverHeld see {@link Register.Move#neverHeld}
+ */
+public record Removal(Placement last, List<String> neverHeld) {
+  static final String WORD = "removed";
+
+  private static final int FIRST_KEY = 10;
+
+  public Removal {
+    neverHeld = List.copyOf(neverHeld);
+  }
+
+  static Removal parse(String[] words) {
+    Claims.checkName("peer", words[1]);
+    var last =
+        new Placement(
+            words[1],
+            words[2],
+            Long.parseLong(words[3]),
+            new Placement.Host(words[4], words[5]),
+            new Placement.Host(words[6], words[7]),
+            words[8],
+            words[9]);
+    return new Removal(last, List.of(words).subList(FIRST_KEY, words.length));
+  }
+
+  String line() {
+    var line = new StringJoiner(" ", "", "\n").add(WORD).add(last.peer()).add(last.ownerKey());
+    line.add(Long.toString(last.signedAtMillis()));
+    line.add(last.primary().url()).add(last.primary().key());
+    line.add(last.replica().url()).add(last.replica().key());
+    line.add(last.historyText()).add(last.signature());
+    neverHeld.forEach(line::add);
+    return line.toString();
+  }
+}
