@@ -22,7 +22,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Moves;
@@ -449,7 +448,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
       } else if (byPeer.get(peer.name()) instanceof Exchange exchange
           && exchange.takeover != null
           && message.question() == exchange.takeover.question()) {
-        List<SignedTokens> lists = Stream.ofNullable(message.list()).toList();
+        List<SignedTokens> lists = message.list() == null ? List.of() : List.of(message.list());
         boolean wasReplica =
             awaitedReplicas(exchange).contains(now.keyOf(from))
                 && takeOwnLists(exchange, now.keyOf(from), lists);
