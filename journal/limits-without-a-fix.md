@@ -18,6 +18,19 @@ A history that the owner signs would narrow this, but it is a new design, and wo
 A primary's host makes the tokens' secrets and is sent them, so it has an owner's token for as long as those tokens work, whether or not it then runs the replica.
 [B73](bugs/B73-former-primary-makes-an-owners-token.md) has the argument. `owner place --drop-tokens` ends it.
 
+## A replica's host can hide a revocation when it is the only source (P81, P89)
+
+A primary keeps its revocations outside its data folder too, and asks former primaries and replicas for what it may have missed ([B146](bugs/B146-replica-hides-a-revocation-from-a-new-primary.md), [B172](bugs/B172-old-machine-undoes-a-revocation.md)).
+But if its whole machine is lost, turned back or signed off, only a replica has the later lists. A host that shows an earlier one shows exactly what an honest replica would if the revocation had never been made, so no signature or counter tells the two apart.
+Telling would need a third party that hears of each revocation before it is acknowledged, and a revocation must work with the primary alone.
+A former primary whose key has left the directory counts as lost, even if it runs: the key may have been stolen, and no link carries its word to its successor. To keep that word, move the primary to another node before you remove the old one.
+Refusing every token after each such loss is safe, and the owner can choose that with `owner place --drop-tokens`.
+
+## A move after both nodes died in the middle of a write may wait for the owner (P38, P47)
+
+The former primary has a write that the survivor lacks, and no replica saw that epoch end ([B175](bugs/B175-unconfirmed-write-stops-a-moved-peer.md)). Both disks are then as they would be if the write had been acknowledged, a power cut had taken the primary's note of that, and the survivor's disk had gone back.
+Going on without the write could lose it. Taking it from the former primary would let a host that the owner has left write to the peer. So the owner chooses, by placing the peer back or signing that copy off.
+
 ## Two old disks can't be told from current ones (P1)
 
 All that the two copies know is on their disks. If both go back to the same moment, they are in a state that was once correct, and nothing

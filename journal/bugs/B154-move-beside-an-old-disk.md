@@ -27,10 +27,10 @@ The place is kept apart from `Epochs`. A former copy's host can therefore hold a
 Two tests of `CopiesTest` expected a restarted survivor to serve beside a silent former copy. They now demand that it does not. `MovesSimulation` lets its owner sign the former copies off in the two new cases below, and checks every read as before.
 
 ## Cost
-If the survivor restarts before the new copy is filled, queries wait for the former copy too. They wait for `--former-is-off` if that machine is dead or was replaced, or if it restarted with an unconfirmed write that the survivor lacks.
+If the survivor restarts before the new copy is filled, queries wait for the former copy too. They wait for `--former-is-off` if that machine is dead, or if it restarted with an unconfirmed write that the survivor lacks and nothing disproves. [B174](B174-returning-peer-never-serves.md) and [B175](B175-unconfirmed-write-stops-a-moved-peer.md) took two further costs away.
 `Vacated` is longer, `copies/PEER` has one more word, and `tokens/PEER.json.revoked` is new. A leaving node opens the store once more.
 
-A revocation is still undone if the node's own folder goes back together with its data, in the middle of a move of the replica. That is [B172](B172-old-machine-undoes-a-revocation.md).
+A revocation was still undone if the node's own folder went back together with its data, in the middle of a move of the replica. That was [B172](B172-old-machine-undoes-a-revocation.md).
 
 ## Attempts to break it
 A tester who did not write the fix ran it on real nodes. With an old `data/` at the survivor, neither copy served. Step 2 of the runbook then brought back every write and a later token, and a revoked token got no answer meanwhile. A whole node's folder from after the last finished move was caught too.

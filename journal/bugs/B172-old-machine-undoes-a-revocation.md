@@ -1,10 +1,10 @@
 # B172: a primary whose whole folder goes back during a move of its replica undoes a revocation
 
-Status: open
+Status: mended
 
 ## How it showed
 
-The author of the fix for [B154](B154-move-beside-an-old-disk.md) saw that it leaves this case. A token is revoked, the replica is moved, and the primary's whole folder goes back in time before the new replica has its list. The token then works again. It was not tried on real nodes. This breaks P81 of [the promises](../../docs/promise-list.md).
+The author of the fix for [B154](B154-move-beside-an-old-disk.md) saw that it leaves this case. A token is revoked, the replica is moved, and the primary's whole folder goes back in time before the new replica has its list. The token then works again. This breaks P81 of [the promises](../../docs/promise-list.md).
 
 ## Cause
 
@@ -12,12 +12,19 @@ Only the former replica still knows of the revocation, and it hands over its pla
 
 ## Fix
 
-None was tried. The former replica could be asked as a former primary is ([B146](B146-replica-hides-a-revocation-from-a-new-primary.md)). But a primary does not take a replica's word for a revocation, since its host could then lock the owner out.
+A replica keeps the last list that its primary signed, and its host can't forge one. So a primary that starts takes that list back from each replica that has left since its folder was last known to be current, and takes no token until it has (`FormerReplicas`).
+That time is in the node's folder, so it goes back with a snapshot. A primary that runs through a move advances it at once, and never waits for that replica.
+
+A former replica gives the list only to the key that signed it. One that has been dismissed sends it with its [farewell](B174-returning-peer-never-serves.md). One that the owner has signed off is not waited for.
 
 ## Test
 
-`KeyringsTest.norDoesAnOldMachine` is expected to fail.
+`KeyringsTest.norDoesAnOldMachine`, `notEvenOneFromBeforeAnEarlierMove` and `norOneWhoseFormerReplicaHasBeenDismissed` fail without the fix. The first was the expected failure. It now turns back the whole folder, and not two of its files, and its placement lists the former replica, as a real one does.
+`aFormerReplicasHostCanNeitherMakeNorRevokeAToken` holds the fix to P89. `operator/old_machine_undoes_a_revocation.py` moves and replaces a replica on real nodes. Without the fix, the revoked token got a complete answer there.
 
 ## Cost
 
-None so far.
+**Wire:** version 15, in which the answer about revocations may carry a list. **Disk:** `tokens/PEER.json.heard` is new.
+A primary that was down when its replica was moved answers 503 to all that needs a token, until the former replica has answered or is signed off. Its queries and writes already waited for that.
+
+A former replica's host that gives back an older list, or none, is then [the only source](../limits-without-a-fix.md). A list that the primary signed with a key that it has since changed is not taken.

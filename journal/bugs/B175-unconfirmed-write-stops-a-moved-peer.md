@@ -1,6 +1,6 @@
 # B175: an unconfirmed write at a former primary stops a moved peer
 
-Status: open
+Status: mended
 
 ## How it showed
 A tester of the fix for [B154](B154-move-beside-an-old-disk.md) found that one of its costs is partly needless. The primary dies with a write that got 503 and never reached the replica. The replica sees the link end, and restarts on its own disk. The primary is moved, all three nodes run, and nothing serves. Nothing is lost. This breaks P38 and P47.
@@ -9,13 +9,15 @@ A tester of the fix for [B154](B154-move-beside-an-old-disk.md) found that one o
 A former copy that has restarted hands over the end of its log. `Replicator.leaveIfBehindFormer` demands that place, and ignores the survivor's `Epochs.End`, which proves that the write was never confirmed.
 
 ## Fix
-None was tried, for lack of time. `Vacated` and the copy's record would need the noted place and the adopted version beside the end, so that the proof of `Epochs.covers` applies.
+A former copy's log is judged by the rule for a partner's log, `Epochs.covers`. The copy hands over a `Reach`: the place that it had noted, and the end of its log with the version that it had adopted. A place is not demanded if an `End` proves that it was never confirmed, and the copy had not adopted it since.
+The reaches of several former copies are kept side by side, since a place that is disproved must not hide a lower one.
 
 ## Test
-`operator/unconfirmed_write_stops_a_moved_peer.py` is expected to fail.
+`HoldersTest.aWriteThatTheSurvivorIsKnownNeverToHaveConfirmedDoesNotStopAMove` fails without the fix, and `butOneThatTheCopiesAdoptedLaterDoes` holds it to B154. `operator/unconfirmed_write_stops_a_moved_peer.py` is the tester's case.
 
-`MovesSimulation` lets its owner sign the former copies off in this case. It once did so on the message's text alone. It now demands that no copy serves, and that the place is the end of the log of a copy that was not serving when it left, was never acknowledged, and is missing at the copy that demands it.
-Once this bug is mended, it should also demand that no `End` disproves the write.
+`MovesSimulation` now lets its owner sign the former copies off for such a write only if no `End` disproves it, and for a replaced machine only if that machine is destroyed or has an empty disk.
 
 ## Cost
-None so far.
+**Wire:** version 15, in which `Vacated` has a list of places. **Disk:** `copies/PEER` has that list too.
+
+If both nodes die in the middle of the write, there is no `End`, and a move still waits for the owner. [Limits without a fix](../limits-without-a-fix.md) says why.

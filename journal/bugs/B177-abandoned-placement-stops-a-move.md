@@ -1,6 +1,6 @@
 # B177: a placement that was never admitted can stop a later move
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -13,12 +13,14 @@ Since that fix, a copy that is not serving waits for each machine that the place
 
 ## Fix
 
-None has been tried. The authority knows which placements were in force, and could say so in the directory. The fix for B173 stays, since that bug lost writes.
+The authority says in the directory which of a placement's former copies never held the peer, and nodes leave those out. A key is one of them if it left under a placement later than the last one in force, and neither that placement nor one that a restored owner's folder had forgotten knows of it.
+The authority carries the list from one placement to the next, and through a removal.
 
 ## Test
 
-The case `operator/abandoned_placement_stops_a_move.py` is expected to fail.
+`JoiningTest.aMachineThatWasOnlySignedForIsNoFormerCopy` fails without the fix, and `butOneIsThatARestoredOwnersFolderHadForgotten` guards the other side. `MovesSimulation` uses the authority's list. `operator/abandoned_placement_stops_a_move.py` is the tester's case.
 
 ## Cost
 
-None so far.
+**Disk and wire:** a peer's line in the directory may have more words, and the authority may keep `removed/PEER.never-held`.
+An administrator who lies can hide a real former copy from a survivor that has also lost or turned back its record. A key that a placement in force listed before this release still counts as a former copy's.

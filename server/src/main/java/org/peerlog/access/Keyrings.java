@@ -526,6 +526,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   private static boolean hasLeft(Exchange exchange, String key) {
     return exchange.formerReplicas != null
         && exchange.moves.formerCopies().stream()
+            .filter(copy -> copy.leftAtMillis() > exchange.term.sinceMillis)
             .anyMatch(copy -> !copy.isOff() && copy.key().equals(key));
   }
 

@@ -1,0 +1,19 @@
+# B181: a folder that was off when its peer left it filled an emptied copy
+
+Status: mended
+
+## How it showed
+A tester of the fix for [B155](B155-returning-peer-serves-a-left-over-folder.md) saw it once. A peer came back to an earlier node, which had been off and never heard that it had left. The other node's data was deleted, and the owner signed `--former-is-off`.
+The earlier folder was served with no warning, without the later writes. This breaks P4.
+
+## Cause
+Only a node that hears of a move marks its folder as left over. The placement that brings the peer back no longer lists that node as a former copy.
+
+## Fix
+The authority says in the directory when a newcomer was left, if it has held the peer before and was signed off. A copy whose record has met no partner since then marks its folder as left over. Beside an emptied partner it is then in `conflict`, as if it had heard. Beside a full one it catches up.
+
+## Test
+`HoldersTest.aFolderThatWasOffWhenItLeftDoesNotFillAnEmptiedPartner` fails without the fix. `JoiningTest.theDirectorySaysWhenANodeThatComesBackWasLeftAndSignedOff` checks the authority's side. The tester's run on real nodes was not repeated.
+
+## Cost
+**Disk and wire:** a peer's line in the directory may have one more word.

@@ -1,0 +1,19 @@
+# B183: a new owner could move the good copy away from one that was down or empty
+
+Status: mended
+
+## How it showed
+A reviewer noted that a new owner's folder skips `Succession.checkSurvivor`. In a test, the authority took such a placement, though nobody had seen the copy that was to stay. This breaks P47.
+From the code, the peer would then serve nothing until it was placed back, and writes would be lost only if the owner also signed `--former-is-off`.
+
+## Cause
+A new folder has no last placement, so it does not know that a copy is leaving.
+
+## Fix
+The authority knows. It refuses a new owner's placement that keeps only one of the two nodes, unless the owner saw that node complete, or vouches for it.
+
+## Test
+`JoiningTest.aNewOwnerMovesACopyOnlyIfItHasSeenTheOneThatStays` fails without the fix.
+
+## Cost
+A new owner who can't ask the survivor must say `--survivor-is-complete`.
