@@ -12,6 +12,8 @@ Only a node that hears of a move marks its folder as left over. The placement th
 ## Fix
 The authority says in the directory when a newcomer was left, if it has held the peer before and was signed off. A copy whose record has met no partner since then marks its folder as left over. Beside an emptied partner it is then in `conflict`, as if it had heard. Beside a full one it catches up.
 
+A first attempt also marked a copy that had lost its record, which `MovesSimulation` showed to stop a healthy peer, at seed 91000583. So a folder whose record is lost, or has no note of a meeting, is still believed.
+
 ## Test
 `HoldersTest.aFolderThatWasOffWhenItLeftDoesNotFillAnEmptiedPartner` fails without the fix. `JoiningTest.theDirectorySaysWhenANodeThatComesBackWasLeftAndSignedOff` checks the authority's side. The tester's run on real nodes was not repeated.
 

@@ -1,5 +1,6 @@
 package org.peerlog.replication;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -48,12 +49,16 @@ final class Holders {
     if (saved == null && host.recordFromBeforeRemoval() instanceof CopyRecord earlier) {
       recall(earlier);
     }
-    // The record of a copy that was off when it left has no note of that.
-    long leftAtMillis = moves().returned().getOrDefault(host.key(), 0L);
     if (record.standing() == Standing.WRITTEN
-        && record.lastMeeting().placedAtMillis() < leftAtMillis) {
+        && missedItsLeaving(saved != null ? saved : host.recordFromBeforeRemoval())) {
       record = record.with(Standing.LEFT);
     }
+  }
+
+  /** Whether the copy was off when it left. A record that was lost says nothing either way. */
+  private boolean missedItsLeaving(@Nullable CopyRecord last) {
+    long metAtMillis = last == null ? 0 : last.lastMeeting().placedAtMillis();
+    return metAtMillis > 0 && metAtMillis < moves().returned().getOrDefault(host.key(), 0L);
   }
 
   /** The peer's removal stopped no machine, and made no left-over folder current. */

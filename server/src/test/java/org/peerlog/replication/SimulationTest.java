@@ -99,6 +99,11 @@ class SimulationTest {
   }
 
   @Test
+  void aCopyThatHasComeBackAndThenLosesItsRecordIsNotLeftOver() {
+    var _ = new MovesSimulation(91000583, Owner.ASKS).run();
+  }
+
+  @Test
   void aPrimaryThatReturnsToAnEpochThatNeverOpenedNeedsNoOperator() {
     assertThatCode(() -> new Simulation(2037544).runEpisodesAtThePrimary())
         .doesNotThrowAnyException();
