@@ -56,8 +56,8 @@ final class Gate {
       throw Refusal.unavailable(
           (access.keyrings().awaitsFormerCopy(peer)
                   ? "this copy of %s is waiting to hear from a former copy which tokens are"
-                        + " revoked; ask the other copy. If that node is off for good, sign that"
-                        + " with `peerlog owner place --former-is-off`"
+                      + " revoked; ask the other copy. If that node is off for good, sign that"
+                      + " with `peerlog owner place --former-is-off`"
                   : "this copy of %s is waiting for its partner; ask the other copy, or try again"
                       + " shortly")
               .formatted(peer.name()));

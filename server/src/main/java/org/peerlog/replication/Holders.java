@@ -1,10 +1,10 @@
 package org.peerlog.replication;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.FormerCopy;
 import org.peerlog.directory.Moves;
 import org.peerlog.replication.CopyRecord.Meeting;
