@@ -51,3 +51,26 @@ Later, someone who wrote none of [the audit](evidence.md) spent about 15 minutes
 | A name with terminal escapes, in CSV that was piped to a terminal, hid the lines after it. | Stated. A table shows them as escapes. |
 
 What is stated is in [the standard rules](../docs/standard-rules.md#what-a-dishonest-supplier-can-still-do). The first is the worst, because it puts an honest member's name on a pass that hides a finding.
+
+## A hostile partner, and a hostile administrator
+
+A tester who wrote none of the code spent about half an hour in the place of a member's node, with its key, and sent real nodes frames on the lanes for replication and tokens. Reading the code gave the leads.
+Each attack that worked did so twice, and a control without its trigger passed. This section records what was seen then, and not what has been mended since.
+
+| what worked | cause |
+|---|---|
+| A member gave its replica 20,000 tokens, sent 20,000 questions of 13 bytes about them, and hung up. Another peer's token on that node still worked 90 s after its revocation was sent. | One thread with one queue handles every peer's tokens, and each question sorts a whole list. |
+| A checkpoint had one fact of 512 KiB, which was removed and added in each of the last 256 versions. Four queries of it at once ended a node with a heap of 512 MiB. One alone did not. | `Scan.fill` checks its bounds only between facts. |
+| A checkpoint had one fact that came and went in 10 or 20 million versions. While four clients asked for it, half or all of another peer's queries got 429. | The same loop spends no fuel, and can't be paused. |
+| A member with 16 replicas on one node sent each a frame of 10,000 changes of an index, and hung up. Another peer's write got no reply in 45 s, and SIGTERM ended in a halt. | All copies share 16 threads, and a copy keeps one until it has applied all that has come. |
+
+These did no such harm:
+
+- **A lying replica.** It described its log in seven ways, before and after a restart of the primary, and sent a forged entry and a checkpoint after each. The primary's log never changed. Some lies put it in `conflict`, which [SECURITY.md](../SECURITY.md#what-a-replicas-host-can-do) allows.
+- **Another peer's log.** A member that shared one peer with a node knocked, said hello, fetched and asked for a handover in another peer's name. It got no frame about that peer.
+- **785 small checkpoints,** all but the first with one or two bytes set at random. 682 were refused, and 103 were served and queried. The node's other peer then answered and took a write.
+- **An entry with 40 billion rows of no columns** was refused within a second.
+- **Directories signed with the authority's key** were refused if they moved a replica, swapped the roles, changed the partner's key or address, swapped two peers' numbers, changed the owner's key without a signature, or named a peer `../acme`.
+
+Two things were seen once, and not followed up. Reasons for leaving a meeting, of 8 KB each, added 16 MB to the node's log in 12 s, in 1,994 lines, none of them forged.
+And a signed directory with the peer number 2,000,000,000 ended the node with OutOfMemoryError. It had been put in the node's folder, so the next start failed too.

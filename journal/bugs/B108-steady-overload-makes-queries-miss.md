@@ -26,3 +26,8 @@ With only the first mended, 3,900 queries waited at the origin, and more missed 
 ## Cost
 
 None was seen: goodput in the case rose from 122 to 196 a second, of a capacity of about 250.
+
+## Attempts to break it
+
+A tester who did not write the fix overloaded two real one-core nodes with one token, at four times the measured capacity: at once, after 5 s of a lighter load, and with deadlines of 3 s. None of 4,235 admitted audits missed.
+In one flood of costly calls to a peer on the other node, 179 of 232 admitted queries got 429 after their first second, the last after 2.7 s. That run was not repeated, and looks like the full hub of B109 and B118.

@@ -24,3 +24,8 @@ The fuzzer's refusals had a second cause, [B131](B131-heavy-flood-counts-as-back
 ## Cost
 
 An overloaded origin can run a few more queries than before, since modest tokens are let in.
+
+## Attempts to break it
+
+A tester who did not write the fix flooded a real one-core node with 300 costly queries a second from one token, with deadlines of 1 and 30 s mixed, of 6 s, and of 10 s. None of another member's 182 audits was refused or late.
+The same flood under a hundred tokens did get them refused; see [B131](B131-heavy-flood-counts-as-backlog.md#attempts-to-break-it).

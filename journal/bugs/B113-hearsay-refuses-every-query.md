@@ -23,3 +23,8 @@ The second replaces a test that demanded the bug. Two other tests of witnesses n
 ## Cost
 
 In an overload, an origin lets a query through to the hub at least every 10 s, to hear it at first hand. Three nodes can still prolong a hub's real backlog by up to 10 s.
+
+## Attempts to break it
+
+A tester who did not write the fix had three false nodes lie to a real one, 50 times a second each. They said that it was full, that its hub was, or that they and each other were, and they sent a clock that ran slow.
+All 150 queries that needed no liar were complete. All 48 that needed a liar were refused, as [SECURITY.md](../../SECURITY.md#limits) says, and the 30 others that followed were complete.

@@ -27,3 +27,9 @@ In `RunQueueTest`, `aFloodThatGoesOnIsNotEveryonesBacklogWhileAnOlderSiteIsAhead
 ## Cost
 
 One pass over the worker's small sites, at most every 25 ms, while it has a backlog and a heavy asker. It was not measured.
+
+## Attempts to break it
+
+A tester who did not write the fix **broke it for a flood under many names**, on two real one-core nodes. One member sent its own node 300 costly queries a second, spread over 100 tokens.
+Another member's audits at that node, at an eighth of the capacity, got 429 in 40 of 45, 40 of 46 and 43 of 46 cases. The cause was not traced.
+With the same flood under one token or ten, none was refused. Nor was any when one token's flood came from the other node.

@@ -22,3 +22,8 @@ In `RunQueueTest`, `aVolleyThatIsLightAgainCountsAsBacklog`, which was expected 
 ## Cost
 
 A volley that was moved stays in the heavy lane until each of its sites has had a turn, even if its asker is light again.
+
+## Attempts to break it
+
+A tester who did not write the fix sent a real one-core node three volleys of 150 costly queries, 4 s apart, beside another member's audits. All 450 were admitted and completed within half of their deadline, and so did the 67 audits.
+The tester did not read the node's forecast, and does not know whether the asker turned light while its sites waited, so this is light evidence.

@@ -32,3 +32,7 @@ A product with no maker of its own now has the one in `metadata.manufacture`, an
 A tester who did not write that repair imported a document whose `metadata.supplier` was a non-member that also supplied its BOLT. The import took that BOLT for the importer's own, and the audit called it certified, also when `metadata.manufacturer` named the importer. Without `metadata.supplier` the import was refused for the clash of numbers.
 The importer's own document was refused when `metadata.supplier` named a member.
 `metadata.supplier` is ignored again, since it may name a distributor. `MisreadDocumentTest.butItsSupplierMayBeADistributor` failed first.
+
+A third tester imported into real nodes. A member's document was refused as the second of two files, through `--supplier`, and through `metadata.manufacture`. One file's maker did not become the importer in another, in either order.
+Names with full-width, Cyrillic, combining or invisible characters were not members. "Kiln" with the Kelvin sign was taken for `kiln`, and "Rivet & Co" for `rivet-co`.
+**A supplier that had a URL and a contact, but no name, was taken for the importer.** The import said nothing, and the audit called that supplier's BOLT certified, by the importer's certificate for its own BOLT. With a name, it was not certified.

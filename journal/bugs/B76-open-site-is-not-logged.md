@@ -26,3 +26,6 @@ A long query has several entries for one caller and relation, which add up.
 ## Attempts to break it
 
 A reviewer who did not write the fix ran the original case and the ported one, and both passed. The ported one is stricter: it waits less, and the totals must be exact. No other attack was run.
+
+A tester then read as a member on real nodes, and ended each read in another way: by ending the attempt, with a malformed batch, by hanging up, with a division by zero, or not at all.
+Other reads went through a tail call, trickled on for 6 s, or were in an endless rule, once with SIGTERM. In all nine the log had exactly the number of rows that had come.

@@ -26,3 +26,6 @@ Three tests in `DisclosureLogTest`: crashes, an orderly stop followed by a crash
 ## Attempts to break it
 
 A reviewer who did not write the fix reran the original case, which passed, and read the order in which a node starts and stops: the marker is removed before any link or client is served, and written after the workers have logged. No other attack was run.
+
+A tester killed a real node just after an answer. There was one new gap after a plain restart, after a start that got SIGTERM at once, after a start that failed on a busy port, and when a second process had been refused the folder before the kill.
+An orderly stop left none, and a segment that was cut short left one. But a node that was killed and then **started on an empty disk showed no entry and no gap**, three times of three.

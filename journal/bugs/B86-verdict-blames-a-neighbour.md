@@ -31,3 +31,6 @@ That is mended: `Agenda` puts the growth of the site's account down to the peer 
 A tester who did not write the second fix reran the case above, which passed. Sixteen queries outgrew the memory by a count, a tried sum, recursion or another peer's answers, alone and beside a slow neighbour. None named the neighbour.
 But a neighbour that had finished, and still held 30 or 40 MB of answers, was named in place of the peer that went on to outgrow a heap of 256 MiB. Its own query was complete alone. With 20 MB it was not named.
 A peer that is still at work is now named before one that has finished. `BlameTest.norIsOneThatHoldsMuchAndHasFinished` failed first.
+
+A third tester asked eight queries at each copy of the origin, with two peers on the same nodes. One peer ran away or outgrew the memory, and its neighbour called it, fed it or answered beside it.
+Only the first was named, also for `limit` while the neighbour was in an endless loop. When both ran away, `deadline` named both.
