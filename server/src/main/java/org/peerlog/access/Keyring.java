@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a token that is revoked stays so. At the primary the set only grows (a two-phase
  * set), so an old disk can't undo a revocation that the replica knows of. The replica has the
  * primary's list, with any revocations of its own. Revocations are also kept outside the data
- * folder, since after a move no partner may know of those that an old disk lacks.
+ * folder, since after a move no partner may know of those that an old disk lacks. One that
+ * outlives its token is passed on as a {@link Token#tombstone}, for an earlier copy may still have
+ * that token as a live one.
  */
 public final class Keyring {
   /** How many tokens a peer may make, revoked and expired ones included. */
@@ -36,8 +39,10 @@ public final class Keyring {
   private final TokenFile granted;
   private final TokenFile saved;
 
-  /** The hashes that the node's own folder has as revoked. */
+  /** Of every revoked token that this copy has heard of, whether it has the token or not. */
   private Set<String> revoked;
+
+  private boolean hasUnsavedRevocations;
 
   private volatile Map<String, Token> byHash = Map.of();
   private volatile boolean isDropped;
@@ -84,6 +89,13 @@ public final class Keyring {
     return byHash.values().stream()
         .sorted(Comparator.comparing(Token::name).thenComparing(Token::sha256))
         .toList();
+  }
+
+  /** All that this copy tells others: its tokens, and then as many tombstones as have room. */
+  List<Token> list() {
+    Stream<Token> tombstones =
+        revoked.stream().filter(hash -> !byHash.containsKey(hash)).sorted().map(Token::tombstone);
+    return Stream.concat(tokens().stream(), tombstones).limit(MOST_KEPT).toList();
   }
 
   /** Durable when it returns. A full keyring takes only revocations of the tokens that it has. */
@@ -139,30 +151,34 @@ public final class Keyring {
   }
 
   private void become(Map<String, Token> next) throws IOException {
-    Map<String, Token> merged = withRevocations(next);
-    if (!merged.equals(byHash)) {
-      // In effect first: a full disk must not keep a revoked token alive.
-      byHash = merged;
+    // In effect first: a full disk must not keep a revoked token alive.
+    noteRevocations(withRevocations(next).values());
+    next.values().removeIf(Token::isTombstone);
+    if (!next.equals(byHash)) {
+      byHash = next;
       unsaved = true;
     }
     if (unsaved) {
       saved.write(tokens());
       unsaved = false;
     }
-    saveRevocations();
+    if (hasUnsavedRevocations) {
+      granted.writeRevoked(revoked);
+      hasUnsavedRevocations = false;
+    }
   }
 
-  private void saveRevocations() throws IOException {
+  private void noteRevocations(Collection<Token> tokens) {
     Set<String> all =
-        byHash.values().stream()
+        tokens.stream()
             .filter(Token::revoked)
             .map(Token::sha256)
             .collect(toCollection(HashSet::new));
     if (!revoked.containsAll(all)) {
       List<String> absent = revoked.stream().filter(hash -> !all.contains(hash)).toList();
       absent.stream().limit(Math.max(0, MOST_KEPT - all.size())).forEach(all::add);
-      granted.writeRevoked(all);
       revoked = all;
+      hasUnsavedRevocations = true;
     }
   }
 
@@ -174,9 +190,13 @@ public final class Keyring {
   private Map<String, Token> with(Collection<Token> others) {
     var merged = new HashMap<>(byHash);
     for (Token other : others) {
-      merged.merge(
-          other.sha256(), other, (ours, theirs) -> theirs.revoked() ? ours.revoke() : ours);
+      merged.merge(other.sha256(), other, Keyring::combine);
     }
     return merged;
+  }
+
+  private static Token combine(Token ours, Token theirs) {
+    Token known = ours.isTombstone() ? theirs : ours;
+    return ours.revoked() || theirs.revoked() ? known.revoke() : known;
   }
 }

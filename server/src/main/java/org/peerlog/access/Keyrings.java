@@ -16,9 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -26,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Moves;
 import org.peerlog.directory.Peer;
+import org.peerlog.fairness.Asker;
 import org.peerlog.process.Failures;
 import org.peerlog.transport.LinkNews;
 import org.peerlog.transport.Links;
@@ -69,14 +68,12 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   private final Set<String> unshown = ConcurrentHashMap.newKeySet();
 
   private final LinkNews<Keyrings> news =
-      new LinkNews<>((_, place) -> later(() -> place.accept(this)));
+      new LinkNews<>((_, place) -> later(ownWork(""), () -> place.accept(this)));
   private final Path nodeFolder;
   private final Path data;
 
   /** Does all merging and saving, and owns each {@link Exchange}. */
-  private final ScheduledExecutorService thread =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("tokens").daemon().factory());
+  private final FairThread thread = new FairThread("tokens");
 
   /** Read when they are first wanted, and again after each directory. */
   private volatile @Nullable LeftLists leftLists;
@@ -180,6 +177,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     List<Peer> here = current.peers().stream().filter(peer -> peer.livesOn(node)).toList();
     leftLists = null;
     hosted.retainAll(here.stream().map(Peer::name).collect(toSet()));
+    current.peers().stream().filter(peer -> peer.primary() != node).forEach(this::noteOtherPrimary);
     for (Peer peer : here) {
       Placement placement = signers.placements().apply(peer);
       Term term = termOf(peer, placement);
@@ -190,7 +188,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
       Exchange exchange = exchange(peer);
       exchange.placedAtMillis = placement.signedAtMillis();
       exchange.moves = movesOf(peer, placement);
-      later(() -> saveWhoIsHeard(exchange));
+      later(ownWork(peer.name().toString()), () -> saveWhoIsHeard(exchange));
     }
   }
 
@@ -211,21 +209,28 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     }
   }
 
-  /**
-   * An owner may sign for a primary that is never put in force, and an administrator must not begin
-   * a term alone. So a term is new only if both say so.
-   */
+  /** This node may have been the primary in any release, and need not have restarted since. */
+  private void noteOtherPrimary(Peer peer) {
+    Placement placement = signers.placements().apply(peer);
+    long droppedAtMillis = placement.history().tokensDroppedAtMillis();
+    TokenFile granted = TokenFile.of(nodeFolder, placement.peer()).since(droppedAtMillis);
+    TokenFile saved = TokenFile.of(data, placement.peer()).since(droppedAtMillis);
+    try {
+      if (!granted.isDeposed()
+          && (peer.livesOn(node) || saved.exists() || granted.readTakeover() >= 0)) {
+        granted.writeDeposed();
+      }
+    } catch (IOException e) {
+      LOG.error("can't save that {} has another primary: {}", peer.name(), e.toString());
+    }
+  }
+
   private Term termOf(Peer peer, Placement placement) {
     History history = placement.history();
-    // A placement in the first format names a former primary, but no time.
-    long ownersWord =
-        history.primarySinceMillis() == 0 && !history.formerPrimaries().isEmpty()
-            ? placement.signedAtMillis()
-            : history.primarySinceMillis();
     return new Term(
         peer.primary() == node,
         placement.primary().key(),
-        Math.min(ownersWord, signers.moves().apply(peer).primarySinceMillis()),
+        Takeover.sinceMillis(placement, signers.moves().apply(peer).primarySinceMillis()),
         history.tokensDroppedAtMillis(),
         history.trustsEarlierPrimaries());
   }
@@ -248,7 +253,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
             term.isPrimary
                 ? new Takeover(
                     placement,
-                    term.sinceMillis,
+                    signers.moves().apply(peer).primarySinceMillis(),
                     signers.moves().apply(peer).formerPrimary(),
                     saved,
                     granted)
@@ -264,18 +269,13 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     byPeer.put(peer.name(), exchange);
     hosted.add(peer.name());
     if (last != null) {
-      later(() -> send(exchange, false, exchange.offer));
+      later(ownWork(peer.name().toString()), () -> send(exchange, false, exchange.offer));
     }
   }
 
   /** Call it once the links are up. */
   public void start() {
-    var _ =
-        thread.scheduleWithFixedDelay(
-            Failures.guarded(this::offerUnconfirmed),
-            0,
-            OFFER_AGAIN.toMillis(),
-            TimeUnit.MILLISECONDS);
+    thread.repeat(Failures.guarded(this::offerUnconfirmed), OFFER_AGAIN);
   }
 
   /** Null if the peer has had no copy on this node. */
@@ -331,7 +331,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   public CompletableFuture<Boolean> add(Peer peer, Token token) {
     Exchange exchange = exchange(peer);
     var atBothCopies = new CompletableFuture<Boolean>();
-    thread.execute(() -> add(exchange, token, atBothCopies));
+    thread.execute(ownWork(peer.name().toString()), () -> add(exchange, token, atBothCopies));
     return atBothCopies;
   }
 
@@ -361,7 +361,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
             (atBothCopies, failure) -> {
               if (failure != null || !atBothCopies) {
                 var _ = revoke(peer, token);
-                later(() -> unshown.remove(token.sha256()));
+                later(ownWork(peer.name().toString()), () -> unshown.remove(token.sha256()));
               } else {
                 unshown.remove(token.sha256());
               }
@@ -388,7 +388,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
               return atBothCopies.thenApply(
                   atBoth -> atBoth ? Revocation.AT_BOTH_COPIES : Revocation.ONLY_HERE);
             },
-            thread);
+            task -> thread.execute(ownWork(peer.name().toString()), task));
   }
 
   private List<String> liveOwners(Exchange exchange, long nowMillis) {
@@ -403,6 +403,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   public void received(int from, byte[] frame) {
     Runnable release = links.quota().of(from).hold(frame);
     later( // A long list takes too long to read on a link's thread.
+        new Asker(from, ""),
         () -> {
           release.run();
           read(from, frame);
@@ -536,13 +537,13 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     if (exchange.formerReplicas == null || !hasLeft(exchange, key)) {
       return false;
     }
-    List<Token> before = exchange.keyring.tokens();
+    List<Token> before = exchange.keyring.list();
     for (SignedTokens list : lists) {
       if (list.isSignedByOneOf(List.of(exchange.term.primaryKey), exchange.subject())) {
         exchange.keyring.merge(list.tokens());
       }
     }
-    return exchange.formerReplicas.answered(key) || !before.equals(exchange.keyring.tokens());
+    return exchange.formerReplicas.answered(key) || !before.equals(exchange.keyring.list());
   }
 
   /** This node may have restarted since the peer left it. */
@@ -560,7 +561,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     return new Revocations(
         peer.name(),
         question,
-        keyring.tokens().stream().filter(Token::revoked).map(Token::sha256).toList(),
+        keyring.list().stream().filter(Token::revoked).map(Token::sha256).toList(),
         list != null && Keys.sha256(list.signer()).equals(askersKey) ? list : null);
   }
 
@@ -644,7 +645,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
         exchange.waiting.forEach(change -> change.complete(true));
         exchange.waiting.clear();
         if (exchange.takeover != null) {
-          exchange.takeover.replicaHasOurList();
+          finish(exchange, exchange.takeover);
         }
       }
     } catch (IOException e) {
@@ -652,10 +653,17 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     }
   }
 
+  /** A term that has just ended must not wipe out the note that it has. */
+  private synchronized void finish(Exchange exchange, Takeover takeover) throws IOException {
+    if (hosted.contains(exchange.peer) && exchange.equals(byPeer.get(exchange.peer))) {
+      takeover.replicaHasOurList();
+    }
+  }
+
   /** The primary may be new, or on an old or empty disk. */
   private void takeBack(Exchange exchange, Takeover takeover, @Nullable SignedTokens list)
       throws IOException {
-    List<Token> before = exchange.keyring.tokens();
+    List<Token> before = exchange.keyring.list();
     boolean isFirst = !exchange.heardFromPartner;
     if (isInDoubt(exchange, takeover, list)) {
       awaitOwnersWord(exchange);
@@ -672,7 +680,8 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
       }
     }
     if (!takeover.isFinished()) {
-      exchange.keyring.merge(List.of()); // An earlier merge may have failed to save.
+      // An earlier merge may also have failed to save.
+      exchange.keyring.merge(takeover.withRevocations(List.of()));
     }
     // A replica on an empty disk has nothing to hand over, and its real disk may yet come back.
     if (!exchange.keyring.tokens().isEmpty()
@@ -683,7 +692,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     exchange.keyring.forgetPrimarysList();
     exchange.heard();
     saveWhoIsHeard(exchange);
-    if (isFirst || !before.equals(exchange.keyring.tokens())) {
+    if (isFirst || !before.equals(exchange.keyring.list())) {
       offerAfresh(exchange);
     }
   }
@@ -756,7 +765,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     if (exchange.term.isPrimary && !exchange.heardFromPartner) {
       return null;
     }
-    List<Token> tokens = exchange.keyring.tokens();
+    List<Token> tokens = exchange.keyring.list();
     KeyPair keys = signers.node().get();
     SignedTokens last = exchange.signed;
     if (last == null
@@ -767,9 +776,14 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     return exchange.signed;
   }
 
-  private void later(Runnable task) {
+  /** Each other node has a share for its frames, and the peers here divide this node's. */
+  private static Asker ownWork(String peer) {
+    return new Asker(NOBODY, peer);
+  }
+
+  private void later(Asker asker, Runnable task) {
     try {
-      thread.execute(task);
+      thread.execute(asker, task);
     } catch (RejectedExecutionException e) {
       LOG.debug("tokens arrived while closing; the partner will offer them again");
     }

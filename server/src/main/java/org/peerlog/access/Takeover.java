@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Moves;
 import org.peerlog.trust.History;
@@ -19,6 +20,11 @@ import org.peerlog.trust.Placement;
  * once. It is marked outside that folder only when the replica has this primary's own list, since
  * until then a lost disk can be made good only from the former primary's. An exchange that leaves
  * this primary with no token, and shows it no former primary's list, does not count.
+ *
+ * <p>A term begins when the owner and the directory both say so: an owner may sign for a primary
+ * that is never put in force, and an administrator must not begin a term alone. An authority may
+ * have no record of a move, so a node that has itself seen another primary needs only the owner's
+ * word. A mark counts only if it was made in the present term.
  *
  * <p>Only the primary that was last in force is believed. If that one never took over, the replica
  * has an earlier one's list. But a replica's host that kept an earlier key could say the same, so
@@ -41,12 +47,12 @@ final class Takeover {
   private volatile boolean isFinished;
 
   /**
-   * @param sinceMillis when this primary's term began, or 0 if before terms were recorded
+   * @param recordedMillis when this primary's term began as the authority has it, or 0
    * @param predecessor as the authority has it, or {@link Placement#NOBODY}
    */
   Takeover(
       Placement placement,
-      long sinceMillis,
+      long recordedMillis,
       String predecessor,
       TokenFile inData,
       TokenFile inNodeFolder)
@@ -55,16 +61,40 @@ final class Takeover {
     this.inNodeFolder = inNodeFolder;
     History history = placement.history();
     placementMillis = placement.signedAtMillis();
-    isMarkedInNodeFolder = inNodeFolder.readTakeover() >= sinceMillis;
+    long sinceMillis =
+        inNodeFolder.isDeposed() ? ownersWord(placement) : sinceMillis(placement, recordedMillis);
+    isMarkedInNodeFolder = isMarkedSince(inNodeFolder, sinceMillis);
+    if (isMarkedInNodeFolder) {
+      inNodeFolder.deleteDeposed();
+    }
     isFinished = isMarkedInNodeFolder || (sinceMillis == 0 && history.formerPrimaries().isEmpty());
     isMarked =
-        isFinished || inData.readTakeover() >= sinceMillis || (sinceMillis == 0 && inData.exists());
+        isFinished || isMarkedSince(inData, sinceMillis) || (sinceMillis == 0 && inData.exists());
     List<String> named = isMarked ? List.of() : history.formerPrimaries();
     String last =
         predecessor.equals(Placement.NOBODY) && !named.isEmpty() ? named.getLast() : predecessor;
     formerPrimaries =
         named.stream().filter(key -> key.equals(last) || history.trustsEarlierPrimaries()).toList();
     earlierPrimaries = named.stream().filter(key -> !formerPrimaries.contains(key)).toList();
+  }
+
+  /** When the term began as far as the directory shows, or 0 if before terms were recorded. */
+  static long sinceMillis(Placement placement, long recordedMillis) {
+    return Math.min(ownersWord(placement), recordedMillis);
+  }
+
+  /** A placement in the first format names a former primary, but no time. */
+  private static long ownersWord(Placement placement) {
+    History history = placement.history();
+    return history.primarySinceMillis() == 0 && !history.formerPrimaries().isEmpty()
+        ? placement.signedAtMillis()
+        : history.primarySinceMillis();
+  }
+
+  /** A mark that is later than the placement is by a former owner's clock. */
+  private boolean isMarkedSince(TokenFile file, long sinceMillis) throws IOException {
+    long markMillis = file.readTakeover();
+    return sinceMillis <= markMillis && markMillis <= placementMillis;
   }
 
   /**
@@ -110,16 +140,14 @@ final class Takeover {
   boolean takeAnswer(String key, List<String> hashes) {
     boolean counts = formerPrimaries.contains(key) && answered.add(key);
     if (counts) {
-      revoked.addAll(hashes);
+      hashes.stream().filter(Token::isHash).forEach(revoked::add);
     }
     return counts;
   }
 
-  /** The same tokens, with those revoked that a former primary has said are so. */
+  /** The same tokens, and a tombstone for each that a former primary has said is revoked. */
   List<Token> withRevocations(List<Token> tokens) {
-    return tokens.stream()
-        .map(token -> revoked.contains(token.sha256()) ? token.revoke() : token)
-        .toList();
+    return Stream.concat(tokens.stream(), revoked.stream().map(Token::tombstone)).toList();
   }
 
   /** The replica's list has been seen, and what was taken from it is on disk. */
@@ -135,6 +163,7 @@ final class Takeover {
   void replicaHasOurList() throws IOException {
     if (isMarked && !isMarkedInNodeFolder) {
       inNodeFolder.writeTakeover(placementMillis);
+      inNodeFolder.deleteDeposed();
       isMarkedInNodeFolder = true;
       isFinished = true;
     }

@@ -29,7 +29,7 @@ public record Token(String sha256, String name, Role role, long expiresAtMillis,
   private static final int ID_DIGITS = 12;
 
   public Token {
-    if (!HASH.matcher(sha256).matches()) {
+    if (!isHash(sha256)) {
       throw new IllegalArgumentException("sha256 must be 64 hexadecimal digits");
     }
   }
@@ -72,6 +72,19 @@ public record Token(String sha256, String name, Role role, long expiresAtMillis,
 
   Token revoke() {
     return new Token(sha256, name, role, expiresAtMillis, true);
+  }
+
+  /** Stands in a list for a revoked token of which nothing but the hash is left. */
+  static Token tombstone(String sha256) {
+    return new Token(sha256, "", Role.AUDITOR, 0, true);
+  }
+
+  boolean isTombstone() {
+    return revoked && name.isEmpty();
+  }
+
+  static boolean isHash(String text) {
+    return HASH.matcher(text).matches();
   }
 
   static String hash(String secret) {

@@ -115,10 +115,29 @@ public final class TokenFile {
     return path.resolveSibling(path.getFileName() + ".taken-over");
   }
 
-  /** The hashes that {@link #writeRevoked} last saved. A damaged line matches no token. */
+  /** Whether this node has seen another primary since it last finished a {@link Takeover}. */
+  boolean isDeposed() {
+    return Files.exists(deposedPath());
+  }
+
+  void writeDeposed() throws IOException {
+    replace(deposedPath(), new byte[0]);
+  }
+
+  void deleteDeposed() throws IOException {
+    if (Files.deleteIfExists(deposedPath())) {
+      Durable.sync(path.toAbsolutePath().resolveSibling(""));
+    }
+  }
+
+  private Path deposedPath() {
+    return path.resolveSibling(path.getFileName() + ".deposed");
+  }
+
+  /** The hashes that {@link #writeRevoked} last saved. A damaged line is left out. */
   Set<String> readRevoked() throws IOException {
     Path file = revokedPath();
-    return Files.exists(file) ? Set.copyOf(Files.readAllLines(file, ISO_8859_1)) : Set.of();
+    return Files.exists(file) ? Set.copyOf(Files.readAllLines(file, ISO_8859_1).stream().filter(Token::isHash).toList()) : Set.of();
   }
 
   void writeRevoked(Set<String> hashes) throws IOException {

@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -377,6 +379,112 @@ class KeyringsTest {
     copies.movePrimary(0, 2, false);
     awaitComplete(0);
     assertThat(isRevokedAt(0)).isTrue();
+  }
+
+  @ParameterizedTest(name = "the owner runs 534a749: {0}")
+  @ValueSource(booleans = {false, true})
+  void itDoesSoThoughTheAuthorityRecordsNoMove(boolean isFirstFormat) throws IOException {
+    assertThat(copies.at(0).add(ACME, dana.token()).join()).isTrue();
+    copies.omitsMoves = true;
+    Token eli = Token.mint("eli", Role.AUDITOR, null).token();
+    for (int primary : List.of(2, 0)) {
+      if (isFirstFormat) {
+        copies.movePrimaryInTheFirstFormat(primary, 1);
+      } else {
+        copies.movePrimary(primary, 1, false);
+      }
+      copies.restart(primary, "data");
+      awaitComplete(primary);
+      if (primary == 2) {
+        assertThat(copies.at(2).revoke(ACME, dana.token()).join()).isTrue();
+        assertThat(copies.at(2).add(ACME, eli).join()).isTrue();
+      }
+    }
+    assertThat(keyring(0).tokens()).contains(dana.token().revoke(), eli);
+
+    copies.placeAgainAfterSigningFor(1);
+    assertPlantsNoToken(0, "empty", 1);
+  }
+
+  /** A new owner's placements may be dated before the former owner's. */
+  @Test
+  void andThoughItsEarlierTermWasSignedByAClockThatWasAhead() throws IOException {
+    copies.setOwnersClock(NOW);
+    moveAndAwaitPrimary(2);
+    copies.setOwnersClock(1);
+    moveAndAwaitPrimary(0);
+    assertThat(copies.at(0).revoke(ACME, dana.token()).join()).isTrue();
+    moveAndAwaitPrimary(2);
+    assertThat(isRevokedAt(2)).isTrue();
+  }
+
+  @Test
+  void anAdministratorWhoMakesUpAMoveBeginsNoTerm() throws IOException {
+    moveAndAwaitPrimary(2);
+    copies.cut(true);
+    copies.list(new Peer(ACME.id(), ACME.name(), 0, 1));
+    copies.list(new Peer(ACME.id(), ACME.name(), 2, 1));
+    assertPlantsNoToken(2, "data", 0);
+  }
+
+  /** Node 0 still has the token as a live one. Only the hash is left at the others. */
+  @ParameterizedTest
+  @ValueSource(strings = {"asked", "signed off", "the replica", "succeeded"})
+  void aRevocationThatOutlivedBothDisksReachesAnEarlierPrimary(String formerPrimaryIs)
+      throws IOException {
+    moveAndAwaitPrimary(2);
+    assertThat(copies.at(2).revoke(ACME, dana.token()).join()).isTrue();
+    copies.stop(1);
+    copies.restart(2, "empty");
+    copies.restart(1, "empty");
+    awaitComplete(2);
+    Token eli = Token.mint("eli", Role.OWNER, null).token();
+    assertThat(copies.at(2).add(ACME, eli).join()).isTrue();
+    assertThat(keyring(2).tokens()).containsExactly(eli);
+
+    switch (formerPrimaryIs) {
+      case "signed off" -> copies.stop(2);
+      case "succeeded" -> moveAndAwaitPrimary(3);
+      default -> {}
+    }
+    copies.movePrimary(0, formerPrimaryIs.equals("the replica") ? 2 : 1, false);
+    if (formerPrimaryIs.equals("signed off")) {
+      copies.signOff();
+    }
+    awaitComplete(0);
+    assertThat(keyring(0).tokens()).contains(dana.token().revoke(), eli);
+  }
+
+  private void moveAndAwaitPrimary(int node) throws IOException {
+    TwoCopies.eventually(() -> keyring(1).primarysList() != null);
+    copies.movePrimary(node, 1, false);
+    copies.restart(node, "data");
+    awaitComplete(node);
+  }
+
+  @Test
+  void oneNodesQuestionsDoNotHoldUpAnotherPeersRevocation() throws IOException {
+    int questions = 1000;
+    copies.list(ACME, new Peer(TwoCopies.SMELT.id(), TwoCopies.SMELT.name(), 7, 1));
+    var areAllQueued = new CompletableFuture<Boolean>();
+    var answers = new AtomicInteger();
+    var answersWhileLive = new AtomicInteger();
+    copies.onSend =
+        node -> {
+          if (node == 7 && areAllQueued.join()) {
+            answers.incrementAndGet();
+            answersWhileLive.addAndGet(isRevokedAt(0) ? 0 : 1);
+          }
+        };
+    for (int i = 0; i < questions; i++) {
+      copies.at(0).received(7, new Revocations(TwoCopies.SMELT.name(), i, null).encode());
+    }
+    var outcome = copies.at(0).revokeUnlessLastOwner(ACME, dana.token(), NOW);
+    areAllQueued.complete(true);
+
+    assertThat(outcome.join()).isEqualTo(Revocation.AT_BOTH_COPIES);
+    TwoCopies.eventually(() -> answers.get() >= questions);
+    assertThat(answersWhileLive.get()).isLessThan(questions / 2);
   }
 
   @Test

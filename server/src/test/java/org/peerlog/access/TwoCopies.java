@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.directory.Peer;
@@ -56,6 +57,12 @@ public final class TwoCopies implements AutoCloseable {
 
   /** The former primary, as the authority has it. */
   volatile String predecessor = Placement.NOBODY;
+
+  /** As an authority of 534a749 does, or one that has no record of the peer. */
+  volatile boolean omitsMoves;
+
+  /** Runs on the sender's thread, before a frame is delivered. It is given the receiver. */
+  volatile IntConsumer onSend = _ -> {};
 
   public TwoCopies(Path folder) throws IOException {
     this.folder = folder;
@@ -136,6 +143,19 @@ public final class TwoCopies implements AutoCloseable {
         new History(now, trusted, droppedAtMillis, List.of(), List.of(), 0).text());
   }
 
+  /** The same, by an owner of 534a749. */
+  void movePrimaryInTheFirstFormat(int primary, int replica) throws IOException {
+    int former = requireNonNull(directory.peer(ACME.name())).primary();
+    long now = placedAtMillis + 1;
+    placedAtMillis = now;
+    place(primary, replica, host(former).key());
+  }
+
+  /** The next placement is signed just after this time. */
+  void setOwnersClock(long millis) {
+    placedAtMillis = millis;
+  }
+
   /** The owner signs again for the same two nodes, and vouches that all others are off. */
   void signOff() throws IOException {
     Peer acme = requireNonNull(directory.peer(ACME.name()));
@@ -214,7 +234,7 @@ public final class TwoCopies implements AutoCloseable {
     return new Signers(
         () -> keysOf(node),
         this::placementOf,
-        _ -> new Register.Move(primarySinceMillis, Placement.NOBODY, predecessor),
+        _ -> omitsMoves ? Register.Move.NONE : new Register.Move(primarySinceMillis, Placement.NOBODY, predecessor),
         _ -> 0);
   }
 
@@ -251,6 +271,7 @@ public final class TwoCopies implements AutoCloseable {
 
     @Override
     public void send(int node, byte[] frame) {
+      onSend.accept(node);
       Keyrings receiver = running.get(node);
       if (!cut && receiver != null) {
         receiver.received(from, frame);
