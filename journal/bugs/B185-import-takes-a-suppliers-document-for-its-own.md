@@ -21,3 +21,9 @@ The guess is removed. A product's maker must be the importer, by its peer's name
 ## Cost
 
 A member whose documents give its legal name must pass `--supplier` with each import.
+
+## A second way
+
+A tester who did not write the fix got the same result when Alpha was named only in `metadata.supplier` or `metadata.manufacturer`. Either may name a distributor or the document's writer, so they had been ignored.
+A product with no maker of its own is now refused if those name only other companies, and so is a misspelt field of `metadata`. Two tests of `MisreadDocumentTest` failed first, and the tester's script passes.
+`butItsSupplierMayBeADistributor` demanded that such a document be accepted. It now names the manufacturer, and asserts what it did.

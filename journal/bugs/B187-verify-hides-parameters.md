@@ -21,3 +21,7 @@ The parameters are shown, and a file with more than one record's text is refused
 ## Cost
 
 None.
+
+## A second way
+
+A tester who did not write the fix saw that the number 7731 was shown just as the text "7731", and that a zero-width space was hidden. Texts are now quoted, with such characters escaped. `aTextIsNotShownAsANumberOrAsAnotherText` failed first, and the tester's script passes.

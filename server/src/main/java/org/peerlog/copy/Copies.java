@@ -59,6 +59,8 @@ import org.slf4j.LoggerFactory;
  * stopped.
  */
 public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
+  private static final String RECORDS = "copies";
+
   /**
    * This node, as its copies know it.
    *
@@ -117,7 +119,7 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
       MeterRegistry registry,
       ReplicationLimits limits) {
     key = self.key();
-    var records = new CopyRecords(self.folder().resolve("copies"));
+    var records = new CopyRecords(self.folder().resolve(RECORDS));
     this.dataFolder = dataFolder;
     pool =
         new ThreadPoolExecutor(
@@ -195,6 +197,12 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
   /** While the node is stuck, no copy says that it serves, and none can be read. */
   public void setStuck(boolean stuck) {
     isStuck = stuck;
+  }
+
+  /** Whether the node with this folder has held a copy, whatever has become of its data. */
+  public static boolean hasRecords(Path nodeFolder) {
+    return nodeFolder.resolve(RECORDS).toFile().list() instanceof String[] names
+        && names.length > 0;
   }
 
   /** The machine with this key, which the directory no longer lists, has stopped serving. */

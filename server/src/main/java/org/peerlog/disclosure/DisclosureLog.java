@@ -57,6 +57,8 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
   /** Whether {@link #begin} has accounted for the run before this one. */
   private volatile boolean hasBegun;
 
+  private boolean hasRunBefore;
+
   /**
    * @param budgetBytes of disk, for each peer
    */
@@ -73,6 +75,11 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
             TimeUnit.MILLISECONDS);
   }
 
+  /** For a node that has held copies before. If its logs are gone, {@link #begin} adds a gap. */
+  public void expectEarlierRun() {
+    hasRunBefore = true;
+  }
+
   /**
    * To be called before the node answers anything. Unless its last run stopped in order, each log
    * gets a gap.
@@ -85,7 +92,9 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
     try {
       if (!Files.exists(folder)) {
         Durable.createFolder(folder);
-        return;
+        if (!hasRunBefore) {
+          return;
+        }
       }
       if (Files.deleteIfExists(folder.resolve(STOPPED))) {
         Durable.sync(folder);

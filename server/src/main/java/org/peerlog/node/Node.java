@@ -135,6 +135,9 @@ public final class Node implements AutoCloseable {
         own(
             new DisclosureLog(
                 data.resolve("disclosures"), folder.get(Settings.DISCLOSURE_LOG), clock, metrics));
+    if (Copies.hasRecords(folder.root())) {
+      disclosures.expectEarlierRun();
+    }
     Mesh mesh = own(new Mesh(folder, metrics));
     Copies copies =
         own(

@@ -120,6 +120,17 @@ class DisclosureLogTest {
   }
 
   @Test
+  void aLogThatWasLostWithItsDiskBeginsWithAGap() throws IOException {
+    var clock = InstantSource.fixed(Instant.ofEpochMilli(42));
+    try (var log =
+        new DisclosureLog(folder.resolve("new"), 1 << 30, clock, new SimpleMeterRegistry())) {
+      log.expectEarlierRun();
+      log.begin(List.of(ACME.name()));
+      assertThat(readAll(log, 10)).containsExactly(new Disclosed.Gap(42, 0));
+    }
+  }
+
+  @Test
   void anOrderlyStopLeavesNoGapAndDoesNotCoverForTheNextCrash() throws IOException {
     try (var log = open(1 << 30)) {
       log.begin(List.of(ACME.name()));

@@ -2,7 +2,9 @@ package org.peerlog.cli.audit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.util.stream.Collectors.joining;
 
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.output.Failure;
@@ -140,12 +143,25 @@ public record AuditRecord(
 
   /** What was asked, for a person to read. */
   String question() {
-    return form == null
-        ? query
-            + (parameters.isEmpty()
-                ? ""
-                : "\nwith " + Screen.harmless(new TreeMap<>(parameters).toString()))
-        : Screen.harmless("the form " + form + ", with " + new TreeMap<>(parameters));
+    String values =
+        new TreeMap<>(parameters)
+            .entrySet().stream()
+                .map(each -> Screen.harmless(each.getKey() + "=" + shown(each.getValue())))
+                .collect(joining(", ", "{", "}"));
+    if (form != null) {
+      return "the form " + Screen.harmless(form) + ", with " + values;
+    }
+    return parameters.isEmpty() ? query : query + "\nwith " + values;
+  }
+
+  /** A text is quoted, and hides no character, so that it can't pass for another value. */
+  private static String shown(Object value) {
+    if (!(value instanceof String text)) {
+      return Values.format(value);
+    }
+    return Pattern.compile("\\p{Cf}")
+        .matcher(TextNode.valueOf(text).toString())
+        .replaceAll(found -> "\\\\u%04x".formatted(found.group().codePointAt(0)));
   }
 
   /** An asker chooses {@code today} freely, and an earlier one makes expired certificates valid. */

@@ -88,6 +88,9 @@ final class BillOfMaterials {
       throw Failure.badInput(
           "%s describes a product of %s, not of %s%s".formatted(name, root.maker(), owner, advice));
     }
+    if (product.company() == null) {
+      checkIsOurs(document);
+    }
     products.add(root.id());
     add(document, product, root, root);
     List<Item> listed = new ArrayList<>();
@@ -130,6 +133,19 @@ final class BillOfMaterials {
     doubted.stream()
         .filter(item -> assemblies.contains(List.of(item.id(), item.maker())))
         .forEach(item -> partial.add(item.id()));
+  }
+
+  private void checkIsOurs(CycloneDxDocument document) {
+    List<String> others = document.publishers();
+    if (!others.isEmpty()
+        && others.stream()
+            .noneMatch(
+                each -> peersBySupplier.getOrDefault(each, simplified(each)).equals(owner))) {
+      throw Failure.badInput(
+          ("%1$s does not say who makes its product, which may be %2$s. Name its manufacturer, or"
+                  + " if that is your company, give --supplier '%2$s=%3$s'")
+              .formatted(document.name(), others.getFirst(), owner));
+    }
   }
 
   /** Refuses documents that are ambiguous when they are taken together. Call it after the last. */
@@ -267,7 +283,7 @@ final class BillOfMaterials {
     Item earlier = reference == null ? null : itemsByReference.putIfAbsent(reference, item);
     // Tools often list the product again. Any other repeat might be one part or two.
     if ((earlier != null && !(earlier.equals(root) && item.isSamePart(root)))
-        || (reference != null && document.isService(reference))) {
+        || (reference != null && document.isNoPart(reference))) {
       throw Failure.badInput(
           "two components have the bom-ref '%s'; give each its own".formatted(reference));
     }
@@ -277,12 +293,12 @@ final class BillOfMaterials {
     return item;
   }
 
-  /** A service is not a part, so it is in no bill and has none. */
+  /** What is not a part is in no bill and has none. */
   private void addDependencies(CycloneDxDocument document, Dependency user, Set<Item> placed) {
     for (Dependency used : user.dependsOn()) {
       String from = user.reference();
       String to = used.reference();
-      if (!document.isService(from) && !document.isService(to)) {
+      if (!document.isNoPart(from) && !document.isNoPart(to)) {
         link(referred(document, from), referred(document, to));
         placed.add(referred(document, to));
       }

@@ -52,6 +52,10 @@ final class CycloneDxDocument {
           "$schema bomFormat specVersion serialNumber version metadata components services"
               + " externalReferences dependencies compositions vulnerabilities annotations"
               + " formulation declarations definitions citations properties signature");
+  private static final Set<String> METADATA_FIELDS =
+      words(
+          "timestamp lifecycles tools authors component manufacture manufacturer supplier licenses"
+              + " properties distributionConstraints");
   private static final Set<String> COMPONENT_FIELDS =
       words(
           "type mime-type bom-ref supplier manufacturer authors author publisher group name version"
@@ -76,7 +80,7 @@ final class CycloneDxDocument {
   private final String name;
   private final JsonNode bom;
   private final String linkToSelf;
-  private final Set<String> services = new HashSet<>();
+  private final Set<String> nonParts = new HashSet<>();
   private final List<Dependency> dependencies;
   private final List<Composition> compositions;
 
@@ -90,6 +94,8 @@ final class CycloneDxDocument {
                 Objects.toString(text(bom, "serialNumber"), "").replaceFirst("^urn:uuid:", ""),
                 Objects.toString(text(bom, "version"), "1"));
     addServices(bom);
+    addExcluded(bom, false);
+    addExcluded(bom.at("/metadata/component"), false);
     dependencies = list(bom, "dependencies").map(this::dependency).toList();
     compositions = list(bom, "compositions").map(this::composition).toList();
   }
@@ -116,7 +122,15 @@ final class CycloneDxDocument {
       throw Failure.badInput(
           name + " does not say which product it describes; add metadata.component");
     }
+    checkFields(metadata, "the metadata", METADATA_FIELDS);
     return component(metadata.path("component"), manufacturer());
+  }
+
+  /** Who wrote the document, and who supplied its product. Either may be the maker, or not. */
+  List<String> publishers() {
+    return Stream.of("manufacturer", "supplier")
+        .flatMap(role -> Stream.ofNullable(company(bom.path("metadata"), role)))
+        .toList();
   }
 
   /** The product's. Before 1.6, it stood beside the product and not in it. */
@@ -132,15 +146,16 @@ final class CycloneDxDocument {
 
   /** Those at the top level. */
   List<Component> components() {
-    return list(bom, "components").map(this::component).toList();
+    return partsIn(bom);
   }
 
   List<Dependency> dependencies() {
     return dependencies;
   }
 
-  boolean isService(String reference) {
-    return services.contains(reference);
+  /** A service, or a component that is excluded. */
+  boolean isNoPart(String reference) {
+    return nonParts.contains(reference);
   }
 
   /**
@@ -168,12 +183,14 @@ final class CycloneDxDocument {
     return list(bom, "vulnerabilities").findAny().isPresent();
   }
 
-  /** The references, other than to services, whose contents are called incomplete or unknown. */
+  /**
+   * The references, other than to what is no part, whose contents are called incomplete or unknown.
+   */
   List<String> doubted() {
     return compositions.stream()
         .filter(Composition::isDoubt)
         .flatMap(doubt -> doubt.subjects().stream())
-        .filter(reference -> !isService(reference))
+        .filter(reference -> !isNoPart(reference))
         .toList();
   }
 
@@ -182,6 +199,28 @@ final class CycloneDxDocument {
     return compositions.stream()
         .anyMatch(
             each -> each.isDoubt() && each.subjects().isEmpty() && !each.hasVulnerabilities());
+  }
+
+  private List<Component> partsIn(JsonNode parent) {
+    return list(parent, "components")
+        .filter(each -> !isExcluded(each))
+        .map(this::component)
+        .toList();
+  }
+
+  /** It is listed for testing or the like, and is not in the product. */
+  private boolean isExcluded(JsonNode component) {
+    return Objects.toString(text(component, "scope"), "").strip().equals("excluded");
+  }
+
+  private void addExcluded(JsonNode parent, boolean isParentExcluded) {
+    for (JsonNode component : list(parent, "components").toList()) {
+      boolean isExcluded = isParentExcluded || isExcluded(component);
+      if (isExcluded && text(component, "bom-ref") instanceof String reference) {
+        nonParts.add(reference);
+      }
+      addExcluded(component, isExcluded);
+    }
   }
 
   private Component component(JsonNode node) {
@@ -200,7 +239,7 @@ final class CycloneDxDocument {
             .filter(this::isQuantity)
             .map(property -> Objects.toString(text(property, "value"), "").strip())
             .toList(),
-        list(node, "components").map(this::component).toList());
+        partsIn(node));
   }
 
   private boolean isQuantity(JsonNode property) {
@@ -265,7 +304,7 @@ final class CycloneDxDocument {
   private void addServices(JsonNode parent) {
     for (JsonNode service : list(parent, "services").toList()) {
       if (text(service, "bom-ref") instanceof String reference) {
-        services.add(reference);
+        nonParts.add(reference);
       }
       addServices(service);
     }

@@ -173,7 +173,11 @@ public final class ImportCommand implements Callable<Integer> {
     List<String> parts = bill.parts().stream().map(List::getFirst).toList();
     List<String> silent = parts.stream().filter(id -> !bills.containsKey(id)).toList();
     var earlier = stored.startingWith(linkRelation, bills.keySet());
-    boolean hasRaw = isStandard && arity(rules, "raw") == 1;
+    // Beside bom, raw speaks of those bills, and other links must not change them.
+    boolean hasRaw =
+        isStandard
+            && arity(rules, "raw") == 1
+            && (linkRelation.equals("bom") || arity(rules, "bom") == 0);
     var wasRaw = stored.startingWith("raw", hasRaw ? bills.keySet() : Set.of());
     if (isStandard) {
       var others = new OtherProducts(stored, linkRelation, peer.peer(), isMember);

@@ -39,6 +39,8 @@ final class Retention {
   /** In a smaller store, the room that a sweep frees is not worth a rewrite. */
   private static final long WORTH_MERGING_BYTES = 16 << 20;
 
+  private static final long MOST_LAG_MILLIS = 1000;
+
   private final StoreState state;
   private final Database database;
   private final Lock writing;
@@ -62,9 +64,19 @@ final class Retention {
     if (servedVersion == 0 || (marks.isEmpty() && !isUnmarked)) {
       return;
     }
-    long nowMillis = lastPassMillis(marks) + elapsedMillis;
+    long ownMillis = lastPassMillis(marks) + elapsedMillis;
+    // Earlier releases read the marks as the wall clock's. A shift of them all changes no age here.
+    long lag = System.currentTimeMillis() - ownMillis;
+    long shift = lag > MOST_LAG_MILLIS ? lag : 0;
+    long nowMillis = ownMillis + shift;
+    marks.replaceAll((_, millis) -> millis + shift);
     database.writeUnsynced(
         batch -> {
+          if (shift > 0) {
+            for (Map.Entry<Long, Long> mark : marks.entrySet()) {
+              batch.put(MetadataKeys.MARK.at(mark.getKey()), Database.number(mark.getValue()));
+            }
+          }
           batch.put(MetadataKeys.CLOCK.prefix(), Database.number(nowMillis));
           if (isUnmarked) {
             batch.put(MetadataKeys.MARK.at(servedVersion), Database.number(nowMillis));

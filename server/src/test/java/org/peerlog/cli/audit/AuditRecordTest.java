@@ -103,6 +103,25 @@ class AuditRecordTest {
   }
 
   @Test
+  void aTextIsNotShownAsANumberOrAsAnotherText() {
+    var record =
+        new AuditRecord(
+            "a",
+            "",
+            "upstream",
+            Map.of("a", "3", "b", "x\u200b\""),
+            RECORD.askedAt(),
+            RECORD.today(),
+            "complete",
+            List.of(),
+            Map.of(),
+            Map.of(),
+            List.of(),
+            List.of());
+    assertThat(record.question()).endsWith("{a=\"3\", b=\"x\\u200b\\\"\"}");
+  }
+
+  @Test
   void nothingMayFollowARecordInItsFile() throws Exception {
     String two = RecordJson.print(RECORD) + RecordJson.print(DATED);
     assertThatThrownBy(() -> RecordJson.parse("r.json", two))

@@ -128,8 +128,39 @@ class MisreadDocumentTest {
   @ParameterizedTest
   @ValueSource(strings = {"Waves", "Rivet Co."})
   void butItsSupplierMayBeADistributor(String company) {
-    withMetadata("supplier", company);
+    soldByWaves(", 'manufacture': {'name': 'acme'}, 'supplier': {'name': '%s'}".formatted(company));
     assertThat(lines()).containsOnly("P a Waves 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"supplier", "manufacturer"})
+  void aDocumentThatNamesOnlyAnotherCompanyMayBeThatOnesOwn(String field) {
+    assertThatThrownBy(() -> withMetadata(field, "Waves")).hasMessageContaining("may be Waves");
+    withMetadata(field, "Acme");
+    assertThat(lines()).containsOnly("P a Waves 1");
+  }
+
+  @Test
+  void aMisspeltManufactureIsRefused() {
+    assertThatThrownBy(() -> withMetadata("Manufacture", "Waves"))
+        .hasMessageContaining("'Manufacture'");
+  }
+
+  @Test
+  void anExcludedComponentIsNoPart() {
+    json(
+        "name: 'P', 'bom-ref': 'p'",
+        "components: [{name: 'a', 'bom-ref': 'a', scope: 'optional'}, {name: 'jig', 'bom-ref': 'j',"
+            + " scope: 'excluded', components: [{name: 'pin', 'bom-ref': 'n'}]}],"
+            + " dependencies: [{ref: 'p', dependsOn: ['j']}, {ref: 'j', dependsOn: ['a', 'n']}]");
+    assertThat(lines()).containsOnly("P a acme 1");
+    assertThat(bill.raw()).isEmpty();
+  }
+
+  @Test
+  void norIsOneInXml() {
+    xml(part("a", "") + part("jig", "<scope>excluded</scope>"), "");
+    assertThat(lines()).containsOnly("P a acme 1");
   }
 
   @Test

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.store.Store;
+import org.peerlog.store.rocks.database.Database;
 import org.peerlog.store.rocks.database.MetadataKeys;
 import org.peerlog.value.Value;
 
@@ -62,6 +63,26 @@ class RetentionTest {
     sweep(store, 0);
     sweep(store, 100 * DAY);
     assertThat(LongStream.of(3500, 4500).map(store::versionServedBy)).containsExactly(0L, 4L);
+  }
+
+  /** An earlier release reads the marks as times of the wall clock. */
+  @Test
+  void timeThatAStoreWasClosedMakesNoMarkLookOld() {
+    sweep(store, 0);
+    Database database = store.database();
+    database.write(
+        batch -> {
+          batch.put(MetadataKeys.MARK.at(1), Database.number(DAY));
+          batch.put(MetadataKeys.CLOCK.prefix(), Database.number(3 * DAY));
+        });
+    reopen();
+    write(store, add("e", row("x", "y")));
+    long now = System.currentTimeMillis();
+    sweep(store, 0);
+
+    Map<Long, Long> marks = store.database().numbers(MetadataKeys.MARK);
+    assertThat(marks.get(2L)).isGreaterThanOrEqualTo(now);
+    assertThat(marks).containsEntry(1L, marks.getOrDefault(2L, 0L) - 2 * DAY);
   }
 
   @Test

@@ -1,0 +1,23 @@
+# B206: `import` took a component with `scope: excluded` for a part
+
+Status: mended
+
+## How it showed
+
+A tester who attacked the fixes of `import` and `verify` found it on real nodes. A product whose only component was an excluded test jig passed `upstream`, and `quantities` counted the jig. This breaks P72, P75, P99 of [the promises](../../docs/promise-list.md).
+
+## Cause
+
+`scope` was never read.
+
+## Fix
+
+An excluded component, and all that is nested in it, is no part, as a service is not. Its presence in `dependencies` never makes a part raw.
+
+## Test
+
+`MisreadDocumentTest.anExcludedComponentIsNoPart` and `norIsOneInXml` fail without the fix. The tester's script passes.
+
+## Cost
+
+None.

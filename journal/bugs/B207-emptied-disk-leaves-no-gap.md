@@ -1,0 +1,23 @@
+# B207: a disclosure log that was lost with its disk showed no gap
+
+Status: mended
+
+## How it showed
+
+A tester who attacked the fix of B83 found it on real nodes. After two answers, a kill and an emptied data folder, neither copy's log had an entry or a gap. This breaks P92 of [the promises](../../docs/promise-list.md).
+
+## Cause
+
+A missing folder of logs was taken for a first start.
+
+## Fix
+
+A node whose own folder has records of copies has run before, so its new logs begin with a gap.
+
+## Test
+
+The tester's case failed before the fix, and passes. `DisclosureLogTest.aLogThatWasLostWithItsDiskBeginsWithAGap` covers the log's part.
+
+## Cost
+
+None. A machine that loses its own folder too can't know that it ran before.
