@@ -61,6 +61,18 @@ class LoadAndImportIT {
     assertThat(rows("?- bom(board, P, a, _).")).containsExactly("[case]");
   }
 
+  /** The command's own queries once had a relation of this name (B164). */
+  @Test
+  void aPeersOwnRelationDoesNotStopAnImport() throws Exception {
+    cluster.owner("a").installRules(StandardRules.text() + "\nwanted_key(1).");
+    try {
+      importProduct("kettle", "\"components\": [{\"name\": \"spout\"}]");
+      assertThat(rows("?- bom(kettle, P, _, _).")).containsExactly("[spout]");
+    } finally {
+      cluster.owner("a").installRules(StandardRules.text());
+    }
+  }
+
   @Test
   void componentsThatOnlyDependOnEachOtherAreInTheProduct() throws Exception {
     importProduct(

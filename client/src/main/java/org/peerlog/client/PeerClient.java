@@ -121,12 +121,17 @@ public final class PeerClient {
   public Proof why(Query query, List<?> row) throws IOException {
     Map<String, Object> body = query.body();
     body.put("row", row);
-    return Proof.of(post("/why", body).path("proof"));
+    return Proof.of(parse(copies.read(about("/why", query, body))).path("proof"));
   }
 
   /** The {@code plan} by which the peer would answer a query, and its {@code warnings}. */
   public JsonNode explain(Query query) throws IOException {
-    return post("/explain", query.body());
+    return parse(copies.read(about("/explain", query, query.body())));
+  }
+
+  /** The node may use the query's whole deadline before it begins to reply. */
+  static Call about(String path, Query query, Map<String, ?> body) throws IOException {
+    return new Call("POST", path, JSON, json(body), query.deadline().plus(CALL_TIMEOUT));
   }
 
   /** The status of the first copy that replies. */

@@ -92,6 +92,13 @@ class PeerClientTest {
   }
 
   @Test
+  void aProofIsAwaitedForAsLongAsItsDeadline() throws IOException {
+    Query query = Query.of("?- q.").within(Duration.ofMinutes(5));
+    assertThat(PeerClient.about("/why", query, query.body()).timeout())
+        .isGreaterThan(query.deadline());
+  }
+
+  @Test
   void aRetryNeverMixesTwoCopiesRows() throws IOException {
     PeerClient client = client(node(200, COLUMNS + OLD_ROWS), healthy());
 

@@ -136,9 +136,14 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
             limits,
             reads,
             () -> isStuck);
+    var spares = new SpareThreads(pool.getQueue());
     var _ =
         timer.scheduleWithFixedDelay(
-            Failures.guarded(() -> hosted.values().forEach(HostedCopy::tick)),
+            Failures.guarded(
+                () -> {
+                  spares.tick();
+                  hosted.values().forEach(HostedCopy::tick);
+                }),
             ReplicationLimits.TICK_MILLIS,
             ReplicationLimits.TICK_MILLIS,
             TimeUnit.MILLISECONDS);

@@ -259,18 +259,25 @@ final class HostedCopy implements Copy, Mailbox.Owner {
     }
   }
 
-  /** Starts again from an empty store, which the next reconciliation fills. */
+  /**
+   * Starts again from an empty store, which the next reconciliation fills; or from the same facts,
+   * if only the log is damaged.
+   */
   private void rebuild(Path folder, long knownVersion) {
-    LOG.warn(
-        "{}: this copy will be rebuilt from the other. Its damaged files are kept in {}",
-        nameOf(peer),
-        folder.resolve("damaged"));
     rebuilds++;
-    node.meters().rebuilds.increment();
     try {
       try (Store _ = store) {
         store = null;
       }
+      if (node.stores().dropDamagedLog(folder)) {
+        open(folder, /* mayRebuild= */ rebuilds < MOST_REBUILDS);
+        return;
+      }
+      LOG.warn(
+          "{}: this copy will be rebuilt from the other. Its damaged files are kept in {}",
+          nameOf(peer),
+          folder.resolve("damaged"));
+      node.meters().rebuilds.increment();
       node.stores().setAside(folder, knownVersion);
       open(folder, /* mayRebuild= */ false);
     } catch (StoreFailedException e) {

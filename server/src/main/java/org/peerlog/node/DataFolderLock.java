@@ -69,7 +69,10 @@ final class DataFolderLock implements AutoCloseable {
     }
   }
 
-  /** Call it once the ports are ours, so that a second start never overwrites the first one's. */
+  /**
+   * Call it once the port for links is ours, so that a second start never overwrites the first
+   * one's file; and before a client is answered, since that client may go on to read the file.
+   */
   void announce() {
     TextFiles.replace(pidFile, ProcessHandle.current().pid() + "\n");
     isAnnounced = true;

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.peerlog.language.ast.Expression;
+import org.peerlog.value.KeyedHash;
 import org.peerlog.value.Value;
 
 /** Where a step gets a value. A frame holds one rule's variables, each in its slot. */
@@ -21,6 +22,11 @@ public sealed interface Operand {
     public Value in(Value[] frame) {
       return frame[index];
     }
+
+    @Override
+    public int hashCode() {
+      return (int) KeyedHash.of(index);
+    }
   }
 
   record Constant(Value value) implements Operand {
@@ -35,6 +41,11 @@ public sealed interface Operand {
     public Value in(Value[] frame) {
       return Functions.calculate(operator, left.in(frame), right.in(frame));
     }
+
+    @Override
+    public int hashCode() {
+      return KeyedHash.ofParts(List.of(operator, left, right));
+    }
   }
 
   /** A built-in function of one or two arguments. */
@@ -44,6 +55,11 @@ public sealed interface Operand {
       Value first = arguments.getFirst().in(frame);
       return Functions.apply(
           function, first, arguments.size() == 1 ? first : arguments.getLast().in(frame));
+    }
+
+    @Override
+    public int hashCode() {
+      return KeyedHash.ofParts(List.of(function, KeyedHash.ofParts(arguments)));
     }
   }
 

@@ -3,6 +3,8 @@ package org.peerlog.plan;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.value.KeyedHash;
 import org.peerlog.value.Value;
 
 /** A row of slots and constants, laid out flat, since one is filled in for nearly every step. */
@@ -60,5 +62,16 @@ public final class Operands extends AbstractList<Operand> {
   @Override
   public int size() {
     return sources.length;
+  }
+
+  /** Not a list's usual hash, so these must not share a table with other kinds of list. */
+  @Override
+  public int hashCode() {
+    return KeyedHash.ofParts(this);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return super.equals(other);
   }
 }

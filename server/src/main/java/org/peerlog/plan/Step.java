@@ -8,12 +8,25 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Index;
 import org.peerlog.language.ast.Literal;
 import org.peerlog.proof.Proof;
+import org.peerlog.value.KeyedHash;
 import org.peerlog.value.Value;
 
 /** One thing to do with a frame. The frames that survive it go on to the next. */
 public sealed interface Step {
   /** Joins with stored facts, or if negated, goes on only when there are none. */
-  record Lookup(Index index, Operands key, Match match, boolean negated) implements Step {}
+  record Lookup(Index index, Operands key, Match match, boolean negated) implements Step {
+    @Override
+    public int hashCode() {
+      return KeyedHash.ofParts(
+          List.of(
+              index.ordinal(),
+              index.relation(),
+              KeyedHash.ofParts(index.columns()),
+              key,
+              match,
+              negated));
+    }
+  }
 
   record Test(Literal.Comparison.Operator operator, Operand left, Operand right) implements Step {
     public boolean holds(Value[] frame) {
@@ -72,7 +85,20 @@ public sealed interface Step {
       List<Operand> premises,
       List<String> reveals,
       boolean revealsOthers)
-      implements Step {}
+      implements Step {
+    @Override
+    public int hashCode() {
+      return KeyedHash.ofParts(
+          List.of(
+              slot,
+              by,
+              peer,
+              relation,
+              KeyedHash.ofParts(arguments),
+              KeyedHash.ofParts(premises),
+              KeyedHash.ofParts(reveals)));
+    }
+  }
 
   record Emit(Operands answer) implements Step {}
 

@@ -20,6 +20,12 @@ public interface Stores extends AutoCloseable {
   Store openAgain(Path folder);
 
   /**
+   * If only a table of the replication log is damaged, drops that log, and the store can be opened
+   * again with all its facts. Otherwise it returns false. The store must be closed.
+   */
+  boolean dropDamagedLog(Path folder);
+
+  /**
    * Moves a damaged store's data out of the way and keeps it, so that the store next opens empty.
    * The store must be closed.
    *

@@ -36,10 +36,23 @@ public sealed interface Write {
     }
   }
 
-  /** Rows by relation. Removals come first. */
+  /**
+   * Rows by relation. Removals come first.
+   *
+   * @param readAs for rows that were given by the names of their columns, the declaration by which
+   *     they were put in order. The write is refused unless the relation still has those columns.
+   */
   record Facts(
-      Map<String, List<Value[]>> remove, Map<String, List<Value[]>> add, OptionalLong ifVersion)
+      Map<String, List<Value[]>> remove,
+      Map<String, List<Value[]>> add,
+      OptionalLong ifVersion,
+      Map<String, Declaration> readAs)
       implements Write {
+    public Facts(
+        Map<String, List<Value[]>> remove, Map<String, List<Value[]>> add, OptionalLong ifVersion) {
+      this(remove, add, ifVersion, Map.of());
+    }
+
     /** See {@link Write#bytesToSave(long, long, int)}. */
     public long bytesToSave(Program program) {
       return bytesToSave(remove, program) + bytesToSave(add, program);

@@ -3,6 +3,7 @@ package org.peerlog.value;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.List;
 import java.util.SplittableRandom;
 
 /**
@@ -52,6 +53,18 @@ public final class KeyedHash {
       hash = add(hash, text.charAt(at));
     }
     return hash;
+  }
+
+  /**
+   * For a whole whose parts a client arranges. A list's or a record's own hash is a sum of those of
+   * its parts, so it is the same for many arrangements, however secret those are.
+   */
+  public static int ofParts(List<?> parts) {
+    long hash = add(START, parts.size());
+    for (Object part : parts) {
+      hash = add(hash, part instanceof String text ? of(text) : part.hashCode());
+    }
+    return (int) add(hash, 0);
   }
 
   /** Mixes one more word into a hash, by folding the two halves of a 128-bit product together. */

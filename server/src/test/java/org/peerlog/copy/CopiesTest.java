@@ -11,13 +11,17 @@ import static org.peerlog.copy.Rack.facts;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -40,6 +44,7 @@ import org.peerlog.store.Store;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.UnreadableException;
 import org.peerlog.store.Write;
+import org.peerlog.store.rocks.LogTables;
 import org.peerlog.transport.Lane;
 import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Value;
@@ -589,6 +594,59 @@ class CopiesTest {
     assertThat(holds(0, range(0, 30_000))).isFalse();
     await(() -> holds(1, range(0, 30_000)) && holds(0, range(0, 30_000)));
     assertThat(count(0, "rebuilds")).isEqualTo(1);
+  }
+
+  @Test
+  void theOnlyCopyKeepsItsFactsThoughAMergeIsTheFirstToMeetDamageToItsLog() throws IOException {
+    save(add(0, 5000));
+    rack.stop(1);
+    LogTables.damageAndMerge(Objects.requireNonNull(rack.opened.get(folderOf(0))));
+    rack.start(1, folder.resolve("empty"));
+
+    Copy replica = rack.copy(1, ACME);
+    await(() -> replica.status().paired() || replica.status().state() == CopyState.CONFLICT);
+    assertThat(replica.status().state()).isNotEqualTo(CopyState.CONFLICT);
+    rack.awaitPaired();
+    save(add(5000, 5001));
+    assertThat(facts(replica, LATEST)).isEqualTo(range(0, 5001));
+    assertThat(folderOf(0).resolve("damaged")).doesNotExist();
+  }
+
+  /** An append of rules takes as long as their indexes take to build. These never end. */
+  @Test
+  void aPeerTakesWritesWhileManyOthersOnItsNodesBuildIndexes() throws Exception {
+    var built = new CountDownLatch(1);
+    var building = new CountDownLatch(16);
+    rack.standIn =
+        store ->
+            (Store)
+                Proxy.newProxyInstance(
+                    Store.class.getClassLoader(),
+                    new Class<?>[] {Store.class},
+                    (self, method, arguments) -> {
+                      if (method.getName().equals("append")) {
+                        building.countDown();
+                        built.await();
+                      }
+                      return method.getName().equals("equals")
+                          ? System.identityHashCode(self) == System.identityHashCode(arguments[0])
+                          : method.invoke(store, arguments);
+                    });
+    Peer[] peers =
+        IntStream.rangeClosed(1, 21)
+            .mapToObj(id -> id == 1 ? ACME : new Peer(id, Value.of("p" + id), 0, 1))
+            .toArray(Peer[]::new);
+    rack.place(peers);
+    rack.awaitPaired();
+    try {
+      for (Peer peer : List.of(peers).subList(1, peers.length)) {
+        var _ = rack.copy(0, peer).write(RULES);
+      }
+      building.await();
+      assertThat(rack.copy(0, ACME).write(add(0, 1)).get(30, TimeUnit.SECONDS)).isEqualTo(2);
+    } finally {
+      built.countDown();
+    }
   }
 
   @Test

@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import javax.crypto.spec.SecretKeySpec;
 import org.peerlog.directory.Directory;
@@ -65,6 +66,12 @@ final class Rack implements AutoCloseable {
 
   /** How many more times a store can't be opened, for lack of file descriptors. */
   final AtomicInteger shortOpenings = new AtomicInteger();
+
+  /** The store that each folder was last opened as when its copy started. */
+  final Map<Path, Store> opened = new ConcurrentHashMap<>();
+
+  /** What a copy that starts from now on gets in place of its store. */
+  volatile UnaryOperator<Store> standIn = store -> store;
 
   Rack(Peer... peers) {
     directory = new Directory(1, List.of(), List.of(peers), KEYS, Map.of());
@@ -193,7 +200,14 @@ final class Rack implements AutoCloseable {
       if (shortOpenings.getAndUpdate(left -> Math.max(0, left - 1)) > 0) {
         throw new StoreHealth(folder).stop(new IOException("LOCK: Too many open files"));
       }
-      return real.openAgain(folder);
+      Store store = real.openAgain(folder);
+      opened.put(folder, store);
+      return standIn.apply(store);
+    }
+
+    @Override
+    public boolean dropDamagedLog(Path folder) {
+      return real.dropDamagedLog(folder);
     }
 
     @Override

@@ -29,10 +29,14 @@ import org.peerlog.access.Token;
 import org.peerlog.access.TwoCopies;
 import org.peerlog.client.Tokens;
 import org.peerlog.engine.api.Disclosures;
+import org.peerlog.language.Program;
 import org.peerlog.replication.CopyState;
 import org.peerlog.replication.UnavailableException;
 import org.peerlog.store.ConflictException;
+import org.peerlog.store.Store;
+import org.peerlog.store.StoreSettings;
 import org.peerlog.store.Write;
+import org.peerlog.store.rocks.RocksStores;
 
 class RoutesTest {
   private TestApi api;
@@ -224,6 +228,28 @@ class RoutesTest {
     TestApi.Reply reply = api.asOwner("POST /facts/e", csv);
     assertThat(reply.status()).isEqualTo(503);
     assertThat(reply.json().at("/error/rows").asInt()).isEqualTo(2 * chunkRows);
+  }
+
+  /** The node reads the header by the rules that it shows, and others are installed meanwhile. */
+  @Test
+  void aCsvUploadIsNeverSavedUnderOtherColumnsThanItsHeaderNamed(@TempDir Path folder)
+      throws Exception {
+    api.copy.programAtItsVersion = Program.parse(".decl e(a: text, b: text, n: int = 1).");
+    assertThat(api.asOwner("POST /facts/e", "a,b\nwing,rivet\n").status()).isEqualTo(200);
+    Write chunk = api.copy.writes.getFirst();
+
+    try (var stores = new RocksStores(new StoreSettings(16 << 20, true, Duration.ofDays(1), 1))) {
+      Store store = stores.open(folder);
+      for (String columns :
+          List.of("b: text, a: text, n: int = 1", "a: text, b: text, n: int = 2")) {
+        var _ = store.prepare(new Write.Rules(".decl e(" + columns + ")."), 1);
+        assertThatThrownBy(() -> store.prepare(chunk, 1))
+            .hasMessageContaining("the columns of e were changed");
+      }
+      var _ =
+          store.prepare(new Write.Rules(".decl e(a: text, b: text, n: int = 1, m: int = 0)."), 1);
+      assertThat(store.prepare(chunk, 1).version()).isEqualTo(4);
+    }
   }
 
   @Test

@@ -181,13 +181,18 @@ public final class LoadCommand implements Callable<Integer> {
     if (refusal.rowsSaved().isEmpty()) {
       return Failure.of(refusal);
     }
-    return Failure.badInput(
-        "%s%s: %s\n%s saved before that. Fix the file and load it again."
+    int exitCode = Failure.of(refusal).exitCode();
+    return new Failure(
+        exitCode,
+        "%s%s: %s\n%s saved before that. %s"
             .formatted(
                 file,
                 refusal.line().isPresent() ? ":" + refusal.line().getAsLong() : "",
                 refusal.getMessage(),
-                Screen.count(refusal.rowsSaved().getAsLong(), "row")));
+                Screen.count(refusal.rowsSaved().getAsLong(), "row"),
+                exitCode == Exit.BAD_INPUT
+                    ? "Fix the file and load it again."
+                    : "It is safe to load it again."));
   }
 
   private String relationOf(Path file) {

@@ -37,6 +37,10 @@ public final class Failure extends RuntimeException {
     };
   }
 
+  public int exitCode() {
+    return exitCode;
+  }
+
   /** Prints the message, and returns the exit code. */
   public int report() {
     Screen.note("peerlog: " + getMessage());

@@ -25,7 +25,9 @@ public final class FactsRequest {
     Map<String, List<Value[]>> remove = Map.of();
     Map<String, List<Value[]>> add = Map.of();
     OptionalLong ifVersion = OptionalLong.empty();
-    for (String field = in.nextField(); field != null; field = in.nextField()) {
+    // A client that has failed to read the version sends null, which must not pass for no
+    // condition.
+    for (String field = in.nextKey(); field != null; field = in.nextKey()) {
       switch (field) {
         case "remove" -> remove = relations(in);
         case "add" -> add = relations(in);
@@ -37,6 +39,9 @@ public final class FactsRequest {
   }
 
   private static Map<String, List<Value[]>> relations(JsonInput in) throws IOException {
+    if (in.isNull()) {
+      return Map.of();
+    }
     in.expect(JsonToken.START_OBJECT, "an object of rows by relation");
     var relations = new LinkedHashMap<String, List<Value[]>>();
     for (String name = in.nextKey(); name != null; name = in.nextKey()) {

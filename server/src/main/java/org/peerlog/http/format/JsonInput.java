@@ -83,7 +83,7 @@ final class JsonInput {
     return name;
   }
 
-  /** As {@link #nextField}, for an object whose names are data, where null is a mistake. */
+  /** As {@link #nextField}, for an object in which null may be a mistake. */
   @Nullable String nextKey() throws IOException {
     Fuel.spend(4, KEY_BYTES);
     return nextName();
@@ -95,6 +95,10 @@ final class JsonInput {
       parser.nextToken();
     }
     return name;
+  }
+
+  boolean isNull() {
+    return parser.currentToken() == JsonToken.VALUE_NULL;
   }
 
   boolean nextElement() throws IOException {

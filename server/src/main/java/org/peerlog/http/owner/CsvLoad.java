@@ -37,6 +37,7 @@ final class CsvLoad {
   private final Call call;
   private final MemoryAccount memory;
   private final String relation;
+  private final Declaration declaration;
   private final FairSemaphore.Permit permit;
   private final CsvRows csv;
   private final Deque<Chunk> underWay = new ArrayDeque<>();
@@ -58,6 +59,7 @@ final class CsvLoad {
     this.call = call;
     this.memory = call.exchange().memory();
     this.relation = relation;
+    this.declaration = declaration;
     this.permit = permit;
     this.csv =
         new CsvRows(
@@ -83,7 +85,12 @@ final class CsvLoad {
     try {
       List<Value[]> rows = nextChunk();
       do { // A file with no rows is still one write.
-        var write = new Write.Facts(Map.of(), Map.of(relation, rows), OptionalLong.empty());
+        var write =
+            new Write.Facts(
+                Map.of(),
+                Map.of(relation, rows),
+                OptionalLong.empty(),
+                Map.of(relation, declaration));
         long needed = Math.max(savingBytes, write.bytesToSave(call.latest().program()));
         memory.resize(savingBytes, needed);
         savingBytes = needed;

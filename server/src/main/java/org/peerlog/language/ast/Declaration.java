@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.error.Span;
 import org.peerlog.value.Type;
@@ -43,6 +44,13 @@ public record Declaration(List<Column> columns, List<Index> indexes, Span span) 
       whole[i] = requireNonNull(columns.get(i).byDefault());
     }
     return whole;
+  }
+
+  /** Whether a row of an earlier declaration means the same in this one, by its columns' names. */
+  public boolean hasColumnsOf(Declaration earlier) {
+    return conflictWith(earlier) == null
+        && IntStream.range(0, earlier.columns.size())
+            .allMatch(i -> columns.get(i).name().equals(earlier.columns.get(i).name()));
   }
 
   /**

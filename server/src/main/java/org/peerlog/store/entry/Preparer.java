@@ -92,6 +92,7 @@ public final class Preparer {
   }
 
   private static Change checkFacts(Write.Facts facts, Program program) {
+    facts.readAs().forEach((name, earlier) -> checkColumns(program, name, earlier));
     // An estimate first, since defaults can make a small request into a huge entry.
     checkBytesToSave(facts.bytesToSave(program));
     List<FactRows> parts = new ArrayList<>();
@@ -100,6 +101,17 @@ public final class Preparer {
     var change = new Change.Facts(parts);
     checkBytesToSave(change.bytesToSave(program));
     return change;
+  }
+
+  private static void checkColumns(Program program, String name, Declaration earlier) {
+    if (FactRows.declaration(program, name) instanceof Declaration now
+        && !now.hasColumnsOf(earlier)) {
+      throw invalid(
+          "columns_changed",
+          null,
+          "the columns of %s were changed during the upload".formatted(name),
+          "send a file that fits " + signature(name, now));
+    }
   }
 
   private static void checkBytesToSave(long bytes) {

@@ -16,6 +16,10 @@ final class AppendBudget {
 
   private static final long USUAL_SLICE_BYTES = 8 << 20;
 
+  /** Each gathers a slice of rows before it asks for room to save them. */
+  private static final int BUILDS_AT_ONCE = 16;
+
+  private final Semaphore builds = new Semaphore(BUILDS_AT_ONCE, /* fair= */ true);
   private final long capacityBytes;
   private final long sliceBytes;
   private final Semaphore freeKib;
@@ -57,6 +61,16 @@ final class AppendBudget {
       work.run();
     } finally {
       freeKib.release(kib);
+    }
+  }
+
+  /** Waits for a turn to build an index. The work may {@link #run} its parts. */
+  void build(Runnable work) {
+    builds.acquireUninterruptibly();
+    try {
+      work.run();
+    } finally {
+      builds.release();
     }
   }
 

@@ -94,7 +94,8 @@ final class Catalog {
       Declaration old = FactRows.declaration(newest.program(), index.relation());
       Declaration shape = requireNonNull(FactRows.declaration(next.program(), index.relation()));
       if (index.id() >= newest.nextId() && old != null && shape.conflictWith(old) == null) {
-        copy(newest.indexes(index.relation()).getFirst(), index, shape, next.version(), budget);
+        StoredIndex source = newest.indexes(index.relation()).getFirst();
+        budget.build(() -> copy(source, index, shape, next.version(), budget));
       }
     }
   }

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.peerlog.language.Program;
 import org.peerlog.language.error.InvalidException;
 import org.peerlog.store.Entry;
@@ -345,11 +346,22 @@ final class StoreState {
 
   /** The facts are whole without the log. A partner that is behind will get a checkpoint. */
   void dropLog(LogDamagedException damage) {
+    dropLog(database, progress, damage, next -> progress = next);
+  }
+
+  /**
+   * @param onSaved is told of the new progress before the entries go
+   */
+  static void dropLog(
+      Database database,
+      Progress progress,
+      LogDamagedException damage,
+      Consumer<Progress> onSaved) {
     LOG.warn(
         "a replication log is corrupt, and is dropped; no fact is lost: {}", damage.getMessage());
     Progress next = progress.withEmptyLog();
     database.write(batch -> batch.put(MetadataKeys.PROGRESS.prefix(), next.encode()));
-    progress = next;
+    onSaved.accept(next);
     database.emptyLog();
   }
 

@@ -38,6 +38,7 @@ class JsonTest {
         "{\"add\": {\"n\": [[1]], \"n\": [[2]]}}",
         "{\"if_verison\": 7}",
         "{\"if_version\": -1}",
+        "{\"if_version\": null}",
         "{} {}"
       })
   void refusesAnythingButAChangeOfFacts(String body) {

@@ -12,7 +12,6 @@ import static org.peerlog.store.rocks.Fixtures.write;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -139,12 +138,15 @@ class DamageTest {
 
   private void damageLargestTable() throws IOException {
     source.checkpoint().close();
-    Path table =
-        CheckpointFiles.list(root.resolve("a/db")).stream()
-            .filter(file -> file.toString().endsWith(".sst"))
-            .max(Comparator.comparingLong(file -> file.toFile().length()))
-            .orElseThrow();
+    Path table = largestTable();
     Files.write(table, flipped(Files.readAllBytes(table)), StandardOpenOption.WRITE);
+  }
+
+  private Path largestTable() throws IOException {
+    return CheckpointFiles.list(root.resolve("a/db")).stream()
+        .filter(file -> file.toString().endsWith(".sst"))
+        .max(Comparator.comparingLong(file -> file.toFile().length()))
+        .orElseThrow();
   }
 
   @Test
@@ -284,14 +286,33 @@ class DamageTest {
   }
 
   @Test
+  void aStoreIsKeptOnlyIfNothingButItsLogIsDamaged() throws IOException {
+    Path folder = root.resolve("a");
+    LogTables.damageAndMerge(source);
+    source.close();
+    Path facts = largestTable();
+    byte[] sound = Files.readAllBytes(facts);
+    Files.write(facts, flipped(sound));
+    assertThat(stores.dropDamagedLog(folder)).isFalse();
+
+    Files.write(facts, sound);
+    assertThat(stores.dropDamagedLog(folder)).isTrue();
+    assertThat(stores.dropDamagedLog(folder)).isFalse();
+    Store reopened = stores.open(folder);
+    assertThat(reopened.firstLoggedVersion()).isEqualTo(3);
+    write(reopened, add("e", row("later")));
+    assertThat(read(latest(reopened), "e")).hasSize(FACTS + 1);
+  }
+
+  @Test
   void aDamagedTableOfTheLogCostsOnlyTheLog() throws IOException {
-    damageTablesOfTheLog();
+    LogTables.damage(source);
     assertThat(source.readLog(2, 1 << 20)).isEmpty();
     assertThat(source.firstLoggedVersion()).isEqualTo(3);
     write(source, add("e", row("later")));
     assertThat(source.readLog(3, 1 << 20)).hasSize(1);
 
-    damageTablesOfTheLog();
+    LogTables.damage(source);
     Store partner = other();
     Fixtures.restore(partner, source);
     assertThat(read(latest(partner), "e")).hasSize(FACTS + 1);
@@ -303,17 +324,5 @@ class DamageTest {
     Store reopened = stores.open(root.resolve("a"));
     assertThat(read(latest(reopened), "e")).hasSize(FACTS + 2);
     assertThat(reopened.readLog(4, 1 << 20)).hasSize(1);
-  }
-
-  private void damageTablesOfTheLog() throws IOException {
-    source.checkpoint().close();
-    for (var table : ((RocksStore) source).database().call(db -> db.getLiveFilesMetaData())) {
-      if (new String(table.columnFamilyName(), StandardCharsets.UTF_8).equals("log")) {
-        Path file = Path.of(table.path(), table.fileName());
-        byte[] bytes = Files.readAllBytes(file);
-        bytes[10] ^= 1;
-        Files.write(file, bytes, StandardOpenOption.WRITE);
-      }
-    }
   }
 }

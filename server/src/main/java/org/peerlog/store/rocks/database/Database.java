@@ -79,6 +79,16 @@ public final class Database implements AutoCloseable {
 
   /** Creates it if the folder is empty. */
   public Database(Path folder, Tuning tuning, StoreHealth health) {
+    this(folder, tuning, tuning.families(), health);
+  }
+
+  /** For a log that is to be emptied. A merge that met its damage would stop the database first. */
+  public static Database withoutMergesOfTheLog(Path folder, Tuning tuning, StoreHealth health) {
+    return new Database(folder, tuning, tuning.familiesWithUnmergedLog(), health);
+  }
+
+  private Database(
+      Path folder, Tuning tuning, List<ColumnFamilyDescriptor> wanted, StoreHealth health) {
     this.tuning = tuning;
     this.health = health;
     this.folder = folder.toAbsolutePath().normalize();
@@ -87,7 +97,7 @@ public final class Database implements AutoCloseable {
     }
     try {
       checkFiles();
-      db = RocksDB.open(tuning.database(), folder.toString(), tuning.families(), families);
+      db = RocksDB.open(tuning.database(), folder.toString(), wanted, families);
     } catch (RocksDBException | IOException | RuntimeException e) {
       OPEN_FOLDERS.remove(this.folder);
       throw health.stop(e);

@@ -91,7 +91,10 @@ final class LogCheck {
     }
   }
 
-  /** For a new checkpoint, which no crash can have torn. It changes nothing. */
+  /**
+   * For a new checkpoint or a database that has been closed, which no crash can have torn. It
+   * changes nothing.
+   */
   static void runOnWhole(Path folder, StoreHealth health) throws IOException {
     Set<Path> torn = read(folder, health).soundBytesOfTornFiles.keySet();
     if (!torn.isEmpty()) {

@@ -63,7 +63,7 @@ public final class StoreFolder {
    */
   public Path recover(Consumer<Path> create) throws IOException {
     Path format = root.resolve("FORMAT");
-    Path database = root.resolve("db");
+    Path database = database();
     Path next = root.resolve("next");
     createDurably(root);
     String found = Files.exists(format) ? new String(Files.readAllBytes(format), UTF_8) : "";
@@ -109,7 +109,7 @@ public final class StoreFolder {
    * was set aside earlier is replaced only if the copy has been rebuilt since.
    */
   public void setAside(long version) throws IOException {
-    Path database = root.resolve("db");
+    Path database = database();
     Path damaged = root.resolve("damaged");
     long earlier = readLostVersion();
     if (earlier == 0) {
@@ -138,6 +138,10 @@ public final class StoreFolder {
     }
     byte[] number = readSealed("lost");
     return number.length == Long.BYTES ? ByteBuffer.wrap(number).getLong() : 1;
+  }
+
+  public Path database() {
+    return root.resolve("db");
   }
 
   public Path hashIndexes() {

@@ -1,11 +1,15 @@
 package org.peerlog.store.rocks.database;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.store.StoreFailedException;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
 
@@ -49,6 +53,28 @@ public final class TableCheck {
     }
   }
 
+  /**
+   * For a database that is closed, and is left as it is. Null unless a table of the log is damaged,
+   * and every other can be read and is sound. Those are read only if the first is so.
+   */
+  public static @Nullable LogDamagedException damageOfLogAlone(Path folder, Tuning tuning) {
+    byte[] log = tuning.families().getLast().getName();
+    try {
+      LogCheck.runOnWhole(folder, new StoreHealth(folder)); // RocksDB may not read an unsound log.
+      List<LiveFileMetaData> tables =
+          Database.readClosed(
+              folder, tuning.database(), tuning.families(), RocksDB::getLiveFilesMetaData);
+      RocksDBException damage = firstError(tablesAmong(tables, log, /* ofLog= */ true));
+      return damage != null
+              && StoreHealth.isDamage(damage)
+              && firstError(tablesAmong(tables, log, /* ofLog= */ false)) == null
+          ? new LogDamagedException(damage)
+          : null;
+    } catch (IOException | RocksDBException | StoreFailedException _) {
+      return null;
+    }
+  }
+
   private static void stopIfDamaged(Database database, Path table) {
     if (damageOf(database, table, /* ofLog= */ false) instanceof RocksDBException damage) {
       database.call(
@@ -60,24 +86,35 @@ public final class TableCheck {
 
   /** A merge may have deleted the table. Other errors, such as too many open files, may pass. */
   private static @Nullable RocksDBException damageOf(Database database, Path table, boolean ofLog) {
-    try (var options = new Options();
-        var reader = new SstFileReader(options)) {
-      reader.open(table.toString());
-      reader.verifyChecksum();
-      return null;
-    } catch (RocksDBException e) {
-      return StoreHealth.isDamage(e) && tablesOf(database, ofLog).contains(table) ? e : null;
+    return firstError(List.of(table)) instanceof RocksDBException e
+            && StoreHealth.isDamage(e)
+            && tablesOf(database, ofLog).contains(table)
+        ? e
+        : null;
+  }
+
+  private static @Nullable RocksDBException firstError(List<Path> tables) {
+    for (Path table : tables) {
+      try (var options = new Options();
+          var reader = new SstFileReader(options)) {
+        reader.open(table.toString());
+        reader.verifyChecksum();
+      } catch (RocksDBException e) {
+        return e;
+      }
     }
+    return null;
   }
 
   private static List<Path> tablesOf(Database database, boolean ofLog) {
     return database.call(
-        db -> {
-          byte[] log = database.logFamily().getName();
-          return db.getLiveFilesMetaData().stream()
-              .filter(file -> Arrays.equals(file.columnFamilyName(), log) == ofLog)
-              .map(file -> Path.of(file.path(), file.fileName()))
-              .toList();
-        });
+        db -> tablesAmong(db.getLiveFilesMetaData(), database.logFamily().getName(), ofLog));
+  }
+
+  private static List<Path> tablesAmong(List<LiveFileMetaData> all, byte[] log, boolean ofLog) {
+    return all.stream()
+        .filter(file -> Arrays.equals(file.columnFamilyName(), log) == ofLog)
+        .map(file -> Path.of(file.path(), file.fileName()))
+        .toList();
   }
 }

@@ -47,6 +47,7 @@ public final class Tuning implements AutoCloseable {
   private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
   private final DBOptions database;
   private final List<ColumnFamilyDescriptor> families;
+  private final ColumnFamilyDescriptor unmergedLog;
   private final ReadOptions reads;
   private final ReadOptions readsOnce;
   private final WriteOptions syncedWrites;
@@ -119,6 +120,10 @@ public final class Tuning implements AutoCloseable {
             new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, facts),
             new ColumnFamilyDescriptor("long".getBytes(StandardCharsets.UTF_8), longKeys),
             new ColumnFamilyDescriptor("log".getBytes(StandardCharsets.UTF_8), log));
+    unmergedLog =
+        new ColumnFamilyDescriptor(
+            families.getLast().getName(),
+            own(new ColumnFamilyOptions(log)).setDisableAutoCompactions(true));
   }
 
   /**
@@ -191,6 +196,10 @@ public final class Tuning implements AutoCloseable {
    */
   List<ColumnFamilyDescriptor> families() {
     return families;
+  }
+
+  List<ColumnFamilyDescriptor> familiesWithUnmergedLog() {
+    return List.of(families.get(0), families.get(1), unmergedLog);
   }
 
   ReadOptions reads() {

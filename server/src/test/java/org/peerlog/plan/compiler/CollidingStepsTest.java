@@ -1,0 +1,119 @@
+package org.peerlog.plan.compiler;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.peerlog.language.Program;
+import org.peerlog.language.ast.Expression;
+import org.peerlog.language.ast.Index;
+import org.peerlog.plan.Adornment;
+import org.peerlog.plan.Branch;
+import org.peerlog.plan.Evidence;
+import org.peerlog.plan.Goal;
+import org.peerlog.plan.Match;
+import org.peerlog.plan.Operand;
+import org.peerlog.plan.Operands;
+import org.peerlog.plan.Step;
+import org.peerlog.proof.Proof;
+
+/**
+ * Steps are keys of the planner's tables, and whoever writes rules chooses them. Each kind here had
+ * one hash code for all its steps, whatever the secret, so that planning took quadratic time.
+ */
+class CollidingStepsTest {
+  private static final int BITS = 10;
+
+  @Test
+  void sumsOfTheSameTermsInAnotherOrder() {
+    List<Integer> orders =
+        IntStream.range(0, 1 << 12).filter(n -> Integer.bitCount(n) == 6).boxed().toList();
+    String rules =
+        orders.stream()
+            .map(n -> "p(A):-e(A,B),A<%sA%s.".formatted(terms(n), ")".repeat(12)))
+            .collect(joining());
+    var planner = new Planner(Program.parse(".decl e(a: int, b: int). " + rules));
+
+    Branch[] roots =
+        planner.plan(new Goal("p", new Adornment(new byte[] {0}), Evidence.NONE)).roots();
+
+    assertThat(roots[0].next()).hasSize(orders.size());
+    assertAreSpread(Stream.of(roots[0].next()).map(Branch::step).toList());
+  }
+
+  @Test
+  void functionsOfFunctionsInAnotherOrder() {
+    assertAreSpread(
+        all(
+            n -> {
+              Operand nested = new Operand.Slot(2);
+              for (int i = 0; i < 2 * BITS; i++) {
+                var function = Expression.Function.values()[(n >> i / 2 & 1) ^ (i & 1)];
+                nested = new Operand.Call(function, List.of(nested));
+              }
+              return new Step.Assign(3, nested);
+            }));
+  }
+
+  @Test
+  void rowsOfSlots() {
+    assertAreSpread(all(n -> new Step.Emit(new Operands(slots(n)))));
+  }
+
+  @Test
+  void lookupsAndCitationsOfRelationsWithCollidingNames() {
+    var none = new Operands(List.of());
+    assertAreSpread(
+        all(
+            n ->
+                new Step.Lookup(
+                    new Index(0, name(n), List.of()), none, new Match(none, 2), false)));
+    assertAreSpread(all(n -> cite(name(n), List.of())));
+    assertAreSpread(all(n -> cite("p", slots(n))));
+  }
+
+  private static Step cite(String relation, List<Operand> arguments) {
+    return new Step.Cite(
+        2,
+        Proof.By.values()[0],
+        Operand.Slot.SELF,
+        relation,
+        arguments.stream().map(Optional::of).toList(),
+        List.of(),
+        List.of(),
+        false);
+  }
+
+  private static String terms(int bits) {
+    return IntStream.range(0, 12)
+        .mapToObj(i -> (bits >> i & 1) == 0 ? "A+(" : "B+(")
+        .collect(joining());
+  }
+
+  private static List<Operand> slots(int bits) {
+    return IntStream.range(0, BITS)
+        .flatMap(i -> (bits >> i & 1) == 0 ? IntStream.of(2, 33) : IntStream.of(3, 2))
+        .<Operand>mapToObj(Operand.Slot::new)
+        .toList();
+  }
+
+  private static String name(int bits) {
+    return IntStream.range(0, BITS)
+        .mapToObj(i -> (bits >> i & 1) == 0 ? "aa" : "bB")
+        .collect(joining());
+  }
+
+  private static List<Step> all(IntFunction<Step> step) {
+    return IntStream.range(0, 1 << BITS).mapToObj(step).toList();
+  }
+
+  private static void assertAreSpread(List<Step> steps) {
+    assertThat(steps.stream().mapToInt(Step::hashCode).distinct().count())
+        .isGreaterThan(steps.size() * 9L / 10);
+  }
+}
