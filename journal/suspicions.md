@@ -4,7 +4,7 @@ Each report of the review of 534a749 ended with what it had read or seen, and no
 A reviewer who wrote none of the earlier fixes traced each to its bug or its reason. A † marks those that were read again in the code; the others rest on the bug's record and its test.
 None of the earlier fixes was taken out again to see its test fail.
 
-**Not settled:** the machine that was lost, the one failure of `WideFaultsIT`, a bound of the simulation, and what the report on overload read, which belongs to open bugs.
+**Not settled:** the machine that was lost, the one failure of `WideFaultsIT`, and what the report on overload read, which belongs to open bugs.
 
 ## Storage and versions
 
@@ -20,7 +20,7 @@ None of the earlier fixes was taken out again to see its test fail.
 | item | outcome |
 |---|---|
 | After a swap of roles, `token revoke` leaves the token live | True, and mended with [B15](bugs/B15-moving-the-primary-loses-tokens.md) and [B77](bugs/B77-owners-token-goes-to-the-replica.md). The client asks for the roles anew. † |
-| A product among its own components contains itself | True, and mended as [B37](bugs/B37-product-inside-itself.md). † |
+| A product among its own components contains itself | True, and mended as [B37](bugs/B37-product-inside-itself.md). |
 | Two placements in one `admit` move both copies | True, and mended as [B12](bugs/B12-two-placements-move-both-copies.md). |
 | `--drop-tokens` brings back a node's old list | Mended with [B78](bugs/B78-drop-tokens-keeps-them.md). |
 | A client whose first address has lost the peer does not try the second | Mended for reads with [B14](bugs/B14-replaced-machine-serves-on.md). † A write fails and asks for the right address, unless the second node made the token, so that no other host is shown it. |
@@ -85,5 +85,5 @@ The rest of that report's notes are in [an entry of their own](language-review.m
 | Resident memory rises without end | Refuted as far as it was watched: it was level over [1.2 and 2.1 million writes](read-path.md#the-creep-in-resident-memory). Nobody has watched a node for days. |
 | A one-core machine was lost at ten times overload | **Unexplained.** We do not know whether it ran out of memory or its host took it back, and that run has not been repeated. |
 | `WideFaultsIT` once failed with "can't connect" | **Unexplained.** It was not a node that had yet to listen, since the test first asks every copy for its status over HTTP. † [The fault test's entry](fault-test.md) has what is left. |
-| Seed 76013312 of the simulation fails | SEED |
+| Seed 76013312 of the simulation fails | No fault of the engine: its mappings [ended just after the simulation's bound](../docs/simulation.md). With `--busy --paths` it passes now. That may only be because the engine has changed, and the seed now takes another course. |
 | A node writes `pid` and opens its links before its client port | True, and no bug. A client that has had an answer must find `pid`, and nothing takes that file or a link for a sign that the node is ready. † The guide to operations had the order wrong. |
