@@ -1,5 +1,6 @@
 package org.peerlog.plan.compiler;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -40,7 +41,8 @@ class CollidingStepsTest {
     var planner = new Planner(Program.parse(".decl e(a: int, b: int). " + rules));
 
     Branch[] roots =
-        planner.plan(new Goal("p", new Adornment(new byte[] {0}), Evidence.NONE)).roots();
+        requireNonNull(planner.plan(new Goal("p", new Adornment(new byte[] {0}), Evidence.NONE)))
+            .roots();
 
     assertThat(roots[0].next()).hasSize(orders.size());
     assertAreSpread(Stream.of(roots[0].next()).map(Branch::step).toList());
