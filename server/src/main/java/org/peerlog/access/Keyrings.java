@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
+import org.peerlog.directory.Moves;
 import org.peerlog.directory.Peer;
 import org.peerlog.process.Failures;
 import org.peerlog.transport.LinkNews;
@@ -51,6 +53,9 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   private static final Duration OFFER_AGAIN = Duration.ofSeconds(1);
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
+  /** A node keeps one list of a peer for each time that its tokens were dropped. */
+  private static final int MOST_LEFT_LISTS = 16;
+
   private final int node;
   private final Supplier<Directory> directory;
   private final Links links;
@@ -72,6 +77,9 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("tokens").daemon().factory());
+
+  /** Read when they are first wanted, and again after each directory. */
+  private volatile @Nullable LeftLists leftLists;
 
   /** This node's public key, as that thread last saw it. */
   private byte[] signingKey = new byte[0];
@@ -97,6 +105,9 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     /** Null at the replica. */
     final @Nullable Takeover takeover;
 
+    /** Null at the replica. */
+    final @Nullable FormerReplicas formerReplicas;
+
     final List<CompletableFuture<Boolean>> waiting = new ArrayList<>();
 
     /** Starts at random, so that a reply to an earlier process confirms nothing. */
@@ -119,7 +130,15 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
 
     volatile long placedAtMillis;
 
-    Exchange(Text peer, Term term, Keyring keyring, @Nullable Takeover takeover) {
+    volatile Moves moves = Moves.NONE;
+
+    Exchange(
+        Text peer,
+        Term term,
+        Keyring keyring,
+        @Nullable Takeover takeover,
+        @Nullable FormerReplicas formerReplicas) {
+      this.formerReplicas = formerReplicas;
       this.peer = peer;
       this.term = term;
       this.keyring = keyring;
@@ -159,6 +178,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
    */
   public synchronized void follow(Directory current) throws IOException {
     List<Peer> here = current.peers().stream().filter(peer -> peer.livesOn(node)).toList();
+    leftLists = null;
     hosted.retainAll(here.stream().map(Peer::name).collect(toSet()));
     for (Peer peer : here) {
       Placement placement = signers.placements().apply(peer);
@@ -167,7 +187,27 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
       if (last == null || !hosted.contains(peer.name()) || !last.term.equals(term)) {
         begin(peer, placement, term, last);
       }
-      exchange(peer).placedAtMillis = placement.signedAtMillis();
+      Exchange exchange = exchange(peer);
+      exchange.placedAtMillis = placement.signedAtMillis();
+      exchange.moves = movesOf(peer, placement);
+      later(() -> saveWhoIsHeard(exchange));
+    }
+  }
+
+  private Moves movesOf(Peer peer, Placement placement) {
+    return placement.moves().without(signers.moves().apply(peer).neverHeld());
+  }
+
+  private static void saveWhoIsHeard(Exchange exchange) {
+    try {
+      if (exchange.formerReplicas != null) {
+        exchange.formerReplicas.save(exchange.moves, exchange.heardFromPartner);
+      }
+    } catch (IOException e) {
+      LOG.warn(
+          "{}: former replicas will be asked again after a restart: {}",
+          exchange.peer,
+          e.toString());
     }
   }
 
@@ -212,8 +252,15 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
                     signers.moves().apply(peer).formerPrimary(),
                     saved,
                     granted)
+                : null,
+            term.isPrimary
+                ? new FormerReplicas(
+                    granted,
+                    Math.max(term.sinceMillis, term.droppedAtMillis),
+                    signers.inStepAtMillis().applyAsLong(peer))
                 : null);
     exchange.isCurrent = last != null && last.isCurrent && hosted.contains(peer.name());
+    exchange.moves = movesOf(peer, placement);
     byPeer.put(peer.name(), exchange);
     hosted.add(peer.name());
     if (last != null) {
@@ -395,17 +442,22 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
       if (message.hashes() == null) {
         // Until this node knows of the move, it may take further revocations.
         if (peer.primary() == from) {
-          links.send(
-              from, new Revocations(peer.name(), message.question(), revokedOf(peer)).encode());
+          links.send(from, answer(peer, message.question(), now.keyOf(from)).encode());
           links.flush();
         }
       } else if (byPeer.get(peer.name()) instanceof Exchange exchange
           && exchange.takeover != null
-          && exchange.takeover.takeAnswer(now.keyOf(from), message.question(), message.hashes())) {
-        offerAfresh(exchange);
-        List<Token> own = exchange.keyring.tokens();
-        if (!own.isEmpty()) { // Even an empty file may pass for the mark of a takeover.
-          exchange.keyring.merge(exchange.takeover.withRevocations(own));
+          && message.question() == exchange.takeover.question()) {
+        List<SignedTokens> lists = message.list() == null ? List.of() : List.of(message.list());
+        boolean wasReplica =
+            awaitedReplicas(exchange).contains(now.keyOf(from))
+                && takeOwnLists(exchange, now.keyOf(from), lists);
+        if (exchange.takeover.takeAnswer(now.keyOf(from), message.hashes()) || wasReplica) {
+          offerAfresh(exchange);
+          List<Token> own = exchange.keyring.tokens();
+          if (!own.isEmpty()) { // Even an empty file may pass for the mark of a takeover.
+            exchange.keyring.merge(exchange.takeover.withRevocations(own));
+          }
         }
       }
     } catch (IOException e) {
@@ -413,8 +465,88 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     }
   }
 
+  /**
+   * For a node that has been dismissed: the lists that the node with this key had signed for it.
+   * Null until they have been read. It does not block.
+   */
+  public byte @Nullable [] farewell(String key) {
+    if (leftLists instanceof LeftLists lists) {
+      return lists.encodeFor(key);
+    }
+    news.tell(NOBODY, "farewell", Keyrings::readLeftLists);
+    return null;
+  }
+
+  private synchronized void readLeftLists() {
+    try {
+      leftLists = LeftLists.read(data);
+    } catch (IOException e) {
+      LOG.error("can't read the tokens that this node held: {}", e.toString());
+    }
+  }
+
+  /**
+   * Takes the {@link #farewell} of a machine that the directory no longer lists.
+   *
+   * @param then runs once it has been taken
+   */
+  public void departed(String key, byte[] farewell, Runnable then) {
+    if (byPeer.values().stream().noneMatch(exchange -> hasLeft(exchange, key))) {
+      then.run();
+      return;
+    }
+    news.tell(
+        NOBODY,
+        "departed " + key,
+        _ -> {
+          takeLeftLists(key, farewell);
+          then.run();
+        });
+  }
+
+  private void takeLeftLists(String key, byte[] farewell) {
+    try {
+      List<LeftLists.Left> all = LeftLists.decode(farewell).lists();
+      for (Exchange exchange : byPeer.values()) {
+        List<SignedTokens> lists =
+            all.stream()
+                .filter(left -> left.peer().equals(exchange.peer.toString()))
+                .map(LeftLists.Left::list)
+                .limit(MOST_LEFT_LISTS)
+                .toList();
+        if (takeOwnLists(exchange, key, lists)) {
+          offerAfresh(exchange);
+        }
+      }
+    } catch (IOException | MalformedException e) {
+      LOG.warn("can't take the tokens that a dismissed node held: {}", e.toString());
+    }
+  }
+
+  private static boolean hasLeft(Exchange exchange, String key) {
+    return exchange.formerReplicas != null
+        && exchange.moves.formerCopies().stream()
+            .filter(copy -> copy.leftAtMillis() > exchange.term.sinceMillis)
+            .anyMatch(copy -> !copy.isOff() && copy.key().equals(key));
+  }
+
+  /** From a former replica. Returns whether anything has changed. */
+  private static boolean takeOwnLists(Exchange exchange, String key, List<SignedTokens> lists)
+      throws IOException {
+    if (exchange.formerReplicas == null || !hasLeft(exchange, key)) {
+      return false;
+    }
+    List<Token> before = exchange.keyring.tokens();
+    for (SignedTokens list : lists) {
+      if (list.isSignedByOneOf(List.of(exchange.term.primaryKey), exchange.subject())) {
+        exchange.keyring.merge(list.tokens());
+      }
+    }
+    return exchange.formerReplicas.answered(key) || !before.equals(exchange.keyring.tokens());
+  }
+
   /** This node may have restarted since the peer left it. */
-  private List<String> revokedOf(Peer peer) throws IOException {
+  private Revocations answer(Peer peer, long question, String askersKey) throws IOException {
     Placement placement = signers.placements().apply(peer);
     long droppedAtMillis = placement.history().tokensDroppedAtMillis();
     Keyring keyring =
@@ -424,25 +556,49 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
             : new Keyring(
                 TokenFile.of(nodeFolder, placement.peer()).since(droppedAtMillis),
                 TokenFile.of(data, placement.peer()).since(droppedAtMillis));
-    return keyring.tokens().stream().filter(Token::revoked).map(Token::sha256).toList();
+    SignedTokens list = keyring.primarysList();
+    return new Revocations(
+        peer.name(),
+        question,
+        keyring.tokens().stream().filter(Token::revoked).map(Token::sha256).toList(),
+        list != null && Keys.sha256(list.signer()).equals(askersKey) ? list : null);
   }
 
-  /** Whether this is a new primary that has yet to hear which tokens the former one revoked. */
-  public boolean awaitsFormerPrimary(Peer peer) {
-    return !awaitedNodes(exchange(peer), peer).isEmpty();
+  /** Whether this is a primary that has yet to hear from a former copy which tokens are revoked. */
+  public boolean awaitsFormerCopy(Peer peer) {
+    return awaitsFormerCopy(exchange(peer), peer);
   }
 
-  /** A machine that the directory no longer lists can't be asked, and counts as lost. */
+  /**
+   * A former replica that the directory no longer lists gives its list back when it says that it
+   * has stopped. Only the peer's copies can tell that its key is just an old one of the present
+   * replica's, so the wait ends once they are in step.
+   */
+  private boolean awaitsFormerCopy(Exchange exchange, Peer peer) {
+    List<String> replicas = awaitedReplicas(exchange);
+    return !awaitedNodes(exchange, peer).isEmpty()
+        || exchange.moves.formerCopies().stream()
+            .filter(copy -> replicas.contains(copy.key()))
+            .anyMatch(copy -> copy.leftAtMillis() > signers.inStepAtMillis().applyAsLong(peer));
+  }
+
+  /** A machine that the directory no longer lists can't be asked. */
   private List<Integer> awaitedNodes(Exchange exchange, Peer peer) {
-    if (exchange.takeover == null || exchange.takeover.formerPrimaries().isEmpty()) {
-      return List.of();
+    var keys = new LinkedHashSet<>(awaitedReplicas(exchange));
+    if (exchange.takeover != null && !exchange.takeover.formerPrimaries().isEmpty()) {
+      keys.addAll(exchange.takeover.awaited(signers.placements().apply(peer)));
+      signers.moves().apply(peer).neverHeld().forEach(keys::remove);
     }
-    return exchange.takeover.awaited(signers.placements().apply(peer)).stream()
-        .flatMap(key -> directory.get().nodeWithKey(key).stream().boxed())
-        .toList();
+    return keys.stream().flatMap(key -> directory.get().nodeWithKey(key).stream().boxed()).toList();
   }
 
-  private void askFormerPrimaries(Exchange exchange, Peer peer) {
+  private static List<String> awaitedReplicas(Exchange exchange) {
+    return exchange.formerReplicas == null || exchange.heardFromPartner
+        ? List.of()
+        : exchange.formerReplicas.awaited(exchange.moves);
+  }
+
+  private void askFormerCopies(Exchange exchange, Peer peer) {
     if (exchange.takeover != null && peer.primary() == node) {
       byte[] question = new Revocations(exchange.peer, exchange.takeover.question(), null).encode();
       awaitedNodes(exchange, peer).forEach(former -> links.send(former, question));
@@ -466,8 +622,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
         if (message.isFromPrimary()) {
           return; // A reply would tell it that its revocation is safe here.
         }
-        if (!awaitedNodes(exchange, peer).isEmpty()
-            && !isInDoubt(exchange, exchange.takeover, list)) {
+        if (awaitsFormerCopy(exchange, peer) && !isInDoubt(exchange, exchange.takeover, list)) {
           return; // The replica's list may lack a revocation. It will be offered again.
         }
         takeBack(exchange, exchange.takeover, list);
@@ -527,6 +682,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     }
     exchange.keyring.forgetPrimarysList();
     exchange.heard();
+    saveWhoIsHeard(exchange);
     if (isFirst || !before.equals(exchange.keyring.tokens())) {
       offerAfresh(exchange);
     }
@@ -587,7 +743,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
           new KeyringMessage(
               exchange.peer, isReply, exchange.term.isPrimary, offer, listOf(exchange));
       links.send(peer.partnerOf(node), message.encode());
-      askFormerPrimaries(exchange, peer);
+      askFormerCopies(exchange, peer);
       links.flush();
     }
   }
