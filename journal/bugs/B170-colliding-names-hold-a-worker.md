@@ -30,7 +30,7 @@ None was seen.
 
 ## Another wait, which remains
 
-With all of `tools/abuse`'s kinds on two cores, some audits took 9 to 13 s, and were complete. That is not this bug. The attack `stranger-files` had opened thousands of connections, and up to 2,900
+With all of `tools/abuse`'s kinds on two cores, some audits took 9 to 13 s, and were complete. That is not this bug, but [B194](B194-flood-delays-new-connections.md). The attack `stranger-files` had opened thousands of connections, and up to 2,900
 waited in the kernel's queue, which took nine seconds to empty, since the node was cold and had little of a core. That queue is served in order, so a client's new connection waits behind them. One of the attackers' queries so ended 2.4 s after its deadline.
 With that attack alone on two cores, the slowest audit took 0.6 s.
 
