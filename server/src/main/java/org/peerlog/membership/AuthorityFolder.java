@@ -125,6 +125,7 @@ public final class AuthorityFolder {
               register = register.without(node);
             }
           }
+          removed.addTerm(before.placement(name), before.move(name).primarySinceMillis());
           removed.add(before.placement(name), before.move(name).neverHeld());
           return register;
         });

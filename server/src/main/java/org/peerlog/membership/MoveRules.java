@@ -55,6 +55,10 @@ final class MoveRules {
             neverHeld(was, removed.neverHeld(name), next, removed.forgotten(name));
         checked = checked.withMove(name, checkReturn(was, next).withNeverHeld(neverHeld));
       }
+      if (before.peer(name).isEmpty() && checked.move(name).primarySinceMillis() == 0) {
+        long sinceMillis = removed.primarySinceMillis(after.placement(name));
+        checked = checked.withMove(name, checked.move(name).withPrimarySince(sinceMillis));
+      }
     }
     return checked;
   }

@@ -51,6 +51,30 @@ record RemovedPeers(Path folder) {
     return Files.exists(file) ? TextFiles.read(file).lines().toList() : List.of();
   }
 
+  /** See {@link org.peerlog.trust.Register.Move#primarySinceMillis}. */
+  void addTerm(Placement last, long primarySinceMillis) {
+    save(termOf(last.peer()), last.signedAtMillis() + " " + primarySinceMillis + "\n");
+  }
+
+  /**
+   * When the term of the last primary began. Without a record the owner's word stands, or an
+   * earlier term of the same node would pass for this one.
+   *
+   * @param next the placement under which the peer comes, or comes back
+   */
+  long primarySinceMillis(Placement next) {
+    Placement last = lastPlacement(next.peer()).orElse(next);
+    Path file = termOf(next.peer());
+    String record = Files.exists(file) ? TextFiles.read(file).strip() : "";
+    return record.matches(last.signedAtMillis() + " \\d{1,18}")
+        ? Long.parseLong(record.substring(record.indexOf(' ') + 1))
+        : last.history().primarySinceMillis();
+  }
+
+  private Path termOf(String peer) {
+    return folder.resolve(peer + ".term");
+  }
+
   Optional<Placement> lastPlacement(String peer) {
     Path file = fileOf(peer);
     return Files.exists(file)

@@ -93,6 +93,10 @@ public record Register(
       this(primarySinceMillis, newcomer, formerPrimary, 0, List.of());
     }
 
+    public Move withPrimarySince(long millis) {
+      return new Move(millis, newcomer, formerPrimary, newcomerLeftAtMillis, neverHeld);
+    }
+
     public Move withNeverHeld(List<String> keys) {
       return new Move(primarySinceMillis, newcomer, formerPrimary, newcomerLeftAtMillis, keys);
     }

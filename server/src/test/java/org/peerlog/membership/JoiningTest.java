@@ -23,6 +23,8 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.config.TextFiles;
 import org.peerlog.directory.Directory;
@@ -486,6 +488,34 @@ class JoiningTest {
       assertThat(admin.directory().register().movesOf("acme").returned())
           .isEqualTo(Map.of(key("a2"), away.signedAtMillis()));
     }
+  }
+
+  /** The node may have been off since its first term, and so have seen no other primary. */
+  @ParameterizedTest(name = "the authority's folder is restored: {0}")
+  @ValueSource(booleans = {false, true})
+  void aPeerThatReturnsToItsLastPrimaryKeepsThatOnesTerm(boolean isRestored) throws IOException {
+    place("acme", "a2", "a1");
+    place("acme", "a1", "a2");
+    long sinceMillis = admin.directory().register().move("acme").primarySinceMillis();
+    admin.removePeer("acme");
+    if (isRestored) {
+      Files.move(folder.resolve("admin/removed"), folder.resolve("not-in-the-backup"));
+    }
+    admit(false, member("a1").lastRequest(), member("a2").lastRequest());
+    place("acme", "a1", "a2");
+    assertThat(admin.directory().register().move("acme").primarySinceMillis())
+        .isPositive()
+        .isEqualTo(sinceMillis);
+  }
+
+  @Test
+  void butNoTermThatWasOnlySignedFor() {
+    sign("acme", "a2", "a1");
+    place("acme", "a1", "a2");
+    admin.removePeer("acme");
+    admit(false, member("a1").lastRequest(), member("a2").lastRequest());
+    place("acme", "a1", "a2");
+    assertThat(admin.directory().register().move("acme").primarySinceMillis()).isZero();
   }
 
   @Test
