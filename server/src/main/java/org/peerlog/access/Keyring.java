@@ -21,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a token that is revoked stays so. At the primary the set only grows (a two-phase
  * set), so an old disk can't undo a revocation that the replica knows of. The replica has the
  * primary's list, with any revocations of its own. Revocations are also kept outside the data
- * folder, since after a move no partner may know of those that an old disk lacks. One that
- * outlives its token is passed on as a {@link Token#tombstone}, for an earlier copy may still have
- * that token as a live one.
+ * folder, since after a move no partner may know of those that an old disk lacks. One that outlives
+ * its token is passed on as a {@link Token#tombstone}, for an earlier copy may still have that
+ * token as a live one.
  */
 public final class Keyring {
   /** How many tokens a peer may make, revoked and expired ones included. */

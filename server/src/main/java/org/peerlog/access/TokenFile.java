@@ -137,7 +137,9 @@ public final class TokenFile {
   /** The hashes that {@link #writeRevoked} last saved. A damaged line is left out. */
   Set<String> readRevoked() throws IOException {
     Path file = revokedPath();
-    return Files.exists(file) ? Set.copyOf(Files.readAllLines(file, ISO_8859_1).stream().filter(Token::isHash).toList()) : Set.of();
+    return Files.exists(file)
+        ? Set.copyOf(Files.readAllLines(file, ISO_8859_1).stream().filter(Token::isHash).toList())
+        : Set.of();
   }
 
   void writeRevoked(Set<String> hashes) throws IOException {

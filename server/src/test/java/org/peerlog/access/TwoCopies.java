@@ -234,7 +234,10 @@ public final class TwoCopies implements AutoCloseable {
     return new Signers(
         () -> keysOf(node),
         this::placementOf,
-        _ -> omitsMoves ? Register.Move.NONE : new Register.Move(primarySinceMillis, Placement.NOBODY, predecessor),
+        _ ->
+            omitsMoves
+                ? Register.Move.NONE
+                : new Register.Move(primarySinceMillis, Placement.NOBODY, predecessor),
         _ -> 0);
   }
 
