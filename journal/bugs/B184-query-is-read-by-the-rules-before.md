@@ -20,4 +20,4 @@ A `Question` says by which version and rules it was read. If the origin has othe
 
 ## Cost
 
-None that we know of.
+A query that arrives as the rules change is denied a relation that the new rules no longer export, even if they have dropped the need for it.

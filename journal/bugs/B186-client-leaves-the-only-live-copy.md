@@ -21,3 +21,8 @@ The two tests of a paused node in `PeerClientTest` fail without the fix. The tes
 ## Cost
 
 One more probe before a client moves to the other copy.
+
+## A backup's second turn
+
+A tester who did not write the fix saw a resumed node refuse a backup, since it had just begun the one that the same client had given up. A backup now waits up to 5 s for the one before it. `RoutesTest.aBackupWaitsAMomentForTheOneBeforeIt` failed first.
+A store that takes longer than that to check still refuses, and says to try again.

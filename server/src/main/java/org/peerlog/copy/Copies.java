@@ -374,6 +374,7 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
+    resources.stores().abandonLongAppends();
     host(List.of(), directory);
     vacating.values().forEach(CompletableFuture::join);
     timer.shutdownNow();

@@ -20,6 +20,12 @@ public interface Stores extends AutoCloseable {
   Store openAgain(Path folder);
 
   /**
+   * For a node that is stopping. From now on, an append that builds an index or has more than one
+   * change of rules ends early with a {@link StoreFailedException}, and leaves what a crash would.
+   */
+  default void abandonLongAppends() {}
+
+  /**
    * If only a table of the replication log is damaged, drops that log, and the store can be opened
    * again with all its facts. Otherwise it returns false. The store must be closed.
    */

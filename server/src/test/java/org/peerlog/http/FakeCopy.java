@@ -42,6 +42,8 @@ final class FakeCopy implements Copy, Snapshot {
   /** Runs in each watched read. */
   volatile Runnable onWatchedRead = () -> {};
 
+  volatile Runnable onBackup = () -> {};
+
   private final Peer peer;
 
   FakeCopy(Peer peer) {
@@ -94,6 +96,7 @@ final class FakeCopy implements Copy, Snapshot {
 
   @Override
   public Backup backUp() {
+    onBackup.run();
     diskReaders.add(Thread.currentThread());
     throw new UnavailableException("this copy has no disk");
   }

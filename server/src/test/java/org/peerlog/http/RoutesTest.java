@@ -15,7 +15,9 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -280,6 +282,22 @@ class RoutesTest {
     assertThat(api.asOwner("GET /status", "").json().get("version").asInt()).isEqualTo(7);
     assertThat(api.asOwner("GET /copies", "").json().findValuesAsText("version"))
         .containsExactly("7", "7");
+  }
+
+  @Test
+  void aBackupWaitsAMomentForTheOneBeforeIt() throws Exception {
+    var begun = new Semaphore(0);
+    api.copy.onBackup =
+        () -> {
+          begun.release();
+          LockSupport.parkNanos(Duration.ofMillis(500).toNanos());
+        };
+    var first = new FutureTask<>(() -> api.asOwner("GET /backup", ""));
+    Thread.startVirtualThread(first);
+    begun.acquire();
+
+    assertThat(api.asOwner("GET /backup", "").json().toString()).contains("has no disk");
+    assertThat(first.get().status()).isEqualTo(503);
   }
 
   /** A virtual thread keeps its core while it reads a file, and a node may have only one. */

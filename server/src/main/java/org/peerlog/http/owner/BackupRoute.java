@@ -7,6 +7,7 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +23,11 @@ import org.peerlog.process.OwnThread;
 public final class BackupRoute {
   private static final int CHUNK_BYTES = 256 << 10;
 
+  /** The backup under way may be one that this very client gave up while the node was paused. */
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+  private static final long RETRY_MILLIS = 50;
+
   /** By peer id. A backup keeps old files on the disk, so a peer gets one at a time. */
   private final Set<Integer> underWay = ConcurrentHashMap.newKeySet();
 
@@ -29,6 +35,9 @@ public final class BackupRoute {
     Exchange exchange = call.exchange();
     int peer = call.peer().id();
     if (!underWay.add(peer)) {
+      if (exchange.sinceArrival().compareTo(PATIENCE) < 0) {
+        return exchange.loop().owner().timer(RETRY_MILLIS).compose(_ -> backUp(call));
+      }
       throw Refusal.unavailable(
           "this copy is already being backed up; try again when that is done");
     }

@@ -1,6 +1,7 @@
 package org.peerlog.store.rocks;
 
 import java.util.concurrent.Semaphore;
+import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.Write;
 
 /**
@@ -23,6 +24,7 @@ final class AppendBudget {
   private final long capacityBytes;
   private final long sliceBytes;
   private final Semaphore freeKib;
+  private volatile boolean isAbandoned;
 
   AppendBudget(long capacityBytes, long sliceBytes) {
     this.capacityBytes = capacityBytes;
@@ -71,6 +73,17 @@ final class AppendBudget {
       work.run();
     } finally {
       builds.release();
+    }
+  }
+
+  void abandon() {
+    isAbandoned = true;
+  }
+
+  /** For work that can take minutes, at each place where it may end. */
+  void checkWanted() {
+    if (isAbandoned) {
+      throw new StoreFailedException("its node is shutting down", null);
     }
   }
 

@@ -113,6 +113,7 @@ final class Catalog {
     long seed = 0;
     int count = 0;
     for (byte[] from = prefix; from != null; ) {
+      budget.checkWanted();
       Scan scan = Scan.of(database, source, prefix, from, version);
       List<Value> page = Arrays.asList(scan.cells(source));
       for (int row = 0; row < scan.events().size(); row++) {

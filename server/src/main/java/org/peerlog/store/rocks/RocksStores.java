@@ -107,6 +107,11 @@ public final class RocksStores implements Stores {
   }
 
   @Override
+  public void abandonLongAppends() {
+    appends.abandon();
+  }
+
+  @Override
   public boolean dropDamagedLog(Path folder) {
     var health = new StoreHealth(folder);
     Path path = new StoreFolder(folder, health).database();

@@ -215,6 +215,9 @@ final class StoreState {
       Entry first = entries.get(from);
       long bytes = weights[from];
       if (bytes == RULES) {
+        if (from > 0) {
+          budget.checkWanted();
+        }
         var rules = (Change.Rules) Change.decode(first.payload(), catalog.newest().program());
         appendRules(first, rules.program());
       } else if (bytes > budget.unslicedBytes()) {
