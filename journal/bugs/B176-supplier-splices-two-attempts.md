@@ -26,3 +26,12 @@ The case `security/supplier_splices_two_attempts.py` passed in both of two runs,
 ## Cost
 
 One bit for each row of an answer, or for each slot of its table on disk.
+
+## Attempts to break it
+
+A tester who did not write the fix reran the first case, which passed, and then looked for an honest query that ends with this `evaluation_error`. None did.
+Twelve peers on four nodes took writes of facts and rules through 4 kills, 50 pauses and about 1,200 reset connections, while the origin's node stayed up. The queries had loops, negation, counts, `order by` with `limit`, and three of the forms.
+Of 3,368 complete answers, 175 took more than one attempt, and each of those was the same when asked again with `as_of`. Three queries of about 480,000 rows ended with `deadline`, and 341 proofs were given.
+An answer of 700,000 rows at a node with 128 MB of heap had its links reset after 100,000 rows. It was complete at the second attempt, with no row repeated. No member joined or left in these runs.
+
+The tester also read the change to `Peers`, which only adds a method.

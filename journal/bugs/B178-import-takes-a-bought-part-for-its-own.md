@@ -21,3 +21,10 @@ Five tests of `MisreadDocumentTest`, from `theProductsOwnSupplierMayBeOneToo` on
 ## Cost
 
 A document that names the importer only as a supplier, and not by its peer's name, now needs `--supplier`.
+
+## Attempts to break it
+
+A tester who did not write the fix reran the first case, which passed. [B185](B185-import-takes-a-suppliers-document-for-its-own.md) has the attempts on a product's maker. Two other imports changed an audit, and each did so in both of two runs.
+
+- With `--links` naming another relation of four columns, a document that called a part empty put it into `raw` without `--force`. Another product, which held that part in `bom`, then passed its audit. Without `--links` the import was refused, and with a relation of three columns the audit did not change.
+- A component with `scope: excluded` was saved as a part. A product whose document listed only such a jig passed its audit. With no components, it was a finding.

@@ -21,3 +21,8 @@ Every `POST` and `DELETE` with parameters in its address gets 400 (`ApiRoute`). 
 ## Cost
 
 A client that adds a parameter of its own to such a request is refused.
+
+## Attempts to break it
+
+A tester who did not write the fix sent parameters to `/facts`, with and without a last slash, and to `/tokens`, `/query`, `/why`, `/explain`, `/rules/check`, a `DELETE` of a token and a CSV upload of 27 MB. Each got 400, and the version did not change.
+A semicolon or an escaped question mark gave 404. The replica's 307 kept the parameters, and `PUT /rules` refused unknown ones. A bare `?` is accepted. `GET /rules` and `GET /backup` still answer 200 to `?as_of=1`.

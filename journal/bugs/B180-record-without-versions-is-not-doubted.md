@@ -21,3 +21,8 @@ The tester's case failed before the fix, and passes. It is the lowest level, sin
 ## Cost
 
 An honest record of `where-used` gets the warning once a member has joined after its date.
+
+## Attempts to break it
+
+A tester who did not write the fix reran the first case, which passed, and backdated a record of two peers with either version or both left out. Each got the warning, which named both peers.
+With a version of 0 for one peer, or a version for a name that is no member's, the record was not verified and the exit code was 3.

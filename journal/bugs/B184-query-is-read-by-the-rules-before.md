@@ -21,3 +21,11 @@ A `Question` says by which version and rules it was read. If the origin has othe
 ## Cost
 
 None that we know of.
+
+## Attempts to break it
+
+A tester who did not write the fix reran the first case, which passed. Then facts and three programs were written in turn, for 1,342 versions, while short, long and remote queries were asked at both copies with both kinds of token.
+Each of 9,008 complete answers fitted the rules of its version, and none was older than a write that had been acknowledged before it was asked.
+Another 91 queries were `denied`, and 16 of 2,964 proofs got 403, because the newest rules no longer exported `contains`. So a query that both programs allow can be refused while they change.
+
+The tester also read the change to `Peers`. It alters no earlier test, since its new behaviour is off unless a test asks for it.

@@ -21,3 +21,11 @@ The guess is removed. A product's maker must be the importer, by its peer's name
 ## Cost
 
 A member whose documents give its legal name must pass `--supplier` with each import.
+
+## Attempts to break it
+
+A tester who did not write the fix imported a non-member's document together with the product that buys from it. It was refused when the product's `manufacturer`, its `supplier` or `metadata.manufacture` named the non-member. The last was refused in XML too, and the first also with `--links`.
+**The bug still showed** when only `metadata.supplier`, `metadata.manufacturer` or a misspelt `metadata.Manufacture` named it, in both of two runs. The import exited with 0, and the non-member's seal was certified on the importer's certificate. A document in which the first two named another member was accepted too.
+With `--supplier 'Acme Ltd=acme'`, the importer's own document was saved, and "Acme Ltd." with a full stop was taken for a non-member.
+
+The tester also checked the changed tests, and found them as strict as before. `BillOfMaterialsTest` changes one argument and no assertion. The replaced test of `MisreadDocumentTest` keeps its assertion, and adds the refusal. Both classes passed.

@@ -21,3 +21,10 @@ The two tests of a paused node in `PeerClientTest` fail without the fix. The tes
 ## Cost
 
 One more probe before a client moves to the other copy.
+
+## Attempts to break it
+
+A tester who did not write the fix ran the command line against real nodes. A query completed with the primary paused, with both copies paused and either one resumed first, and with the primary paused while the replica was dead or restarting.
+An answer of 960,000 rows was whole, with no row repeated, when the primary was paused 2 s after the command began, with the replica alive and with it dead. With both paused for 14 s, a deadline of 3 s ended in failure after 9 s.
+
+A backup succeeded with the primary paused and the replica alive or dead. **It failed in 3 of 5 tries while the replica was restarting.** The client asked the paused primary a second time, and was told "this copy is already being backed up", though its own first request was the only other. With the primary's address alone it succeeded.

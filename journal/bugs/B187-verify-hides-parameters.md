@@ -21,3 +21,8 @@ The parameters are shown, and a file with more than one record's text is refused
 ## Cost
 
 None.
+
+## Attempts to break it
+
+A tester who did not write the fix found that text after a record is refused, that blank lines after it are not, and that a line break or an escape in a parameter is shown harmlessly.
+**The number 7731 and the text "7731" are both shown as `{part=7731}`.** So a record with no findings, made with the number, verified under the same printed question as the true record with one finding. A zero-width space in a parameter is printed as it is.
