@@ -13,8 +13,7 @@ import tempfile
 import time
 from pathlib import Path
 
-sys.path.append(os.path.join(os.path.dirname(os.path.abspath(os.environ.get("PEERLOG", "./peerlog"))), "acceptance/cases/overload"))
-from load import Ask, Rig, Tally, default_launcher, free_ports  # noqa: E402
+from load import Ask, Rig, Tally, default_launcher, free_ports
 
 resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
 scratch = Path(tempfile.mkdtemp())
