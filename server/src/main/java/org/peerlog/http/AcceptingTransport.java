@@ -6,19 +6,13 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.IoEventLoop;
-import io.netty.channel.IoHandlerFactory;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.util.concurrent.RejectedExecutionHandlers;
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.EventExecutor;
 import io.vertx.core.impl.transports.EpollTransport;
 import io.vertx.core.impl.transports.NioTransport;
 import io.vertx.core.net.TcpConfig;
 import io.vertx.core.transport.Transport;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -51,12 +45,6 @@ record AcceptingTransport(BiConsumer<Channel, Runnable> onAccept) implements Tra
     if (name().equals("epoll")) {
       return new EpollTransport() {
         @Override
-        public EventLoopGroup eventLoopGroup(
-            int type, int count, ThreadFactory threads, int ratio) {
-          return new ShortQuantumLoops(count, threads, ioHandlerFactory());
-        }
-
-        @Override
         public void configure(TcpConfig config, boolean isDomainSocket, ServerBootstrap server) {
           super.configure(config, isDomainSocket, server);
           intercept(server);
@@ -64,11 +52,6 @@ record AcceptingTransport(BiConsumer<Channel, Runnable> onAccept) implements Tra
       };
     }
     return new NioTransport() {
-      @Override
-      public EventLoopGroup eventLoopGroup(int type, int count, ThreadFactory threads, int ratio) {
-        return new ShortQuantumLoops(count, threads, ioHandlerFactory());
-      }
-
       @Override
       public void configure(TcpConfig config, boolean isDomainSocket, ServerBootstrap server) {
         super.configure(config, isDomainSocket, server);
@@ -78,32 +61,13 @@ record AcceptingTransport(BiConsumer<Channel, Runnable> onAccept) implements Tra
   }
 
   /**
-   * Netty's loops run tasks for up to a second before they look at their sockets. In a flood of
-   * connections, a client could then lose its own before its request had been read.
-   */
-  private static final class ShortQuantumLoops extends MultiThreadIoEventLoopGroup {
-    private static final long TASK_QUANTUM_MILLIS = 2;
-
-    ShortQuantumLoops(int count, ThreadFactory threads, IoHandlerFactory handlers) {
-      super(count, threads, handlers);
-    }
-
-    @Override
-    protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlers, Object... unused) {
-      return new SingleThreadIoEventLoop(
-          this,
-          executor,
-          handlers,
-          Integer.MAX_VALUE,
-          RejectedExecutionHandlers.reject(),
-          TASK_QUANTUM_MILLIS);
-    }
-  }
-
-  /**
    * Keeps the thread that accepts connections from running far ahead of the event loops. Until its
    * loop has seen a connection, no bound counts it, and the closing of others waits behind it. The
    * rest of a flood waits in the kernel.
+   *
+   * <p>A loop runs all its tasks before it looks at its sockets, so that replies which are due
+   * leave before more requests are read. So a connection's room is given back only after the next
+   * look. Otherwise a flood could push a client out before its request had been read.
    */
   private static final class AcceptPacer extends ChannelInboundHandlerAdapter {
     private static final int MOST_UNSEEN = 256;
@@ -117,9 +81,15 @@ record AcceptingTransport(BiConsumer<Channel, Runnable> onAccept) implements Tra
       boolean hasRoom = room.tryAcquire(100, TimeUnit.MILLISECONDS);
       context.fireChannelRead(accepted);
       if (hasRoom) {
-        ((Channel) accepted).eventLoop().execute(room::release);
+        EventLoop loop = ((Channel) accepted).eventLoop();
+        loop.execute(() -> afterNextLook(loop, room::release));
       }
     }
+  }
+
+  /** Call it on that loop. Unlike a plain task, this one can't keep the loop from its sockets. */
+  static void afterNextLook(EventExecutor loop, Runnable task) {
+    var _ = loop.schedule(task, 0, TimeUnit.NANOSECONDS);
   }
 
   private void intercept(ServerBootstrap server) {

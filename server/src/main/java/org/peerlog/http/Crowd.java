@@ -33,8 +33,8 @@ final class Crowd {
     if (waitedMillis <= LATE_MILLIS) {
       return false;
     }
-    // Sockets are not read in order, so only a time without late queries shows that it caught up.
-    if (late > 0 && now - lastLateAt > LATE_MILLIS) {
+    // If this one was waiting already at the last, the loop has only stalled, and not caught up.
+    if (late > 0 && now - waitedMillis > lastLateAt) {
       Arrays.fill(lateBySender, 0);
       late = 0;
       senders = 0;

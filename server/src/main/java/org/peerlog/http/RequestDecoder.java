@@ -150,7 +150,7 @@ final class RequestDecoder extends VertxHttpRequestDecoder {
     private void replyHasLeft() {
       unanswered--;
       if (actualReadableBytes() > 0) {
-        decoder.executor().execute(() -> readWhatWaited(decoder));
+        AcceptingTransport.afterNextLook(decoder.executor(), () -> readWhatWaited(decoder));
       }
     }
   }

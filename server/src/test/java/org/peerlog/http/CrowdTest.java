@@ -37,6 +37,18 @@ class CrowdTest {
     assertThat(isRefused).isTrue();
   }
 
+  /** As when the loop loads a class, writes many replies, or waits for a core. */
+  @Test
+  void norDoesAStallOfTheLoop() {
+    double began = now;
+    now += 1000;
+    serve(began, 100, 1, 5, _ -> 1);
+    now += 400;
+    refused = 0;
+    serve(began + 100, 100, 1, 5, _ -> 1);
+    assertThat(refused).isEqualTo(100);
+  }
+
   @Test
   void aModestTokenIsNotRefusedWithAFlood() {
     serve(2000, 1, 5, query -> query % 100 == 0 ? MODEST : 1);
