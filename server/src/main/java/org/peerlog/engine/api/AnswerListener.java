@@ -32,6 +32,9 @@ public interface AnswerListener {
    */
   default void busy(int node, long sinceMillis, boolean isOverShare) {}
 
+  /** An attempt has been given up, as after a fault, and the next one begins. */
+  default void startedOver() {}
+
   /** The peers that the query now waits for, in place of any earlier list. It may be empty. */
   default void waiting(List<Wait> peers) {}
 

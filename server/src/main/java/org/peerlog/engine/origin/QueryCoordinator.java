@@ -166,7 +166,9 @@ public final class QueryCoordinator {
             mayRelay,
             context.directory().offCopiesDigest());
     var attempt = new Attempt(context, query, terms, deadline, results);
-    attempts++;
+    if (++attempts > 1) {
+      listener.startedOver();
+    }
     become(new Running(attempt));
     attempt.start(question, pinning);
   }

@@ -39,6 +39,9 @@ final class AdmissionQueue {
   /** A node is quiet while fewer queries than this, from any origin, have tables on it. */
   private static final int FEW_SITES = 8;
 
+  /** Behind a fault, even the queries of a light load pile up, though not to so many. */
+  private static final int FEW_SITES_BESIDE_A_FAULT = 32;
+
   /** A forecast comes and goes, so load is taken to last for this long after one. */
   private static final long LOADED_MILLIS = 3000;
 
@@ -69,6 +72,9 @@ final class AdmissionQueue {
   private final Pace pace = new Pace();
 
   private long loadedUntil = Long.MIN_VALUE;
+
+  /** As {@link #crowdedUntil}, for a query that has met a fault. */
+  private long crowdedBesideAFaultUntil = Long.MIN_VALUE;
 
   /** A crowd is soon refused, but those that came with it have lost that time. */
   private long crowdedUntil = Long.MIN_VALUE;
@@ -191,6 +197,9 @@ final class AdmissionQueue {
     usedMillis += sites > 0 ? Math.min(millis, TICK_MILLIS) : 0; // An idle node does not tick.
     loadedUntil = forecast.hasSignOfLoad(now) ? now + LOADED_MILLIS : loadedUntil;
     crowdedUntil = sites + waiting.size() >= FEW_SITES ? now + Load.TRIAL_MILLIS : crowdedUntil;
+    if (sites + waiting.size() >= FEW_SITES_BESIDE_A_FAULT) {
+      crowdedBesideAFaultUntil = crowdedUntil;
+    }
     windows.values().forEach(window -> window.pass(millis, now));
     // Queries that are far away, or wait for a peer that has failed, are slow without any load.
     boolean isMuchQueued = isMuchQueued(now);
@@ -228,8 +237,9 @@ final class AdmissionQueue {
       return;
     }
     boolean isCold = usedMillis < COLD_MILLIS;
+    boolean isInCrowd = now < (ticket.hasStartedOver ? crowdedBesideAFaultUntil : crowdedUntil);
     // A query that is slow in itself must get a verdict that says so: asking again would not help.
-    boolean isHeldUp = isHeldUp(ticket, now) || (isCold && now < crowdedUntil);
+    boolean isHeldUp = isHeldUp(ticket, now) || (isCold && isInCrowd);
     boolean isDue = ticket.deadline - now <= TICK_MILLIS;
     ticket.isAlone &= sites <= running.size() && running.size() <= 2;
     if (isHeldUp && (isDue || ticket.earliestDeadline - now <= TICK_MILLIS)) {

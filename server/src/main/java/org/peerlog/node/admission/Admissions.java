@@ -265,6 +265,11 @@ public final class Admissions implements Queries {
     }
 
     @Override
+    public void startedOver() {
+      ticket.hasStartedOver = true;
+    }
+
+    @Override
     public void waiting(List<Wait> peers) {
       requireNonNull(client).waiting(peers);
     }

@@ -7,7 +7,8 @@ package org.peerlog.node.admission;
  *
  * <p>Invariant: a delay counts only if every frame has met it for some time, and it has not simply
  * stepped to a new level. The frames behind a lost packet, or a pause, are late too, but they all
- * arrive at once. A longer route adds the same to each frame, whereas a queue builds up.
+ * arrive at once, after a silence, whereas a full link keeps delivering. A longer route adds the
+ * same to each frame, whereas a queue builds up.
  */
 final class LinkDelay {
   /** The least difference is kept for once or twice this long, so a longer route is soon usual. */
@@ -17,8 +18,11 @@ final class LinkDelay {
   private static final long SAMPLE_MILLIS = 100;
   private static final int LASTING_SAMPLES = 3;
 
-  /** A node with little to send seldom fills its link, so its late frames are probably resent. */
-  private static final int LASTING_SAMPLES_IF_IDLE = 30;
+  /** Late frames are probably resent if their sender has little to send, or silences part them. */
+  private static final int LASTING_SAMPLES_IF_IN_DOUBT = 30;
+
+  /** The least time after which Linux sends a packet again. */
+  private static final long RESEND_MILLIS = 200;
 
   /** A query waits in a link's queue at every visit, and in a run queue only at its first. */
   private static final int VISITS = 10;
@@ -35,6 +39,8 @@ final class LinkDelay {
 
   private short step;
   private int lateSamples;
+  private int lateSamplesAtSilence;
+  private long heardAt;
   private long sampledAt;
   private int sampledMillis;
 
@@ -60,6 +66,10 @@ final class LinkDelay {
     }
     isStep &= isAbout(difference, step);
     previous = difference;
+    if (lateSamples == 0 || now - heardAt >= RESEND_MILLIS) {
+      lateSamplesAtSilence = lateSamples;
+    }
+    heardAt = now;
     if (millis <= 0) {
       lateSamples = 0;
     } else if (lateSamples == 0 || now - sampledAt >= SAMPLE_MILLIS) {
@@ -72,7 +82,9 @@ final class LinkDelay {
       leastOfPeriod = step;
       lateSamples = 0;
     }
-    boolean isLasting = lateSamples >= (isSenderIdle ? LASTING_SAMPLES_IF_IDLE : LASTING_SAMPLES);
+    boolean isLasting =
+        lateSamples >= LASTING_SAMPLES_IF_IN_DOUBT
+            || (!isSenderIdle && lateSamples - lateSamplesAtSilence >= LASTING_SAMPLES);
     return isLasting ? VISITS * Math.min(millis, sampledMillis) : 0;
   }
 

@@ -38,6 +38,9 @@ final class Ticket {
   /** Whether it has shrunk its token's window. */
   boolean isCharged;
 
+  /** Whether it has met a fault. Set by its worker, which need not hold the lock. */
+  volatile boolean hasStartedOver;
+
   private volatile Load load = Load.NONE;
 
   /** A query hears {@code refuse}, or else {@code admit} and then at most one of the two. */

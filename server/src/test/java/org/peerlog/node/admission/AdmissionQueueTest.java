@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.peerlog.KnownBug;
 import org.peerlog.engine.api.Load;
 import org.peerlog.engine.wire.LoadNote;
@@ -371,6 +373,18 @@ class AdmissionQueueTest {
       admissionQueue.tick(now < 800 ? 100 : 2, now);
     }
     assertThat(client.refusals).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, false, 1", "10, true, 0", "100, true, 1"})
+  void theFewQueriesThatPileUpBehindAFaultAreNoCrowd(int sites, boolean metFault, int refusals) {
+    admissionQueue = startedAMinuteAgo(/* sites= */ 0);
+    Client client = ask("auditor", DEADLINE, 2 * DEADLINE);
+    client.ticket.hasStartedOver = metFault;
+    for (; now < DEADLINE; now += 25) {
+      admissionQueue.tick(sites, now);
+    }
+    assertThat(client.refusals).isEqualTo(refusals);
   }
 
   @Test

@@ -55,6 +55,19 @@ class LinkDelayTest {
   }
 
   @Test
+  void norFromOneThatHasSomeWork() {
+    long began = sentAt;
+    LongUnaryOperator resent = sent -> began + 600 + (sent - began) / 200 * 400 - sent;
+    assertThat(longestBacklog(1500, resent)).isZero();
+  }
+
+  @Test
+  void aLinkSoSlowThatSilencesPartItsFramesIsStillSeenToBeFull() {
+    long began = sentAt;
+    assertThat(longestBacklog(400, sent -> 25 * (sent - began))).isGreaterThan(500);
+  }
+
+  @Test
   void butAnIdleSenderCanFillASlowLink() {
     isSenderIdle = true;
     assertThat(longestBacklog(4000, queueThatBuildsUp())).isGreaterThan(500);
