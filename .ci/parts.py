@@ -113,7 +113,7 @@ def all_parts():
     return [
         *maven_parts("failsafe", ["failsafe:integration-test", "failsafe:verify"], [
             ("faults", 8, ["**/faults/*IT.java"]),
-            ("abuse", 12, ["**/abuse/*IT.java", "**/disk/*IT.java", "**/console/*IT.java"]),
+            ("abuse", 6, ["**/abuse/*IT.java", "**/disk/*IT.java", "**/console/*IT.java"]),
             ("acceptance", 6, [])]),
         *maven_parts("surefire", ["surefire:test"], [
             ("load", 4, ["**/simulation/Load*Test.java"]),

@@ -18,9 +18,11 @@ def main():
         done = subprocess.run([sys.executable, "-B", CHECK, "crash", "--seed", "6101", "--seconds", "0", "--keep", folder], stdout=subprocess.PIPE, text=True)
     print(done.stdout.strip())
     verdict = (done.stdout.splitlines() or [""])[-1]
+    if "P48/recovery" in verdict:  # It was seen, even if the cores were too busy for the scenario's other aims.
+        return 1
     if not verdict.startswith(("PASS", "FAIL")) or "vacuous" in verdict or "stuck" in verdict:
         return 2
-    return int("P48/recovery" in verdict)  # Admitted queries that miss after a restart are B109.
+    return 0  # Admitted queries that miss after a restart are B109.
 
 
 if __name__ == "__main__":
