@@ -23,6 +23,7 @@ PRIVATE_NETWORK = ["unshare", "-n", "sh", "-c", 'ip link set lo up && exec "$@"'
 PART_MINUTES = 45  # A part that hangs must not keep the others' logs from being printed.
 OPEN_CASES_MINUTES = 38  # A small machine has no time for every open bug's case, and says which it left out.
 CASE_SHARDS = 16
+LOSS = "promises/lost_packets_taken_for_load"  # On four cores its light load is a real overload.
 
 # The parts have no network, so the build runs one test of each kind, which makes Maven fetch what runs tests.
 BUILD = [
@@ -127,7 +128,9 @@ def all_parts():
            conformance("values", 6, "values", "standard", "findings")] if CONFORMANCE.exists() else []),
         Part("archive", 1, ["bash", "-c", UNPACKED, "bash", "true"]),
         cases("crowds", 8, "B119-B120"),
-        *(cases(f"{shard:02}", 4, "--without", "B119-B120", "--shard", f"{shard}/{CASE_SHARDS}") for shard in range(1, CASE_SHARDS + 1)),
+        cases("loss", 7, LOSS),
+        *(cases(f"{shard:02}", 4, "--without", "B119-B120", "--without", LOSS, "--shard", f"{shard}/{CASE_SHARDS}")
+          for shard in range(1, CASE_SHARDS + 1)),
     ]
 
 

@@ -115,7 +115,7 @@ On seed 7302, one 429 came 3.9 s late and one 400 came 1.3 s late. We did not tr
 ## What we got wrong
 
 - We thought that a shorter quantum for Netty's tasks had made it needless to schedule each part of a long answer. But Netty looks at its clock only after every 64 tasks, so 64 parts would run between two looks at the sockets.
-  The scheduling moved to `BulkQueue`, where one turn serves all answers.
+  The scheduling moved to `BulkQueue`, where one turn serves all answers. The shorter quantum has since gone, because it [made replies late](bugs/B107-late-replies-after-a-restart.md).
 - We also put the setting up of plain connections in that queue. It did not help against a flood of them, and a client that sent its request and closed its side at once lost the request, which a test caught.
 - The request that a node sends itself was at first a query, which was refused for want of a token and counted in the metrics. A test that counts refusals caught that.
 - The clock that leaves out pauses could go back by a few milliseconds, and a site's negative work then threw an exception. The fuzzer found it in the node's log.

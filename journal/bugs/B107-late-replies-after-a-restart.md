@@ -15,13 +15,22 @@ A cold node reads, parses and checks each query before admission may refuse it, 
 An event loop that keeps meeting late queries, over 32 of them and for 100 ms, refuses the next without reading its token or its body (`Crowd`). A token with few of those queries is still read.
 A pause alone refuses nothing, since a loop then catches up sooner. `WarmUp` rehearses that refusal 400 times before the node listens. Admission also has [its own thread](B117-late-refusals-in-a-burst.md) now.
 
-What remains shows in the promise check's `restart` scenario, whose 600 clients each await their answer. Of about 45,000 replies, 3 came late, by up to 0.13 s, on a machine that was very busy.
-It was 702 while one query in time ended a crowd. Counting a query as late after 200 ms, and not 300, gave 15, so that was undone. The cause has not been traced.
-The next thing to try is to shorten the HTTP timer's grace of 700 ms by the event loop's own delay.
+The promise check's `restart` scenario, whose 600 clients each await their answer, still showed the bug. So each late reply's stages were timed, and the event loop's stack was sampled. That found two more causes, which are mended.
+
+- **The loop put new work before replies.** It ran only 64 tasks between two passes over its sockets, and a pass took up to half a second. Each reply is a task, and so is each new connection.
+  One refusal was decided after 0.5 s and written after 6 s, and new connections lay unread for 9 s. Now a loop runs all its tasks first. The limit was there for a flood of connections,
+  so `AcceptPacer` now admits more of those only after a look at the sockets, and a pipelined request waits for one too.
+- **A stall of the loop ended a crowd,** after which 32 more late queries were read in full. Now a crowd ends only with a query that came after the last late one was read.
+
+With four nodes on three cores of a busy machine, the first of these took the scenario from 1,761 late replies to 1,109, and its slowest refusal from 14.9 s to 6.0 s (one run each).
+
+What remains is in the first seconds after a node listens. The loop then had a fifth to a quarter of a core, beside the compilers and the worker, and used about 2 ms for each request, although it refused most of them unread.
+So with a core for each node, and both fixes, a task still waited for up to 2.8 s. The next thing to try is to refuse in `RequestDecoder`, with bytes that are ready, before Vert.x sees the request.
 
 ## Test
 
-`acceptance/cases/run.py B107` runs that scenario, which CI expects to fail. The first case, a crowd of 2,000, passes. `CrowdTest` holds what is mended. Its crowd waits 8 s if nothing is refused unread. These are two runs each of the case's crowd, on two one-core nodes:
+`acceptance/cases/run.py B107` runs that scenario, which CI expects to fail. The first case, `overload/crowd_at_restart.py`, had 17 of 4,000 replies late before these two fixes, and none after them (one run each).
+`AcceptingTransportTest` and `CrowdTest` hold what is mended, and failed without it. The crowd of `CrowdTest` waits 8 s if nothing is refused unread. These are two runs each of the case's crowd, on two one-core nodes:
 
 | rehearsals | the nodes serve after | replies over a second past the deadline | slowest reply |
 |---|---|---|---|

@@ -23,6 +23,9 @@ With only the first mended, 3,900 queries waited at the origin, and more missed 
 
 `AdmissionQueueTest.anOverloadByOneTokenHoldsLittleWorkAndIsRefusedInTheFirstSecond`. In the case, 2,655 of 4,622 admitted audits missed just before the fix, and none of 3,079 after it. The slowest reply fell from 10.1 s to 1.3 s.
 
+That case, `overload/overload_by_one_token.py`, was then left out of CI for a time. When it was put back, 498 of 2,564 admitted audits got a late 429, at up to 1.5 s.
+Once the event loop wrote its replies before it read more requests ([B107](B107-late-replies-after-a-restart.md)), none did, in two runs.
+
 ## Cost
 
 None was seen: goodput in the case rose from 122 to 196 a second, of a capacity of about 250.

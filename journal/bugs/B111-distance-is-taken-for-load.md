@@ -18,17 +18,24 @@ The delay of a sender that is under 20% busy counts only after 30 late samples i
 That mends the longer route. What remains is that a query which lost packets have made late can get 429 at its deadline, in place of a verdict: 11 of about 5,000 in the promise check's `lossy` scenario.
 Ignoring a crowd at a new node whose workers are idle left 3, but three audits of a simulated burst then ended with `deadline`, so that was undone.
 
-A later run of that scenario, with each late refusal logged, had five. None had been queued for over 30 ms, or warned by any node. All five were at nodes that had had queries for under a minute,
-where eight open sites count as a crowd, and those sites were probably only waiting for lost packets. One had also met a forecast of load.
-A higher count would give `deadline` to queries that a small crowd at a new node makes late, which is the worse bug ([B110](B110-load-is-blamed-on-a-query.md)), so it was not tried.
-The next thing to try is to leave out the sites that wait for a suspected node, and to ignore the delay of a link whose socket is retransmitting.
+Each refusal of that scenario was then logged with its reasons. With five cores for the nodes there were 14, all while the workers were mostly idle, and they had two causes.
+
+- **Resent frames passed for a queue** (11 of them), since their sender was over 20% busy. A full link keeps delivering, whereas a resent packet follows a silence of at least 200 ms.
+  So the three late samples now count only if no such silence parts them. Otherwise it takes 30, as from an idle sender.
+- **Eight open sites passed for a crowd** at a new node (3 of them). They were queries that waited for lost packets. A query that has had to start over has met a fault, and for it a crowd now begins at 32.
+
+On four cores, which leave two for the ten nodes, the scenario's load is no light one: 373 of 409 refusals were of queries that had waited long for a worker, or had been warned by one. So CI now gives the case seven.
+
+What remains is a link on which 30 samples in a row are late. By its delays alone, it is like a very slow link that is full. Only the sender's kernel knows that it is resending, and Java's sockets do not say.
 
 ## Test
 
-`acceptance/cases/run.py B111` runs that scenario, which CI expects to fail.
+`LinkDelayTest.norIfThirtyInARowAreLost` is expected to fail. `acceptance/cases/run.py B111` runs that scenario and the first case. RUNS
+`LinkDelayTest.norFromOneThatHasSomeWork` and `AdmissionQueueTest.theFewQueriesThatPileUpBehindAFaultAreNoCrowd` failed without their fixes.
 In `LinkDelayTest`, `aLongerRouteIsNeverABacklogAndAQueueOnItStillIs` and `oneLostPacketAfterAnotherFromAnIdleSenderIsNoBacklog`. In the first case, none of 200 was refused.
 `aQueueThatLastsIsABacklogUntilItDrains` took a step of 200 ms for a queue, which is this bug. Its delay now builds up to 200 ms, and its bounds are the same.
 
 ## Cost
 
-An overload of a slow link from an idle node is seen 3 s later.
+An overload of a slow link from an idle node is seen 3 s later, and one whose frames come over 200 ms apart only after 30 of them.
+At a new node with 8 to 31 sites, a query that has started over, and shows no other sign of load, ends with `deadline` where it got 429.

@@ -11,15 +11,25 @@ The fixes of the other bugs have [probably made it worse](../../docs/results/pro
 
 ## Cause
 
-In the one start that was traced, 12 s passed before the node opened its links, and 4.5 s more before it listened for clients. The check runs nodes without the class data of `peerlog train`. Nothing more is known.
+A start waits for nothing but a core. One node alone on a core listened after 6.8 s, and had used 6.7 s of it: 2.8 s in its main thread, 2.4 s in the two compilers, and 0.8 s in the rehearsal of refusals.
+It loads about 7,900 classes, and no library has over a sixth of the time. That machine was busy, and earlier starts on one core took about 4 s.
 
 ## Fix
 
-None has been tried. The next thing to try: repeat it on an idle machine, and with trained class data.
+None was found. These were tried on ten empty nodes that shared two cores, with no load, in one run each.
+
+| | a node's CPU time until it listens | the last listens after |
+|---|---|---|
+| as the check runs them | 6.8 s | 34.6 s |
+| the quick compiler alone | 4.9 s | 25.7 s |
+| the class data of `peerlog train`, which a node makes by itself | 4.1 s | 22.2 s |
+
+So neither is enough there, and the quick compiler alone [costs half as much CPU again](../restart.md) for ever. The promise holds while the starts that share a core need well under 20 s of it together, which is about two on that machine.
 
 ## Test
 
-`acceptance/cases/run.py B121` runs `promises/recovery_is_slow_on_busy_cores.py`, which CI expects to fail. It depends on the machine, so it does not always show the bug. Its one run at 534a749 did not, and nor did `crash` with seed 6117.
+`acceptance/cases/run.py B121` runs `promises/recovery_is_slow_on_busy_cores.py`, which CI expects to fail. On the four cores that CI gives it, it sees the bug. But it used to report that it was not set up, because
+the scenario also missed one of its other aims. Now a slow recovery counts whatever else happened. On more cores it does not always show the bug. Its one run at 534a749 did not, and nor did `crash` with seed 6117.
 
 A later run of seed 6101, with the ten nodes on four cores that a simulation also used for part of the time, showed it: nine nodes took over 20 s, and one of them 25.7 s.
 

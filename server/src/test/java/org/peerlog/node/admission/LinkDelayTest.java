@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.peerlog.KnownBug;
 
 class LinkDelayTest {
   private final LinkDelay link = new LinkDelay();
@@ -59,6 +60,14 @@ class LinkDelayTest {
     long began = sentAt;
     LongUnaryOperator resent = sent -> began + 600 + (sent - began) / 200 * 400 - sent;
     assertThat(longestBacklog(1500, resent)).isZero();
+  }
+
+  @Test
+  @KnownBug(id = "B111", cause = "By its delays alone, this is like a very slow link that is full.")
+  void norIfThirtyInARowAreLost() {
+    long began = sentAt;
+    LongUnaryOperator resent = sent -> began + 600 + (sent - began) / 200 * 400 - sent;
+    assertThat(longestBacklog(8000, resent)).isZero();
   }
 
   @Test
