@@ -30,7 +30,8 @@ What remains is a link on which 30 samples in a row are late. By its delays alon
 
 ## Test
 
-`LinkDelayTest.norIfThirtyInARowAreLost` is expected to fail. `acceptance/cases/run.py B111` runs that scenario and the first case. RUNS
+`LinkDelayTest.norIfThirtyInARowAreLost` is expected to fail. `acceptance/cases/run.py B111` runs that scenario and the first case. With five cores for the nodes, the scenario had no refusal in two runs of the final code.
+The second of those failed on P35 instead, for most of its replies, as runs do when the machine's clock is stepped.
 `LinkDelayTest.norFromOneThatHasSomeWork` and `AdmissionQueueTest.theFewQueriesThatPileUpBehindAFaultAreNoCrowd` failed without their fixes.
 In `LinkDelayTest`, `aLongerRouteIsNeverABacklogAndAQueueOnItStillIs` and `oneLostPacketAfterAnotherFromAnIdleSenderIsNoBacklog`. In the first case, none of 200 was refused.
 `aQueueThatLastsIsABacklogUntilItDrains` took a step of 200 ms for a queue, which is this bug. Its delay now builds up to 200 ms, and its bounds are the same.

@@ -12,7 +12,10 @@ A fault restarts each query that it touches from the beginning, so the whole cro
 
 ## Fix
 
-None has been made. The next thing to try: measure first whether the nodes had the capacity for that crowd.
+None has been made. The test's 2,400 clients never rest and allow 30 s, so by Little's law they wait over 3 s on average, with no fault at all, wherever the cluster answers under 800 a second.
+[Earlier timings](../failover.md) put the work that is done again at 0.25 to 0.4 s. So on few cores only refusing queries that would meet their deadlines could keep the 3 s.
+That is an argument, and no measurement: a run on five cores was stopped after 215 s, before it had reported. Its cores were under 5% idle in nine samples of fourteen.
+The next thing to try is the same crowd with no fault, on the same cores.
 
 ## Test
 
