@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,6 +22,7 @@ import org.peerlog.replication.CopyRecord;
 import org.peerlog.replication.CopyRecord.Meeting;
 import org.peerlog.replication.Machine;
 import org.peerlog.replication.Position;
+import org.peerlog.replication.Reach;
 import org.peerlog.replication.Standing;
 import org.peerlog.store.StoreFailedException;
 import org.slf4j.Logger;
@@ -64,6 +66,13 @@ final class CopyRecords {
     return saved == null || saved.peerId != peer.id() ? null : saved.record;
   }
 
+  /** By name, whatever number each peer had. */
+  Map<String, CopyRecord> all() {
+    var all = new HashMap<String, CopyRecord>();
+    byName.forEach((name, saved) -> all.put(name, saved.record));
+    return all;
+  }
+
   /** Its machines' numbers may have changed since. */
   @Nullable CopyRecord fromBeforeRemoval(Peer peer) {
     Saved saved = byName.get(HostedCopy.nameOf(peer));
@@ -77,7 +86,7 @@ final class CopyRecords {
     for (Machine other : record.others()) {
       words.addAll(List.of(String.valueOf(other.node()), other.firstKey(), other.key()));
     }
-    Position handedOver = record.handedOver();
+    Position handedOver = record.handedOver().furthest();
     words.add(
         Stream.of(
                 handedOver.version(),
@@ -86,7 +95,8 @@ final class CopyRecords {
                 record.endsInOthersWrite(),
                 record.lastMeeting().placedAtMillis(),
                 record.lastMeeting().key(),
-                record.lastMeeting().serial())
+                record.lastMeeting().serial(),
+                text(record.handedOver()))
             .map(String::valueOf)
             .collect(joining(":")));
     String name = HostedCopy.nameOf(peer);
@@ -124,7 +134,7 @@ final class CopyRecords {
                 Standing.valueOf(words[1]),
                 others,
                 Long.parseLong(words[3]),
-                new Position(Long.parseLong(rest[0]), Long.parseLong(rest[1])),
+                rest.length > 7 ? reach(rest[7]) : Reach.of(position(rest)),
                 Long.parseLong(rest[2]),
                 Boolean.parseBoolean(rest[3]),
                 rest.length > 4
@@ -136,6 +146,25 @@ final class CopyRecords {
       }
     }
     LOG.warn("{} is damaged, and is ignored", file);
+  }
+
+  private static String text(Reach reach) {
+    return reach.marks().stream()
+        .map(mark -> mark.place().version() + "/" + mark.place().epoch() + "/" + mark.adopted())
+        .collect(joining(","));
+  }
+
+  private static Reach reach(String text) {
+    return new Reach(
+        Stream.of(text.split(",", -1))
+            .filter(mark -> !mark.isEmpty())
+            .map(mark -> mark.split("/", -1))
+            .map(numbers -> new Reach.Mark(position(numbers), Long.parseLong(numbers[2])))
+            .toList());
+  }
+
+  private static Position position(String[] numbers) {
+    return new Position(Long.parseLong(numbers[0]), Long.parseLong(numbers[1]));
   }
 
   private static String seal(String body) {

@@ -51,9 +51,6 @@ final class BillOfMaterials {
 
   private final Map<String, Item> itemsByReference = new HashMap<>();
 
-  /** What the document that is being read calls the owner. */
-  private @Nullable String ownName;
-
   private int components;
   private int foreignLinks;
 
@@ -81,16 +78,18 @@ final class BillOfMaterials {
     itemsByReference.clear();
     contents.clear();
     Component product = document.product();
-    String maker = product.company();
-    ownName = maker == null || members.contains(simplified(maker)) ? null : maker;
     Item root = item(product, owner);
     if (!root.maker().equals(owner)) {
+      String advice =
+          members.contains(root.maker())
+              ? ""
+              : ". If that is your company, give --supplier '%s=%s'"
+                  .formatted(product.company(), owner);
       throw Failure.badInput(
-          "%s describes a product of %s, not of %s".formatted(name, root.maker(), owner));
+          "%s describes a product of %s, not of %s%s".formatted(name, root.maker(), owner, advice));
     }
-    if (ownName != null && document.manufacturer() == null && !isNamedOwner(ownName)) {
-      checkSellsNothingElse(name, product, product.components());
-      checkSellsNothingElse(name, product, document.components());
+    if (product.company() == null) {
+      checkIsOurs(document);
     }
     products.add(root.id());
     add(document, product, root, root);
@@ -136,22 +135,16 @@ final class BillOfMaterials {
         .forEach(item -> partial.add(item.id()));
   }
 
-  private boolean isNamedOwner(String company) {
-    return peersBySupplier.getOrDefault(company, simplified(company)).equals(owner);
-  }
-
-  /** A product's supplier may be the owner under another name, or a distributor. */
-  private void checkSellsNothingElse(String name, Component product, List<Component> others) {
-    for (Component each : others) {
-      if (Objects.equals(each.company(), product.company())
-          && !Objects.equals(each.name(), product.name())) {
-        throw Failure.badInput(
-            ("%1$s: '%2$s' supplies both the product and '%3$s'. If it is your company, give"
-                    + " --supplier '%2$s=%4$s'. If it is a distributor, name the product's"
-                    + " manufacturer")
-                .formatted(name, product.company(), each.name(), owner));
-      }
-      checkSellsNothingElse(name, product, each.components());
+  private void checkIsOurs(CycloneDxDocument document) {
+    List<String> others = document.publishers();
+    if (!others.isEmpty()
+        && others.stream()
+            .noneMatch(
+                each -> peersBySupplier.getOrDefault(each, simplified(each)).equals(owner))) {
+      throw Failure.badInput(
+          ("%1$s does not say who makes its product, which may be %2$s. Name its manufacturer, or"
+                  + " if that is your company, give --supplier '%2$s=%3$s'")
+              .formatted(document.name(), others.getFirst(), owner));
     }
   }
 
@@ -290,7 +283,7 @@ final class BillOfMaterials {
     Item earlier = reference == null ? null : itemsByReference.putIfAbsent(reference, item);
     // Tools often list the product again. Any other repeat might be one part or two.
     if ((earlier != null && !(earlier.equals(root) && item.isSamePart(root)))
-        || (reference != null && document.isService(reference))) {
+        || (reference != null && document.isNoPart(reference))) {
       throw Failure.badInput(
           "two components have the bom-ref '%s'; give each its own".formatted(reference));
     }
@@ -300,12 +293,12 @@ final class BillOfMaterials {
     return item;
   }
 
-  /** A service is not a part, so it is in no bill and has none. */
+  /** What is not a part is in no bill and has none. */
   private void addDependencies(CycloneDxDocument document, Dependency user, Set<Item> placed) {
     for (Dependency used : user.dependsOn()) {
       String from = user.reference();
       String to = used.reference();
-      if (!document.isService(from) && !document.isService(to)) {
+      if (!document.isNoPart(from) && !document.isNoPart(to)) {
         link(referred(document, from), referred(document, to));
         placed.add(referred(document, to));
       }
@@ -386,9 +379,7 @@ final class BillOfMaterials {
   }
 
   private String peerFor(String company) {
-    String peer =
-        peersBySupplier.getOrDefault(
-            company, company.equals(ownName) ? owner : simplified(company));
+    String peer = peersBySupplier.getOrDefault(company, simplified(company));
     if (!Names.isValid(peer) && isMember.test(peer)) {
       throw Failure.badInput(
           "no peer's name can be made from the supplier '%s'; give one with --supplier '%s=PEER'"

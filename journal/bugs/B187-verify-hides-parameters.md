@@ -1,0 +1,27 @@
+# B187: `verify` did not show a query's parameters, and ignored text after a record
+
+Status: mended
+
+## How it showed
+
+A tester of the clients saw it by reading. A record of `?- status($part, S).` was shown and verified without the value of `$part`, and whatever followed the record in its file was not read. This breaks P98 of [the promises](../../docs/promise-list.md).
+
+## Cause
+
+Only a form's question was shown with its values, and the JSON reader stopped at the end of the first object.
+
+## Fix
+
+The parameters are shown, and a file with more than one record's text is refused.
+
+## Test
+
+`AuditRecordTest.theQuestionIsShownWithItsParameters` and `nothingMayFollowARecordInItsFile` fail without the fix.
+
+## Cost
+
+None.
+
+## A second way
+
+A tester who did not write the fix saw that the number 7731 was shown just as the text "7731", and that a zero-width space was hidden. Texts are now quoted, with such characters escaped. `aTextIsNotShownAsANumberOrAsAnotherText` failed first, and the tester's script passes.

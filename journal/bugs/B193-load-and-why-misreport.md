@@ -1,0 +1,23 @@
+# B193: `load` blamed the file for a busy node, and `why` gave up after a minute
+
+Status: mended
+
+## How it showed
+
+A reviewer suspected it from the code. When an upload got 429, or 401 because its token had ended, `load` exited with 2 and said to fix the file. The client waited 60 s for `why` and `explain`, whatever their deadline. This breaks P35, P95 of [the promises](../../docs/promise-list.md).
+
+## Cause
+
+`load` took every refusal below 500 that had a count of rows for bad input. The two calls had the fixed timeout of small requests.
+
+## Fix
+
+`load` exits as the other commands do, with 4 for busy and 1 for a token. The two calls wait for the deadline and a minute more.
+
+## Test
+
+`LoadCommandTest` failed for 429 and 401 without the fix. So did `PeerClientTest.aProofIsAwaitedForAsLongAsItsDeadline`, which looks at the timeout and does not wait for it.
+
+## Cost
+
+None.
