@@ -55,7 +55,8 @@ class CollidingStepsTest {
             n -> {
               Operand nested = new Operand.Slot(2);
               for (int i = 0; i < 2 * BITS; i++) {
-                var function = Expression.Function.values()[(n >> i / 2 & 1) ^ (i & 1)];
+                var function =
+                    List.of(Expression.Function.values()).get((n >> (i / 2) & 1) ^ (i & 1));
                 nested = new Operand.Call(function, List.of(nested));
               }
               return new Step.Assign(3, nested);
@@ -82,7 +83,7 @@ class CollidingStepsTest {
   private static Step cite(String relation, List<Operand> arguments) {
     return new Step.Cite(
         2,
-        Proof.By.values()[0],
+        List.of(Proof.By.values()).get(0),
         Operand.Slot.SELF,
         relation,
         arguments.stream().map(Optional::of).toList(),
