@@ -30,3 +30,5 @@ A tester who did not write the fix found that text after a record is refused, th
 ## A second way
 
 A tester who did not write the fix saw that the number 7731 was shown just as the text "7731", and that a zero-width space was hidden. Texts are now quoted, with such characters escaped. `aTextIsNotShownAsANumberOrAsAnotherText` failed first, and the tester's script passes.
+
+Another tester then hid characters in the query's own text, and used others that look like none. A question with any character outside ASCII is now shown a second time, with each of them spelt out. The same test, made stricter, failed first.

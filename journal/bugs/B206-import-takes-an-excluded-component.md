@@ -21,3 +21,7 @@ An excluded component, and all that is nested in it, is no part, as a service is
 ## Cost
 
 None.
+
+## A bug that the fix brought
+
+A tester who did not write the fix saw a required part vanish from an audit, since its one listing was nested in an excluded jig. A part's dependency on such a component is now refused, and so is a scope that CycloneDX does not define. `butWhatAPartNeedsIsNotLeftOutWithIt` failed first, and the tester's script passes.

@@ -21,3 +21,5 @@ The tester's case failed before the fix, and passes. `DisclosureLogTest.aLogThat
 ## Cost
 
 None. A machine that loses its own folder too can't know that it ran before.
+
+`NodeTest.tokensAndDisclosuresHoldAtBothCopiesAndAcrossAnEmptyDisk` now demands the gap, beside the same two entries.

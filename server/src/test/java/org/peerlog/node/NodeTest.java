@@ -96,7 +96,8 @@ class NodeTest {
       assertThat(auditor.ask("?- alloy@smelt(A).").rows()).containsExactly(List.of("AL-7075"));
     }
     eventually(
-        () -> disclosedBySmelt().equals(Set.of("acme dana alloy 1", "acme jwt:dana alloy 1")));
+        () ->
+            disclosedBySmelt().equals(Set.of("gap", "acme dana alloy 1", "acme jwt:dana alloy 1")));
   }
 
   @Test
@@ -254,9 +255,11 @@ class NodeTest {
       for (PeerClient copy : cluster.owner("smelt").eachCopy()) {
         for (JsonNode line : copy.get("/disclosures").get("disclosures")) {
           lines.add(
-              Stream.of("origin", "asker", "relation", "tuples")
-                  .map(field -> line.get(field).asText())
-                  .collect(Collectors.joining(" ")));
+              line.has("lost")
+                  ? "gap"
+                  : Stream.of("origin", "asker", "relation", "tuples")
+                      .map(field -> line.get(field).asText())
+                      .collect(Collectors.joining(" ")));
         }
       }
       return lines;

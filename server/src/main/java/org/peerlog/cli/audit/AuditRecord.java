@@ -148,20 +148,19 @@ public record AuditRecord(
             .entrySet().stream()
                 .map(each -> Screen.harmless(each.getKey() + "=" + shown(each.getValue())))
                 .collect(joining(", ", "{", "}"));
-    if (form != null) {
-      return "the form " + Screen.harmless(form) + ", with " + values;
-    }
-    return parameters.isEmpty() ? query : query + "\nwith " + values;
+    String plain = parameters.isEmpty() ? query : query + "\nwith " + values;
+    String text = form == null ? plain : "the form " + Screen.harmless(form) + ", with " + values;
+    // Such characters may be invisible, or look like others.
+    String spelt =
+        Pattern.compile("[^\\x00-\\x7f]")
+            .matcher(text)
+            .replaceAll(found -> "\\\\u%04x".formatted(found.group().codePointAt(0)));
+    return spelt.equals(text) ? text : text + "\nthat is, in ASCII:\n" + spelt;
   }
 
-  /** A text is quoted, and hides no character, so that it can't pass for another value. */
+  /** A text is quoted, so that it can't pass for another value. */
   private static String shown(Object value) {
-    if (!(value instanceof String text)) {
-      return Values.format(value);
-    }
-    return Pattern.compile("\\p{Cf}")
-        .matcher(TextNode.valueOf(text).toString())
-        .replaceAll(found -> "\\\\u%04x".formatted(found.group().codePointAt(0)));
+    return value instanceof String text ? TextNode.valueOf(text).toString() : Values.format(value);
   }
 
   /** An asker chooses {@code today} freely, and an earlier one makes expired certificates valid. */

@@ -298,6 +298,11 @@ final class BillOfMaterials {
     for (Dependency used : user.dependsOn()) {
       String from = user.reference();
       String to = used.reference();
+      if (!document.isNoPart(from) && document.isOnlyInsideExcluded(to)) {
+        throw Failure.badInput(
+            "%s: '%s' depends on '%s', which is listed inside an excluded component; list it outside"
+                .formatted(document.name(), from, to));
+      }
       if (!document.isNoPart(from) && !document.isNoPart(to)) {
         link(referred(document, from), referred(document, to));
         placed.add(referred(document, to));

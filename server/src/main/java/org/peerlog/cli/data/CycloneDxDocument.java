@@ -81,6 +81,7 @@ final class CycloneDxDocument {
   private final JsonNode bom;
   private final String linkToSelf;
   private final Set<String> nonParts = new HashSet<>();
+  private final Set<String> onlyInsideExcluded = new HashSet<>();
   private final List<Dependency> dependencies;
   private final List<Composition> compositions;
 
@@ -153,6 +154,11 @@ final class CycloneDxDocument {
     return dependencies;
   }
 
+  /** Whether it is left out only for where it is listed. */
+  boolean isOnlyInsideExcluded(String reference) {
+    return onlyInsideExcluded.contains(reference);
+  }
+
   /** A service, or a component that is excluded. */
   boolean isNoPart(String reference) {
     return nonParts.contains(reference);
@@ -210,7 +216,11 @@ final class CycloneDxDocument {
 
   /** It is listed for testing or the like, and is not in the product. */
   private boolean isExcluded(JsonNode component) {
-    return Objects.toString(text(component, "scope"), "").strip().equals("excluded");
+    String scope = Objects.toString(text(component, "scope"), "required").strip();
+    if (!Set.of("required", "optional", "excluded").contains(scope)) {
+      throw malformed(name, "'%s' is no scope".formatted(scope));
+    }
+    return scope.equals("excluded");
   }
 
   private void addExcluded(JsonNode parent, boolean isParentExcluded) {
@@ -218,6 +228,9 @@ final class CycloneDxDocument {
       boolean isExcluded = isParentExcluded || isExcluded(component);
       if (isExcluded && text(component, "bom-ref") instanceof String reference) {
         nonParts.add(reference);
+        if (!isExcluded(component)) {
+          onlyInsideExcluded.add(reference);
+        }
       }
       addExcluded(component, isExcluded);
     }

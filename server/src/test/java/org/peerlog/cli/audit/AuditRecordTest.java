@@ -107,8 +107,8 @@ class AuditRecordTest {
     var record =
         new AuditRecord(
             "a",
-            "",
-            "upstream",
+            "?- p(\"\u00a0\", $a, $b).",
+            null,
             Map.of("a", "3", "b", "x\u200b\""),
             RECORD.askedAt(),
             RECORD.today(),
@@ -118,7 +118,9 @@ class AuditRecordTest {
             Map.of(),
             List.of(),
             List.of());
-    assertThat(record.question()).endsWith("{a=\"3\", b=\"x\\u200b\\\"\"}");
+    assertThat(record.question())
+        .contains("p(\"\\u00a0\"")
+        .endsWith("{a=\"3\", b=\"x\\u200b\\\"\"}");
   }
 
   @Test

@@ -158,6 +158,17 @@ class MisreadDocumentTest {
   }
 
   @Test
+  void butWhatAPartNeedsIsNotLeftOutWithIt() {
+    String rest =
+        "components: [{name: 'jig', scope: 'excluded', components: [{name: 'pin', 'bom-ref':"
+            + " 'n'}]}], dependencies: [{ref: 'p', dependsOn: ['n']}]";
+    assertThatThrownBy(() -> json("name: 'P', 'bom-ref': 'p'", rest))
+        .hasMessageContaining("inside an excluded");
+    assertThatThrownBy(() -> json("name: 'P'", "components: [{name: 'a', scope: 'Excluded'}]"))
+        .hasMessageContaining("'Excluded'");
+  }
+
+  @Test
   void norIsOneInXml() {
     xml(part("a", "") + part("jig", "<scope>excluded</scope>"), "");
     assertThat(lines()).containsOnly("P a acme 1");
