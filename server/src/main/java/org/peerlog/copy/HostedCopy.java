@@ -19,8 +19,10 @@ import org.peerlog.replication.Assignment;
 import org.peerlog.replication.CopyRecord;
 import org.peerlog.replication.CopyRole;
 import org.peerlog.replication.CopyState;
+import org.peerlog.replication.Farewell;
 import org.peerlog.replication.Handover;
 import org.peerlog.replication.Pins;
+import org.peerlog.replication.Reach;
 import org.peerlog.replication.ReplicationLimits;
 import org.peerlog.replication.Replicator;
 import org.peerlog.replication.ReplicatorHost;
@@ -326,8 +328,9 @@ final class HostedCopy implements Copy, Mailbox.Owner {
         });
   }
 
-  void departed(String key) {
-    tell("departed " + key, copy -> copy.departed(key));
+  void departed(String key, Farewell farewell) {
+    Reach reach = farewell.reachOf(nameOf(peer));
+    tell("departed " + key, copy -> copy.departed(key, reach));
   }
 
   void lost() {

@@ -152,7 +152,8 @@ public final class Node implements AutoCloseable {
         new Signers(
             () -> folder.credentials().keys(),
             peer -> folder.signedDirectory().register().placement(peer.name().toString()),
-            peer -> folder.signedDirectory().register().move(peer.name().toString()));
+            peer -> folder.signedDirectory().register().move(peer.name().toString()),
+            copies::inStepAtMillis);
     Keyrings keyrings =
         own(new Keyrings(id, () -> agreed, signers, mesh.links(Lane.ACCESS), folder.root(), data));
     var secret = new ByteWriter(64).putBytes(folder.credentials().secret().getEncoded());
@@ -190,7 +191,9 @@ public final class Node implements AutoCloseable {
     mesh.listen(Lane.QUERY, workers);
     folder.onDirectoryChange(_ -> follow(keyrings, copies));
     folder.onCredentialsChange(() -> hostAddedPeers(keyrings, copies));
-    folder.onDeparture(copies::departed);
+    var farewells = new Farewells(copies, keyrings);
+    folder.onDeparture(farewells::read);
+    folder.setFarewell(farewells::write);
     disclosures.begin(
         folder.get().peers().stream().filter(peer -> peer.livesOn(id)).map(Peer::name).toList());
     mesh.start();

@@ -189,22 +189,32 @@ public abstract sealed class Replicator permits Primary, Replica {
   }
 
   /**
-   * The machine with this key, which the directory no longer lists, has said that it stopped. It
-   * does not say how far it had come, so only a copy that is serving can make up for that.
+   * The machine with this key, which the directory no longer lists, has said that it stopped.
+   *
+   * @param itsReach null if it can't say, for which only a copy that is serving can make up
    */
-  public final void departed(String key) {
-    if (reconciliation == null ? serving : isVouchedFor(reconciliation)) {
-      Position known =
-          serving || reconciliation == null ? epochs.known() : reconciliation.partnersLog.known();
+  public final void departed(String key, @Nullable Reach itsReach) {
+    Reach reach = vouchedReach() instanceof Reach known ? known : itsReach;
+    if (reach != null) {
       holders
           .formersThatMayDepart(key)
-          .forEach(former -> guard(() -> vacated(new Vacated(former, List.of(), known))));
+          .forEach(former -> guard(() -> vacated(new Vacated(former, List.of(), reach))));
     }
+  }
+
+  private @Nullable Reach vouchedReach() {
+    if (serving) {
+      return Reach.of(epochs.known());
+    }
+    return reconciliation != null && reconciliation.partnersLog.serving()
+        ? Reach.of(reconciliation.partnersLog.known())
+        : null;
   }
 
   /** A serving copy has all that the former one knew, and need not take its word. */
   private void stopped(Vacated news) {
-    holders.stopped(news.machine(), news.others(), serving ? epochs.known() : news.known());
+    holders.stopped(
+        news.machine(), news.others(), serving ? Reach.of(epochs.known()) : news.reach());
   }
 
   private void vacated(Vacated news) {
@@ -245,7 +255,7 @@ public abstract sealed class Replicator permits Primary, Replica {
       Reconciliation current, LogSummary theirs, ReplicationMessage.Introduction introduction) {
     boolean isVouchedFor = serving || theirs.serving();
     for (Machine settled : holders.meet(introduction, theirs.standing(), isVouchedFor)) {
-      send(new Vacated(settled, List.of(), Position.START));
+      send(new Vacated(settled, List.of(), Reach.NONE));
     }
     beginRound();
     current.match(theirs);
@@ -372,14 +382,17 @@ public abstract sealed class Replicator permits Primary, Replica {
 
   /** Once the logs match: ends the reconciliation if they lack what a former copy knew. */
   final boolean leaveIfBehindFormer(Reconciliation current) {
-    Position required = holders.required();
-    boolean isBehind = !required.isIn(store) && needsFormersWord(current);
+    List<Reach.Mark> lacking =
+        holders.required().marks().stream()
+            .filter(mark -> !epochs.covers(mark, current.partnersLog.ends()))
+            .toList();
+    boolean isBehind = !lacking.isEmpty() && needsFormersWord(current);
     if (isBehind) {
       leave(
           ("a copy had reached version %d before it was moved, and these two copies, at version"
                   + " %d, lack that write. Keep the former copy's folder, and place the peer back"
                   + " on its node; see the runbook")
-              .formatted(required.version(), store.lastVersion()));
+              .formatted(lacking.getFirst().place().version(), store.lastVersion()));
     }
     return isBehind;
   }

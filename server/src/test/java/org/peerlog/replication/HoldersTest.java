@@ -35,7 +35,7 @@ class HoldersTest {
   void theWordOfAReplacedMachineIsEnoughAfterAnEarlierMoveThatWasSettled() {
     replaceTheReplica(new Moves(4, 0, List.of(left("key2", 2), left("key1", 4))));
     assertThat(takesAWrite()).isFalse();
-    primary.event(copy -> copy.departed("key1"));
+    primary.event(copy -> copy.departed("key1", null));
     assertThat(takesAWrite()).isTrue();
   }
 
@@ -43,7 +43,7 @@ class HoldersTest {
   @Test
   void butNotIfThatNodeHasHeldThePeerAgainSince() {
     replaceTheReplica(new Moves(6, 0, List.of(left("key2", 5), left("key1", 6))));
-    primary.event(copy -> copy.departed("key1"));
+    primary.event(copy -> copy.departed("key1", null));
     assertThat(takesAWrite()).isFalse();
   }
 
@@ -69,7 +69,7 @@ class HoldersTest {
       var next = new Machine(3, "key" + (n + 1), "key" + (n + 1));
       var vacated =
           new ReplicationMessage.Vacated(
-              new Machine(3, "key" + n, "key" + n), List.of(next), Position.START);
+              new Machine(3, "key" + n, "key" + n), List.of(next), Reach.NONE);
       byte[] frame = new ReplicationFrame(Value.of("acme"), round, vacated).encode();
       primary.event(copy -> copy.receivedFromFormer(3, frame));
     }
@@ -99,7 +99,7 @@ class HoldersTest {
         new Vacated(
             new Machine(FORMER, "key2", "key2"),
             List.of(new Machine(0, "key0", "key0")),
-            Position.START);
+            Reach.NONE);
     byte[] answer = new ReplicationFrame(SimulatedNode.PEER, asked.getLast(), vacated).encode();
     primary.event(copy -> copy.receivedFromFormer(FORMER, answer));
     assertThat(takesAWrite()).isTrue();
@@ -127,11 +127,28 @@ class HoldersTest {
     pair.restart(primary, old);
     primary.inFlight.clear();
     replaceTheReplica(new Moves(4, 0, List.of(left("key2", 2), left("key1", 4))));
-    primary.event(copy -> copy.departed("key1"));
+    primary.event(copy -> copy.departed("key1", null));
     primary.tick(100);
     pair.settle();
     assertThat(primary.status().serving()).isFalse();
     assertThat(primary.status().reason()).contains("--former-is-off");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unlessItSaysHowFarItHadComeAndTheSurvivorHasThat(boolean isDiskOld) {
+    Image old = primary.disk();
+    pair.save("second");
+    replica.stop();
+    Reach reach = Handover.atDismissal(replica.record, replica.store(), true);
+    pair.restart(primary, isDiskOld ? old : primary.disk());
+    primary.inFlight.clear();
+    replaceTheReplica(new Moves(4, 0, List.of(left("key2", 2), left("key1", 4))));
+    primary.event(copy -> copy.departed("key1", reach));
+    primary.flush();
+    pair.settle();
+    assertThat(primary.status().serving()).isEqualTo(!isDiskOld);
+    assertThat(replica.status().serving()).isEqualTo(!isDiskOld);
   }
 
   /** Node 2 held the replica from placement 4 to 5, and the old folder has never heard of that. */
@@ -145,7 +162,7 @@ class HoldersTest {
     Image partnersOldDisk = partner.disk();
     CopyRecord oldRecord = survivor.record;
     pair.save("second");
-    Position reached = Position.endOf(survivor.store());
+    Reach reached = Reach.of(Position.endOf(survivor.store()));
     var asked = new ArrayList<Long>();
     survivor.toFormer = (_, ask) -> asked.add(ReplicationFrame.decode(ask).reconciliation());
     var formers = new ArrayList<>(List.of(left("key2", 5)));
@@ -193,13 +210,61 @@ class HoldersTest {
     assertThat(takesAWrite()).isTrue();
   }
 
-  private void answer(SimulatedNode asker, List<Long> rounds, Machine former) {
-    answer(asker, rounds, former, Position.START);
+  @Test
+  void aWriteThatTheSurvivorIsKnownNeverToHaveConfirmedDoesNotStopAMove() {
+    var _ = pair.strand("unconfirmed");
+    replica.event(Replicator::lost);
+    moveThePrimaryAndRestartTheReplicaOn(replica.disk());
+    assertThat(takesAWrite()).isTrue();
+    assertThat(Pair.latest(replica)).containsExactly("first", "next");
   }
 
-  private void answer(SimulatedNode asker, List<Long> rounds, Machine former, Position known) {
+  @Test
+  void butOneThatTheCopiesAdoptedLaterDoes() {
+    var _ = pair.strand("adopted");
+    replica.event(Replicator::lost);
+    Image old = replica.disk();
+    pair.restart(primary, primary.disk());
+    pair.settle();
+    assertThat(Pair.latest(replica)).endsWith("adopted");
+    moveThePrimaryAndRestartTheReplicaOn(old);
+    assertThat(replica.status().serving()).isFalse();
+    assertThat(primary.status().reason()).contains("a copy had reached version 2");
+  }
+
+  @Test
+  void aMarkThatMayBeDisprovedHidesNoLowerOne() {
+    Reach lower = Reach.of(new Position(6, 2), 5);
+    Reach both = Reach.of(new Position(7, 1), 5).and(lower).and(Reach.of(new Position(5, 1)));
+    assertThat(both.marks()).hasSize(3).containsAll(lower.marks());
+    assertThat(both.and(Reach.of(new Position(7, 2)))).isEqualTo(Reach.of(new Position(7, 2)));
+  }
+
+  private void moveThePrimaryAndRestartTheReplicaOn(Image disk) {
+    primary.crash();
+    Reach reach =
+        Handover.leave(requireNonNull(primary.record), primary.store(), false).handedOver();
+    var former = new Machine(FORMER, "key0", "key0");
+    replica.record = requireNonNull(replica.record).with(List.of(former));
+    primary.key = "key5";
+    primary.record = null;
+    var asked = new ArrayList<Long>();
+    replica.toFormer = (_, ask) -> asked.add(ReplicationFrame.decode(ask).reconciliation());
+    var moves = new Moves(4, 0, List.of(left("key2", 2), left("key0", 4)));
+    primary.assignment = new Assignment(4, 0, 1, "key1", moves, _ -> FORMER);
+    replica.assignment = new Assignment(4, 1, 0, "key5", moves, _ -> FORMER);
+    pair.restartBoth(Image.EMPTY, disk);
+    pair.settle();
+    answer(replica, asked, former, reach);
+  }
+
+  private void answer(SimulatedNode asker, List<Long> rounds, Machine former) {
+    answer(asker, rounds, former, Reach.NONE);
+  }
+
+  private void answer(SimulatedNode asker, List<Long> rounds, Machine former, Reach reach) {
     var self = new Machine(asker.assignment.node(), asker.key, asker.key);
-    var vacated = new Vacated(former, List.of(self), known);
+    var vacated = new Vacated(former, List.of(self), reach);
     byte[] frame = new ReplicationFrame(SimulatedNode.PEER, rounds.getLast(), vacated).encode();
     asker.event(copy -> copy.receivedFromFormer(former.node(), frame));
     asker.flush();
@@ -246,6 +311,26 @@ class HoldersTest {
     pair.settle();
     assertThat(takesAWrite()).isTrue();
     assertThat(back.status().reason()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFolderThatWasOffWhenItLeftDoesNotFillAnEmptiedPartner(boolean isEmptied) {
+    Image old = primary.disk();
+    CopyRecord unaware = primary.record;
+    pair.save("second");
+    primary.record = unaware;
+    var moves = new Moves(6, 6, List.of()).withReturn("key0", 4);
+    primary.assignment = new Assignment(6, 0, 1, "key1", moves, _ -> 0);
+    replica.assignment = new Assignment(6, 1, 0, "key0", moves, _ -> 1);
+    pair.restartBoth(old, isEmptied ? Image.EMPTY : replica.disk());
+    pair.settle();
+    if (isEmptied) {
+      assertThat(primary.status().reason()).contains("left over from before the peer was moved");
+      assertThat(replica.status().serving()).isFalse();
+    } else {
+      assertThat(Pair.latest(primary)).containsExactly("first", "second");
+    }
   }
 
   private static FormerCopy left(String key, long atMillis) {
