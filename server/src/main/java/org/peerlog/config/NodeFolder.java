@@ -10,6 +10,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.peerlog.directory.Directory;
@@ -54,6 +55,7 @@ public final class NodeFolder implements Supplier<Directory> {
   private volatile SignedDirectory signed;
   private volatile Credentials credentials;
   private volatile Function<String, byte[]> farewell = _ -> new byte[0];
+  private volatile IntPredicate handovers = _ -> false;
 
   /** What this node acts on: the signed directory, less the peers that it has been relieved of. */
   private volatile Directory inUse;
@@ -227,6 +229,19 @@ public final class NodeFolder implements Supplier<Directory> {
   /** The source must not block. */
   public void setFarewell(Function<String, byte[]> source) {
     farewell = source;
+  }
+
+  /**
+   * Whether this node's own records say that one of the two may have to confirm to the other that
+   * it has stopped. A placement need not list every node that its peer has left.
+   */
+  public boolean hasHandoverWith(int node) {
+    return handovers.test(node);
+  }
+
+  /** The source must not block. */
+  public void setHandovers(IntPredicate source) {
+    handovers = source;
   }
 
   /** For a renewed certificate, or a new key of this node's or the authority's. */

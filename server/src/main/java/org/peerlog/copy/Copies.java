@@ -282,6 +282,22 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
     return record.with(Standing.LEFT);
   }
 
+  /**
+   * Whether a copy here waits for that node to say that it has stopped, or that node holds a peer
+   * which has left this one. From any thread.
+   */
+  public boolean hasHandoverWith(int node, Directory now) {
+    for (Peer peer : now.peers()) {
+      if (lastRecord(peer) instanceof CopyRecord record
+          && (peer.livesOn(resources.node())
+              ? record.others().stream().anyMatch(other -> other.node() == node)
+              : peer.livesOn(node))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private void answerHandover(int asker, Text name, byte[] frame) {
     Directory now = directory;
     Peer peer = now.peer(name);

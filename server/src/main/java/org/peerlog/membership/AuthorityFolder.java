@@ -254,6 +254,11 @@ public final class AuthorityFolder {
           if (!after.equals(before.register())) {
             keepForgottenPlacements(before.register(), after);
             publish(after.withDismissals(dismissals(before, after)), before.authorities());
+          } else {
+            // The directory may have been copied into a folder from a backup.
+            TextFiles.replace(
+                certificateFile(),
+                issued.trustFile(trusted(before.authorities()), after, Instant.now()));
           }
         });
   }

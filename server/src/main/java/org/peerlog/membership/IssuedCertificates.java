@@ -9,6 +9,8 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.peerlog.config.ConfigException;
 import org.peerlog.config.TextFiles;
@@ -47,7 +49,7 @@ record IssuedCertificates(Path folder) {
 
   /**
    * The text of {@code ca.pem}: the authorities' certificates, and once any certificate has been
-   * revoked, a revocation list from each.
+   * revoked, a revocation list from each and the {@link #revokedKeys}.
    */
   String trustFile(List<Authority> authorities, Register register, Instant now) {
     List<X509Certificate> revoked =
@@ -57,10 +59,35 @@ record IssuedCertificates(Path folder) {
             .toList();
     var text = new StringBuilder();
     authorities.forEach(authority -> text.append(Pem.of(authority.certificate())));
-    if (!revoked.isEmpty()) {
+    Set<String> keys = revokedKeys(register);
+    if (!revoked.isEmpty() || !keys.isEmpty()) {
       authorities.forEach(authority -> text.append(authority.revocationList(revoked, now)));
     }
+    long before = Authority.validFrom(now).getEpochSecond();
+    keys.forEach(key -> text.append("revoked-key " + key + " " + before + "\n"));
     return text.toString();
+  }
+
+  /**
+   * A revocation list goes by serial numbers, and a folder that was restored lacks those that were
+   * issued after its backup. So clients are also told each key that is out, with a host that it has
+   * left or a star. They refuse only the certificates issued so far, since a key may come back.
+   */
+  private Set<String> revokedKeys(Register register) {
+    var keys = new TreeSet<String>();
+    register.dismissals().forEach(dismissal -> keys.add(dismissal.key() + " *"));
+    Map<String, List<Register.Node>> listed =
+        register.nodes().stream().collect(groupingBy(Register.Node::key));
+    for (X509Certificate issued : all()) {
+      String key = Keys.fingerprint(issued.getPublicKey());
+      if (!listed.containsKey(key)) {
+        keys.add(key + " *");
+      } else if (listed.get(key).stream()
+          .noneMatch(node -> Authority.namesHost(issued, node.address().host()))) {
+        keys.add(key + " " + Authority.hostOf(issued));
+      }
+    }
+    return keys;
   }
 
   /** Notes for each node which of its peers it may not have installed a certificate for. */

@@ -90,7 +90,7 @@ final class MoveRules {
   static void checkUnrecordedHolders(Placement next, List<X509Certificate> ofEarlierRelease) {
     for (X509Certificate issued : ofEarlierRelease) {
       Claims claims = Claims.of(issued);
-      if (next.history().signedOffAtMillis() == 0 && claims.peers().contains(next.peer())) {
+      if (!next.moves().areAllOthersOff() && claims.peers().contains(next.peer())) {
         checkIsKnown(next, Keys.fingerprint(issued.getPublicKey()), "node " + claims.node());
       }
     }
@@ -151,7 +151,7 @@ final class MoveRules {
 
   /** The nodes that may be serving under one placement, and that a later one does not know of. */
   static List<Placement.Host> forgottenHolders(Placement was, Placement next) {
-    if (next.history().signedOffAtMillis() > was.signedAtMillis()) {
+    if (next.moves().areAllOthersOff()) {
       return List.of();
     }
     var holders = new ArrayList<>(List.of(was.primary(), was.replica()));
@@ -234,14 +234,16 @@ final class MoveRules {
         .orElse(0);
   }
 
-  /** The survivor would write without waiting for a node that may be serving. */
+  /**
+   * The survivor would write without waiting for a node that may be serving. A mark that a
+   * placement only repeats may be from a restored folder, or from a move that was given up.
+   */
   private static void checkOffMarksAreCurrent(Placement was, Placement next) {
-    History history = next.history();
-    if (history.signedOffAtMillis() > was.signedAtMillis()) {
+    if (next.moves().areAllOthersOff()) {
       return;
     }
     List<History.FormerCopy> inForce = was.history().formerCopies();
-    for (History.FormerCopy copy : history.formerCopies()) {
+    for (History.FormerCopy copy : next.history().formerCopies()) {
       String key = copy.host().key();
       boolean mayServe =
           was.names(key)
@@ -249,9 +251,11 @@ final class MoveRules {
                   .anyMatch(other -> !other.isOff() && other.host().key().equals(key));
       if (copy.isOff() && mayServe) {
         throw new ConfigException(
-            ("this placement, from a restored folder, says that the copy of %s at %s is off, but"
-                    + " that node has held the peer since. If it is off again, sign with"
-                    + " --former-is-off. Otherwise sign from a later folder.")
+            ("this placement repeats an earlier word that the copy of %s at %s is off, but that"
+                 + " word was never in force, or the node has held the peer since. If it is off"
+                 + " now, sign with --former-is-off. If not, sign from a later folder; or first"
+                 + " sign for the present two nodes, with --former-is-off only once all others are"
+                 + " off, and then for the move.")
                 .formatted(was.peer(), copy.host().url()));
       }
     }

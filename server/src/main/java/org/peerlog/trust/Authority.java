@@ -93,7 +93,7 @@ public record Authority(KeyPair keys, X509Certificate certificate) {
    * not expire before the key does, since the authority is offline and may sign nothing for years.
    */
   public String revocationList(List<X509Certificate> revoked, Instant now) {
-    Date from = Date.from(now.minus(CLOCK_SKEW));
+    Date from = Date.from(validFrom(now));
     var list = new JcaX509v2CRLBuilder(certificate, from).setNextUpdate(certificate.getNotAfter());
     revoked.stream()
         .filter(each -> each.getIssuerX500Principal().equals(certificate.getSubjectX500Principal()))
@@ -118,6 +118,20 @@ public record Authority(KeyPair keys, X509Certificate certificate) {
     }
   }
 
+  /** The host of a certificate from {@link #issue}, as the JDK writes it. */
+  public static String hostOf(X509Certificate issued) {
+    try {
+      return String.valueOf(issued.getSubjectAlternativeNames().iterator().next().get(1));
+    } catch (GeneralSecurityException e) {
+      throw new TrustException("the certificate is damaged", e);
+    }
+  }
+
+  /** When a certificate that is issued now begins. */
+  public static Instant validFrom(Instant now) {
+    return now.minus(CLOCK_SKEW);
+  }
+
   private static GeneralName nameOf(String host) {
     return new GeneralName(
         Endpoint.isIpAddress(host) ? GeneralName.iPAddress : GeneralName.dNSName, host);
@@ -127,7 +141,7 @@ public record Authority(KeyPair keys, X509Certificate certificate) {
       X500Name issuer, X500Name subject, PublicKey key, Instant now, Duration lifetime)
       throws IOException, GeneralSecurityException {
     var serial = new BigInteger(126, RANDOM).add(BigInteger.ONE);
-    Date from = Date.from(now.minus(CLOCK_SKEW));
+    Date from = Date.from(validFrom(now));
     Date until = Date.from(now.plus(lifetime));
     return new JcaX509v3CertificateBuilder(issuer, serial, from, until, subject, key)
         .addExtension(

@@ -38,6 +38,12 @@ public record Register(
   public static final Register EMPTY =
       new Register(0, 0, 0, List.of(), List.of(), Map.of(), Map.of(), List.of(), List.of());
 
+  /** The name of a message has sixteen bits for the node that sent it. */
+  private static final int MOST_NODES = 1 << 16;
+
+  /** Every node keeps an array with a place for each number. */
+  private static final int MOST_PEERS = 1 << 20;
+
   private static final int MOST_DISMISSALS = 2048;
 
   private static final int MOST_REMOVALS = 128;
@@ -105,6 +111,15 @@ public record Register(
     moves = Map.copyOf(moves);
     dismissals = List.copyOf(dismissals);
     removals = List.copyOf(removals);
+    checkRange("node", nodes.stream().map(node -> node.address().id()), nextNode, MOST_NODES);
+    checkRange("peer", peers.stream().map(Peer::id), nextPeer, MOST_PEERS);
+  }
+
+  private static void checkRange(String kind, Stream<Integer> numbers, int next, int most) {
+    if (next < 0 || next > most || numbers.anyMatch(number -> number < 0 || number >= most)) {
+      throw new TrustException(
+          "a directory's numbers for a %s go only from 0 to %d".formatted(kind, most - 1));
+    }
   }
 
   public Optional<Node> node(String name) {

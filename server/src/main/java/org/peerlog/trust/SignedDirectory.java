@@ -53,7 +53,11 @@ public final class SignedDirectory {
     if (!chain.latest().equals(signer)) {
       throw new TrustException("the directory's list of the authority's keys is damaged");
     }
-    return new SignedDirectory(text, Register.parse(body), chain);
+    try {
+      return new SignedDirectory(text, Register.parse(body), chain);
+    } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
+      throw new TrustException("the directory is signed, but has a line that can't be read", e);
+    }
   }
 
   /** All that comes before the signature, which must be this signer's. */

@@ -305,6 +305,23 @@ class CopiesTest {
     assertThat(primary.formersHaveStopped().join()).isTrue();
   }
 
+  @Test
+  void bothEndsOfAHandoverKnowOfItThoughThePlacementListsNoFormerCopy() {
+    rack.cutOff.add(1);
+    rack.start(2, folder.resolve("n2"));
+    var moved = new Peer(ACME.id(), ACME.name(), 0, 2);
+    rack.place(moved);
+    rack.awaitPaired();
+    var now = new Directory(0, List.of(), List.of(moved));
+    assertThat(rack.node(2).hasHandoverWith(1, now)).isTrue();
+    assertThat(rack.node(1).hasHandoverWith(2, now)).isTrue();
+    assertThat(rack.node(2).hasHandoverWith(3, now)).isFalse();
+    assertThat(rack.node(1).hasHandoverWith(3, now)).isFalse();
+
+    rack.reconnect(1);
+    await(() -> !rack.node(0).hasHandoverWith(1, now));
+  }
+
   @ParameterizedTest(name = "node {0} leaves, and is off then: {1}")
   @CsvSource({"0, false", "1, false", "0, true", "1, true"})
   void aSurvivorOnAnOldDiskDoesNotServeWithoutWhatTheFormerCopyHad(int former, boolean isOff)

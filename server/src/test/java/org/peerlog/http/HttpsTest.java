@@ -16,6 +16,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.Extension;
@@ -24,10 +25,14 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.client.Http;
 import org.peerlog.config.NodeFolder;
+import org.peerlog.config.TextFiles;
 import org.peerlog.membership.AuthorityFolder;
 import org.peerlog.membership.ClusterInit;
+import org.peerlog.membership.MemberFolder;
 import org.peerlog.transport.mesh.TestMesh;
 import org.peerlog.trust.Authority;
 import org.peerlog.trust.Claims;
@@ -80,6 +85,43 @@ class HttpsTest {
 
       admin.retireFormerKey();
       assertThatThrownBy(() -> health("https", port, authority)).isInstanceOf(IOException.class);
+    }
+  }
+
+  @ParameterizedTest(name = "the node moves to another host, and is not removed: {0}")
+  @ValueSource(booleans = {false, true})
+  void itAlsoRefusesACertificateThatARestoredAuthorityHasForgotten(
+      boolean moves, @TempDir Path folder) throws Exception {
+    int port = TestMesh.freePorts(1);
+    new ClusterInit(folder, List.of("acme"), ClusterInit.loopback(3), 7400).run();
+    Path authority = folder.resolve("authority");
+    var admin = AuthorityFolder.open(authority);
+    var signer =
+        new Authority(
+            TextFiles.parse(authority.resolve("authority.key"), Pem::keys), admin.certificate());
+    JoinRequest request = new MemberFolder(folder.resolve("nodes/n2")).lastRequest();
+    KeyPair keys = TextFiles.parse(folder.resolve("nodes/n2/node.key"), Pem::keys);
+    Duration day = Duration.ofDays(1);
+    Function<Instant, Credentials> issuedAt =
+        time ->
+            new Credentials(
+                keys.getPrivate(), signer.issue(request, time, day), List.of(admin.certificate()));
+    try (var api = new TestApi(folder.resolve("api"), TestApi.ROOMY);
+        var server = new ApiServer(api.services, TestApi.ROOMY)) {
+      server.listen("127.0.0.1", port, issuedAt.apply(Instant.now().minusSeconds(60)));
+      assertThat(health("https", port, authority)).isEqualTo(200);
+
+      if (moves) {
+        var elsewhere =
+            new JoinRequest(request.claims(), new Endpoint("n2.example", 1, 2), request.key());
+        admin.admit(List.of(elsewhere), List.of(), Set.of(), day);
+      } else {
+        admin.removeNode("n2");
+      }
+      assertThatThrownBy(() -> health("https", port, authority)).hasStackTraceContaining("revoked");
+
+      server.renew(issuedAt.apply(Instant.now())); // It is admitted again, and the client not told.
+      assertThat(health("https", port, authority)).isEqualTo(200);
     }
   }
 

@@ -211,7 +211,7 @@ class JoiningTest {
   }
 
   @Test
-  void theDirectorySaysWhichFormerCopiesTheOwnerHasSignedOff() {
+  void theDirectorySaysWhichFormerCopiesTheOwnerHasSignedOff() throws IOException {
     JoinRequest b1 = request("b1", "b1", "acme");
     admit(false, b1);
     place("acme", "a1", "b1");
@@ -219,8 +219,12 @@ class JoiningTest {
     assertThat(admin.directory().directory().isFormerCopyOff(acme, key("a2"))).isFalse();
 
     var off = new OwnerChoices(false, true, List.of());
-    new OwnerFolder(folder.resolve("acme")).place("acme", member("a1").lastRequest(), b1, off);
-    place("acme", "a1", "b1");
+    Placement word =
+        new OwnerFolder(folder.resolve("acme")).place("acme", member("a1").lastRequest(), b1, off);
+    Placement repeating = sign("acme", "a1", "b1");
+    assertRefused(() -> admin.place(repeating, false), "never in force");
+    admin.place(word, false);
+    admin.place(repeating, false);
     assertThat(admin.directory().directory().isFormerCopyOff(acme, key("a2"))).isTrue();
 
     place("acme", "a1", "a2");
@@ -349,6 +353,33 @@ class JoiningTest {
     Placement forgetful = owner.place("acme", b1, b2, true);
     assertRefused(() -> admin.place(forgetful, true), "may still answer for it");
     admin.place(owner.place("acme", b1, b2, new OwnerChoices(true, true, List.of())), true);
+  }
+
+  @Test
+  void norOnTheStrengthOfASignatureThatWasNeverInForce() throws IOException {
+    admin.removePeer("acme");
+    JoinRequest b1 = request("b1", "b1", "acme");
+    JoinRequest b2 = request("b2", "b2", "acme");
+    admit(false, b1, b2);
+    var owner = new OwnerFolder(folder.resolve("other"));
+    var _ = owner.place("acme", b1, b2, new OwnerChoices(true, true, List.of()));
+    Placement later = owner.place("acme", b1, b2, false);
+    assertRefused(() -> admin.place(later, true), "may still answer for it");
+  }
+
+  @Test
+  void aRestoredAuthorityListsTheKeysThatWereRevokedSinceItsBackup() throws IOException {
+    String backup = Files.readString(admin.certificateFile());
+    JoinRequest spare = request("spare", "spare");
+    admit(false, spare);
+    admin.removeNode("spare");
+    Files.writeString(admin.certificateFile(), backup);
+    Files.delete(admin.issuedFile("spare"));
+    admit(false, member("a1").lastRequest()); // A renewal, which leaves the directory as it is.
+    assertThat(Files.readString(admin.certificateFile())).contains("revoked-key " + key("spare"));
+
+    admit(false, spare);
+    assertThat(Files.readString(admin.certificateFile())).doesNotContain("revoked-key");
   }
 
   @Test

@@ -1,10 +1,12 @@
 package org.peerlog.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.peerlog.directory.FormerCopy;
 
 class MoveRulesTest {
   private static final List<String> KEYS =
@@ -21,5 +23,29 @@ class MoveRulesTest {
 
     assertThat(authority.place(0, 3, KEYS, OwnerChoices.NONE)).isEmpty();
     assertThat(authority.place(0, 3, KEYS, FORMER_IS_OFF)).isPresent();
+  }
+
+  @Test
+  void aSignatureThatWasNeverInForceDoesNotCountInALaterMove() {
+    var authority = new SimulatedAuthority(KEYS);
+    authority.sign(0, 2, KEYS, FORMER_IS_OFF);
+    assertThat(authority.place(0, 2, KEYS, OwnerChoices.NONE)).isEmpty();
+    assertThat(authority.place(0, 3, KEYS, OwnerChoices.NONE)).isEmpty();
+
+    authority.sign(0, 1, KEYS, OwnerChoices.NONE);
+    assertThat(authority.place(0, 2, KEYS, OwnerChoices.NONE).orElseThrow().formerCopies())
+        .extracting(FormerCopy::key, FormerCopy::isOff)
+        .containsExactly(tuple(KEYS.get(1), false));
+  }
+
+  @Test
+  void norForANodeThatHadLeftBeforeAndMayNotHaveHeard() {
+    var authority = new SimulatedAuthority(KEYS);
+    assertThat(authority.place(0, 2, KEYS, OwnerChoices.NONE)).isPresent();
+    authority.sign(0, 2, KEYS, FORMER_IS_OFF);
+    assertThat(authority.place(0, 2, KEYS, OwnerChoices.NONE)).isEmpty();
+
+    assertThat(authority.place(0, 2, KEYS, FORMER_IS_OFF)).isPresent();
+    assertThat(authority.place(0, 3, KEYS, OwnerChoices.NONE)).isPresent();
   }
 }

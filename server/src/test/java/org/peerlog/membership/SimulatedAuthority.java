@@ -34,13 +34,18 @@ public final class SimulatedAuthority {
     return register.movesOf(PEER);
   }
 
-  /** The owner signs, and the authority judges. Empty if it refuses. */
-  public Optional<Moves> place(int primary, int replica, List<String> keys, OwnerChoices choices) {
+  /** The owner signs, and the authority does not hear of it. */
+  void sign(int primary, int replica, List<String> keys, OwnerChoices choices) {
     Placement.Host first = host(primary, keys);
     Placement.Host second = host(replica, keys);
     nowMillis++;
     lastSigned =
         placement(first, second, Succession.of(lastSigned, first, second, nowMillis, choices));
+  }
+
+  /** The owner signs, and the authority judges. Empty if it refuses. */
+  public Optional<Moves> place(int primary, int replica, List<String> keys, OwnerChoices choices) {
+    sign(primary, replica, keys, choices);
     try {
       register = MoveRules.check(register, withLastSigned(primary, replica, keys), NONE_REMOVED);
       return Optional.of(inForce());

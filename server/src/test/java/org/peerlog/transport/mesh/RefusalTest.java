@@ -35,6 +35,8 @@ import org.peerlog.trust.Endpoint;
 import org.peerlog.trust.JoinRequest;
 import org.peerlog.trust.Keys;
 import org.peerlog.trust.Pem;
+import org.peerlog.trust.Placement;
+import org.peerlog.trust.Register;
 import org.peerlog.value.ByteWriter;
 
 /** Who is turned away by node 0, which shares peers with nodes 1 and 3 but not with node 2. */
@@ -111,6 +113,33 @@ class RefusalTest {
     assertThat(knock(victim, node2, Lane.REPLICATION)).contains("n2 and n0 share no peer");
     Identity partner = Identity.of(NodeFolder.open(cluster.home(1)));
     assertThat(knock(victim, partner, Lane.REPLICATION)).isEqualTo("accepted");
+  }
+
+  @Test
+  void andANodeThatOurOwnRecordsSayMayStillHoldAPeer() throws Exception {
+    Running victim = cluster.start(0);
+    victim.folder.setHandovers(node -> node == 2);
+    assertThat(knock(victim, node2, Lane.REPLICATION)).isEqualTo("accepted");
+  }
+
+  @Test
+  void aFormerPrimaryThatAPlacementInTheFirstFormatNamesMayHandOverItsTokens() throws Exception {
+    var admin = AuthorityFolder.open(cluster.authority());
+    Register register = admin.directory().register();
+    Placement was = register.placement("p0");
+    Placement named =
+        Placement.sign(
+            TextFiles.parse(folder.resolve("owners/p0/owner.key"), Pem::keys),
+            "p0",
+            Instant.ofEpochMilli(was.signedAtMillis() + 1),
+            was.primary(),
+            was.replica(),
+            Keys.fingerprint(keysOfNode2.getPublic()));
+    admin.place(named, false);
+    Running victim = cluster.start(0);
+    assertThat(knock(victim, node2, Lane.ACCESS)).contains("share no peer");
+    victim.folder.offer(admin.directory().text());
+    assertThat(knock(victim, node2, Lane.ACCESS)).isEqualTo("accepted");
   }
 
   @Test

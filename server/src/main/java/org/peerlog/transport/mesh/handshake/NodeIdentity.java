@@ -6,6 +6,8 @@ import org.peerlog.config.NodeFolder;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.transport.Lane;
+import org.peerlog.trust.History;
+import org.peerlog.trust.Placement;
 import org.peerlog.trust.SignedDirectory;
 import org.peerlog.trust.TrustException;
 
@@ -29,14 +31,12 @@ public record NodeIdentity(int node, Lane lane, X509Certificate certificate, lon
     if (other.id() == folder.id()) {
       throw new TrustException("both ends are node " + other.name() + "; is it running twice?");
     }
-    boolean isHandover =
-        lane != Lane.QUERY
-            && (succeeds(signed.directory(), folder.id(), other.id())
-                || succeeds(signed.directory(), other.id(), folder.id()));
     if (lane != Lane.QUERY
-        && !isHandover
         && signed.directory().peers().stream()
-            .noneMatch(peer -> peer.livesOn(other.id()) && peer.livesOn(folder.id()))) {
+            .noneMatch(peer -> peer.livesOn(other.id()) && peer.livesOn(folder.id()))
+        && !succeeds(signed, folder.id(), other.id())
+        && !succeeds(signed, other.id(), folder.id())
+        && !folder.hasHandoverWith(other.id())) {
       throw new TrustException(
           "nodes %s and %s share no peer, so the %s lane is closed between them"
               .formatted(other.name(), folder.address().name(), lane));
@@ -45,10 +45,24 @@ public record NodeIdentity(int node, Lane lane, X509Certificate certificate, lon
   }
 
   /** Whether one node holds a peer that another has left, and has not been signed off from. */
-  private static boolean succeeds(Directory directory, int holder, int former) {
+  private static boolean succeeds(SignedDirectory signed, int holder, int former) {
+    Directory directory = signed.directory();
+    String key = directory.keyOf(former);
     return directory.peers().stream()
         .filter(peer -> peer.livesOn(holder))
-        .flatMap(peer -> directory.formerCopies(peer).stream())
-        .anyMatch(copy -> !copy.isOff() && copy.key().equals(directory.keyOf(former)));
+        .anyMatch(
+            peer ->
+                directory.formerCopies(peer).stream()
+                        .anyMatch(copy -> !copy.isOff() && copy.key().equals(key))
+                    || isOnlyNamedAsPrimary(
+                        signed.register().placement(peer.name().toString()), key));
+  }
+
+  /** A placement in the first format names a former primary, and lists no former copies. */
+  private static boolean isOnlyNamedAsPrimary(Placement placement, String key) {
+    History history = placement.history();
+    return history.formerPrimaries().contains(key)
+        && history.formerCopies().stream().noneMatch(copy -> copy.host().key().equals(key))
+        && !placement.moves().areAllOthersOff();
   }
 }
