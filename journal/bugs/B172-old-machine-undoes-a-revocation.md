@@ -28,3 +28,15 @@ A former replica gives the list only to the key that signed it. One that has bee
 A primary that was down when its replica was moved answers 503 to all that needs a token, until the former replica has answered or is signed off. Its queries and writes already waited for that.
 
 A former replica's host that gives back an older list, or none, is then [the only source](../limits-without-a-fix.md). A list that the primary signed with a key that it has since changed is not taken.
+
+## Attempts to break it
+
+A tester ran these on real nodes. The fix held for a plain move of the replica, and for a dismissed replica that reached the primary.
+A dismissed replica that ran brought back no token after `--drop-tokens`, and no revoked one after both copies had lost `data/tokens/`.
+
+Four variations broke it, each at least twice:
+
+- One placement made the newcomer the primary and the old primary its replica. The revoked token wrote.
+- The dismissed replica reached the new replica, and was cut off from the primary. The revoked token wrote until the cut ended.
+- A new owner's folder signed the move. The revoked token made an owner's token.
+- The primary heard of the move, and then only its `data/` went back. A token that had been made was lost, though the former replica ran.

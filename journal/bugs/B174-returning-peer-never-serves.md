@@ -19,3 +19,13 @@ In `MovesSimulation` replaced machines now hand over too. `operator/returning_pe
 
 ## Cost
 **Wire:** version 15, with a new frame in the handshake, of up to 4 MiB. A dismissed node can't tell who is still a member, so any holder of a certificate can learn from it the names and last versions of the peers that it held.
+
+## Attempts to break it
+A tester replaced the replica's machine on real nodes, while the primary's folder went back to before an acknowledged write. Nothing was served when the dismissed node was whole, had lost its data, had an empty store, had files cut in half, or had lost its record.
+Some 120 malformed or extreme farewells from a removed key, and 400 of 3.5 MB in 15 s, stopped no write or revocation at a serving pair. A farewell from a listed key changed nothing.
+
+Three things went wrong, each at least twice:
+
+- The primary's machine was replaced, and the replica's `data/` went back to before a revocation. The revoked token wrote. Before this fix it got 503.
+- A removed key said falsely that it had never held a write, and an old disk was served without an acknowledged write. Before this fix the copies went on waiting.
+- A peer that came back on two new nodes could not begin afresh in 60 s, though its dismissed node ran.

@@ -21,3 +21,7 @@ The reaches of several former copies are kept side by side, since a place that i
 **Wire:** version 15, in which `Vacated` has a list of places. **Disk:** `copies/PEER` has that list too.
 
 If both nodes die in the middle of the write, there is no `End`, and a move still waits for the owner. [Limits without a fix](../limits-without-a-fix.md) says why.
+
+## Attempts to break it
+A tester left a write unconfirmed on real nodes, let both copies adopt it, and read it. The replica then went back to the disk that had the `End` and lacked the write.
+The primary was moved in one run and replaced in another. In both, the replica refused to serve, and named the missing version.

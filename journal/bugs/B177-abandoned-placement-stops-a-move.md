@@ -24,3 +24,8 @@ The authority carries the list from one placement to the next, and through a rem
 
 **Disk and wire:** a peer's line in the directory may have more words, and the authority may keep `removed/PEER.never-held`.
 An administrator who lies can hide a real former copy from a survivor that has also lost or turned back its record. A key that a placement in force listed before this release still counts as a former copy's.
+
+## Attempts to break it
+
+A tester signed for a machine on real nodes and abandoned that placement. The machine later did hold the replica, and confirmed a write. The replica moved on while the primary's whole folder went back to before all that.
+The primary took that machine's word, refused to serve, and named the missing version. This was run once. Restored folders were not tried.

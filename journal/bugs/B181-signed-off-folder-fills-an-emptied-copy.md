@@ -19,3 +19,7 @@ A first attempt also marked a copy that had lost its record, which `MovesSimulat
 
 ## Cost
 **Disk and wire:** a peer's line in the directory may have one more word.
+
+## Attempts to break it
+A tester ran the case on real nodes twice, with a machine that was off and signed off. The peer was in `conflict`, and served nothing.
+With a machine that had been replaced while it ran, and so was dismissed and never signed off, the fix failed twice. Its folder answered `complete` without an acknowledged write, and that version was given out again.

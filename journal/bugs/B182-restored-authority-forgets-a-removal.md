@@ -16,3 +16,7 @@ The directory lists the last placements of the latest 128 removed peers. Before 
 
 ## Cost
 **Disk and wire:** the directory has `removed` lines, which earlier releases can't read. Members that join later can see where those peers were. Placements that a restored owner's folder had forgotten are still only in the authority's folder.
+
+## Attempts to break it
+A tester moved and removed a peer on real nodes, restored the authority's folder from before the removal, and copied a node's directory in. The authority wrote the same file in `removed/` again, and refused a return on an earlier node.
+In a cluster that 534a749 had made, the same restore gave the same file, and the peer came back on one of its last nodes with its facts. More than 128 removals were not tried.

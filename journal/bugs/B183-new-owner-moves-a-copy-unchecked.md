@@ -17,3 +17,8 @@ The authority knows. It refuses a new owner's placement that keeps only one of t
 
 ## Cost
 A new owner who can't ask the survivor must say `--survivor-is-complete`.
+
+## Attempts to break it
+A tester stopped the primary on real nodes, and had a new owner move the replica. The authority refused that.
+It took the move when the new owner had first signed for the same two nodes, and nothing served afterwards. It also took one from the first owner's folder that followed an extra placement.
+With no fault at all, a move that a new owner signed took no write in 45 s, and waited for the former copy, which ran.
