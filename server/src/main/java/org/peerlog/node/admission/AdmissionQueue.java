@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToIntFunction;
 import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Load;
 import org.peerlog.fairness.Asker;
@@ -24,6 +25,8 @@ import org.peerlog.fairness.Usage;
  *       token's waiting ones, says whether this origin has too many. If so, it stays only if it has
  *       started, and those ahead of it will leave in time. A query with a short deadline stays only
  *       if load has not held it up.
+ *   <li>Then, if there is any sign of load, it is refused unless the queries that were kept before
+ *       it will leave in time, at the pace that has been seen. That bounds the admitted work.
  *   <li>A running query's reply is held back while load threatens it. So if load does make it late,
  *       it can still be refused, and never ends with {@code deadline}.
  * </ol>
@@ -72,6 +75,8 @@ final class AdmissionQueue {
 
   /** A crowd is soon refused, but those that came with it have lost that time. */
   private long crowdedUntil = Long.MIN_VALUE;
+
+  private long saturatedUntil = Long.MIN_VALUE;
 
   private long tickedAt;
   private long attendedAt;
@@ -180,6 +185,14 @@ final class AdmissionQueue {
   }
 
   /**
+   * This node's workers have hardly rested of late. Queries that wait for them send no reports, so
+   * nothing else may show that load.
+   */
+  void saturated(long now) {
+    saturatedUntil = now + Load.TRIAL_MILLIS;
+  }
+
+  /**
    * @param sitesNow how many queries, from any origin, have tables on this node
    */
   void tick(long sitesNow, long now) {
@@ -206,7 +219,9 @@ final class AdmissionQueue {
       boolean isTooLate = isLoaded && ticket.cannotCatchUp(now) && isHeldUp(ticket, now);
       // Where links are full, a withdrawal wastes their time. A full worker needs the second look.
       boolean isJudged = ticket.isOnTrial(now) && (isMuchQueued || !ticket.hasPlace);
-      if (isTooLate || (isJudged && originRefuses(ticket, ahead, now))) {
+      if (isTooLate
+          || (isJudged && originRefuses(ticket, ahead, now))
+          || !keeps(ticket, isLoaded, now)) {
         withdraw(ticket);
       } else {
         review(ticket, now);
@@ -257,20 +272,37 @@ final class AdmissionQueue {
         || now < loadedUntil;
   }
 
-  /**
-   * Whether the origin has too many queries to take this one as well. Another token's flood counts
-   * for only so much, since workers make it stand aside, and it is refused first.
-   */
+  /** Whether the origin has too many queries to take this one as well. */
   private boolean originRefuses(Ticket ticket, int ahead, long now) {
-    if (pace.hasPlace(ticket, ahead, now)) {
+    return !pace.hasPlace(ticket, ahead, now)
+        && pace.refuses(ticket, countAgainst(ticket, Window::running), now);
+  }
+
+  /** False if this query's trial is ending under load, and nothing shows that it will finish. */
+  private boolean keeps(Ticket ticket, boolean isLoaded, long now) {
+    if (!ticket.isDueToBeKept(now)) {
+      return true;
+    }
+    if ((isLoaded || now < saturatedUntil)
+        && ticket.mayStillBeRefused(now)
+        && !pace.backs(ticket, countAgainst(ticket, Window::kept), now)) {
       return false;
     }
-    int most = 2 * (windowOf(ticket.asker).running() + 1);
+    windowOf(ticket.asker).keep(ticket);
+    return true;
+  }
+
+  /**
+   * Another token's flood counts for only so much, since workers make it stand aside, and it is
+   * refused first.
+   */
+  private int countAgainst(Ticket ticket, ToIntFunction<Window> queries) {
+    int most = 2 * (queries.applyAsInt(windowOf(ticket.asker)) + 1);
     int counted = 0;
     for (Window window : windows.values()) {
-      counted += Math.min(window.running(), most);
+      counted += Math.min(queries.applyAsInt(window), most);
     }
-    return pace.refuses(ticket, counted, now);
+    return counted;
   }
 
   /** Whether the running queries have spent a third of their time waiting for others. */
@@ -302,7 +334,9 @@ final class AdmissionQueue {
               || !window.mayKeepWaiting(ticket, waiting.sizeOf(ticket.asker), now)
               || (isLoaded && ticket.cannotCatchUp(now));
     }
+    givesUp = givesUp || !keeps(ticket, isLoaded, now);
     if (givesUp) {
+      window.release(ticket);
       ticket.decision.refuse();
     }
     return givesUp;

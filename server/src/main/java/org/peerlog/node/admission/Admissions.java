@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -38,6 +39,9 @@ public final class Admissions implements Queries {
   /** Ticks go on for this long after the last query, while what was learnt from it fades. */
   private static final long FADE_MILLIS = 10_000;
 
+  /** Sockets and TLS take some of a full worker's time, between its turns. */
+  private static final double SATURATED_SHARE = 0.75;
+
   /** Where admitted queries run. */
   public interface Engines {
     /** Runs the event later, on the thread of that query's engine. */
@@ -54,6 +58,7 @@ public final class Admissions implements Queries {
   private final Timer queued;
 
   private final LongSupplier ids;
+  private final List<LoadMonitor> monitors = new CopyOnWriteArrayList<>();
 
   private volatile long tickUntil = Long.MIN_VALUE;
 
@@ -110,12 +115,28 @@ public final class Admissions implements Queries {
    * @param sites how many queries have tables on this node
    */
   public void tick(long sites) {
-    update(now -> admissionQueue.tick(sites, now));
+    update(
+        now -> {
+          if (areWorkersSaturated(now)) {
+            admissionQueue.saturated(now);
+          }
+          admissionQueue.tick(sites, now);
+        });
+  }
+
+  private boolean areWorkersSaturated(long now) {
+    double busy = 0;
+    for (LoadMonitor monitor : monitors) {
+      busy += monitor.busyShare(now);
+    }
+    return busy > SATURATED_SHARE * monitors.size();
   }
 
   /** For one of this node's workers. */
   public LoadMonitor newMonitor() {
-    return new LoadMonitor(forecast);
+    var monitor = new LoadMonitor(forecast);
+    monitors.add(monitor);
+    return monitor;
   }
 
   /** False on a node that has been asked nothing for a while. Only {@link #admit} ends that. */

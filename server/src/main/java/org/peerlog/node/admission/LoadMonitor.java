@@ -6,7 +6,7 @@ import org.peerlog.engine.wire.LoadNote;
 
 /**
  * Writes the {@link LoadNote} in each frame that one worker sends, and tells the {@link Forecast}
- * what the worker measures and hears. Confined to that worker.
+ * what the worker measures and hears. Confined to that worker, but for {@link #busyShare}.
  */
 public final class LoadMonitor {
   /** How busy the worker is, is a mean over about this long. */
@@ -18,8 +18,10 @@ public final class LoadMonitor {
   private final Int2ObjectMap<LinkDelay> links = new Int2ObjectOpenHashMap<>();
   private long turnBeganAt;
   private long lastTurnMillis;
-  private double busyShare;
-  private long busyAt;
+  private volatile Activity activity = new Activity(0, 0, false);
+
+  /** The worker was so busy at that time, and has been in a turn, or out of one, ever since. */
+  private record Activity(double busyShare, long at, boolean isInTurn) {}
 
   LoadMonitor(Forecast forecast) {
     this.forecast = forecast;
@@ -27,25 +29,23 @@ public final class LoadMonitor {
 
   public void beginTurn(long now) {
     turnBeganAt = now;
+    activity = new Activity(busyShare(now), now, true);
   }
 
   public void endTurn(long now) {
     lastTurnMillis = now - turnBeganAt;
-    if (lastTurnMillis > 0) {
-      busyShare = busyShare(now);
-      busyAt = now;
-    }
+    activity = new Activity(busyShare(now), now, false);
   }
 
-  /** Call it only during a turn. */
   public int busyPercent(long now) {
     return (int) (100 * busyShare(now));
   }
 
-  private double busyShare(long now) {
-    double atStart =
-        busyShare * StrictMath.exp(Math.min(0, busyAt - turnBeganAt) / BUSY_MEMORY_MILLIS);
-    return 1 - (1 - atStart) * StrictMath.exp((turnBeganAt - now) / BUSY_MEMORY_MILLIS);
+  /** For any thread, so that a turn which does not end is seen too. */
+  double busyShare(long now) {
+    Activity last = activity;
+    double kept = now > last.at ? StrictMath.exp((last.at - now) / BUSY_MEMORY_MILLIS) : 1;
+    return last.isInTurn ? 1 - (1 - last.busyShare) * kept : last.busyShare * kept;
   }
 
   public void sending(byte[] frame, int backlogMillis, long now) {

@@ -19,6 +19,9 @@ final class Pace {
   /** In an overload the mean query may take this share of its time. The largest need the rest. */
   private static final double WAIT_SHARE = 0.17;
 
+  /** Those ahead must leave in this share of a query's time, since the cheapest leave first. */
+  private static final double BACKED_SHARE = 0.7;
+
   /** So many may be ahead by chance. */
   private static final int FEW_AHEAD = 3;
 
@@ -39,6 +42,9 @@ final class Pace {
   private final LongArrayFIFOQueue usualDepartures = new LongArrayFIFOQueue(1);
   private long overloadedUntil = Long.MIN_VALUE;
 
+  /** A node's first queries load its code, so it is credited with these departures in advance. */
+  private int credit = 4;
+
   /** Also for a query that is refused. */
   void arrive(long now) {
     arrivals.enqueue(now);
@@ -47,6 +53,7 @@ final class Pace {
 
   /** Only for a query that has had its turn. */
   void depart(long now) {
+    credit = Math.max(0, credit - 1);
     departures.enqueue(now);
     usualDepartures.enqueue(now);
     var _ = usualDepartures(now);
@@ -86,6 +93,16 @@ final class Pace {
 
   boolean hasPlace(Ticket ticket, int ahead, long now) {
     return !isOverloaded(now) || ahead <= places(ticket, recentDepartures(now) + 1);
+  }
+
+  /**
+   * Whether the departures that have been seen show that so many will leave well before this query
+   * must. It takes no overload to refuse by this, and nothing is allowed for a slow start.
+   */
+  boolean backs(Ticket ticket, int ahead, long now) {
+    double left = Math.max(recentDepartures(now), usualDepartures(now)) + credit;
+    return ahead
+        <= FEW_AHEAD + CHANCE_MARGIN + BACKED_SHARE * left * (ticket.deadline - now) / SAMPLE_MILLIS;
   }
 
   /** Whether so many would leave in half of this query's time, at the pace of the last seconds. */

@@ -13,6 +13,8 @@ final class Ticket {
 
   private static final long SHORT_TRIAL_MILLIS = 100;
 
+  private static final long LAST_CHANCE_MILLIS = 975;
+
   final Asker asker;
   final long toleratedMillis;
   final Decision decision;
@@ -28,6 +30,9 @@ final class Ticket {
 
   /** Whether it came in an overload that was known, and was found room all the same. */
   boolean hasPlace;
+
+  /** Whether it has been kept at the end of its trial, and so counts as admitted work. */
+  boolean isKept;
 
   /** Whether a node has said that it is too busy for this query. */
   boolean wasWarned;
@@ -85,6 +90,16 @@ final class Ticket {
 
   boolean isAtEndOfTrial(long now) {
     return isOnTrial(now) && now - arrivedAt >= Load.JUDGED_MILLIS;
+  }
+
+  /** As late as is safe, so that as many departures as possible have been seen. */
+  boolean isDueToBeKept(long now) {
+    return !isKept && now - arrivedAt >= Load.TRIAL_MILLIS - 2 * AdmissionQueue.TICK_MILLIS;
+  }
+
+  /** Whether a refusal could still reach its client in its first second, if only just. */
+  boolean mayStillBeRefused(long now) {
+    return !isConfirmed && now - arrivedAt <= LAST_CHANCE_MILLIS;
   }
 
   /** Whether its trial is ending, and was so much of its time that a slow one can't be made up. */

@@ -38,6 +38,7 @@ final class Window {
   private double size;
   private long turnedAwayUntil = Long.MIN_VALUE;
   private int running;
+  private int kept;
   private long congestedUntil = Long.MIN_VALUE;
   private long cheapUntil = Long.MIN_VALUE;
   private @Nullable Ticket free;
@@ -49,6 +50,21 @@ final class Window {
 
   int running() {
     return running;
+  }
+
+  /** How many of the token's queries, running or waiting, have been kept after their trial. */
+  int kept() {
+    return kept;
+  }
+
+  void keep(Ticket ticket) {
+    ticket.isKept = true;
+    kept++;
+  }
+
+  /** For a query that is over, whether or not it has started. */
+  void release(Ticket ticket) {
+    kept -= ticket.isKept ? 1 : 0;
   }
 
   boolean hasRoom() {
@@ -100,6 +116,7 @@ final class Window {
 
   void leave(Ticket ticket) {
     running--;
+    release(ticket);
     free = ticket.equals(free) ? null : free;
   }
 
