@@ -13,7 +13,10 @@ final class Ticket {
 
   private static final long SHORT_TRIAL_MILLIS = 100;
 
-  private static final long LAST_CHANCE_MILLIS = 975;
+  /** As late as is safe, so that as many departures as possible have been seen. */
+  private static final long KEPT_MILLIS = 750;
+
+  private static final long LAST_CHANCE_MILLIS = 950;
 
   final Asker asker;
   final long toleratedMillis;
@@ -92,9 +95,8 @@ final class Ticket {
     return isOnTrial(now) && now - arrivedAt >= Load.JUDGED_MILLIS;
   }
 
-  /** As late as is safe, so that as many departures as possible have been seen. */
   boolean isDueToBeKept(long now) {
-    return !isKept && now - arrivedAt >= Load.TRIAL_MILLIS - 2 * AdmissionQueue.TICK_MILLIS;
+    return !isKept && now - arrivedAt >= KEPT_MILLIS;
   }
 
   /** Whether a refusal could still reach its client in its first second, if only just. */
