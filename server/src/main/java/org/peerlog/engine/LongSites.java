@@ -1,8 +1,12 @@
 package org.peerlog.engine;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.peerlog.engine.api.Load;
 import org.peerlog.fairness.Asker;
 
@@ -33,29 +37,51 @@ final class LongSites {
     since.remove(slot);
   }
 
-  /**
-   * They share the worker by member and then by token, so another's sites count for at most one
-   * more than the site's own token has ahead of it.
-   */
+  boolean isEmpty() {
+    return since.isEmpty();
+  }
+
+  /** For a light asker's site, which has the benefit of every doubt. */
   boolean hasPlaceFor(SiteSlot slot, long now) {
-    if (!since.containsKey(slot)) {
-      return true;
-    }
-    Map<Asker, Integer> ahead = new HashMap<>();
-    for (var entry : since.entrySet()) {
-      SiteSlot other = entry.getKey();
-      if (other == slot || now - entry.getValue() < LASTING_MILLIS) {
+    // An older site that has had little work is most likely a modest one, stuck behind the rest.
+    return !since.containsKey(slot)
+        || hasPlaceBehind(
+            slot,
+            other ->
+                now - requireNonNull(since.get(other)) >= LASTING_MILLIS
+                    && (other.isLong() || now - other.openedAt <= Load.TRIAL_MILLIS));
+  }
+
+  /**
+   * A heavy asker's sites may get no turn for seconds, so having had little work shows nothing of
+   * their size. One that still waits needs a place, and every large site ahead of it takes one.
+   */
+  boolean hasPlaceForHeavy(SiteSlot slot) {
+    return !slot.isQueued || hasPlaceBehind(slot, _ -> true);
+  }
+
+  /**
+   * Sites share the worker by member and then by token. So another token's count for at most one
+   * more than the site's own token has ahead of it, and likewise another member's.
+   */
+  private boolean hasPlaceBehind(SiteSlot slot, Predicate<SiteSlot> counts) {
+    Map<Asker, Integer> byToken = new HashMap<>();
+    Map<Integer, Integer> byMember = new HashMap<>();
+    for (SiteSlot other : since.keySet()) {
+      if (other == slot) {
         break;
-      }
-      // An older site that has had little work is most likely a modest one, stuck behind the rest.
-      if (other.isLong() || now - other.openedAt <= Load.TRIAL_MILLIS) {
-        int member = other.asker.member();
-        ahead.merge(
-            member == slot.asker.member() ? other.asker : new Asker(member, ""), 1, Integer::sum);
+      } else if (counts.test(other) && other.asker.member() == slot.asker.member()) {
+        byToken.merge(other.asker, 1, Integer::sum);
+      } else if (counts.test(other)) {
+        byMember.merge(other.asker.member(), 1, Integer::sum);
       }
     }
-    int most = ahead.getOrDefault(slot.asker, 0) + 1;
-    long counted = ahead.values().stream().mapToLong(count -> Math.min(count, most)).sum();
-    return counted < Math.max(FEW_PLACES, slot.allowedMillis() / PLACE_MILLIS);
+    int own = sum(byToken.values(), byToken.getOrDefault(slot.asker, 0) + 1);
+    return own + sum(byMember.values(), own + 1)
+        < Math.max(FEW_PLACES, slot.allowedMillis() / PLACE_MILLIS);
+  }
+
+  private static int sum(Collection<Integer> counts, int mostOfEach) {
+    return counts.stream().mapToInt(count -> Math.min(count, mostOfEach)).sum();
   }
 }

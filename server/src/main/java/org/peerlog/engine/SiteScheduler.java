@@ -173,7 +173,13 @@ final class SiteScheduler {
   private void trackIfLong(SiteSlot slot, long now) {
     if (!slot.isQueued || !slot.isLarge()) {
       longSites.remove(slot);
-    } else if (longSites.add(slot, now) && now - slot.askedAt < Load.TRIAL_MILLIS) {
+    } else if (longSites.add(slot, now)) {
+      judgeAtEndOfTrial(slot, now);
+    }
+  }
+
+  private void judgeAtEndOfTrial(SiteSlot slot, long now) {
+    if (now - slot.askedAt < Load.TRIAL_MILLIS) {
       timers
           .newTimer(() -> warnIfTooMany(slot))
           .runNoLaterThan(Math.max(now, slot.askedAt + Load.JUDGED_MILLIS));
@@ -181,7 +187,14 @@ final class SiteScheduler {
   }
 
   private void warnIfTooMany(SiteSlot slot) {
-    if (!slot.hasWarned && !longSites.hasPlaceFor(slot, host.nowMillis())) {
+    if (slot.hasWarned || slot.site == null) {
+      return;
+    }
+    boolean hasPlace =
+        isHeavy(slot)
+            ? longSites.hasPlaceForHeavy(slot)
+            : longSites.hasPlaceFor(slot, host.nowMillis());
+    if (!hasPlace) {
       warn(slot, Cause.OVER_SHARE, Load.TRIAL_MILLIS);
     }
   }
@@ -207,6 +220,8 @@ final class SiteScheduler {
     if (now - slot.askedAt < turnedAwayFor && runQueue.waitFor(slot, now) > mayTolerate) {
       runQueue.putOff(slot, now);
       warn(slot, runQueue.isHeavy(slot, now) ? Cause.OVER_SHARE : Cause.BACKLOG, turnedAwayFor);
+    } else if (!longSites.isEmpty()) {
+      judgeAtEndOfTrial(slot, now);
     }
   }
 
