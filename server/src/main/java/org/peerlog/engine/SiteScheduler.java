@@ -180,26 +180,27 @@ final class SiteScheduler {
 
   private void judgeAtEndOfTrial(SiteSlot slot, long now) {
     if (now - slot.askedAt < Load.TRIAL_MILLIS) {
-      timers
-          .newTimer(() -> warnIfTooMany(slot))
-          .runNoLaterThan(Math.max(now, slot.askedAt + Load.JUDGED_MILLIS));
+      if (slot.trial == null) {
+        slot.trial = timers.newTimer(() -> warnIfTooMany(slot));
+      }
+      slot.trial.runNoLaterThan(Math.max(now, slot.askedAt + Load.JUDGED_MILLIS));
     }
   }
 
   private void warnIfTooMany(SiteSlot slot) {
-    if (slot.hasWarned || slot.site == null) {
-      return;
-    }
     boolean hasPlace =
         isHeavy(slot)
             ? longSites.hasPlaceForHeavy(slot)
             : longSites.hasPlaceFor(slot, host.nowMillis());
-    if (!hasPlace) {
+    if (!hasPlace && !slot.hasWarned) {
       warn(slot, Cause.OVER_SHARE, Load.TRIAL_MILLIS);
     }
   }
 
   void closed(SiteSlot slot) {
+    if (slot.trial != null) {
+      slot.trial.cancel();
+    }
     longSites.remove(slot);
     runQueue.closed(slot, host.nowMillis());
   }

@@ -61,6 +61,9 @@ final class SiteSlot {
    */
   TimerQueue.@Nullable Timer reminder;
 
+  /** Asks {@link LongSites} for a place at the end of the query's trial. Null if it needs none. */
+  TimerQueue.@Nullable Timer trial;
+
   /** How much of its lease is used up. */
   int ticksSinceRenewal;
 

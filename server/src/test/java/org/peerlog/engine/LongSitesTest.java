@@ -33,6 +33,23 @@ class LongSitesTest {
     assertThat(sites.hasPlaceFor(newcomer, 1700)).isTrue();
   }
 
+  @Test
+  void twoMembersGainNoPlacesByUsingManyTokens() {
+    List<SiteSlot> volley = open(12, query -> new Asker(query % 2, "token " + query), 0);
+    assertThat(volley.stream().filter(slot -> sites.hasPlaceFor(slot, 700)))
+        .containsExactlyElementsOf(volley.subList(0, 4));
+  }
+
+  @Test
+  void aHeavyAskersSiteThatHasHadNoTurnNeedsAPlaceBehindAllThatAreLarge() {
+    open(4, _ -> new Asker(1, "auditor"), 0);
+    var newcomer = new SiteSlot(4, 0, 0, new Asker(1, "auditor"), 11_000);
+    newcomer.askedAt = 1000;
+    assertThat(sites.hasPlaceForHeavy(newcomer)).as("while it waits only for others").isTrue();
+    newcomer.isQueued = true;
+    assertThat(sites.hasPlaceForHeavy(newcomer)).isFalse();
+  }
+
   private List<SiteSlot> open(int count, IntFunction<Asker> askers, long now) {
     List<SiteSlot> slots =
         IntStream.range(0, count)

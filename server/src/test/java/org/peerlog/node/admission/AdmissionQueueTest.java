@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.KnownBug;
 import org.peerlog.engine.api.Load;
 import org.peerlog.engine.wire.LoadNote;
@@ -137,6 +139,21 @@ class AdmissionQueueTest {
         .filteredOn(Client::wasAdmitted)
         .isNotEmpty()
         .allMatch(client -> client.endsAt <= client.deadline);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {600, 800, 1000, 1200})
+  void norDoesOneThatNeedsOnlyALittleMoreThanItsTime(int queries) {
+    for (int i = 0; i < queries; i++) {
+      ask(i, DEADLINE, 0);
+    }
+    pass(DEADLINE);
+    assertThat(clients).allMatch(client -> client.wasServed() || client.wasRefusedPromptly());
+    assertThat(clients)
+        .filteredOn(Client::wasServed)
+        .allMatch(client -> client.endsAt <= client.deadline)
+        .as("most of what fits")
+        .hasSizeGreaterThan((int) (0.6 * DEADLINE / SERVICE_MILLIS));
   }
 
   @Test
