@@ -1,7 +1,5 @@
 package org.peerlog.engine;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -47,28 +45,28 @@ final class LongSites {
     return !since.containsKey(slot)
         || hasPlaceBehind(
             slot,
-            other ->
-                now - requireNonNull(since.get(other)) >= LASTING_MILLIS
-                    && (other.isLong() || now - other.openedAt <= Load.TRIAL_MILLIS));
+            other -> other.isLong() || now - other.openedAt <= Load.TRIAL_MILLIS, now);
   }
 
   /**
    * A heavy asker's sites may get no turn for seconds, so having had little work shows nothing of
-   * their size. One that still waits needs a place, and every large site ahead of it takes one.
+   * their size. One that is stuck needs a place too, and all the lasting ones ahead take theirs.
    */
-  boolean hasPlaceForHeavy(SiteSlot slot) {
-    return !slot.isQueued || hasPlaceBehind(slot, _ -> true);
+  boolean hasPlaceForHeavy(SiteSlot slot, long now) {
+    boolean isStuck = slot.isQueued && now - slot.openedAt >= LASTING_MILLIS;
+    return !(isStuck || since.containsKey(slot)) || hasPlaceBehind(slot, _ -> true, now);
   }
 
   /**
    * Sites share the worker by member and then by token. So another token's count for at most one
    * more than the site's own token has ahead of it, and likewise another member's.
    */
-  private boolean hasPlaceBehind(SiteSlot slot, Predicate<SiteSlot> counts) {
+  private boolean hasPlaceBehind(SiteSlot slot, Predicate<SiteSlot> counts, long now) {
     Map<Asker, Integer> byToken = new HashMap<>();
     Map<Integer, Integer> byMember = new HashMap<>();
-    for (SiteSlot other : since.keySet()) {
-      if (other == slot) {
+    for (var entry : since.entrySet()) {
+      SiteSlot other = entry.getKey();
+      if (other == slot || now - entry.getValue() < LASTING_MILLIS) {
         break;
       } else if (counts.test(other) && other.asker.member() == slot.asker.member()) {
         byToken.merge(other.asker, 1, Integer::sum);

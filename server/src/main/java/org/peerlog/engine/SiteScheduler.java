@@ -188,10 +188,9 @@ final class SiteScheduler {
   }
 
   private void warnIfTooMany(SiteSlot slot) {
+    long now = host.nowMillis();
     boolean hasPlace =
-        isHeavy(slot)
-            ? longSites.hasPlaceForHeavy(slot)
-            : longSites.hasPlaceFor(slot, host.nowMillis());
+        isHeavy(slot) ? longSites.hasPlaceForHeavy(slot, now) : longSites.hasPlaceFor(slot, now);
     if (!hasPlace && !slot.hasWarned) {
       warn(slot, Cause.OVER_SHARE, Load.TRIAL_MILLIS);
     }

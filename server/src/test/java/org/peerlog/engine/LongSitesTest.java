@@ -45,9 +45,10 @@ class LongSitesTest {
     open(4, _ -> new Asker(1, "auditor"), 0);
     var newcomer = new SiteSlot(4, 0, 0, new Asker(1, "auditor"), 11_000);
     newcomer.askedAt = 1000;
-    assertThat(sites.hasPlaceForHeavy(newcomer)).as("while it waits only for others").isTrue();
+    newcomer.openedAt = 1000;
+    assertThat(sites.hasPlaceForHeavy(newcomer, 1700)).as("while it needs no turn").isTrue();
     newcomer.isQueued = true;
-    assertThat(sites.hasPlaceForHeavy(newcomer)).isFalse();
+    assertThat(sites.hasPlaceForHeavy(newcomer, 1700)).isFalse();
   }
 
   private List<SiteSlot> open(int count, IntFunction<Asker> askers, long now) {
