@@ -51,9 +51,6 @@ final class BillOfMaterials {
 
   private final Map<String, Item> itemsByReference = new HashMap<>();
 
-  /** What the document that is being read calls the owner. */
-  private @Nullable String ownName;
-
   private int components;
   private int foreignLinks;
 
@@ -81,12 +78,15 @@ final class BillOfMaterials {
     itemsByReference.clear();
     contents.clear();
     Component product = document.product();
-    String maker = product.company();
-    ownName = maker == null || members.contains(simplified(maker)) ? null : maker;
     Item root = item(product, owner);
     if (!root.maker().equals(owner)) {
+      String advice =
+          members.contains(root.maker())
+              ? ""
+              : ". If that is your company, give --supplier '%s=%s'"
+                  .formatted(product.company(), owner);
       throw Failure.badInput(
-          "%s describes a product of %s, not of %s".formatted(name, root.maker(), owner));
+          "%s describes a product of %s, not of %s%s".formatted(name, root.maker(), owner, advice));
     }
     products.add(root.id());
     add(document, product, root, root);
@@ -363,9 +363,7 @@ final class BillOfMaterials {
   }
 
   private String peerFor(String company) {
-    String peer =
-        peersBySupplier.getOrDefault(
-            company, company.equals(ownName) ? owner : simplified(company));
+    String peer = peersBySupplier.getOrDefault(company, simplified(company));
     if (!Names.isValid(peer) && isMember.test(peer)) {
       throw Failure.badInput(
           "no peer's name can be made from the supplier '%s'; give one with --supplier '%s=PEER'"
