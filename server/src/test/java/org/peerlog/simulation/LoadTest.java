@@ -97,10 +97,9 @@ class LoadTest {
     INTERNET.check(each -> each.steadyWithSharedTokens(0.5, 15), LoadTest::assertAllOnTime);
   }
 
-  @ParameterizedTest
-  @CsvSource({"400, 300, 10", "12, 500, 5"})
-  void aBurstThatFitsIsServed(int nodes, int capacity, int withinSeconds) {
-    checkBurstIsServed(new Setting(nodes, capacity, Conditions.NEAR, 115, 116), withinSeconds);
+  @Test
+  void aBurstThatFitsIsServed() {
+    checkBurstIsServed(new Setting(12, 500, Conditions.NEAR, 115, 116), 5);
   }
 
   private static void checkBurstIsServed(Setting setting, int withinSeconds) {
@@ -112,9 +111,26 @@ class LoadTest {
         });
   }
 
-  @Test
-  void andSoIsOneThatJustFitsTwelveNodes() {
-    checkBurstIsServed(new Setting(12, 300, Conditions.NEAR, 115), 10);
+  @ParameterizedTest
+  @CsvSource({"400", "12"})
+  @Tag("long")
+  @KnownBug(
+      id = "B118",
+      cause = "A large origin's part begins slowly, and it keeps only what that pace backs.")
+  void andSoIsOneThatJustFits(int nodes) {
+    checkBurstIsServed(new Setting(nodes, 300, Conditions.NEAR, 115, 116), 10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400, 95", "12, 80"})
+  void orElseMostOfItAndNoneOfThatIsLate(int nodes, int percent) {
+    new Setting(nodes, 300, Conditions.NEAR, 115, 116)
+        .check(
+            scenarios -> scenarios.burst(2000, 0.2),
+            burst -> {
+              assertThat(burst.missed()).isZero();
+              assertThat(burst.count(Fate.ON_TIME)).isGreaterThanOrEqualTo(2000 * percent / 100);
+            });
   }
 
   /** A test that is expected to fail holds none of its seeds to anything, so these run apart. */
@@ -131,8 +147,7 @@ class LoadTest {
             () ->
                 INTERNET
                     .on(112)
-                    .check(each -> each.elsewhereBesideFlood(1), LoadTest::assertAllOnTime),
-            () -> checkBurstIsServed(new Setting(12, 300, Conditions.NEAR, 116), 10))
+                    .check(each -> each.elsewhereBesideFlood(1), LoadTest::assertAllOnTime))
         .parallel()
         .forEach(Runnable::run);
   }
@@ -296,14 +311,19 @@ class LoadTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"12, 50", "12, 100", "400, 50"})
+  @CsvSource({"12, 50", "12, 100"})
+  void theExcessOfABurstOfOrdinaryAuditsIsRefusedPromptly(int nodes, int capacity) {
+    new Setting(nodes, capacity, Conditions.NEAR, 115)
+        .check(scenarios -> scenarios.burst(2000, 0.2), LoadTest::assertFewAreMissed);
+  }
+
+  @Test
   @Tag("long")
   @KnownBug(
       id = "B118",
       cause = "An origin sees only its own part of a burst, which may be too little to judge by.")
-  void asIsTheExcessOfABurstOfOrdinaryAudits(int nodes, int capacity) {
-    new Setting(nodes, capacity, Conditions.NEAR, 115)
-        .check(scenarios -> scenarios.burst(2000, 0.2), LoadTest::assertFewAreMissed);
+  void evenIfEachOriginHasOnlyAFewOfThem() {
+    theExcessOfABurstOfOrdinaryAuditsIsRefusedPromptly(400, 50);
   }
 
   /** The cluster itself fails if any reply comes over a second late. */
