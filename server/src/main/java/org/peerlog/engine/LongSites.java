@@ -44,8 +44,7 @@ final class LongSites {
     // An older site that has had little work is most likely a modest one, stuck behind the rest.
     return !since.containsKey(slot)
         || hasPlaceBehind(
-            slot,
-            other -> other.isLong() || now - other.openedAt <= Load.TRIAL_MILLIS, now);
+            slot, other -> other.isLong() || now - other.openedAt <= Load.TRIAL_MILLIS, now);
   }
 
   /**

@@ -102,7 +102,9 @@ final class Pace {
   boolean backs(Ticket ticket, int ahead, long now) {
     double left = Math.max(recentDepartures(now), usualDepartures(now)) + credit;
     return ahead
-        <= FEW_AHEAD + CHANCE_MARGIN + BACKED_SHARE * left * (ticket.deadline - now) / SAMPLE_MILLIS;
+        <= FEW_AHEAD
+            + CHANCE_MARGIN
+            + BACKED_SHARE * left * (ticket.deadline - now) / SAMPLE_MILLIS;
   }
 
   /** Whether so many would leave in half of this query's time, at the pace of the last seconds. */
