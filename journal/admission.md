@@ -22,6 +22,7 @@ Our test hid that: it ran only the seed that we had tuned on, and left out late 
 6. **Each token has a `Window`.** A cheap query adds a place, and a costly one takes two away.
 7. **At 0.7 to 0.85 s, the origin judges by its own `Pace`.** If its queue is long for the rate at which it moves, and either goes on filling or is a burst that can't fit, the origin is overloaded.
    A query then stays only if it has started, and those ahead of it will leave within a sixth of its time. Each token's waiting queries are judged in the same way. [See below](#the-origins-own-pace).
+   Under any sign of load, it must also be [backed by that pace](#failing-closed).
 8. **A response is held back** while load threatens the query, so that a late one gets 429 and not `deadline`.
 
 DAGOR, WeChat's overload control, is its nearest relative.
@@ -63,6 +64,40 @@ The simulation is chaotic, so one run proves little. Each row has six runs of th
 | while any backlog lasts | none | Three other runs of `LoadTest` failed. In one, no audit of a surge finished. |
 | the same, if it has at most 8 sites | none | No audit of that surge finished. |
 | **the same, if at most 40 are queued** | none | |
+
+## Failing closed
+
+`Pace` used to cut a queue only once it had *found* an overload, and it allowed a burst two and a half times what it had seen leave. Now the default is the other way round.
+At 0.75 s a query that meets any sign of load is refused, unless the queries that its origin has already *kept* will leave within 70% of its remaining time, at the pace that has been seen.
+
+- **A sign of load** is a backlog in the `Forecast`, reported waits for workers, or the origin's own workers being three quarters busy. The last is new: on new JVMs no report came for two seconds, and that silence had admitted everything. Distance and loss give none of the three.
+- **Seven may be ahead by chance,** and a node is credited with its first four departures. Without the seven, an origin with a few queries would refuse them whenever the hub paused.
+- **At a worker,** a heavy asker's site that is stuck at the end of its trial needs a place among the `LongSites`, even if it has had no work. Such sites had escaped the bound. A member also gains no places by using more tokens.
+
+These seeds, 601 to 604, were first run after the last change to a constant. Each is a burst of 2,000 audits with deadlines of 10 s.
+
+| nodes; the burst needs | missed, before | missed, now | served, before | served, now |
+|---|---|---|---|---|
+| 12; 40 s | 374 to 815 | none | 348 to 408 | 247 to 369 |
+| 12; 20 s | 361 to 1,187 | none | 799 to 1,058 | 593 to 851 |
+| 12, at 40 ms with loss; 20 s | 337 to 895 | none | 692 to 1,006 | 396 to 723 |
+| 12; 10 s | 111 on one seed | none | 1,889 to 2,000 | 1,348 to 1,666 |
+| 12; 6.7 s | none | none | all | 1,746 to 1,874 |
+| 12; 4 s | none | none | all | 1,952 to 2,000 |
+| 40; 20 s | 1,050 to 1,437 | 81 to 333 | 545 to 737 | 694 to 988 |
+
+On the same seeds, 28 runs at half load refused just what they had before, which is two audits in one run. They were at 40 ms with loss: steady, from cold, after a restart, around a pause, after a change in the network, beside large audits, and beside a flood.
+On 400 nodes, seed 115, a burst that needs 40 s still misses 1,200, and one that needs 6.6 s now has 87 refused.
+
+| tried | result |
+|---|---|
+| All of the remaining time, in place of 70% | A burst that needs 20 s missed 45 on seed 116, and those that just fit were still not served whole. |
+| Taking reported work as the sign of load on a new node | No report comes in time. 117 missed in the case of new JVMs. |
+| Counting every large site ahead once a worker has had a backlog | A hub that is full of heavy askers reports no backlog, so nothing changed there. |
+| Judging a heavy asker's site against large sites of any age | One more audit was refused beside large ones on seeds 112 and 507, and two after a restart on seed 111. |
+
+**So P49 is held only under these conditions.** The nodes are warm and keep their speed. They can read and refuse requests as fast as those come. Seven queries at each origin are together a small part of what fits in a deadline.
+No query needs more than about a sixth of its time at one worker, and its deadline is several seconds. [B109](bugs/B109-admitted-queries-miss.md) has what misses otherwise.
 
 ## What no design can promise
 
@@ -134,7 +169,7 @@ With both, an overloaded one-core origin missed a few audits. So a query is stil
 
 **What it costs.** At 0.8× on 12 nodes with loss, three seeds of four now have 0.5% to 1.4% refused, where none was before. The slowest audits there take over 4 s.
 
-**Why a burst that can't fit still misses.** One that fills 70% of its deadline must be served whole, and the decision falls when a tenth of it is done. An origin with five audits, none of them ended, looks the same in a burst of 7 s and in one of 40 s.
+**Why a burst that can't fit still missed,** before admission [failed closed](#failing-closed). One that fills 70% of its deadline must be served whole, and the decision falls when a tenth of it is done. An origin with five audits, none of them ended, looks the same in a burst of 7 s and in one of 40 s.
 Only the sum over all origins tells them apart. Each frame could carry its sender's count of open queries, for the hub to multiply by its cost for each. We did not build that: it is a second protocol of gossip, on a number that any member can inflate.
 
 ### New JVMs
@@ -356,8 +391,8 @@ Near the deadline some nodes have turns of 1.4 to 3.6 s, with either code, and a
 
 The first six have tests that fail, which are marked `@KnownBug` ([B118](bugs/B118-admission-misses-its-bounds.md)).
 
-- A burst that can't fit is cut only at origins that hold enough of it to tell. Of 2,000 audits that need 40 s, 216 get 429 at their deadline on 12 nodes, and 1,237 on 400.
-- Of 100 huge audits at once, 88 to 96 get 429 at their deadline. Their size is not known until they have run.
+- A burst that can't fit is cut only at origins that hold more than about seven of it. Of 2,000 audits that need 40 s, none misses on 12 nodes, but 1,200 get 429 at their deadline on 400. [In return](#failing-closed), a burst that just fits is partly refused.
+- Of 100 huge audits at once, 71 get 429 at their deadline on seed 117. Their size is not known until they have run.
 - An overload of new JVMs misses [several in a hundred](#new-jvms), and more on real processes.
 - Clients that each await their answer are refused once their queue is longer than about a second, even if all would be in time. An overload that is held steady looks the same to a node, and there a longer queue makes the largest audits late.
 - Beside a flood at a one-core origin, others' p99 rises by 0.28 s on seed 113 and by 0.41 s on seed 114, since a round of the flood's frames is sent and received in one piece.

@@ -12,7 +12,8 @@ Admission predicts from what one origin has seen, and lets a query stay when it 
 
 ## Fix
 
-None has been made. The next thing to try: see B109.
+Bursts on 12 nodes meet their bound since admission [fails closed](../admission.md#failing-closed). The price is that a burst which just fits is partly refused, and that test is now marked too.
+Bursts on 400 nodes and surges still miss, since each origin has no more of them than a light load may leave there by chance. Only a sum over all origins would show them, and nodes exchange none.
 
 ## Test
 

@@ -13,6 +13,7 @@ It has not been traced. Each refusal costs CPU, which the admitted queries then 
 ## Fix
 
 None has been made. The next thing to try: make a refusal cheaper, as for B107.
+Two later runs of that seed, on six cores, completed about three quarters of the capacity at 10×. One was before admission [failed closed](../admission.md#failing-closed), and one after. That does not show that the bug is gone.
 
 ## Test
 

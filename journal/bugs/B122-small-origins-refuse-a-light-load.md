@@ -26,6 +26,8 @@ beside a few large ones with seconds to spare, and their queue passed for an ove
 Two more attempts were undone. A larger share for small sites beside overdue ones left 0 to 5 refused beside the flood, but made an admitted audit miss in two runs of six.
 Letting a token's one costly query fill no place in its window mended seed 112, but 7 of 240 admitted audits then missed in an overload of a small origin.
 
+That was tried again once admission [failed closed](../admission.md#failing-closed). It mended seed 112, but got audits refused on seeds 111 and 503, and 5 missed at a small origin on seed 502. Without it, each of the two runs has 5 refused.
+
 ## Test
 
 `RunQueueTest.butALargeQueryWithTimeToSpareStandsAsideForAShortQueueThatLasts` fails without the rule for large sites.
