@@ -23,6 +23,14 @@ With only the first mended, 3,900 queries waited at the origin, and more missed 
 
 `AdmissionQueueTest.anOverloadByOneTokenHoldsLittleWorkAndIsRefusedInTheFirstSecond`. In the case, 2,655 of 4,622 admitted audits missed just before the fix, and none of 3,079 after it. The slowest reply fell from 10.1 s to 1.3 s.
 
+That case, `overload/overload_by_one_token.py`, was then left out of CI for a time. When it was put back, 498 of 2,564 admitted audits got a late 429, at up to 1.5 s.
+Once the event loop wrote its replies before it read more requests ([B107](B107-late-replies-after-a-restart.md)), none did, in two runs.
+
 ## Cost
 
 None was seen: goodput in the case rose from 122 to 196 a second, of a capacity of about 250.
+
+## Attempts to break it
+
+A tester who did not write the fix overloaded two real one-core nodes with one token, at four times the measured capacity: at once, after 5 s of a lighter load, and with deadlines of 3 s. None of 4,235 admitted audits missed.
+In one flood of costly calls to a peer on the other node, 179 of 232 admitted queries got 429 after their first second, the last after 2.7 s. That run was not repeated, and looks like the full hub of B109 and B118.

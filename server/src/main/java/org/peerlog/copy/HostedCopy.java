@@ -19,8 +19,10 @@ import org.peerlog.replication.Assignment;
 import org.peerlog.replication.CopyRecord;
 import org.peerlog.replication.CopyRole;
 import org.peerlog.replication.CopyState;
+import org.peerlog.replication.Farewell;
 import org.peerlog.replication.Handover;
 import org.peerlog.replication.Pins;
+import org.peerlog.replication.Reach;
 import org.peerlog.replication.ReplicationLimits;
 import org.peerlog.replication.Replicator;
 import org.peerlog.replication.ReplicatorHost;
@@ -259,18 +261,25 @@ final class HostedCopy implements Copy, Mailbox.Owner {
     }
   }
 
-  /** Starts again from an empty store, which the next reconciliation fills. */
+  /**
+   * Starts again from an empty store, which the next reconciliation fills; or from the same facts,
+   * if only the log is damaged.
+   */
   private void rebuild(Path folder, long knownVersion) {
-    LOG.warn(
-        "{}: this copy will be rebuilt from the other. Its damaged files are kept in {}",
-        nameOf(peer),
-        folder.resolve("damaged"));
     rebuilds++;
-    node.meters().rebuilds.increment();
     try {
       try (Store _ = store) {
         store = null;
       }
+      if (node.stores().dropDamagedLog(folder)) {
+        open(folder, /* mayRebuild= */ rebuilds < MOST_REBUILDS);
+        return;
+      }
+      LOG.warn(
+          "{}: this copy will be rebuilt from the other. Its damaged files are kept in {}",
+          nameOf(peer),
+          folder.resolve("damaged"));
+      node.meters().rebuilds.increment();
       node.stores().setAside(folder, knownVersion);
       open(folder, /* mayRebuild= */ false);
     } catch (StoreFailedException e) {
@@ -326,8 +335,9 @@ final class HostedCopy implements Copy, Mailbox.Owner {
         });
   }
 
-  void departed(String key) {
-    tell("departed " + key, copy -> copy.departed(key));
+  void departed(String key, Farewell farewell) {
+    Reach reach = farewell.reachOf(nameOf(peer));
+    tell("departed " + key, copy -> copy.departed(key, reach));
   }
 
   void lost() {

@@ -11,13 +11,17 @@ import static org.peerlog.copy.Rack.facts;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -31,7 +35,9 @@ import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.language.error.InvalidException;
 import org.peerlog.replication.CopyState;
+import org.peerlog.replication.Farewell;
 import org.peerlog.replication.Machine;
+import org.peerlog.replication.Reach;
 import org.peerlog.replication.UnavailableException;
 import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Pin;
@@ -40,6 +46,7 @@ import org.peerlog.store.Store;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.UnreadableException;
 import org.peerlog.store.Write;
+import org.peerlog.store.rocks.LogTables;
 import org.peerlog.transport.Lane;
 import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Value;
@@ -398,6 +405,44 @@ class CopiesTest {
     assertWaits(rack.copy(2, back), "had reached version 2");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRemovedPeerComesBackOnTheWordOfADismissedNodeIfItHasWhatThatNodeHad(boolean isDiskOld)
+      throws IOException {
+    Path old = backUpInto("old");
+    save(add(0, 1));
+    rack.place();
+    rack.cutOff.add(1);
+    rack.stop(0);
+    var back = new Peer(ACME.id() + 1, ACME.name(), 0, 2);
+    rack.move(back, 1, /* isOff= */ false);
+    rack.start(0, isDiskOld ? old : folder.resolve("n0"));
+    rack.start(2, folder.resolve("n2"));
+    assertWaits(rack.copy(0, back), "--former-is-off");
+
+    rack.node(0).departed("key1", farewellOf(1));
+    if (isDiskOld) {
+      assertWaits(rack.copy(0, back), "had reached version 2");
+    } else {
+      rack.awaitPaired();
+      assertThat(rack.copy(0, back).write(add(1, 2)).join()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void aDismissedNodeThatHasLostAPeersFactsDoesNotSayThatItHadNone() {
+    rack.place();
+    rack.stop(1);
+    rack.start(1, folder.resolve("emptied"));
+    assertThat(farewellOf(1).reachOf("acme")).isNull();
+    assertThat(farewellOf(1).reachOf("never-held")).isEqualTo(Reach.NONE);
+  }
+
+  private Farewell farewellOf(int node) {
+    Rack.await(() -> rack.node(node).farewell().encode().length > 0);
+    return Farewell.decode(rack.node(node).farewell().encode());
+  }
+
   @Test
   void aRemovedPeerWaitsForTheCopyThatItLeftBehindEvenIfItsPlacementNamesNone() {
     rack.cutOff.add(1);
@@ -589,6 +634,59 @@ class CopiesTest {
     assertThat(holds(0, range(0, 30_000))).isFalse();
     await(() -> holds(1, range(0, 30_000)) && holds(0, range(0, 30_000)));
     assertThat(count(0, "rebuilds")).isEqualTo(1);
+  }
+
+  @Test
+  void theOnlyCopyKeepsItsFactsThoughAMergeIsTheFirstToMeetDamageToItsLog() throws IOException {
+    save(add(0, 5000));
+    rack.stop(1);
+    LogTables.damageAndMerge(Objects.requireNonNull(rack.opened.get(folderOf(0))));
+    rack.start(1, folder.resolve("empty"));
+
+    Copy replica = rack.copy(1, ACME);
+    await(() -> replica.status().paired() || replica.status().state() == CopyState.CONFLICT);
+    assertThat(replica.status().state()).isNotEqualTo(CopyState.CONFLICT);
+    rack.awaitPaired();
+    save(add(5000, 5001));
+    assertThat(facts(replica, LATEST)).isEqualTo(range(0, 5001));
+    assertThat(folderOf(0).resolve("damaged")).doesNotExist();
+  }
+
+  /** An append of rules takes as long as their indexes take to build. These never end. */
+  @Test
+  void aPeerTakesWritesWhileManyOthersOnItsNodesBuildIndexes() throws Exception {
+    var built = new CountDownLatch(1);
+    var building = new CountDownLatch(16);
+    rack.standIn =
+        store ->
+            (Store)
+                Proxy.newProxyInstance(
+                    Store.class.getClassLoader(),
+                    new Class<?>[] {Store.class},
+                    (self, method, arguments) -> {
+                      if (method.getName().equals("append")) {
+                        building.countDown();
+                        built.await();
+                      }
+                      return method.getName().equals("equals")
+                          ? System.identityHashCode(self) == System.identityHashCode(arguments[0])
+                          : method.invoke(store, arguments);
+                    });
+    Peer[] peers =
+        IntStream.rangeClosed(1, 21)
+            .mapToObj(id -> id == 1 ? ACME : new Peer(id, Value.of("p" + id), 0, 1))
+            .toArray(Peer[]::new);
+    rack.place(peers);
+    rack.awaitPaired();
+    try {
+      for (Peer peer : List.of(peers).subList(1, peers.length)) {
+        var _ = rack.copy(0, peer).write(RULES);
+      }
+      building.await();
+      assertThat(rack.copy(0, ACME).write(add(0, 1)).get(30, TimeUnit.SECONDS)).isEqualTo(2);
+    } finally {
+      built.countDown();
+    }
   }
 
   @Test

@@ -15,7 +15,9 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -29,10 +31,14 @@ import org.peerlog.access.Token;
 import org.peerlog.access.TwoCopies;
 import org.peerlog.client.Tokens;
 import org.peerlog.engine.api.Disclosures;
+import org.peerlog.language.Program;
 import org.peerlog.replication.CopyState;
 import org.peerlog.replication.UnavailableException;
 import org.peerlog.store.ConflictException;
+import org.peerlog.store.Store;
+import org.peerlog.store.StoreSettings;
 import org.peerlog.store.Write;
+import org.peerlog.store.rocks.RocksStores;
 
 class RoutesTest {
   private TestApi api;
@@ -226,6 +232,28 @@ class RoutesTest {
     assertThat(reply.json().at("/error/rows").asInt()).isEqualTo(2 * chunkRows);
   }
 
+  /** The node reads the header by the rules that it shows, and others are installed meanwhile. */
+  @Test
+  void aCsvUploadIsNeverSavedUnderOtherColumnsThanItsHeaderNamed(@TempDir Path folder)
+      throws Exception {
+    api.copy.programAtItsVersion = Program.parse(".decl e(a: text, b: text, n: int = 1).");
+    assertThat(api.asOwner("POST /facts/e", "a,b\nwing,rivet\n").status()).isEqualTo(200);
+    Write chunk = api.copy.writes.getFirst();
+
+    try (var stores = new RocksStores(new StoreSettings(16 << 20, true, Duration.ofDays(1), 1))) {
+      Store store = stores.open(folder);
+      for (String columns :
+          List.of("b: text, a: text, n: int = 1", "a: text, b: text, n: int = 2")) {
+        var _ = store.prepare(new Write.Rules(".decl e(" + columns + ")."), 1);
+        assertThatThrownBy(() -> store.prepare(chunk, 1))
+            .hasMessageContaining("the columns of e were changed");
+      }
+      var _ =
+          store.prepare(new Write.Rules(".decl e(a: text, b: text, n: int = 1, m: int = 0)."), 1);
+      assertThat(store.prepare(chunk, 1).version()).isEqualTo(4);
+    }
+  }
+
   @Test
   void aConditionInTheAddressIsNeverIgnored() throws Exception {
     assertThat(api.asOwner("POST /facts?if_version=0", "{}").status()).isEqualTo(400);
@@ -254,6 +282,22 @@ class RoutesTest {
     assertThat(api.asOwner("GET /status", "").json().get("version").asInt()).isEqualTo(7);
     assertThat(api.asOwner("GET /copies", "").json().findValuesAsText("version"))
         .containsExactly("7", "7");
+  }
+
+  @Test
+  void aBackupWaitsAMomentForTheOneBeforeIt() throws Exception {
+    var begun = new Semaphore(0);
+    api.copy.onBackup =
+        () -> {
+          begun.release();
+          LockSupport.parkNanos(Duration.ofMillis(500).toNanos());
+        };
+    var first = new FutureTask<>(() -> api.asOwner("GET /backup", ""));
+    Thread.startVirtualThread(first);
+    begun.acquire();
+
+    assertThat(api.asOwner("GET /backup", "").json().toString()).contains("has no disk");
+    assertThat(first.get().status()).isEqualTo(503);
   }
 
   /** A virtual thread keeps its core while it reads a file, and a node may have only one. */

@@ -167,7 +167,9 @@ public final class QueryCoordinator {
             mayRelay,
             context.directory().offCopiesDigest());
     var attempt = new Attempt(context, query, terms, deadline, results);
-    attempts++;
+    if (++attempts > 1) {
+      listener.startedOver();
+    }
     results.startAttempt();
     become(new Running(attempt));
     attempt.start(question, pinning);

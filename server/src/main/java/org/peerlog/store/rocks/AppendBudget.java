@@ -1,6 +1,7 @@
 package org.peerlog.store.rocks;
 
 import java.util.concurrent.Semaphore;
+import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.Write;
 
 /**
@@ -16,9 +17,14 @@ final class AppendBudget {
 
   private static final long USUAL_SLICE_BYTES = 8 << 20;
 
+  /** Each gathers a slice of rows before it asks for room to save them. */
+  private static final int BUILDS_AT_ONCE = 16;
+
+  private final Semaphore builds = new Semaphore(BUILDS_AT_ONCE, /* fair= */ true);
   private final long capacityBytes;
   private final long sliceBytes;
   private final Semaphore freeKib;
+  private volatile boolean isAbandoned;
 
   AppendBudget(long capacityBytes, long sliceBytes) {
     this.capacityBytes = capacityBytes;
@@ -57,6 +63,27 @@ final class AppendBudget {
       work.run();
     } finally {
       freeKib.release(kib);
+    }
+  }
+
+  /** Waits for a turn to build an index. The work may {@link #run} its parts. */
+  void build(Runnable work) {
+    builds.acquireUninterruptibly();
+    try {
+      work.run();
+    } finally {
+      builds.release();
+    }
+  }
+
+  void abandon() {
+    isAbandoned = true;
+  }
+
+  /** For work that can take minutes, at each place where it may end. */
+  void checkWanted() {
+    if (isAbandoned) {
+      throw new StoreFailedException("its node is shutting down", null);
     }
   }
 

@@ -94,7 +94,8 @@ final class Catalog {
       Declaration old = FactRows.declaration(newest.program(), index.relation());
       Declaration shape = requireNonNull(FactRows.declaration(next.program(), index.relation()));
       if (index.id() >= newest.nextId() && old != null && shape.conflictWith(old) == null) {
-        copy(newest.indexes(index.relation()).getFirst(), index, shape, next.version(), budget);
+        StoredIndex source = newest.indexes(index.relation()).getFirst();
+        budget.build(() -> copy(source, index, shape, next.version(), budget));
       }
     }
   }
@@ -112,7 +113,8 @@ final class Catalog {
     long seed = 0;
     int count = 0;
     for (byte[] from = prefix; from != null; ) {
-      Scan scan = Scan.of(database, source, prefix, from, version, version);
+      budget.checkWanted();
+      Scan scan = Scan.of(database, source, prefix, from, version);
       List<Value> page = Arrays.asList(scan.cells(source));
       for (int row = 0; row < scan.events().size(); row++) {
         // For each row, since defaults can make a page thousands of times larger.

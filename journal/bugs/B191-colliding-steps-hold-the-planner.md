@@ -1,0 +1,23 @@
+# B191: rules with colliding steps took minutes to plan
+
+Status: mended
+
+## How it showed
+
+A reviewer suspected it from the code. A legal program of 12,870 rules, each with the same sum in another order, had been planned for eight minutes when we stopped it. With 924 rules, which are 60 kB, it took 2.2 s. This breaks P53, P54 of [the promises](../../docs/promise-list.md).
+
+## Cause
+
+Steps are keys of `StepTree`'s and `StepInterner`'s tables. Values are hashed with a secret, but a record or a list only adds up the hashes of its parts, so many arrangements had one hash. Slots and the names of relations had no secret at all. Comparing keys spends no fuel.
+
+## Fix
+
+Slots, sums, calls of functions, rows of operands, lookups and citations are hashed with the secret, by `KeyedHash.ofParts`. The program of 12,870 rules is then planned in under 2 s.
+
+## Test
+
+All four tests of `CollidingStepsTest` found one hash code for all their steps without the fix.
+
+## Cost
+
+None was measured.
