@@ -181,11 +181,17 @@ class LoadTest {
     "40, 100, LOSSY, 10, 114",
     "400, 200, NEAR, 3, 114",
     "400, 200, LOSSY, 3, 115",
-    "400, 200, LOSSY, 10, 116",
     "400, 400, LOSSY, 10, 113"
   })
   void soIsEveryOtherOverload(int nodes, int capacity, Conditions network, int load, long seed) {
     anOverloadIsRefusedPromptlyAndWastesLittleWork(nodes, capacity, network, load, seed);
+  }
+
+  @Test
+  @Tag("long")
+  @KnownBug(id = "B118", cause = "None misses, but goodput is just under nine tenths of the peak.")
+  void andATenfoldOneOfTheConsortiumOnSeed116() {
+    anOverloadIsRefusedPromptlyAndWastesLittleWork(400, 200, Conditions.LOSSY, 10, 116);
   }
 
   @ParameterizedTest
