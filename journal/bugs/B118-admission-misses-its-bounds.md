@@ -13,7 +13,7 @@ Admission predicts from what one origin has seen, and lets a query stay when it 
 ## Fix
 
 Bursts on 12 nodes meet their bound since admission [fails closed](../admission.md#failing-closed). The price is that a burst which just fits is partly refused, and that test is now marked too.
-So is a tenfold overload of 400 nodes on seed 116, in which none misses, but goodput is 179 a second where over 180 is needed. It was 201 with the same rules before a change to `LinkDelay`.
+So is a tenfold overload of 400 nodes on seed 116, in which none misses, but goodput is 179 a second where over 180 is needed. It is 194 without the new rules, and was 201 with them before a change to `LinkDelay`.
 Bursts on 400 nodes and surges still miss, since each origin has no more of them than a light load may leave there by chance. Only a sum over all origins would show them, and nodes exchange none.
 
 ## Test
