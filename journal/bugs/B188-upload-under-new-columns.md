@@ -21,3 +21,7 @@ A chunk carries the declaration by which it was read. The primary refuses it wit
 ## Cost
 
 An upload also ends if a column is merely renamed meanwhile, since that can't be told from a change of order. Its error says how many rows were saved.
+
+## Attempts to break it
+
+A tester held an upload after its header on real nodes, and changed the rules. It was refused with no row saved when the columns were swapped, renamed, retyped or cut, and when the relation was dropped. Its row was saved rightly when a column with a default was added, when a column got a default, and when a swap was undone.

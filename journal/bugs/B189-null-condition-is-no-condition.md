@@ -21,3 +21,7 @@ The reader of JSON bodies skips every field that is null.
 ## Cost
 
 **API:** a client that writes every absent field as null must leave this one out.
+
+## Attempts to break it
+
+On real nodes, a tester sent the condition as null before and after the rows, twice in one body, and as a text, a boolean, a fraction, a negative number and a number beyond 64 bits. Each got 400 and saved nothing. So did a misspelt field that was null. A null `remove` was accepted.

@@ -23,3 +23,12 @@ Damage that keeps RocksDB from opening the log's table at all, as in its footer,
 ## Cost
 
 Such a copy does not serve while all its tables are read once.
+
+## Attempts to break it
+
+A tester flipped bits in the log's tables on real nodes: at the primary, the replica and both under writes, and at the only copy beside an empty disk. One node was killed as it dropped its log. RocksDB's own merge met the damage first in five of these nine rounds, and none of 537 acknowledged writes was lost.
+
+Two attempts succeeded. In each, the only copy was set aside and both copies stopped in `conflict`.
+
+- At a start, the check of the tables dropped the log while a merge was failing on it. The next write stopped the store, and no damaged table was left to be found. This showed in 3 of 3 runs, on a disk that was slowed to widen the window. A restart of both nodes brought every write back.
+- A bit was flipped in the footer of the log's table. This showed in 2 of 2 runs.

@@ -21,3 +21,7 @@ All four tests of `CollidingStepsTest` found one hash code for all their steps w
 ## Cost
 
 None was measured.
+
+## Attempts to break it
+
+A tester installed eight kinds of colliding program on real nodes: sums, comparisons, negations, remote calls and aggregates in every arrangement, and names of remote relations, heads and variables with one hash code. They had 1,944 to 9,215 rules, most of them near the limit of size. The slowest was installed in 1.8 s, and first queried in 1.2 s.

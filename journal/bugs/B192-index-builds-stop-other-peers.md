@@ -21,3 +21,7 @@ A copy builds an index within its turn, and all the copies of a node share sixte
 ## Cost
 
 A node can have a thread for each busy copy. When twenty long turns begin at once, another peer's first write waits for about half a second, by the ticks. A seventeenth build still waits for one of the others to end.
+
+## Attempts to break it
+
+A tester had twenty peers on two real nodes each build four indexes of 60,000 facts at once, which took 19 s on two busy cores. Another peer's 77 writes were all acknowledged meanwhile, the slowest in 1.9 s. Counts by the newly indexed columns were right at all forty copies.

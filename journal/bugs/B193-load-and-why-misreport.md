@@ -21,3 +21,7 @@ A reviewer suspected it from the code. When an upload got 429, or 401 because it
 ## Cost
 
 None.
+
+## Attempts to break it
+
+On real nodes, `load` still exits with 0 for a good file, and with 2 and the line's number for a bad row. The tester did not try 429 or 401 during an upload, or a proof that takes over a minute.

@@ -21,3 +21,7 @@ If one fact's recent events pass 1 MiB, the page is read for one version alone, 
 ## Cost
 
 Queries at different versions do not share such a page.
+
+## Attempts to break it
+
+The runs under [B196](B196-long-history-holds-workers.md#attempts-to-break-it) had facts of up to 16 kB that often came and went, and read them at the latest and at recent versions. No answer was wrong, and neither node logged an error with 400 MiB of heap. The tester did not check that a page passed the bound of 1 MiB, and sent no hostile checkpoint.

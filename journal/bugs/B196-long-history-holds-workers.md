@@ -21,3 +21,9 @@ After 64 KiB of one fact's events, `HistorySkipper` seeks past those that the pa
 ## Cost
 
 None that we saw.
+
+## Attempts to break it
+
+A tester wrote about 5,900 versions to real nodes in two runs, adding and removing a few facts again and again. The facts had texts of 0 to 8,000 bytes, and shared their leading values. A second index was there from the start, a third was added midway, and the replica was killed once in each run. One run had a retention of 6 s, so that sweeps ran all the time.
+
+Both copies were asked, with every choice of bound columns, with and without `as_of`. All 11,439 complete answers matched a plain model. Scans of buckets with long keys and many short histories took from 0.4 to 2.7 s, and from 0.4 to 3.6 s at 534a749.

@@ -21,3 +21,7 @@ The tester's case failed before the fix, and passes. `DisclosureLogTest.aLogThat
 ## Cost
 
 None. A machine that loses its own folder too can't know that it ran before.
+
+## Attempts to break it
+
+On real nodes, a tester emptied the data folder after a kill and after an orderly stop, deleted only the folder of logs, and killed a node during its first start on an empty disk. Each left a gap. A first start and an orderly restart left none. Deleting only one peer's folder of logs by hand, after an orderly stop, left no gap.

@@ -21,3 +21,9 @@ When the store's clock lags the wall clock, a pass moves it and all marks forwar
 ## Cost
 
 The first pass after a start rewrites the marks, of which there is at most one for each earlier pass.
+
+## Attempts to break it
+
+The tester's first case passes on real nodes: after going back to 534a749, both copies still gave the version 27 s after it was replaced.
+
+A tester also moved the primary's wall clock 20 days forward, then to a day in the past, and then back. With a retention of 32 s, a replaced version could be read at both copies after 37 s, and at neither after 46 s.
