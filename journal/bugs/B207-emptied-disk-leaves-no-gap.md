@@ -23,3 +23,6 @@ The tester's case failed before the fix, and passes. `DisclosureLogTest.aLogThat
 None. A machine that loses its own folder too can't know that it ran before.
 
 `NodeTest.tokensAndDisclosuresHoldAtBothCopiesAndAcrossAnEmptyDisk` now demands the gap, beside the same two entries.
+## Attempts to break it
+
+On real nodes, a tester emptied the data folder after a kill and after an orderly stop, deleted only the folder of logs, and killed a node during its first start on an empty disk. Each left a gap. A first start and an orderly restart left none. Deleting only one peer's folder of logs by hand, after an orderly stop, left no gap.
