@@ -45,3 +45,11 @@ A node with one core starts about half a second later. A burst that takes over 0
 About a third of that crowd's refusals still come after its first second, which is [B109](B109-admitted-queries-miss.md).
 
 The promise check then saw nodes on crowded cores take 10 to 23 s to listen. So the rehearsal now stops after 1.5 s, however far it has come. `WarmUpTest` holds that limit, and failed without it.
+
+## Attempts to break it
+
+A tester who did not write the fix flooded a node of 256 MiB, with and without the removal of the loop's limit on tasks. Two nodes and the flooders shared two cores, without TLS, and each flood lasted 8 s. No honest query failed, and the node lived.
+Four floods of pipelined requests came over up to 1,400 connections, for a missing path, the console, `/metrics`, and with a false owner's proof. The slowest honest query took 0.18 s, and 0.31 s with the old limit (one run each). All three floods of [B47](B47-a-stranger-fills-the-heap.md)'s case were outlived.
+
+In four floods of connections like [B194](B194-flood-delays-new-connections.md)'s, a query on a kept connection took at most 0.24 s, and 0.35 s with the old limit.
+The slowest on a new connection took 2.8 to 5.6 s, and 1.9 to 4.4 s with the old limit. The medians were 0.6 to 3.7 s, and 1.0 to 3.1 s. Each run had only three to seven such queries, so B194 may be a little worse, but these runs do not show that it is.

@@ -40,3 +40,11 @@ In `LinkDelayTest`, `aLongerRouteIsNeverABacklogAndAQueueOnItStillIs` and `oneLo
 
 An overload of a slow link from an idle node is seen 3 s later, and one whose frames come over 200 ms apart only after 30 of them.
 At a new node with 8 to 31 sites, a query that has started over, and shows no other sign of load, ends with `deadline` where it got 429.
+
+## Attempts to break it
+
+A tester who did not write the fix looked for a full link that is now missed. Four nodes on two cores shared a shaped link, and were offered about five times what it carries, with deadlines of 3 s. The same was run without the fix for resent frames and queries behind a fault.
+At 1 Mbit/s, five overloads of 500 or 600 queries had 0, 0, 4, 106 and 124 refusals after the first second, and without that fix 0, 0, 0, 0 and 114. With 10% of the packets lost as well, neither had any (one run each). A light load after an overload was all answered.
+At 300 kbit/s both did badly. Of 150 queries, 5 to 12 completed and up to 95 were refused late, and without that fix 4 to 27 completed and up to 99 were refused late. So no difference was shown, in runs that vary a great deal. A fault during an overload was not tried.
+
+The tester also read the change to CI. Seven cores are what the promise check asks for, so it corrects the case's set-up. But it is not as strict as four were, and by the runs above under "Test" the scenario no longer shows the bug there. `LinkDelayTest` is then the only test that does.

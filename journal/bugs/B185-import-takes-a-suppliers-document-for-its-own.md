@@ -35,3 +35,10 @@ The tester also checked the changed tests, and found them as strict as before. `
 A tester who did not write the fix got the same result when Alpha was named only in `metadata.supplier` or `metadata.manufacturer`. Either may name a distributor or the document's writer, so they had been ignored.
 A product with no maker of its own is now refused if those name only other companies, and so is a misspelt field of `metadata`. Two tests of `MisreadDocumentTest` failed first, and the tester's script passes.
 `butItsSupplierMayBeADistributor` demanded that such a document be accepted. It now names the manufacturer, and asserts what it did.
+
+## Attempts to break the second repair
+
+Another tester found a document refused when only `metadata.supplier` or `metadata.manufacturer` named a non-member. So it was when the first named a member, and in XML. A document of the importer's own, in XML with eight fields of `metadata`, was accepted.
+With `--dry-run`, **the components were still taken for the importer's** when the non-member was named only as the product's `publisher` or in `metadata.authors`. So they were when it was `metadata.manufacturer`, and the importer was the supplier in `metadata` or of the product. None of those fields says who makes the product.
+
+The changed `butItsSupplierMayBeADistributor` keeps its assertion, and a new test demands the refusal of its former document. That one names only the non-member, where the old test also had a member.

@@ -33,3 +33,8 @@ A backup succeeded with the primary paused and the replica alive or dead. **It f
 
 A tester who did not write the fix saw a resumed node refuse a backup, since it had just begun the one that the same client had given up. A backup now waits up to 5 s for the one before it. `RoutesTest.aBackupWaitsAMomentForTheOneBeforeIt` failed first.
 A store that takes longer than that to check still refuses, and says to try again.
+
+## Attempts to break the second repair
+
+Another tester reran the case with the restarting replica, and all four backups succeeded. Three backups of 48 MB at once all gave a sound archive, and so did one that waited for a client which hung up, and one after 200 waiting clients had hung up.
+Behind a stalled backup, the refusal came after 5.0 s. A node with a stalled backup and a waiting one stopped within 5.7 s of SIGTERM, and logged the stalled one's interruption as an error.

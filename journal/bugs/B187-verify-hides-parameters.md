@@ -30,3 +30,8 @@ A tester who did not write the fix found that text after a record is refused, th
 ## A second way
 
 A tester who did not write the fix saw that the number 7731 was shown just as the text "7731", and that a zero-width space was hidden. Texts are now quoted, with such characters escaped. `aTextIsNotShownAsANumberOrAsAnotherText` failed first, and the tester's script passes.
+
+## Attempts to break the second repair
+
+Another tester found the number, the text and a zero-width space in a parameter now shown apart. **The bug still showed**, in both of two runs, with a zero-width space in a text of the query itself, and with U+FE0F or a no-break space in a parameter.
+Each is printed as it is, so a record with no rows verified under a question that looks like that of the true record, which has one.

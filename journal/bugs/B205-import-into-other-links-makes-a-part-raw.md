@@ -21,3 +21,7 @@ The tester's case failed before the fix, and passes. It needs a peer's rules and
 ## Cost
 
 None.
+
+## Attempts to break it
+
+A tester who did not write the fix imported into `draft`, with `--force`, a document that calls one part of another product empty and gives a bill to a raw one. Neither `raw` nor that product's audit changed.

@@ -21,3 +21,9 @@ An excluded component, and all that is nested in it, is no part, as a service is
 ## Cost
 
 None.
+
+## Attempts to break it
+
+A tester who did not write the fix saw a product with only an excluded component reported as having no bill. A part that only an excluded one depends on, and that is listed beside it, stayed in the product.
+**The fix drops a real part** if its one listing is nested in an excluded component, even if it has `scope: required` and the product itself depends on it. In both of two runs the import exited with 0 and no note, and the audit passed without a non-member's part. Listed beside the excluded component, that part was reported.
+A component with the misspelt `scope: Excluded` is still taken for a part.

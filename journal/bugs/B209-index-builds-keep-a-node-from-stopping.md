@@ -21,3 +21,9 @@ Once the node closes its copies, an index build ends at its next page, and so do
 ## Cost
 
 A change of rules that is still building an index 5 s after SIGTERM gets no acknowledgement.
+
+## Attempts to break it
+
+A tester who did not write the fix added nine indexes to 500,000 facts on two nodes, while three clients wrote to that peer and another. SIGTERM went to the primary in two rounds, to the replica in two, and to both in one. The logs show that one build was given up at the primary, and one at the replica.
+Each stop took 0.3 to 5.8 s and removed `pid`. After each restart both copies served in step, with the same indexes and the right number of rows for two lookups. None of about 3,900 acknowledged writes was missing at either copy, and no conflict was logged.
+A copy that gives up a build logs "this copy has stopped" as an error, although the stop is in order. A run of many changes of rules was not tried.
