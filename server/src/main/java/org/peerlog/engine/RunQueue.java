@@ -102,6 +102,7 @@ final class RunQueue {
   private final Backlog heavyBacklog = new Backlog();
 
   private final long heavyMillis;
+  private @Nullable Asker lastVolley;
   private long arrivals;
   private long turns;
   private int closedSlots;
@@ -120,15 +121,22 @@ final class RunQueue {
   Backlog open(SiteSlot slot, long now) {
     // A flood of sites must make its asker heavy before it passes for everyone's backlog.
     usage.add(slot.asker, small.size() > FLOOD_SITES ? 1 : 0, now);
-    if (tokenOf(slot).fills(small.size()) && backlog.lastedMillis(now) > 0) {
-      // Enough to keep the token heavy for at least one half-life.
-      usage.add(slot.asker, 2 * heavyMillis - usage.of(slot.asker, now), now);
+    if (tokenOf(slot).fills(small.size())) {
+      lastVolley = slot.asker;
+      if (backlog.lastedMillis(now) > 0) {
+        makeHeavy(slot.asker, now);
+      }
     }
     slot.openedAt = now;
     slot.backlog = isHeavy(slot, now) ? heavyBacklog : backlog;
     slot.backlog.arrive(now);
     hasHeavyNews |= slot.backlog == heavyBacklog;
     return slot.backlog;
+  }
+
+  /** For at least one half-life. */
+  private void makeHeavy(Asker asker, long now) {
+    usage.add(asker, 2 * heavyMillis - usage.of(asker, now), now);
   }
 
   private TokenSites tokenOf(SiteSlot slot) {
@@ -142,12 +150,28 @@ final class RunQueue {
   /** The lasting wait for a new site, unless its asker is heavy. */
   int backlogMillis(long now) {
     // Sites that came before their asker proved heavy must get nobody refused.
-    if (hasHeavyNews && now >= nextHeavySweepAt && backlog.lastingMillis(Long.MAX_VALUE, now) > 0) {
-      hasHeavyNews = false;
-      nextHeavySweepAt = now + HEAVY_SWEEP_MILLIS;
-      move(small, slot -> isHeavy(slot, now), now);
+    if (now >= nextHeavySweepAt && backlog.lastingMillis(Long.MAX_VALUE, now) > 0) {
+      if (fillerOfSmallLane(now) instanceof Asker flood) {
+        makeHeavy(flood, now);
+        hasHeavyNews = true;
+      }
+      if (hasHeavyNews) {
+        hasHeavyNews = false;
+        nextHeavySweepAt = now + HEAVY_SWEEP_MILLIS;
+        move(small, slot -> isHeavy(slot, now), now);
+      }
     }
     return backlog.lastingMillis(Long.MAX_VALUE, now);
+  }
+
+  /** A volley may all have come before its queue had lasted, and so passed {@link #open}. */
+  private @Nullable Asker fillerOfSmallLane(long now) {
+    return lastVolley != null
+            && byToken.get(lastVolley) instanceof TokenSites sites
+            && sites.fills(small.size())
+            && !usage.isHeavy(lastVolley, heavyMillis, now)
+        ? lastVolley
+        : null;
   }
 
   /** The lasting wait for this new site. A heavy member's modest token would go first. */

@@ -155,7 +155,7 @@ class RunQueueTest {
   @Test
   void aBacklogThatLastsIsReportedAndABurstIsNot() {
     for (int query = 0; query < 500; query++) {
-      open(query, AUDITOR);
+      open(query, new Asker(query, "auditor"));
     }
     serve(25);
     assertThat(queue.backlogMillis(now)).isZero();
@@ -244,15 +244,17 @@ class RunQueueTest {
   }
 
   @Test
-  void aTokenThatGoesOnAddingToItsOwnQueueIsNotEveryonesBacklog() {
+  void oneTokensVolleyIsNotEveryonesBacklogWhetherItGoesOnOrNot() {
     for (int query = 0; query < 400; query++) {
       open(query, new Asker(1, "flood"));
     }
     serve(100);
-    assertThat(queue.backlogMillis(now)).isPositive();
+    assertThat(queue.backlogMillis(now)).isZero();
     open(400, new Asker(1, "flood"));
     serve(1);
     assertThat(queue.backlogMillis(now)).isZero();
+    open(401, AUDITOR);
+    assertThat(List.of(next().query, next().query)).contains(401L);
   }
 
   @Test
@@ -290,7 +292,7 @@ class RunQueueTest {
     }
     Asker volley = new Asker(1, "volley");
     SiteSlot last = open(161, volley);
-    for (int query = 162; query <= 500; query++) {
+    for (int query = 162; query <= 191; query++) {
       last = open(query, volley);
     }
     queue.countWork(last, 400, now);
@@ -316,10 +318,10 @@ class RunQueueTest {
     assertThat(List.of(next().query, next().query, next().query)).contains(500L);
   }
 
-  /** Returns the flood's last site. */
+  /** It is one site short of a volley. Returns the flood's last site. */
   private SiteSlot floodBehindAnOlderSite() {
     open(0, AUDITOR);
-    for (int query = 1; query < 400; query++) {
+    for (int query = 1; query < 31; query++) {
       open(query, new Asker(1, "flood"));
     }
     SiteSlot last = open(400, new Asker(1, "flood"));

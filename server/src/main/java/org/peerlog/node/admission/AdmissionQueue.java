@@ -304,15 +304,17 @@ final class AdmissionQueue {
 
   /**
    * Another token's flood counts for only so much, since workers make it stand aside, and it is
-   * refused first.
+   * refused first. So does another member's, under however many tokens.
    */
   private int countAgainst(Ticket ticket, ToIntFunction<Window> queries) {
     int most = 2 * (queries.applyAsInt(windowOf(ticket.asker)) + 1);
-    int counted = 0;
-    for (Window window : windows.values()) {
-      counted += Math.min(queries.applyAsInt(window), most);
-    }
-    return counted;
+    Map<Integer, Integer> byMember = new HashMap<>();
+    windows.forEach(
+        (asker, window) ->
+            byMember.merge(
+                asker.member(), Math.min(queries.applyAsInt(window), most), Integer::sum));
+    int mostOfMember = 2 * (byMember.getOrDefault(ticket.asker.member(), 0) + 1);
+    return byMember.values().stream().mapToInt(count -> Math.min(count, mostOfMember)).sum();
   }
 
   /** Whether the running queries have spent a third of their time waiting for others. */

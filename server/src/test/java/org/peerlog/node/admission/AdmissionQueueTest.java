@@ -56,7 +56,8 @@ class AdmissionQueueTest {
     Client(Object auditor, long millisLeft, long distance) {
       this.deadline = now + millisLeft;
       this.distance = distance;
-      ticket = new Ticket(ids.nextLong(), new Asker(0, auditor.toString()), now, deadline, this);
+      Asker asker = auditor instanceof Asker given ? given : new Asker(0, auditor.toString());
+      ticket = new Ticket(ids.nextLong(), asker, now, deadline, this);
     }
 
     @Override
@@ -210,18 +211,27 @@ class AdmissionQueueTest {
   /** The flood's window has opened while its queries were quick, and they then fill the origin. */
   @Test
   void anOverloadByOneTokenGetsNoneOfAnothersRefused() {
+    overloadBeside("modest", 1);
+  }
+
+  @Test
+  void norDoesOneByAHundredTokensOfAnotherMember() {
+    overloadBeside(new Asker(1, "modest"), 100);
+  }
+
+  private void overloadBeside(Object modestAsker, int tokens) {
     isBacklogReported = false;
     serviceMillis = 0;
     for (int i = 0; i < 3000; i++) {
-      ask("greedy", DEADLINE, 300);
+      ask("greedy " + i % tokens, DEADLINE, 300);
       pass(1);
     }
     serviceMillis = SERVICE_MILLIS;
     var modest = new ArrayList<Client>();
     for (int i = 0; i < 1000; i++) {
-      ask("greedy", DEADLINE, 300);
+      ask("greedy " + i % tokens, DEADLINE, 300);
       if (i % 100 == 99) {
-        modest.add(ask("modest", DEADLINE, 0));
+        modest.add(ask(modestAsker, DEADLINE, 0));
       }
       running.forEach(client -> client.ticket.progress(new Load(client.queued, 0)));
       pass(3);
