@@ -8,16 +8,16 @@ A tester who attacked the fix of B131 found it on real nodes. A member asked 300
 
 ## Cause
 
-It has not been traced. An overloaded origin counts running queries by token, and not by member, which would fit.
+An overloaded origin capped what each token's queries count against a newcomer, but not what each member's do. A build that logged each refusal put 67 of 69 down to that count, and two to the forecast.
 
 ## Fix
 
-None has been tried.
+It is partly mended. Another member's queries now count for at most twice those of the newcomer's member, and two more. In one run of the case, 19 and 6 of 45 audits were then refused beside 100 tokens, where 25 and 23 of 26 had been. We have not traced those.
 
 ## Test
 
-`overload/flood_under_many_tokens.py` is expected to fail.
+`AdmissionQueueTest.norDoesOneByAHundredTokensOfAnotherMember` fails without the change. `overload/flood_under_many_tokens.py` is still expected to fail.
 
 ## Cost
 
-None so far.
+None that we measured.
