@@ -12,23 +12,25 @@ RocksDB takes no more writes once a merge has failed. The store then stopped as 
 
 ## Fix
 
-Before a store is set aside, its closed files are checked. If a table of the log is damaged and all else is sound, it is opened with the log's merges off, the log is dropped, and the copy starts again from its own facts.
+Before a store is set aside, its closed files are checked, without the log's column family (`Salvage`). If the facts are sound, and reach the version that the running store had, the copy starts again from them. It does so up to ten times while its node runs, and is then rebuilt, since some damage may pass every check.
 
-Damage that keeps RocksDB from opening the log's table at all, as in its footer, still has the store set aside and rebuilt from its partner.
+A damaged log is dropped first. RocksDB opens a database with a table that is missing, cut or unreadable only if its own checks are off. So this is done in a draft that shares the store's tables, and the draft replaces the store only once it has passed every check.
 
 ## Test
 
-`CopiesTest.theOnlyCopyKeepsItsFactsThoughAMergeIsTheFirstToMeetDamageToItsLog` ended in `conflict` without the fix. It asks for the merge, and does not wait for one of RocksDB's own. `DamageTest.aStoreIsKeptOnlyIfNothingButItsLogIsDamaged` holds the other side.
+`CopiesTest.theOnlyCopyKeepsItsFactsThoughAMergeIsTheFirstToMeetDamageToItsLog` ended in `conflict` without the fix. It asks for the merge, and does not wait for one of RocksDB's own. `DamageTest.aStoreIsKeptOnlyIfNothingButItsLogIsDamaged` holds the other side, with `aRuinedLogExcusesNoRuinedTableOfFacts` and `aStoreIsNotKeptIfItsFilesAreSoundButShortOfAWrite`.
+
+`CopiesTest.theOnlyCopyKeepsItsFactsThoughAMergeFailsOnALogThatIsBeingDropped` and `theOnlyCopyKeepsItsFactsThoughATableOfItsLogCannotBeOpened` show the two attempts below. The first drops the log and then injects the merge's error. The second flips a footer, cuts a table and deletes one.
 
 ## Cost
 
-Such a copy does not serve while all its tables are read once.
+Such a copy does not serve while all its tables are read, twice if its log is dropped. The draft needs hard links, and room for a copy of the write-ahead log; without them the store is set aside.
 
 ## Attempts to break it
 
 A tester flipped bits in the log's tables on real nodes: at the primary, the replica and both under writes, and at the only copy beside an empty disk. One node was killed as it dropped its log. RocksDB's own merge met the damage first in five of these nine rounds, and none of 537 acknowledged writes was lost.
 
-Two attempts succeeded. In each, the only copy was set aside and both copies stopped in `conflict`.
+Two attempts succeeded against the first fix, which kept a store only if it found a damaged table of the log in a database that RocksDB could open. Both are mended. In each, the only copy was set aside and both copies stopped in `conflict`.
 
 - At a start, the check of the tables dropped the log while a merge was failing on it. The next write stopped the store, and no damaged table was left to be found. This showed in 3 of 3 runs, on a disk that was slowed to widen the window. A restart of both nodes brought every write back.
 - A bit was flipped in the footer of the log's table. This showed in 2 of 2 runs.

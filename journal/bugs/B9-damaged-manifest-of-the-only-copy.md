@@ -16,7 +16,7 @@ RocksDB writes a new manifest from memory before each checkpoint. The manifest i
 
 Damage in a table of the log, whether a catch-up, a checkpoint or the daily check finds it, now drops only the log. The partner then gets a checkpoint.
 
-A merge that meets the damage first is [B190](B190-merge-meets-a-damaged-log.md). If RocksDB can't open the table at a start, the store is still set aside, and is rebuilt from its partner. Only if the partner's disk is lost too does that need an operator.
+A merge that meets the damage first, and a table that RocksDB can't open at a start, are [B190](B190-merge-meets-a-damaged-log.md).
 
 ## Test
 

@@ -58,6 +58,9 @@ final class HostedCopy implements Copy, Mailbox.Owner {
   /** A disk that keeps losing what it has confirmed is no second copy. */
   private static final int MOST_REBUILDS = 10;
 
+  /** A store that keeps failing may have damage that no check finds, and is rebuilt instead. */
+  private static final int MOST_SALVAGES = 10;
+
   private static final int HANDOVER_TICKS = 30;
   private static final long REOPEN_SECONDS = 1;
   private static final String STUCK =
@@ -91,6 +94,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
   private @Nullable Replicator replicator;
 
   private int rebuilds;
+  private int salvages;
   private long unflushedBytes;
 
   /** Null before the start, and once closed. */
@@ -263,18 +267,20 @@ final class HostedCopy implements Copy, Mailbox.Owner {
 
   /**
    * Starts again from an empty store, which the next reconciliation fills; or from the same facts,
-   * if only the log is damaged.
+   * if they prove sound.
    */
   private void rebuild(Path folder, long knownVersion) {
-    rebuilds++;
+    long stored = store instanceof Store damaged ? damaged.lastVersion() : 0;
     try {
       try (Store _ = store) {
         store = null;
       }
-      if (node.stores().dropDamagedLog(folder)) {
-        open(folder, /* mayRebuild= */ rebuilds < MOST_REBUILDS);
+      if (salvages < MOST_SALVAGES && node.stores().salvage(folder, stored)) {
+        salvages++;
+        open(folder, /* mayRebuild= */ true);
         return;
       }
+      rebuilds++;
       LOG.warn(
           "{}: this copy will be rebuilt from the other. Its damaged files are kept in {}",
           nameOf(peer),

@@ -26,10 +26,13 @@ public interface Stores extends AutoCloseable {
   default void abandonLongAppends() {}
 
   /**
-   * If only a table of the replication log is damaged, drops that log, and the store can be opened
-   * again with all its facts. Otherwise it returns false. The store must be closed.
+   * For a store that stopped as damaged, and is closed. If its facts pass every check, this drops
+   * its replication log if that is damaged, and the store can be opened again. Otherwise it returns
+   * false, and the store is as it was.
+   *
+   * @param version one that it had stored, and that its files must still reach
    */
-  boolean dropDamagedLog(Path folder);
+  boolean salvage(Path folder, long version);
 
   /**
    * Moves a damaged store's data out of the way and keeps it, so that the store next opens empty.

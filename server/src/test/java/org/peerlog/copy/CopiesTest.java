@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
@@ -658,6 +659,32 @@ class CopiesTest {
     save(add(0, 5000));
     rack.stop(1);
     LogTables.damageAndMerge(Objects.requireNonNull(rack.opened.get(folderOf(0))));
+    assertAnEmptyPartnerGetsEveryFact();
+  }
+
+  @Test
+  void theOnlyCopyKeepsItsFactsThoughAMergeFailsOnALogThatIsBeingDropped() throws IOException {
+    save(add(0, 5000));
+    rack.stop(1);
+    LogTables.failOnADroppedLog(Objects.requireNonNull(rack.opened.get(folderOf(0))));
+    assertAnEmptyPartnerGetsEveryFact();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void theOnlyCopyKeepsItsFactsThoughATableOfItsLogCannotBeOpened(LogTables.Ruin ruin)
+      throws IOException {
+    save(add(0, 4000));
+    Path table = LogTables.of(Objects.requireNonNull(rack.opened.get(folderOf(0)))).getFirst();
+    save(add(4000, 5000)); // These are only in the write-ahead log.
+    rack.stop(1);
+    rack.stop(0);
+    ruin.strike(table);
+    rack.start(0, folder.resolve("n0"));
+    assertAnEmptyPartnerGetsEveryFact();
+  }
+
+  private void assertAnEmptyPartnerGetsEveryFact() {
     rack.start(1, folder.resolve("empty"));
 
     Copy replica = rack.copy(1, ACME);

@@ -206,8 +206,8 @@ final class Rack implements AutoCloseable {
     }
 
     @Override
-    public boolean dropDamagedLog(Path folder) {
-      return real.dropDamagedLog(folder);
+    public boolean salvage(Path folder, long version) {
+      return real.salvage(folder, version);
     }
 
     @Override

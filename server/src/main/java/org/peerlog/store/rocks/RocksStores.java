@@ -11,15 +11,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.peerlog.process.Failures;
 import org.peerlog.store.Store;
-import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.StoreSettings;
 import org.peerlog.store.Stores;
-import org.peerlog.store.rocks.database.Database;
-import org.peerlog.store.rocks.database.LogDamagedException;
 import org.peerlog.store.rocks.database.NativeLibrary;
 import org.peerlog.store.rocks.database.StoreFolder;
 import org.peerlog.store.rocks.database.StoreHealth;
-import org.peerlog.store.rocks.database.TableCheck;
 import org.peerlog.store.rocks.database.Tuning;
 import org.peerlog.store.rocks.read.ReadResources;
 
@@ -112,18 +108,8 @@ public final class RocksStores implements Stores {
   }
 
   @Override
-  public boolean dropDamagedLog(Path folder) {
-    var health = new StoreHealth(folder);
-    Path path = new StoreFolder(folder, health).database();
-    if (!(TableCheck.damageOfLogAlone(path, tuning) instanceof LogDamagedException damage)) {
-      return false;
-    }
-    try (Database database = Database.withoutMergesOfTheLog(path, tuning, health)) {
-      StoreState.dropLog(database, Progress.read(database), damage, _ -> {});
-      return true;
-    } catch (StoreFailedException _) {
-      return false;
-    }
+  public boolean salvage(Path folder, long version) {
+    return Salvage.attempt(folder, version, tuning);
   }
 
   @Override

@@ -27,6 +27,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.peerlog.store.Checkpoint;
 import org.peerlog.store.Installation;
 import org.peerlog.store.Reading;
@@ -293,15 +295,42 @@ class DamageTest {
     Path facts = largestTable();
     byte[] sound = Files.readAllBytes(facts);
     Files.write(facts, flipped(sound));
-    assertThat(stores.dropDamagedLog(folder)).isFalse();
+    assertThat(stores.salvage(folder, 2)).isFalse();
 
     Files.write(facts, sound);
-    assertThat(stores.dropDamagedLog(folder)).isTrue();
-    assertThat(stores.dropDamagedLog(folder)).isFalse();
+    assertThat(stores.salvage(folder, 3)).isFalse();
+    assertThat(stores.salvage(folder, 2)).isTrue();
     Store reopened = stores.open(folder);
     assertThat(reopened.firstLoggedVersion()).isEqualTo(3);
     write(reopened, add("e", row("later")));
     assertThat(read(latest(reopened), "e")).hasSize(FACTS + 1);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRuinedLogExcusesNoRuinedTableOfFacts(LogTables.Ruin ruin) throws IOException {
+    List<Path> log = LogTables.of(source);
+    source.close();
+    for (Path table : log) {
+      LogTables.Ruin.MISSING.strike(table);
+    }
+    ruin.strike(largestTable());
+    List<Path> kept = CheckpointFiles.list(root.resolve("a/db"));
+    assertThat(stores.salvage(root.resolve("a"), 0)).isFalse();
+    assertThat(CheckpointFiles.list(root.resolve("a/db"))).isEqualTo(kept);
+  }
+
+  @Test
+  void aStoreIsNotKeptIfItsFilesAreSoundButShortOfAWrite() throws IOException {
+    source.checkpoint().close();
+    long version = write(source, add("e", row("later")));
+    source.close();
+    for (Path file : CheckpointFiles.list(root.resolve("a/db"))) {
+      if (file.toString().endsWith(".log")) {
+        Files.write(file, new byte[0]);
+      }
+    }
+    assertThat(stores.salvage(root.resolve("a"), version)).isFalse();
   }
 
   @Test

@@ -79,16 +79,24 @@ public final class Database implements AutoCloseable {
 
   /** Creates it if the folder is empty. */
   public Database(Path folder, Tuning tuning, StoreHealth health) {
-    this(folder, tuning, tuning.families(), health);
+    this(folder, tuning, tuning.database(), tuning.families(), health);
   }
 
-  /** For a log that is to be emptied. A merge that met its damage would stop the database first. */
-  public static Database withoutMergesOfTheLog(Path folder, Tuning tuning, StoreHealth health) {
-    return new Database(folder, tuning, tuning.familiesWithUnmergedLog(), health);
+  /**
+   * Opens it without reading or merging the log's tables, so that the log can be emptied. RocksDB
+   * then overlooks other damage too, so this is only for a draft that is checked before and after.
+   */
+  public static Database despiteItsLog(Path folder, Tuning tuning, StoreHealth health) {
+    return new Database(
+        folder, tuning, tuning.lenientDatabase(), tuning.familiesWithUnmergedLog(), health);
   }
 
   private Database(
-      Path folder, Tuning tuning, List<ColumnFamilyDescriptor> wanted, StoreHealth health) {
+      Path folder,
+      Tuning tuning,
+      DBOptions options,
+      List<ColumnFamilyDescriptor> wanted,
+      StoreHealth health) {
     this.tuning = tuning;
     this.health = health;
     this.folder = folder.toAbsolutePath().normalize();
@@ -97,7 +105,7 @@ public final class Database implements AutoCloseable {
     }
     try {
       checkFiles();
-      db = RocksDB.open(tuning.database(), folder.toString(), wanted, families);
+      db = RocksDB.open(options, folder.toString(), wanted, families);
     } catch (RocksDBException | IOException | RuntimeException e) {
       OPEN_FOLDERS.remove(this.folder);
       throw health.stop(e);

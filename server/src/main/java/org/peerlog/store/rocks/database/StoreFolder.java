@@ -156,6 +156,22 @@ public final class StoreFolder {
     return Files.createTempDirectory(Files.createDirectories(scratch()), "");
   }
 
+  /** A twin of the closed database, in scratch. Tables never change, so the two share them. */
+  public Path draftOfDatabase() throws IOException {
+    Path draft = newScratch();
+    try (Stream<Path> files = Files.list(database())) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Path twin = draft.resolve(file.getFileName());
+        if (file.toString().endsWith(".sst")) {
+          Files.createLink(twin, file);
+        } else {
+          sync(Files.copy(file, twin));
+        }
+      }
+    }
+    return draft;
+  }
+
   public void clearScratch() {
     deleteScratch(scratch());
   }

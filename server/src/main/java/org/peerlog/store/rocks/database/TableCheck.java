@@ -54,24 +54,28 @@ public final class TableCheck {
   }
 
   /**
-   * For a database that is closed, and is left as it is. Null unless a table of the log is damaged,
-   * and every other can be read and is sound. Those are read only if the first is so.
+   * For a database that is closed, and is left as it is.
+   *
+   * @throws LogDamagedException if only its log is unsound, even in a way that keeps it from
+   *     opening
+   * @throws StoreFailedException if anything else is, or can't be read
    */
-  public static @Nullable LogDamagedException damageOfLogAlone(Path folder, Tuning tuning) {
+  public static void runOnClosed(Path folder, Tuning tuning, StoreHealth health)
+      throws IOException {
+    LogCheck.runOnWhole(folder, health); // RocksDB may not read an unsound write-ahead log.
+    if (!LogCheck.isSound(folder, tuning)) {
+      throw health.stopAsDamaged("its facts fail a check", null);
+    }
     byte[] log = tuning.families().getLast().getName();
     try {
-      LogCheck.runOnWhole(folder, new StoreHealth(folder)); // RocksDB may not read an unsound log.
       List<LiveFileMetaData> tables =
           Database.readClosed(
               folder, tuning.database(), tuning.families(), RocksDB::getLiveFilesMetaData);
-      RocksDBException damage = firstError(tablesAmong(tables, log, /* ofLog= */ true));
-      return damage != null
-              && StoreHealth.isDamage(damage)
-              && firstError(tablesAmong(tables, log, /* ofLog= */ false)) == null
-          ? new LogDamagedException(damage)
-          : null;
-    } catch (IOException | RocksDBException | StoreFailedException _) {
-      return null;
+      if (firstError(tablesAmong(tables, log, /* ofLog= */ true)) instanceof RocksDBException e) {
+        throw e;
+      }
+    } catch (RocksDBException e) {
+      throw StoreHealth.isDamage(e) ? new LogDamagedException(e) : health.stop(e);
     }
   }
 

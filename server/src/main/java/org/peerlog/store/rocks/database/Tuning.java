@@ -46,6 +46,7 @@ public final class Tuning implements AutoCloseable {
 
   private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
   private final DBOptions database;
+  private final DBOptions lenient;
   private final List<ColumnFamilyDescriptor> families;
   private final ColumnFamilyDescriptor unmergedLog;
   private final ReadOptions reads;
@@ -82,6 +83,7 @@ public final class Tuning implements AutoCloseable {
             .setKeepLogFileNum(2)
             .setStatsDumpPeriodSec(0)
             .setStatsPersistPeriodSec(0);
+    lenient = own(new DBOptions(database)).setParanoidChecks(false);
     var append = own(new StringAppendOperator(""));
     var blockCache = own(new LRUCache(blockCacheBytes, -1, false, INDEX_SHARE));
     var facts =
@@ -189,6 +191,11 @@ public final class Tuning implements AutoCloseable {
 
   public DBOptions database() {
     return database;
+  }
+
+  /** With these, RocksDB opens a database though it can't open one of the tables. */
+  DBOptions lenientDatabase() {
+    return lenient;
   }
 
   /**
