@@ -254,7 +254,8 @@ public final class AuthorityFolder {
           Register after = step.apply(before.register());
           if (!after.equals(before.register())) {
             keepForgottenPlacements(before.register(), after);
-            publish(after.withDismissals(dismissals(before, after)), before.authorities());
+            Register next = after.withoutOutdatedRemovals(before.register());
+            publish(next.withDismissals(dismissals(before, after)), before.authorities());
           } else {
             // The directory may have been copied into a folder from a backup.
             TextFiles.replace(

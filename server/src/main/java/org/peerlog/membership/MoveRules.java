@@ -227,12 +227,12 @@ final class MoveRules {
   }
 
   /**
-   * See {@link Register.Move#newcomerLeftAtMillis}. A copy that was not signed off either heard
-   * that it had left, or held up every write since.
+   * See {@link Register.Move#newcomerLeftAtMillis}. A copy that was not signed off may have been
+   * dismissed, which changes no record.
    */
   private static long leftAtMillis(Placement was, String newcomer) {
     return was.history().formerCopies().stream()
-        .filter(copy -> copy.isOff() && copy.host().key().equals(newcomer))
+        .filter(copy -> copy.host().key().equals(newcomer))
         .mapToLong(History.FormerCopy::leftAtMillis)
         .max()
         .orElse(0);

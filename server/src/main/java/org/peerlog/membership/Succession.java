@@ -52,9 +52,7 @@ final class Succession {
     Placement.Host survivor = staying.getFirst();
     List<CompleteCopy> seen = choices.completeCopies();
     if (seen.stream().noneMatch(copy -> copy.key().equals(survivor.key()))
-        && seen.stream()
-            .filter(copy -> last.names(copy.key()))
-            .anyMatch(copy -> copy.placementMillis() == last.signedAtMillis())) {
+        && seen.stream().anyMatch(copy -> last.names(copy.key()))) {
       throw new ConfigException(
           ("%s would be left with the copy at %s, which has not been seen to have its facts and"
                   + " tokens, though the copy that is to leave has them. Wait until it is serving,"

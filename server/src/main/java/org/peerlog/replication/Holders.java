@@ -55,10 +55,27 @@ final class Holders {
     }
   }
 
-  /** Whether the copy was off when it left. A record that was lost says nothing either way. */
+  /** Whether it was off or dismissed when it left. A lost record says nothing either way. */
   private boolean missedItsLeaving(@Nullable CopyRecord last) {
     long metAtMillis = last == null ? 0 : last.lastMeeting().placedAtMillis();
-    return metAtMillis > 0 && metAtMillis < moves().returned().getOrDefault(host.key(), 0L);
+    return last != null
+        && metAtMillis > 0
+        && (metAtMillis < moves().returned().getOrDefault(host.key(), 0L) || hadAStandIn(last));
+  }
+
+  /**
+   * The authority can't tell that a new key is on a machine that comes back. But a mere change of
+   * key leaves no room for a copy that this one never met, and that left later than the old key.
+   */
+  private boolean hadAStandIn(CopyRecord last) {
+    Meeting meeting = last.lastMeeting();
+    List<String> known = last.others().stream().map(Machine::key).toList();
+    List<FormerCopy> since =
+        moves().formerCopies().stream()
+            .filter(former -> former.leftAtMillis() > meeting.placedAtMillis())
+            .dropWhile(former -> !former.key().equals(meeting.key()))
+            .toList();
+    return since.stream().skip(1).anyMatch(former -> !known.contains(former.key()));
   }
 
   /** The peer's removal stopped no machine, and made no left-over folder current. */
@@ -228,15 +245,20 @@ final class Holders {
     if (stopped.size() >= MOST_STOPPED) {
       throw new MalformedException("over " + MOST_STOPPED + " machines are said to have stopped");
     }
-    Reach all = record.handedOver().and(reach);
-    if (!all.equals(record.handedOver())) {
-      save(record.with(all));
-    }
+    require(reach);
     stopped.add(machine);
     var others = new ArrayList<>(record.others());
     include(others, itsOthers.stream().filter(Predicate.not(this::hasStopped)).toList());
     others.removeIf(machine::isSameAs);
     replace(others);
+  }
+
+  /** Adds to what is {@link #required}, and clears nobody. */
+  void require(Reach reach) {
+    Reach all = record.handedOver().and(reach);
+    if (!all.equals(record.handedOver())) {
+      save(record.with(all));
+    }
   }
 
   /** What a log must cover, if no serving copy vouches for it. */

@@ -189,16 +189,25 @@ public abstract sealed class Replicator permits Primary, Replica {
   }
 
   /**
-   * The machine with this key, which the directory no longer lists, has said that it stopped.
+   * The machine with this key, which the directory no longer lists, has said that it stopped. Unless
+   * the key left with its peer, it may have been stolen: it can then warn that a disk is old, but
+   * not vouch that one is current.
    *
    * @param itsReach null if it can't say, for which only a copy that is serving can make up
    */
   public final void departed(String key, @Nullable Reach itsReach) {
-    Reach reach = vouchedReach() instanceof Reach known ? known : itsReach;
-    if (reach != null) {
-      holders
-          .formersThatMayDepart(key)
-          .forEach(former -> guard(() -> vacated(new Vacated(former, List.of(), reach))));
+    Reach vouched = vouchedReach();
+    Reach reach = vouched == null ? itsReach : vouched;
+    if (reach == null) {
+      return;
+    }
+    boolean isEnough = vouched != null || host.assignment().moves().removedKeys().contains(key);
+    for (Machine former : holders.formersThatMayDepart(key)) {
+      if (isEnough) {
+        guard(() -> vacated(new Vacated(former, List.of(), reach)));
+      } else {
+        guard(() -> holders.require(reach));
+      }
     }
   }
 
@@ -382,10 +391,7 @@ public abstract sealed class Replicator permits Primary, Replica {
 
   /** Once the logs match: ends the reconciliation if they lack what a former copy knew. */
   final boolean leaveIfBehindFormer(Reconciliation current) {
-    List<Reach.Mark> lacking =
-        holders.required().marks().stream()
-            .filter(mark -> !epochs.covers(mark, current.partnersLog.ends()))
-            .toList();
+    List<Reach.Mark> lacking = lackingMarks(current);
     boolean isBehind = !lacking.isEmpty() && needsFormersWord(current);
     if (isBehind) {
       leave(
@@ -395,6 +401,12 @@ public abstract sealed class Replicator permits Primary, Replica {
               .formatted(lacking.getFirst().place().version(), store.lastVersion()));
     }
     return isBehind;
+  }
+
+  private List<Reach.Mark> lackingMarks(Reconciliation current) {
+    return holders.required().marks().stream()
+        .filter(mark -> !epochs.covers(mark, current.partnersLog.ends()))
+        .toList();
   }
 
   final boolean hasStopped() {
@@ -648,7 +660,7 @@ public abstract sealed class Replicator permits Primary, Replica {
           : whyApart;
     }
     if (awaitsFormer(reconciliation)) {
-      return "this disk may be old, so queries and " + waitForFormer();
+      return "this disk may be old, so queries and " + waitForFormer() + warning(reconciliation);
     }
     if (reconciliation.phase == Phase.MATCHING) {
       return reconciliation.describe();
@@ -657,6 +669,15 @@ public abstract sealed class Replicator permits Primary, Replica {
       return waitForFormer();
     }
     return reconciliation.isPaired() ? "" : reconciliation.describe();
+  }
+
+  private String warning(Reconciliation current) {
+    List<Reach.Mark> lacking = lackingMarks(current);
+    return lacking.isEmpty()
+        ? ". A key that was replaced is not believed in this"
+        : (". But a former one says that a copy had reached version %d, and these two lack that"
+                + " write. Keep its folder, and see the runbook")
+            .formatted(lacking.getFirst().place().version());
   }
 
   private String waitForFormer() {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Moves;
@@ -78,7 +79,7 @@ public record Register(
    *     since it came, or {@link Placement#NOBODY}
    * @param formerPrimary the key of the primary that was in force before the present one, or {@link
    *     Placement#NOBODY} if that is not known
-   * @param newcomerLeftAtMillis if the newcomer has held the peer before and was signed off, the
+   * @param newcomerLeftAtMillis if the newcomer has held the peer before, the
    *     placement that took the peer from it; otherwise 0. It may never have heard of that.
    * @param neverHeld the keys that the placement lists as former copies, though no placement that
    *     named them was in force
@@ -154,7 +155,36 @@ public record Register(
     return placement(peer)
         .moves()
         .without(move.neverHeld)
-        .withReturn(move.newcomer, move.newcomerLeftAtMillis);
+        .withReturn(move.newcomer, move.newcomerLeftAtMillis)
+        .withRemoved(
+            removals.stream()
+                .filter(removal -> removal.last().peer().equals(peer))
+                .flatMap(removal -> removal.keys().stream())
+                .filter(key -> !listsKey(key))
+                .toList());
+  }
+
+  /**
+   * Forgets the removal of a peer that has come back, if one of its two keys is out for any other
+   * reason than that removal. See {@link Moves#removedKeys}.
+   *
+   * @param before the directory that this one follows
+   */
+  public Register withoutOutdatedRemovals(Register before) {
+    List<Removal> current =
+        removals.stream().filter(removal -> !isOutdated(removal, before)).toList();
+    return new Register(
+        serial, nextNode, nextPeer, nodes, peers, placements, moves, dismissals, current);
+  }
+
+  private boolean isOutdated(Removal removal, Register before) {
+    String name = removal.last().peer();
+    Predicate<String> leftWithIt =
+        before.peer(name).isPresent()
+            ? key -> !before.listsKey(key)
+            : key -> before.dismissal(key).filter(out -> out.keptPeer().equals(name)).isPresent();
+    return peer(name).isPresent()
+        && !removal.keys().stream().allMatch(leftWithIt.or(this::listsKey));
   }
 
   public Register withMove(String peer, Move move) {

@@ -4,8 +4,9 @@ import java.util.List;
 import java.util.StringJoiner;
 
 /**
- * What the authority must remember of a peer that it has removed. Nodes make no use of it. It is in
- * the directory because an authority's folder that is restored gets that back from a node.
+ * What the authority must remember of a peer that it has removed. It is in
+ * the directory because an authority's folder that is restored gets that back from a node. Nodes
+ * learn from it which keys left only because their peer did.
  *
  * @param neverHeld see {@link Register.Move#neverHeld}
  */
@@ -16,6 +17,10 @@ public record Removal(Placement last, List<String> neverHeld) {
 
   public Removal {
     neverHeld = List.copyOf(neverHeld);
+  }
+
+  List<String> keys() {
+    return List.of(last.primary().key(), last.replica().key());
   }
 
   static Removal parse(String[] words) {

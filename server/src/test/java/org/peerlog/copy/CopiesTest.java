@@ -432,7 +432,7 @@ class CopiesTest {
     rack.cutOff.add(1);
     rack.stop(0);
     var back = new Peer(ACME.id() + 1, ACME.name(), 0, 2);
-    rack.move(back, 1, /* isOff= */ false);
+    rack.readmit(back, 1);
     rack.start(0, isDiskOld ? old : folder.resolve("n0"));
     rack.start(2, folder.resolve("n2"));
     assertWaits(rack.copy(0, back), "--former-is-off");

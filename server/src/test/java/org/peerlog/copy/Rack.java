@@ -143,6 +143,14 @@ final class Rack implements AutoCloseable {
     publish(List.of(peer), Map.of(peer.id(), new Moves(now, isOff ? now : 0, List.of(former))));
   }
 
+  /** A removed peer comes back, without a node that was removed with it. */
+  void readmit(Peer peer, int removedNode) {
+    long now = directory.serial() + 1;
+    var former = new FormerCopy("key" + removedNode, "", now, /* isOff= */ false);
+    var moves = new Moves(now, 0, List.of(former)).withRemoved(List.of(former.key()));
+    publish(List.of(peer), Map.of(peer.id(), moves));
+  }
+
   private void publish(List<Peer> peers, Map<Integer, Moves> formers) {
     directory = new Directory(directory.serial() + 1, List.of(), peers, KEYS, formers);
     running.keySet().stream().filter(node -> !cutOff.contains(node)).forEach(this::reconnect);

@@ -505,20 +505,45 @@ class JoiningTest {
     assertThat(formerKeys()).containsExactly(key("b1"));
   }
 
-  @Test
-  void theDirectorySaysWhenANodeThatComesBackWasLeftAndSignedOff() {
+  /** One that was not signed off may have been dismissed, which changes no record. */
+  @ParameterizedTest(name = "it was signed off: {0}")
+  @ValueSource(booleans = {false, true})
+  void theDirectorySaysWhenANodeThatComesBackWasLeft(boolean isOff) {
     JoinRequest b1 = request("b1", "b1", "acme");
     admit(false, b1);
     Placement away =
         new OwnerFolder(folder.resolve("acme"))
             .place(
-                "acme", member("a1").lastRequest(), b1, new OwnerChoices(false, true, List.of()));
+                "acme", member("a1").lastRequest(), b1, new OwnerChoices(false, isOff, List.of()));
     admin.place(away, false);
     for (int i = 0; i < 2; i++) {
       place("acme", "a1", "a2");
       assertThat(admin.directory().register().movesOf("acme").returned())
           .isEqualTo(Map.of(key("a2"), away.signedAtMillis()));
     }
+  }
+
+  @Test
+  void onlyAKeyThatLeftWithItsPeerIsBelievedWhenThatComesBack() {
+    admin.removePeer("acme");
+    admit(false, member("a1").lastRequest(), request("b1", "b1", "acme"));
+    place("acme", "a1", "b1");
+    assertThat(admin.directory().register().movesOf("acme").removedKeys())
+        .containsExactly(key("a2"));
+  }
+
+  @ParameterizedTest(name = "after the peer has come back: {0}")
+  @ValueSource(booleans = {false, true})
+  void andNotOneThatWasReplacedSince(boolean isBack) {
+    admin.removePeer("acme");
+    admit(false, member("a1").lastRequest(), member("a2").lastRequest());
+    if (isBack) {
+      place("acme", "a1", "a2");
+    }
+    List<JoinRequest> other = List.of(request("b1", "a2", "acme"));
+    List<Placement> placed = List.of(sign("acme", "a1", "b1"));
+    admin.admit(other, placed, Set.of(Allowance.NEW_KEY), Duration.ofDays(1));
+    assertThat(admin.directory().register().movesOf("acme").removedKeys()).isEmpty();
   }
 
   /** The node may have been off since its first term, and so have seen no other primary. */
@@ -598,12 +623,18 @@ class JoiningTest {
         owner.place("acme", b2, a2, new OwnerChoices(false, false, false, true, seen)), false);
   }
 
-  @Test
-  void anOwnerDoesNotSignAwayTheOnlyCopyThatIsSeenToBeComplete() throws IOException {
+  /** The copy can't be filled under a further placement while its partner is down. */
+  @ParameterizedTest(name = "after one more placement: {0}")
+  @ValueSource(booleans = {false, true})
+  void anOwnerDoesNotSignAwayTheOnlyCopyThatIsSeenToBeComplete(boolean signsTwice)
+      throws IOException {
     JoinRequest b1 = request("b1", "b1", "acme");
     JoinRequest a2 = member("a2").lastRequest();
     var owner = new OwnerFolder(folder.resolve("acme"));
     var seen = List.of(new History.CompleteCopy(key("a1"), owner.placement().signedAtMillis()));
+    if (signsTwice) {
+      place("acme", "a1", "a2");
+    }
     assertRefused(
         () -> owner.place("acme", b1, a2, new OwnerChoices(false, false, seen)),
         "--survivor-is-complete");

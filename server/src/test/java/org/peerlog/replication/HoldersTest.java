@@ -136,19 +136,50 @@ class HoldersTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void unlessItSaysHowFarItHadComeAndTheSurvivorHasThat(boolean isDiskOld) {
+  void unlessItLeftWithItsPeerAndTheSurvivorHasWhatItHad(boolean isDiskOld) {
     Image old = primary.disk();
     pair.save("second");
     replica.stop();
     Reach reach = Handover.atDismissal(replica.record, replica.store(), true);
     pair.restart(primary, isDiskOld ? old : primary.disk());
     primary.inFlight.clear();
-    replaceTheReplica(new Moves(4, 0, List.of(left("key2", 2), left("key1", 4))));
+    var moves = new Moves(4, 0, List.of(left("key2", 2), left("key1", 4)));
+    replaceTheReplica(moves.withRemoved(List.of("key1")));
     primary.event(copy -> copy.departed("key1", reach));
     primary.flush();
     pair.settle();
     assertThat(primary.status().serving()).isEqualTo(!isDiskOld);
     assertThat(replica.status().serving()).isEqualTo(!isDiskOld);
+  }
+
+  /** The key may have been replaced because it was stolen. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReplacedKeyCannotVouchForAnOldDisk(boolean claimsNoWrite) {
+    Image old = primary.disk();
+    Reach lie = claimsNoWrite ? Reach.NONE : Reach.of(Position.endOf(primary.store()));
+    pair.save("second");
+    pair.restart(primary, old);
+    primary.inFlight.clear();
+    replaceTheReplica(new Moves(4, 0, List.of(left("key2", 2), left("key1", 4))));
+    primary.event(copy -> copy.departed("key1", lie));
+    primary.flush();
+    pair.settle();
+    assertThat(primary.status().serving()).isFalse();
+    assertThat(replica.status().serving()).isFalse();
+  }
+
+  @Test
+  void butItsWarningOfAnOldDiskIsPassedOn() {
+    Image old = primary.disk();
+    pair.save("second");
+    Reach reach = Reach.of(Position.endOf(primary.store()));
+    pair.restart(primary, old);
+    primary.inFlight.clear();
+    replaceTheReplica(new Moves(4, 0, List.of(left("key2", 2), left("key1", 4))));
+    primary.event(copy -> copy.departed("key1", reach));
+    primary.flush();
+    assertThat(primary.status().reason()).contains("a copy had reached version 2");
   }
 
   /** Node 2 held the replica from placement 4 to 5, and the old folder has never heard of that. */
@@ -323,6 +354,28 @@ class HoldersTest {
     var moves = new Moves(6, 6, List.of()).withReturn("key0", 4);
     primary.assignment = new Assignment(6, 0, 1, "key1", moves, _ -> 0);
     replica.assignment = new Assignment(6, 1, 0, "key0", moves, _ -> 1);
+    pair.restartBoth(old, isEmptied ? Image.EMPTY : replica.disk());
+    pair.settle();
+    if (isEmptied) {
+      assertThat(primary.status().reason()).contains("left over from before the peer was moved");
+      assertThat(replica.status().serving()).isFalse();
+    } else {
+      assertThat(Pair.latest(primary)).containsExactly("first", "second");
+    }
+  }
+
+  /** Node 5 held the peer in its place, from placement 4 to 6. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneThatComesBackWithANewKey(boolean isEmptied) {
+    Image old = primary.disk();
+    CopyRecord unaware = primary.record;
+    pair.save("second");
+    primary.record = unaware;
+    primary.key = "key6";
+    var moves = new Moves(6, 6, List.of(left("key0", 4), left("key5", 6)));
+    primary.assignment = new Assignment(6, 0, 1, "key1", moves, _ -> 0);
+    replica.assignment = new Assignment(6, 1, 0, "key6", moves, _ -> 1);
     pair.restartBoth(old, isEmptied ? Image.EMPTY : replica.disk());
     pair.settle();
     if (isEmptied) {

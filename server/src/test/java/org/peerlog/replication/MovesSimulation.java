@@ -135,6 +135,7 @@ final class MovesSimulation {
   /** A disk has gone back, or a copy was signed off, and no two copies have been in step since. */
   private boolean restsOnOneDisk;
 
+  private boolean areKeysStolen;
   private int writes;
   private int acknowledgedAfterAMove;
 
@@ -158,6 +159,24 @@ final class MovesSimulation {
       hosts.add(new Host(node, first.keys.get(node), first));
     }
     hosts.forEach(this::follow);
+  }
+
+  /**
+   * Replaced machines are not believed, and some say that they never held a write. Without this
+   * they are honest, and stand in for nodes that were removed with their peer.
+   */
+  MovesSimulation withStolenKeys() {
+    areKeysStolen = true;
+    return this;
+  }
+
+  private Moves movesOf(Edition edition) {
+    List<String> out =
+        IntStream.range(0, keys)
+            .mapToObj(MovesSimulation::key)
+            .filter(key -> !edition.keys.contains(key))
+            .toList();
+    return areKeysStolen ? edition.moves : edition.moves.withRemoved(out);
   }
 
   /** Returns how many writes were acknowledged after a move; throws if a promise is broken. */
@@ -428,7 +447,7 @@ final class MovesSimulation {
             host.node,
             partner,
             edition.keys.get(partner),
-            edition.moves,
+            movesOf(edition),
             key -> edition.keys.contains(key) ? edition.keys.indexOf(key) : host.node);
     if (!copy.isUp()) {
       copy.role = role;
@@ -454,7 +473,7 @@ final class MovesSimulation {
       follow(host);
     }
     if (!host.edition.lists(host) && !host.isCutOff) {
-      Reach reach = farewellOf(host);
+      Reach reach = areKeysStolen && random.nextBoolean() ? Reach.NONE : farewellOf(host);
       hosts.stream()
           .filter(
               other ->
@@ -621,7 +640,7 @@ final class MovesSimulation {
   /**
    * No copy is serving, and nobody can say which writes were acknowledged: a former copy has
    * restarted with a write that the survivor lacks, and no replica saw that epoch end before it; or
-   * a replaced machine has lost its disk.
+   * a replaced machine has lost its disk, or is not believed.
    */
   private boolean cannotRuleOutAnOldDisk(Edition last) {
     String reason = holders(last).getFirst().copy.status().reason();
@@ -635,7 +654,7 @@ final class MovesSimulation {
                 .anyMatch(
                     host ->
                         !last.lists(host)
-                            && hasLostItsDisk(host)
+                            && (areKeysStolen || hasLostItsDisk(host))
                             && reason.contains(host.copy.key)));
   }
 

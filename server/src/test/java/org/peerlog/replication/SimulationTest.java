@@ -86,6 +86,16 @@ class SimulationTest {
         .isGreaterThan(1000);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "OLD_DISKS"})
+  void norIfAReplacedKeyLies(Trouble trouble) {
+    assertThat(
+            runEach(
+                1000, seed -> new MovesSimulation(seed, Owner.ASKS, trouble).withStolenKeys().run()))
+        .as("writes acknowledged after a move")
+        .isGreaterThan(1000);
+  }
+
   /** Each of these once had a copy answer from the past. */
   @ParameterizedTest
   @ValueSource(longs = {12717, 1036076, 1048442, 1050280, 3020081, 3061255})

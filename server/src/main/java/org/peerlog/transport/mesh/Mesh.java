@@ -105,6 +105,8 @@ public final class Mesh implements Jobs, AutoCloseable {
           predialler.beginRound();
         });
     housekeeper.scheduleWithFixedDelay(Failures.guarded(this::refreshFolder), 1, 1, SECONDS);
+    var removed = new RemovedNodes(folder, handshaker);
+    housekeeper.scheduleWithFixedDelay(Failures.guarded(removed::dial), 1, 2, SECONDS);
     housekeeper.scheduleWithFixedDelay(Failures.guarded(this::reviewLinks), 10, 10, MINUTES);
     housekeeper.scheduleWithFixedDelay(Failures.guarded(this::warnOfExpiry), 0, 1, DAYS);
     flushers.forEach(Flusher::start);

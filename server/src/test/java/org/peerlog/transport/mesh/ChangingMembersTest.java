@@ -101,6 +101,27 @@ class ChangingMembersTest {
   }
 
   @Test
+  void aNewNodeOfAPeerThatHasComeBackCallsTheOneThatWasRemovedWithIt() {
+    String removedKey = nodes.get(2).folder.get().keyOf(2);
+    admin.removePeer("p1");
+    admin.removePeer("p2");
+    Path home = folder.resolve("newcomer");
+    var member = new MemberFolder(home);
+    member.request(Claims.of("newcomer", List.of("p2")), freeEndpoint(), false);
+    var placements = List.of(sign("p2", requestOf(0), member.lastRequest()));
+    admin.admit(List.of(member.lastRequest()), placements, Set.of(), Duration.ofDays(1));
+    member.install(
+        List.of(admin.certificateFile(), admin.directoryFile(), admin.issuedFile("newcomer")));
+    var departed = new CopyOnWriteArrayList<String>();
+    NodeFolder newcomer = cluster.start(home).folder;
+    newcomer.onDeparture((key, _) -> departed.add(key));
+    newcomer.setHandovers(_ -> true);
+
+    TestMesh.await("its word that it stopped", () -> departed.contains(removedKey));
+    assertThat(nodes.get(2).folder.get().serial()).as("an outsider is told nothing").isOne();
+  }
+
+  @Test
   void aNodeThatIsDismissedBeforeItHasInstalledItsNewKeyServesAgainAfterwards() throws Exception {
     var member = new MemberFolder(cluster.home(1));
     JoinRequest same = member.standing().orElseThrow();
