@@ -31,6 +31,10 @@ Refusing every token after each such loss is safe, and the owner can choose that
 The former primary has a write that the survivor lacks, and no replica saw that epoch end ([B175](bugs/B175-unconfirmed-write-stops-a-moved-peer.md)). Both disks are then as they would be if the write had been acknowledged, a power cut had taken the primary's note of that, and the survivor's disk had gone back.
 Going on without the write could lose it. Taking it from the former primary would let a host that the owner has left write to the peer. So the owner chooses, by placing the peer back or signing that copy off.
 
+## A replacement beside a restart waits for the owner (P38)
+
+A survivor that has restarted can't know that its disk is current, and the replaced machine's key may have been stolen. [B212](bugs/B212-replacement-beside-a-restart-waits.md) has the argument.
+
 ## Two old disks can't be told from current ones (P1)
 
 All that the two copies know is on their disks. If both go back to the same moment, they are in a state that was once correct, and nothing

@@ -9,12 +9,12 @@ A tester of the fix for [B154](B154-move-beside-an-old-disk.md) found this regre
 A returning peer has a new number, so neither copy is serving. A removed node can only say that it has stopped, and not how far it had come, so `Replicator.departed` ignores it. From the code, `rules install --afresh` on two new nodes should wait in the same way; that was not run.
 
 ## Fix
-A dismissed node now hands over what any former copy does. Its hello is followed by a `Farewell`, with the `Reach` of each peer that it held. A restarted pair serves once its log covers that, so B154's check of the survivor's disk still holds. The same goes for a machine that was replaced.
+A dismissed node now hands over what any former copy does. Its hello is followed by a `Farewell`, with the `Reach` of each peer that it held. A restarted pair serves once its log covers that, so B154's check of the survivor's disk still holds. At first the same went for a machine that was replaced, which was [B211](B211-replaced-key-vouches-for-an-old-disk.md).
 
 The node reads its stores for this, and changes no record, since it may only be waiting for its new key. If it has lost the store of a peer that has had writes, or has not finished reading, it says that it can't tell. Its word then counts only beside a serving copy, as before.
 
 ## Test
-`HoldersTest.unlessItSaysHowFarItHadComeAndTheSurvivorHasThat` fails without the fix. `CopiesTest.aRemovedPeerComesBackOnTheWordOfADismissedNodeIfItHasWhatThatNodeHad` does the same on real stores, with a current disk and an old one.
+`HoldersTest.unlessItLeftWithItsPeerAndTheSurvivorHasWhatItHad` fails without the fix. `CopiesTest.aRemovedPeerComesBackOnTheWordOfADismissedNodeIfItHasWhatThatNodeHad` does the same on real stores, with a current disk and an old one.
 In `MovesSimulation` replaced machines now hand over too. `operator/returning_peer_never_serves.py` is the tester's case.
 
 ## Cost
@@ -29,3 +29,8 @@ Three things went wrong, each at least twice:
 - The primary's machine was replaced, and the replica's `data/` went back to before a revocation. The revoked token wrote. Before this fix it got 503.
 - A removed key said falsely that it had never held a write, and an old disk was served without an acknowledged write. Before this fix the copies went on waiting.
 - A peer that came back on two new nodes could not begin afresh in 60 s, though its dismissed node ran.
+
+## A remainder: two new nodes
+A dismissed node gets no new directory, so it never dialled the two new nodes. Now a node whose copy waits for one that was removed with its peer dials it, every two seconds, at the address in the placement (`RemovedNodes`). The handshake takes the farewell, and makes no link.
+`ChangingMembersTest.aNewNodeOfAPeerThatHasComeBackCallsTheOneThatWasRemovedWithIt` fails without that, and `operator/peer_cannot_begin_on_two_new_nodes.py` is the tester's case.
+A placement has only the port for clients, so the dial goes to the next port, which is the one that `member request` asks for. If that is closed, the owner must still sign `--former-is-off`.

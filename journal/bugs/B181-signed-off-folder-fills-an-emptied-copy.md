@@ -15,7 +15,7 @@ The authority says in the directory when a newcomer was left, if it has held the
 A first attempt also marked a copy that had lost its record, which `MovesSimulation` showed to stop a healthy peer, at seed 91000583. So a folder whose record is lost, or has no note of a meeting, is still believed.
 
 ## Test
-`HoldersTest.aFolderThatWasOffWhenItLeftDoesNotFillAnEmptiedPartner` fails without the fix. `JoiningTest.theDirectorySaysWhenANodeThatComesBackWasLeftAndSignedOff` checks the authority's side. The tester's run on real nodes was not repeated.
+`HoldersTest.aFolderThatWasOffWhenItLeftDoesNotFillAnEmptiedPartner` fails without the fix. `JoiningTest.theDirectorySaysWhenANodeThatComesBackWasLeft` checks the authority's side. The tester's run on real nodes was not repeated.
 
 ## Cost
 **Disk and wire:** a peer's line in the directory may have one more word.
@@ -23,3 +23,10 @@ A first attempt also marked a copy that had lost its record, which `MovesSimulat
 ## Attempts to break it
 A tester ran the case on real nodes twice, with a machine that was off and signed off. The peer was in `conflict`, and served nothing.
 With a machine that had been replaced while it ran, and so was dismissed and never signed off, the fix failed twice. Its folder answered `complete` without an acknowledged write, and that version was given out again.
+
+## A remainder: a machine that was dismissed
+The authority counted only nodes that were signed off, but a dismissal changes no record either. It now says when any returning node was left. A machine that returns with a new key is not known to the authority, so the copy itself looks for a former copy that it never met, and that left after its own old key (`Holders.hadAStandIn`).
+`JoiningTest.theDirectorySaysWhenANodeThatComesBackWasLeft` and `HoldersTest.norDoesOneThatComesBackWithANewKey` fail without that. `operator/dismissed_folder_fills_an_emptied_copy.py` is the tester's case.
+
+The cost is that a folder which was off and never signed off, and so lacks no write, also counts as left over. Beside an emptied partner it waits for an operator.
+From the code, a folder is still believed if the placement in force no longer lists it, as after a change of owner or sixteen further moves.

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """A token is revoked, and the primary's whole folder goes back to before that while the replica is moved to another node.
-Then the same with the replica's machine replaced, so that the former one is dismissed and has no link. The control turns back data/ alone."""
+Then the same with the replica's machine replaced, so that the former one is dismissed and has no link. Its key
+can't vouch for the primary's disk (B212), so the owner then signs it off. The control turns back data/ alone."""
 import shutil
 import signal
 import sys
@@ -26,8 +27,12 @@ def run(part, replaces):
         w.cli("member", "install", w.dir("n2"), w.auth / "directory.txt", w.auth / "ca.pem", w.auth / "issued" / ("n1.pem" if replaces else "n2.pem"))
         w.install("n0"); w.start("n0", "n2")
         seen = set()
+        if replaces:
+            eventually(lambda: seen.add(w.query("n0", token=made["token"])[0]) or seen & {401, "complete"}, 45)
+            w.stop("n1"); w.cli("authority", "place", w.auth, w.sign("n0", "n2", "--former-is-off")); w.install("n0"); w.install("n2")
         eventually(lambda: seen.add(w.query("n0", token=made["token"])[0]) or seen & {401, "complete"}, 45)
         version = eventually(lambda: w.write("n0", "b"), 20)
+        seen.add(w.query("n0", token=made["token"])[0])
         print(f"part={part!r} replaces={replaces}: the revoked token got {seen}; a write got version {version}; {w.status('n0')}")
         if "complete" in seen: return "the revoked token works again"
         if 401 not in seen or not version: return "all nodes run, and the peer does not serve"
