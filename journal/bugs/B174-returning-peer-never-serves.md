@@ -33,4 +33,5 @@ Three things went wrong, each at least twice:
 ## A remainder: two new nodes
 A dismissed node gets no new directory, so it never dialled the two new nodes. Now a node whose copy waits for one that was removed with its peer dials it, every two seconds, at the address in the placement (`RemovedNodes`). The handshake takes the farewell, and makes no link.
 `ChangingMembersTest.aNewNodeOfAPeerThatHasComeBackCallsTheOneThatWasRemovedWithIt` fails without that, and `operator/peer_cannot_begin_on_two_new_nodes.py` is the tester's case.
+A copy also forgot, at each meeting, which former copies had answered, and then took no farewell. It now remembers them while the placement lasts (`HoldersTest.aFormerCopyThatHasAnsweredStaysAccountedForAfterTheNextMeeting`).
 A placement has only the port for clients, so the dial goes to the next port, which is the one that `member request` asks for. If that is closed, the owner must still sign `--former-is-off`.

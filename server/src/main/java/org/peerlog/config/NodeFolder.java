@@ -56,6 +56,7 @@ public final class NodeFolder implements Supplier<Directory> {
   private volatile Credentials credentials;
   private volatile Function<String, byte[]> farewell = _ -> new byte[0];
   private volatile IntPredicate handovers = _ -> false;
+  private volatile Predicate<String> awaitedKeys = _ -> false;
 
   /** What this node acts on: the signed directory, less the peers that it has been relieved of. */
   private volatile Directory inUse;
@@ -242,6 +243,16 @@ public final class NodeFolder implements Supplier<Directory> {
   /** The source must not block. */
   public void setHandovers(IntPredicate source) {
     handovers = source;
+  }
+
+  /** Whether a copy here has noted that the machine with this key may be serving its peer. */
+  public boolean awaitsWordOf(String key) {
+    return awaitedKeys.test(key);
+  }
+
+  /** The source must not block. */
+  public void setAwaitedKeys(Predicate<String> source) {
+    awaitedKeys = source;
   }
 
   /** For a renewed certificate, or a new key of this node's or the authority's. */

@@ -311,6 +311,15 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
     return false;
   }
 
+  /** Whether a copy here takes the machine with this key to be running. From any thread. */
+  public boolean awaitsWordOf(String machinesKey) {
+    return all().stream()
+        .anyMatch(
+            copy ->
+                resources.records().get(copy.peer()) instanceof CopyRecord record
+                    && record.others().stream().anyMatch(other -> other.key().equals(machinesKey)));
+  }
+
   private void answerHandover(int asker, Text name, byte[] frame) {
     Directory now = directory;
     Peer peer = now.peer(name);

@@ -198,6 +198,7 @@ public final class Node implements AutoCloseable {
     folder.onDeparture(farewells::read);
     folder.setFarewell(farewells::write);
     folder.setHandovers(other -> copies.hasHandoverWith(other, folder.get()));
+    folder.setAwaitedKeys(copies::awaitsWordOf);
     disclosures.begin(
         folder.get().peers().stream().filter(peer -> peer.livesOn(id)).map(Peer::name).toList());
     mesh.start();

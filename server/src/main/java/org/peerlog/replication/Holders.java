@@ -1,7 +1,9 @@
 package org.peerlog.replication;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,9 @@ final class Holders {
 
   /** Those that have confirmed in this round. They name each other, and must not come back. */
   private final List<Machine> stopped = new ArrayList<>();
+
+  /** The keys of the placement's former copies that have confirmed, in any round. */
+  private final Set<String> heardFrom = new HashSet<>();
 
   Holders(ReplicatorHost host, Store store) {
     this.host = host;
@@ -247,6 +252,9 @@ final class Holders {
     }
     require(reach);
     stopped.add(machine);
+    if (moves().formerCopies().stream().anyMatch(former -> former.key().equals(machine.key()))) {
+      heardFrom.add(machine.key());
+    }
     var others = new ArrayList<>(record.others());
     include(others, itsOthers.stream().filter(Predicate.not(this::hasStopped)).toList());
     others.removeIf(machine::isSameAs);
@@ -287,8 +295,8 @@ final class Holders {
         .filter(former -> isUnsettled(former) && !former.isOff())
         .allMatch(
             former ->
-                Stream.concat(others.stream(), stopped.stream())
-                    .anyMatch(other -> other.key().equals(former.key())));
+                heardFrom.contains(former.key())
+                    || others.stream().anyMatch(other -> other.key().equals(former.key())));
   }
 
   /** A node can hold the peer more than once, so its key alone does not say. */

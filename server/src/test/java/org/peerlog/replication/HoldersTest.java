@@ -59,6 +59,21 @@ class HoldersTest {
   }
 
   @Test
+  void aFormerCopyThatHasAnsweredStaysAccountedForAfterTheNextMeeting() {
+    rememberOnlyAtThePrimary(new Machine(3, "key3", "key3"));
+    var asked = new ArrayList<Long>();
+    primary.toFormer = (_, ask) -> asked.add(ReplicationFrame.decode(ask).reconciliation());
+    replaceTheReplica(new Moves(6, 0, List.of(left("key3", 5), left("key1", 6))));
+    answer(primary, asked, new Machine(3, "key3", "key3"));
+    primary.event(Replicator::lost);
+    primary.event(Replicator::restored);
+    primary.flush();
+    pair.settle();
+    primary.event(copy -> copy.departed("key1", null));
+    assertThat(takesAWrite()).isTrue();
+  }
+
+  @Test
   void machinesThatEachNameAnotherAsTheyStopDoNotPileUp() {
     rememberOnlyAtThePrimary(new Machine(3, "key3", "key3"));
     var asked = new ArrayList<Long>();

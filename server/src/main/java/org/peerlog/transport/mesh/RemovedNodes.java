@@ -1,7 +1,6 @@
 package org.peerlog.transport.mesh;
 
 import java.net.URI;
-import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.peerlog.config.NodeFolder;
@@ -34,18 +33,16 @@ final class RemovedNodes {
 
   void dial() {
     Directory now = folder.get();
-    var urls = new HashSet<String>();
     for (Peer peer : now.peers()) {
       if (peer.livesOn(folder.id())) {
-        now.formerCopies(peer).stream()
-            .filter(copy -> !copy.isOff() && now.moves(peer).removedKeys().contains(copy.key()))
-            .map(FormerCopy::url)
-            .forEach(urls::add);
+        for (FormerCopy copy : now.formerCopies(peer)) {
+          if (now.moves(peer).removedKeys().contains(copy.key())
+              && folder.awaitsWordOf(copy.key())
+              && underWay.add(copy.url())) {
+            dial(copy.url());
+          }
+        }
       }
-    }
-    // A copy notes a machine that has no number under this node's own.
-    if (!urls.isEmpty() && folder.hasHandoverWith(folder.id())) {
-      urls.stream().filter(underWay::add).forEach(this::dial);
     }
   }
 

@@ -115,7 +115,7 @@ class ChangingMembersTest {
     var departed = new CopyOnWriteArrayList<String>();
     NodeFolder newcomer = cluster.start(home).folder;
     newcomer.onDeparture((key, _) -> departed.add(key));
-    newcomer.setHandovers(_ -> true);
+    newcomer.setAwaitedKeys(removedKey::equals);
 
     TestMesh.await("its word that it stopped", () -> departed.contains(removedKey));
     assertThat(nodes.get(2).folder.get().serial()).as("an outsider is told nothing").isOne();
