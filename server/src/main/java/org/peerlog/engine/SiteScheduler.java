@@ -173,20 +173,33 @@ final class SiteScheduler {
   private void trackIfLong(SiteSlot slot, long now) {
     if (!slot.isQueued || !slot.isLarge()) {
       longSites.remove(slot);
-    } else if (longSites.add(slot, now) && now - slot.askedAt < Load.TRIAL_MILLIS) {
-      timers
-          .newTimer(() -> warnIfTooMany(slot))
-          .runNoLaterThan(Math.max(now, slot.askedAt + Load.JUDGED_MILLIS));
+    } else if (longSites.add(slot, now)) {
+      judgeAtEndOfTrial(slot, now);
+    }
+  }
+
+  private void judgeAtEndOfTrial(SiteSlot slot, long now) {
+    if (now - slot.askedAt < Load.TRIAL_MILLIS) {
+      if (slot.trial == null) {
+        slot.trial = timers.newTimer(() -> warnIfTooMany(slot));
+      }
+      slot.trial.runNoLaterThan(Math.max(now, slot.askedAt + Load.JUDGED_MILLIS));
     }
   }
 
   private void warnIfTooMany(SiteSlot slot) {
-    if (!slot.hasWarned && !longSites.hasPlaceFor(slot, host.nowMillis())) {
+    long now = host.nowMillis();
+    boolean hasPlace =
+        isHeavy(slot) ? longSites.hasPlaceForHeavy(slot, now) : longSites.hasPlaceFor(slot, now);
+    if (!hasPlace && !slot.hasWarned) {
       warn(slot, Cause.OVER_SHARE, Load.TRIAL_MILLIS);
     }
   }
 
   void closed(SiteSlot slot) {
+    if (slot.trial != null) {
+      slot.trial.cancel();
+    }
     longSites.remove(slot);
     runQueue.closed(slot, host.nowMillis());
   }
@@ -207,6 +220,8 @@ final class SiteScheduler {
     if (now - slot.askedAt < turnedAwayFor && runQueue.waitFor(slot, now) > mayTolerate) {
       runQueue.putOff(slot, now);
       warn(slot, runQueue.isHeavy(slot, now) ? Cause.OVER_SHARE : Cause.BACKLOG, turnedAwayFor);
+    } else if (!longSites.isEmpty()) {
+      judgeAtEndOfTrial(slot, now);
     }
   }
 
