@@ -189,9 +189,9 @@ public abstract sealed class Replicator permits Primary, Replica {
   }
 
   /**
-   * The machine with this key, which the directory no longer lists, has said that it stopped. Unless
-   * the key left with its peer, it may have been stolen: it can then warn that a disk is old, but
-   * not vouch that one is current.
+   * The machine with this key, which the directory no longer lists, has said that it stopped.
+   * Unless the key left with its peer, it may have been stolen: it can then warn that a disk is
+   * old, but not vouch that one is current.
    *
    * @param itsReach null if it can't say, for which only a copy that is serving can make up
    */

@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.StringJoiner;
 
 /**
- * What the authority must remember of a peer that it has removed. It is in
- * the directory because an authority's folder that is restored gets that back from a node. Nodes
- * learn from it which keys left only because their peer did.
+ * What the authority must remember of a peer that it has removed. It is in the directory because an
+ * authority's folder that is restored gets that back from a node. Nodes learn from it which keys
+ * left only because their peer did.
  *
  * @param neverHeld see {@link Register.Move#neverHeld}
  */

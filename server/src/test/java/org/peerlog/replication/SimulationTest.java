@@ -91,7 +91,8 @@ class SimulationTest {
   void norIfAReplacedKeyLies(Trouble trouble) {
     assertThat(
             runEach(
-                1000, seed -> new MovesSimulation(seed, Owner.ASKS, trouble).withStolenKeys().run()))
+                1000,
+                seed -> new MovesSimulation(seed, Owner.ASKS, trouble).withStolenKeys().run()))
         .as("writes acknowledged after a move")
         .isGreaterThan(1000);
   }

@@ -46,7 +46,9 @@ final class RemovedNodes {
     }
   }
 
-  /** A placement has only the port for clients. A request always asks for the next one for links. */
+  /**
+   * A placement has only the port for clients. A request always asks for the next one for links.
+   */
   private void dial(String url) {
     URI at;
     try {
@@ -54,7 +56,8 @@ final class RemovedNodes {
     } catch (IllegalArgumentException _) {
       return; // It stays in the set, and is not tried again.
     }
-    handshaker.dial(new Call(url), new NodeAddress(NO_NODE, "", at.getHost(), at.getPort() + 1, url));
+    handshaker.dial(
+        new Call(url), new NodeAddress(NO_NODE, "", at.getHost(), at.getPort() + 1, url));
   }
 
   private final class Call implements Dialler {
