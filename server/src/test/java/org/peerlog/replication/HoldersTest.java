@@ -61,6 +61,7 @@ class HoldersTest {
   @Test
   void aFormerCopyThatHasAnsweredStaysAccountedForAfterTheNextMeeting() {
     rememberOnlyAtThePrimary(new Machine(3, "key3", "key3"));
+    pair.settle();
     var asked = new ArrayList<Long>();
     primary.toFormer = (_, ask) -> asked.add(ReplicationFrame.decode(ask).reconciliation());
     replaceTheReplica(new Moves(6, 0, List.of(left("key3", 5), left("key1", 6))));
