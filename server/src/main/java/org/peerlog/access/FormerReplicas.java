@@ -1,47 +1,100 @@
 package org.peerlog.access;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.FormerCopy;
 import org.peerlog.directory.Moves;
 
 /**
- * The replicas that have left in this primary's term, and may have its latest list of tokens.
+ * The replicas that have left, and may have the latest list of tokens that this node signed.
  *
- * <p>Invariant: a primary that starts takes no token until it has seen the list of each node that
- * has been its replica since its own folder was last known to be current. The time of that is in
- * the folder, so it goes back with it. Only a list that this primary signed is believed.
+ * <p>Invariant: a node that starts neither uses nor hands on its own list until it has seen that of
+ * each node that has been its replica since it was last known to be current. A {@link Mark} says
+ * when that was, and goes back in time with whatever it vouches for. The one in the data folder is
+ * written at once. The one in the node's folder outlives those tokens, so it is written only when
+ * the present partner has them too.
  */
 final class FormerReplicas {
+  /**
+   * No copy that left under this placement, or before it, knows more than this node.
+   *
+   * @param partner the other copy's key at that time, which a placement from a new or restored
+   *     owner's folder does not list once it has left; empty if it is not known
+   */
+  record Mark(long placedAtMillis, String partner) {}
+
+  private final TokenFile inData;
   private final TokenFile inNodeFolder;
+  private final long sinceMillis;
   private final Set<String> answered = ConcurrentHashMap.newKeySet();
-
-  /** No copy that left under this placement, or before it, knows more than this folder. */
-  private volatile long heardAtMillis;
-
-  private boolean isSaved;
+  private final Mark start;
+  private @Nullable Mark ofData;
+  private @Nullable Mark ofNodeFolder;
 
   /**
-   * @param sinceMillis when this primary's term began, or its tokens were dropped
-   * @param inStepAtMillis stands in for the time in a folder that has none, such as one that an
+   * @param sinceMillis no copy that left then, or earlier, can have a later list of this node's
+   * @param inStepAtMillis stands in for the mark in a folder that has none, such as one that an
    *     earlier release wrote
    */
-  FormerReplicas(TokenFile inNodeFolder, long sinceMillis, long inStepAtMillis) throws IOException {
+  FormerReplicas(
+      TokenFile inData,
+      TokenFile inNodeFolder,
+      long sinceMillis,
+      long inStepAtMillis,
+      long placedAtMillis)
+      throws IOException {
+    this.inData = inData;
     this.inNodeFolder = inNodeFolder;
-    long saved = inNodeFolder.readHeard();
-    isSaved = saved >= 0;
-    heardAtMillis = Math.max(sinceMillis, isSaved ? saved : inStepAtMillis);
+    this.sinceMillis = sinceMillis;
+    ofData = inData.readHeard();
+    ofNodeFolder = inNodeFolder.readHeard();
+    start =
+        Stream.concat(Stream.ofNullable(ofData), Stream.ofNullable(ofNodeFolder))
+            .map(mark -> believed(mark, placedAtMillis))
+            .max(Comparator.comparingLong(Mark::placedAtMillis))
+            .orElse(believed(new Mark(inStepAtMillis, ""), placedAtMillis));
+  }
+
+  /** A time that is later than the placement is by a former owner's clock. */
+  private Mark believed(Mark mark, long placedAtMillis) {
+    if (mark.placedAtMillis < sinceMillis) {
+      return new Mark(sinceMillis, "");
+    }
+    return mark.placedAtMillis > placedAtMillis ? new Mark(sinceMillis, mark.partner) : mark;
   }
 
   /** The keys of those that are still to answer. From any thread. */
-  List<String> awaited(Moves moves) {
-    return unheard(moves).stream()
-        .filter(copy -> !copy.isOff() && !moves.areAllOthersOff())
-        .map(FormerCopy::key)
-        .filter(key -> !answered.contains(key))
+  List<String> awaited(Moves moves, String partner) {
+    return leftSince(start.placedAtMillis, moves, partner).stream()
+        .filter(key -> !moves.areAllOthersOff() && !answered.contains(key))
         .toList();
+  }
+
+  /** Whether that machine may give a list back. From any thread. */
+  boolean includes(String key, Moves moves, String partner) {
+    return leftSince(sinceMillis, moves, partner).contains(key);
+  }
+
+  private List<String> leftSince(long millis, Moves moves, String partner) {
+    var keys = new ArrayList<String>();
+    for (FormerCopy copy : moves.formerCopies()) {
+      if (copy.leftAtMillis() > millis && !copy.isOff()) {
+        keys.add(copy.key());
+      }
+    }
+    if (!start.partner.isEmpty()
+        && !start.partner.equals(partner)
+        && moves.signedOffAtMillis() <= start.placedAtMillis
+        && !keys.contains(start.partner)) {
+      keys.add(start.partner);
+    }
+    return keys;
   }
 
   /** What it sent is on disk. Returns whether that is its first answer. */
@@ -49,21 +102,24 @@ final class FormerReplicas {
     return answered.add(key);
   }
 
-  /**
-   * @param isCurrent whether this process has all of the peer's tokens
-   */
-  void save(Moves moves, boolean isCurrent) throws IOException {
-    if (!unheard(moves).isEmpty() && (isCurrent || !isSaved)) {
-      long next = isCurrent ? moves.placedAtMillis() : heardAtMillis;
-      inNodeFolder.writeHeard(next);
-      heardAtMillis = next;
-      isSaved = true;
+  /** The copies may get in step before the tokens do, and that must not pass for a mark. */
+  void stillWaiting() throws IOException {
+    if (ofData == null && ofNodeFolder == null) {
+      bothCopiesAreCurrent(start);
     }
   }
 
-  private List<FormerCopy> unheard(Moves moves) {
-    return moves.formerCopies().stream()
-        .filter(copy -> copy.leftAtMillis() > heardAtMillis)
-        .toList();
+  void dataIsCurrent(Mark now) throws IOException {
+    if (!now.equals(ofData)) {
+      inData.writeHeard(now);
+      ofData = now;
+    }
+  }
+
+  void bothCopiesAreCurrent(Mark now) throws IOException {
+    if (!now.equals(ofNodeFolder)) {
+      inNodeFolder.writeHeard(now);
+      ofNodeFolder = now;
+    }
   }
 }

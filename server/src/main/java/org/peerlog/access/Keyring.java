@@ -98,6 +98,10 @@ public final class Keyring {
     return Stream.concat(tokens().stream(), tombstones).limit(MOST_KEPT).toList();
   }
 
+  List<String> revokedHashes() {
+    return list().stream().filter(Token::revoked).map(Token::sha256).toList();
+  }
+
   /** Durable when it returns. A full keyring takes only revocations of the tokens that it has. */
   void merge(Collection<Token> others) throws IOException {
     Map<String, Token> merged = with(others);

@@ -12,7 +12,8 @@ import org.peerlog.value.Text;
  * @param peer its name, since two nodes may have been given different numbers for it
  * @param isReply whether it confirms that the offer with this number has been taken and is on disk
  * @param isFromPrimary as its sender believes, which may not yet have heard of a swap
- * @param list null from a primary that has yet to see the replica's
+ * @param list null from a primary that has yet to see the replica's, and from a replica that waits
+ *     for its own {@link FormerReplicas}
  */
 record KeyringMessage(
     Text peer, boolean isReply, boolean isFromPrimary, long offer, @Nullable SignedTokens list) {

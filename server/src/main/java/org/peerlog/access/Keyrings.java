@@ -102,13 +102,19 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     /** Null at the replica. */
     final @Nullable Takeover takeover;
 
-    /** Null at the replica. */
+    /** Null at a replica, unless it was the last primary. */
     final @Nullable FormerReplicas formerReplicas;
+
+    /** At the replica: what a dismissed primary had revoked, for its successor. */
+    @Nullable SignedTokens farewell;
 
     final List<CompletableFuture<Boolean>> waiting = new ArrayList<>();
 
     /** Starts at random, so that a reply to an earlier process confirms nothing. */
     long offer = ThreadLocalRandom.current().nextLong();
+
+    /** Former copies repeat it in their answers. */
+    final long question = ThreadLocalRandom.current().nextLong();
 
     /** The node that has all of this keyring. A peer's other copy may move to one that has not. */
     int confirmedBy = NOBODY;
@@ -116,34 +122,46 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     /** This copy's last own list, which is sent again and again while its partner is down. */
     @Nullable SignedTokens signed;
 
+    boolean hasOfferedInStep;
+
     /** In this term. */
     volatile boolean heardFromPartner;
 
     /** Whether the replica's list waits for the owner's word; see {@link Takeover}. */
-    boolean isInDoubt;
+    volatile boolean isInDoubt;
 
     /** Whether it has heard from a partner since this node started, or the peer came to it. */
     volatile boolean isCurrent;
 
-    volatile long placedAtMillis;
+    volatile Placement placement;
 
     volatile Moves moves = Moves.NONE;
 
     Exchange(
         Text peer,
         Term term,
+        Placement placement,
         Keyring keyring,
         @Nullable Takeover takeover,
         @Nullable FormerReplicas formerReplicas) {
       this.formerReplicas = formerReplicas;
       this.peer = peer;
       this.term = term;
+      this.placement = placement;
       this.keyring = keyring;
       this.takeover = takeover;
     }
 
     String subject() {
       return SignedTokens.subject(peer.toString(), term.droppedAtMillis);
+    }
+
+    String ownKey() {
+      return (term.isPrimary ? placement.primary() : placement.replica()).key();
+    }
+
+    String partnersKey() {
+      return (term.isPrimary ? placement.replica() : placement.primary()).key();
     }
 
     void heard() {
@@ -186,9 +204,17 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
         begin(peer, placement, term, last);
       }
       Exchange exchange = exchange(peer);
-      exchange.placedAtMillis = placement.signedAtMillis();
+      boolean hasMoved = !exchange.placement.equals(placement);
+      exchange.placement = placement;
       exchange.moves = movesOf(peer, placement);
-      later(ownWork(peer.name().toString()), () -> saveWhoIsHeard(exchange));
+      later(
+          ownWork(peer.name().toString()),
+          () -> {
+            if (hasMoved) {
+              offerAfresh(exchange); // Another machine may have the partner's number now.
+            }
+            saveWhoIsHeard(exchange, false);
+          });
     }
   }
 
@@ -196,10 +222,18 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     return placement.moves().without(signers.moves().apply(peer).neverHeld());
   }
 
-  private static void saveWhoIsHeard(Exchange exchange) {
+  private static void saveWhoIsHeard(Exchange exchange, boolean isConfirmed) {
+    if (!(exchange.formerReplicas instanceof FormerReplicas formers)) {
+      return;
+    }
+    var now = new FormerReplicas.Mark(exchange.placement.signedAtMillis(), exchange.partnersKey());
     try {
-      if (exchange.formerReplicas != null) {
-        exchange.formerReplicas.save(exchange.moves, exchange.heardFromPartner);
+      if (isConfirmed) {
+        formers.bothCopiesAreCurrent(now);
+      } else if (isUpToDate(exchange)) {
+        formers.dataIsCurrent(now);
+      } else {
+        formers.stillWaiting();
       }
     } catch (IOException e) {
       LOG.warn(
@@ -207,6 +241,11 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
           exchange.peer,
           e.toString());
     }
+  }
+
+  /** Whether no former copy can have an acknowledged change that this one lacks. */
+  private static boolean isUpToDate(Exchange exchange) {
+    return exchange.heardFromPartner || (exchange.isCurrent && !exchange.isInDoubt);
   }
 
   /** This node may have been the primary in any release, and need not have restarted since. */
@@ -249,6 +288,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
         new Exchange(
             peer.name(),
             term,
+            placement,
             kept != null ? kept : new Keyring(granted, saved),
             term.isPrimary
                 ? new Takeover(
@@ -258,12 +298,16 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
                     saved,
                     granted)
                 : null,
-            term.isPrimary
+            term.isPrimary || predecessor(peer).equals(placement.replica().key())
                 ? new FormerReplicas(
+                    saved,
                     granted,
-                    Math.max(term.sinceMillis, term.droppedAtMillis),
-                    signers.inStepAtMillis().applyAsLong(peer))
+                    // The last primary's replica left just as this term began.
+                    Math.max(term.sinceMillis - (term.isPrimary ? 0 : 1), term.droppedAtMillis),
+                    signers.inStepAtMillis().applyAsLong(peer),
+                    placement.signedAtMillis())
                 : null);
+    exchange.farewell = term.isPrimary ? null : granted.readFarewell();
     exchange.isCurrent = last != null && last.isCurrent && hosted.contains(peer.name());
     exchange.moves = movesOf(peer, placement);
     byPeer.put(peer.name(), exchange);
@@ -271,6 +315,10 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     if (last != null) {
       later(ownWork(peer.name().toString()), () -> send(exchange, false, exchange.offer));
     }
+  }
+
+  private String predecessor(Peer peer) {
+    return Takeover.predecessor(placement(peer), signers.moves().apply(peer).formerPrimary());
   }
 
   /** Call it once the links are up. */
@@ -312,7 +360,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
 
   /** When the placement that this copy's tokens last followed was signed. */
   public long placedAtMillis(Peer peer) {
-    return exchange(peer).placedAtMillis;
+    return exchange(peer).placement.signedAtMillis();
   }
 
   /**
@@ -442,23 +490,21 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     try {
       if (message.hashes() == null) {
         // Until this node knows of the move, it may take further revocations.
-        if (peer.primary() == from) {
+        if (peer.livesOn(from)) {
           links.send(from, answer(peer, message.question(), now.keyOf(from)).encode());
           links.flush();
         }
-      } else if (byPeer.get(peer.name()) instanceof Exchange exchange
-          && exchange.takeover != null
-          && message.question() == exchange.takeover.question()) {
+      } else if (byPeer.get(peer.name()) instanceof Exchange exchange) {
         List<SignedTokens> lists = message.list() == null ? List.of() : List.of(message.list());
-        boolean wasReplica =
-            awaitedReplicas(exchange).contains(now.keyOf(from))
-                && takeOwnLists(exchange, now.keyOf(from), lists);
-        if (exchange.takeover.takeAnswer(now.keyOf(from), message.hashes()) || wasReplica) {
-          offerAfresh(exchange);
-          List<Token> own = exchange.keyring.tokens();
-          if (!own.isEmpty()) { // Even an empty file may pass for the mark of a takeover.
-            exchange.keyring.merge(exchange.takeover.withRevocations(own));
+        if (message.question() == exchange.question) {
+          String key = now.keyOf(from);
+          boolean wasReplica =
+              awaitedReplicas(exchange).contains(key) && takeOwnLists(exchange, key, lists);
+          if (takeRevocations(exchange, key, message.hashes()) || wasReplica) {
+            offerAfresh(exchange);
           }
+        } else if (peer.primary() == node && peer.replica() == from) {
+          takeFarewellOf(predecessor(peer), exchange, lists);
         }
       }
     } catch (IOException e) {
@@ -466,9 +512,52 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     }
   }
 
+  /** From a former primary. Returns whether it is news. */
+  private static boolean takeRevocations(Exchange exchange, String key, List<String> hashes)
+      throws IOException {
+    if (exchange.takeover == null || !exchange.takeover.takeAnswer(key, hashes)) {
+      return false;
+    }
+    List<Token> own = exchange.keyring.tokens();
+    if (!own.isEmpty()) { // Even an empty file may pass for the mark of a takeover.
+      exchange.keyring.merge(exchange.takeover.withRevocations(own));
+    }
+    return true;
+  }
+
   /**
-   * For a node that has been dismissed: the lists that the node with this key had signed for it.
-   * Null until they have been read. It does not block.
+   * From a former primary that has been dismissed. Its key may have been stolen, so it is believed
+   * only on revocations. One that is listed must answer for itself, since this may be a replay.
+   */
+  private void takeFarewellOf(String key, Exchange exchange, List<SignedTokens> lists)
+      throws IOException {
+    if (exchange.heardFromPartner || directory.get().nodeWithKey(key).isPresent()) {
+      return;
+    }
+    String subject = SignedTokens.farewellSubject(exchange.subject());
+    for (SignedTokens list : lists) {
+      if (!list.isSignedByOneOf(List.of(key), subject)) {
+        continue;
+      }
+      if (exchange.term.isPrimary) {
+        List<String> hashes = list.tokens().stream().map(Token::sha256).toList();
+        if (takeRevocations(exchange, key, hashes)) {
+          offerAfresh(exchange);
+        }
+      } else if (exchange.farewell == null
+          || !Arrays.equals(exchange.farewell.signature(), list.signature())) {
+        TokenFile.of(nodeFolder, exchange.peer.toString())
+            .since(exchange.term.droppedAtMillis)
+            .writeFarewell(list);
+        exchange.farewell = list;
+        send(exchange, false, exchange.offer);
+      }
+    }
+  }
+
+  /**
+   * For a node that has been dismissed: its {@link LeftLists} for the node with this key. Null
+   * until they have been read. It does not block.
    */
   public byte @Nullable [] farewell(String key) {
     if (leftLists instanceof LeftLists lists) {
@@ -480,7 +569,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
 
   private synchronized void readLeftLists() {
     try {
-      leftLists = LeftLists.read(data);
+      leftLists = LeftLists.read(nodeFolder, data, signers.node().get());
     } catch (IOException e) {
       LOG.error("can't read the tokens that this node held: {}", e.toString());
     }
@@ -492,7 +581,8 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
    * @param then runs once it has been taken
    */
   public void departed(String key, byte[] farewell, Runnable then) {
-    if (byPeer.values().stream().noneMatch(exchange -> hasLeft(exchange, key))) {
+    if (byPeer.values().stream()
+        .noneMatch(exchange -> hasLeft(exchange, key) || wasPrimary(exchange, key))) {
       then.run();
       return;
     }
@@ -503,6 +593,22 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
           takeLeftLists(key, farewell);
           then.run();
         });
+  }
+
+  /**
+   * Whether this copy may act on that machine's farewell, and so pass it on to its partner. A
+   * newcomer is not shown the list that a former replica held, so it leaves that to the survivor.
+   */
+  public boolean mayPassOnFarewell(Peer peer, String key) {
+    return !(byPeer.get(peer.name()) instanceof Exchange exchange)
+        || exchange.isCurrent
+        || !signers.moves().apply(peer).newcomer().equals(exchange.ownKey())
+        || wasPrimary(exchange, key);
+  }
+
+  private boolean wasPrimary(Exchange exchange, String key) {
+    return directory.get().peer(exchange.peer) instanceof Peer peer
+        && predecessor(peer).equals(key);
   }
 
   private void takeLeftLists(String key, byte[] farewell) {
@@ -518,6 +624,9 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
         if (takeOwnLists(exchange, key, lists)) {
           offerAfresh(exchange);
         }
+        if (wasPrimary(exchange, key)) {
+          takeFarewellOf(key, exchange, lists);
+        }
       }
     } catch (IOException | MalformedException e) {
       LOG.warn("can't take the tokens that a dismissed node held: {}", e.toString());
@@ -526,9 +635,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
 
   private static boolean hasLeft(Exchange exchange, String key) {
     return exchange.formerReplicas != null
-        && exchange.moves.formerCopies().stream()
-            .filter(copy -> copy.leftAtMillis() > exchange.term.sinceMillis)
-            .anyMatch(copy -> !copy.isOff() && copy.key().equals(key));
+        && exchange.formerReplicas.includes(key, exchange.moves, exchange.partnersKey());
   }
 
   /** From a former replica. Returns whether anything has changed. */
@@ -539,7 +646,9 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     }
     List<Token> before = exchange.keyring.list();
     for (SignedTokens list : lists) {
-      if (list.isSignedByOneOf(List.of(exchange.term.primaryKey), exchange.subject())) {
+      // A replica that has met its primary has that one's list, and none of its own.
+      if ((exchange.term.isPrimary || !exchange.heardFromPartner)
+          && list.isSignedByOneOf(List.of(exchange.ownKey()), exchange.subject())) {
         exchange.keyring.merge(list.tokens());
       }
     }
@@ -561,47 +670,65 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     return new Revocations(
         peer.name(),
         question,
-        keyring.list().stream().filter(Token::revoked).map(Token::sha256).toList(),
+        keyring.revokedHashes(),
         list != null && Keys.sha256(list.signer()).equals(askersKey) ? list : null);
   }
 
-  /** Whether this is a primary that has yet to hear from a former copy which tokens are revoked. */
+  /** Whether this copy has yet to hear from a former copy which tokens are revoked. */
   public boolean awaitsFormerCopy(Peer peer) {
     return awaitsFormerCopy(exchange(peer), peer);
   }
 
+  /** Whether a copy here has a question for that node, which a placement need not list. */
+  public boolean awaits(int other) {
+    return directory.get().peers().stream()
+        .filter(peer -> peer.livesOn(node))
+        .anyMatch(
+            peer ->
+                byPeer.get(peer.name()) instanceof Exchange exchange
+                    && awaitedNodes(exchange, peer).contains(other));
+  }
+
   /**
-   * A former replica that the directory no longer lists gives its list back when it says that it
-   * has stopped. Only the peer's copies can tell that its key is just an old one of the present
-   * replica's, so the wait ends once they are in step.
+   * A former copy that the directory no longer lists says what it knows in its farewell. Only the
+   * peer's copies can tell that its key is just an old one of a present node's, or that a copy
+   * which has served throughout vouches for it. So the wait also ends once they are in step.
    */
   private boolean awaitsFormerCopy(Exchange exchange, Peer peer) {
-    List<String> replicas = awaitedReplicas(exchange);
+    List<String> keys = awaitedKeys(exchange, peer);
     return !awaitedNodes(exchange, peer).isEmpty()
-        || exchange.moves.formerCopies().stream()
-            .filter(copy -> replicas.contains(copy.key()))
-            .anyMatch(copy -> copy.leftAtMillis() > signers.inStepAtMillis().applyAsLong(peer));
+        || (!isUpToDate(exchange)
+            && exchange.moves.formerCopies().stream()
+                .filter(copy -> keys.contains(copy.key()))
+                .anyMatch(
+                    copy -> copy.leftAtMillis() > signers.inStepAtMillis().applyAsLong(peer)));
   }
 
   /** A machine that the directory no longer lists can't be asked. */
   private List<Integer> awaitedNodes(Exchange exchange, Peer peer) {
+    return awaitedKeys(exchange, peer).stream()
+        .flatMap(key -> directory.get().nodeWithKey(key).stream().boxed())
+        .toList();
+  }
+
+  private List<String> awaitedKeys(Exchange exchange, Peer peer) {
     var keys = new LinkedHashSet<>(awaitedReplicas(exchange));
     if (exchange.takeover != null && !exchange.takeover.formerPrimaries().isEmpty()) {
-      keys.addAll(exchange.takeover.awaited(signers.placements().apply(peer)));
+      keys.addAll(exchange.takeover.awaited(exchange.placement));
       signers.moves().apply(peer).neverHeld().forEach(keys::remove);
     }
-    return keys.stream().flatMap(key -> directory.get().nodeWithKey(key).stream().boxed()).toList();
+    return List.copyOf(keys);
   }
 
   private static List<String> awaitedReplicas(Exchange exchange) {
-    return exchange.formerReplicas == null || exchange.heardFromPartner
+    return exchange.formerReplicas == null || isUpToDate(exchange)
         ? List.of()
-        : exchange.formerReplicas.awaited(exchange.moves);
+        : exchange.formerReplicas.awaited(exchange.moves, exchange.partnersKey());
   }
 
   private void askFormerCopies(Exchange exchange, Peer peer) {
-    if (exchange.takeover != null && peer.primary() == node) {
-      byte[] question = new Revocations(exchange.peer, exchange.takeover.question(), null).encode();
+    if (exchange.term.isPrimary == (peer.primary() == node)) {
+      byte[] question = new Revocations(exchange.peer, exchange.question, null).encode();
       awaitedNodes(exchange, peer).forEach(former -> links.send(former, question));
     }
   }
@@ -623,8 +750,12 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
         if (message.isFromPrimary()) {
           return; // A reply would tell it that its revocation is safe here.
         }
-        if (awaitsFormerCopy(exchange, peer) && !isInDoubt(exchange, exchange.takeover, list)) {
-          return; // The replica's list may lack a revocation. It will be offered again.
+        if (list == null && !exchange.heardFromPartner) {
+          return; // The replica was the primary, and is itself waiting for a former copy.
+        }
+        if (mayLackARevocation(exchange, peer, message)
+            && !isInDoubt(exchange, exchange.takeover, list)) {
+          return; // It will be offered again.
         }
         takeBack(exchange, exchange.takeover, list);
       } else if (list != null && !message.isReply() && !exchange.heardFromPartner) {
@@ -637,11 +768,13 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
         }
         exchange.keyring.follow(list);
         exchange.heard();
+        saveWhoIsHeard(exchange, false);
       }
       if (!message.isReply()) {
         send(exchange, true, message.offer());
       } else if (message.offer() == exchange.offer && exchange.heardFromPartner) {
         exchange.confirmedBy = peer.partnerOf(node);
+        saveWhoIsHeard(exchange, true);
         exchange.waiting.forEach(change -> change.complete(true));
         exchange.waiting.clear();
         if (exchange.takeover != null) {
@@ -651,6 +784,24 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     } catch (IOException e) {
       LOG.error("can't save the tokens of {}: {}", peer.name(), e.toString());
     }
+  }
+
+  /**
+   * If the wait has ended only because the copies are in step, the replica may have taken a
+   * farewell since it sent this. So only its reply to a later offer counts.
+   */
+  private boolean mayLackARevocation(Exchange exchange, Peer peer, KeyringMessage message) {
+    if (awaitsFormerCopy(exchange, peer)) {
+      return true;
+    }
+    if (isUpToDate(exchange) || awaitedKeys(exchange, peer).isEmpty()) {
+      return false;
+    }
+    if (!exchange.hasOfferedInStep) {
+      exchange.hasOfferedInStep = true;
+      offerAfresh(exchange);
+    }
+    return !message.isReply() || message.offer() != exchange.offer;
   }
 
   /** A term that has just ended must not wipe out the note that it has. */
@@ -691,7 +842,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     }
     exchange.keyring.forgetPrimarysList();
     exchange.heard();
-    saveWhoIsHeard(exchange);
+    saveWhoIsHeard(exchange, false);
     if (isFirst || !before.equals(exchange.keyring.list())) {
       offerAfresh(exchange);
     }
@@ -748,9 +899,13 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   private void send(Exchange exchange, boolean isReply, long offer) {
     Peer peer = directory.get().peer(exchange.peer);
     if (peer != null && peer.livesOn(node) && exchange.equals(byPeer.get(exchange.peer))) {
+      if (exchange.farewell != null && !exchange.heardFromPartner) {
+        var farewell = new Revocations(exchange.peer, 0, List.of(), exchange.farewell);
+        links.send(peer.partnerOf(node), farewell.encode());
+      }
       var message =
           new KeyringMessage(
-              exchange.peer, isReply, exchange.term.isPrimary, offer, listOf(exchange));
+              exchange.peer, isReply, exchange.term.isPrimary, offer, listOf(exchange, peer));
       links.send(peer.partnerOf(node), message.encode());
       askFormerCopies(exchange, peer);
       links.flush();
@@ -758,11 +913,11 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   }
 
   /** A replica that has no primary's list may have been the primary itself, so it signs its own. */
-  private @Nullable SignedTokens listOf(Exchange exchange) {
+  private @Nullable SignedTokens listOf(Exchange exchange, Peer peer) {
     if (!exchange.term.isPrimary && exchange.keyring.primarysList() instanceof SignedTokens list) {
       return list;
     }
-    if (exchange.term.isPrimary && !exchange.heardFromPartner) {
+    if (exchange.term.isPrimary ? !exchange.heardFromPartner : awaitsFormerCopy(exchange, peer)) {
       return null;
     }
     List<Token> tokens = exchange.keyring.list();

@@ -2,6 +2,7 @@ package org.peerlog.access;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.KeyPair;
 import java.util.ArrayList;
 import java.util.List;
 import org.peerlog.trust.Keys;
@@ -10,28 +11,37 @@ import org.peerlog.value.ByteWriter;
 import org.peerlog.value.MalformedException;
 
 /**
- * The lists that primaries had given to a node that is now dismissed. It has no link on which it
- * could be asked for them, so it gives each back to its signer whenever it says that it has
- * stopped.
+ * What a dismissed node knows of tokens. It has no link on which it could be asked, so it says this
+ * whenever it says that it has stopped. A list that a primary gave it goes back only to that
+ * signer. What it revoked as a primary shows no live token, and goes to anyone. It signs that,
+ * since it may know no address of its successor, and the replica then has to pass it on.
  */
 record LeftLists(List<Left> lists) {
   record Left(String peer, SignedTokens list) {}
 
-  static LeftLists read(Path data) throws IOException {
+  static LeftLists read(Path nodeFolder, Path data, KeyPair keys) throws IOException {
     var lists = new ArrayList<Left>();
-    for (TokenFile file : TokenFile.withSignedLists(data)) {
-      if (file.readSigned() instanceof SignedTokens list) {
-        lists.add(new Left(file.peer(), list));
+    for (TokenFile.Name name : TokenFile.namesIn(nodeFolder, data)) {
+      var keyring = new Keyring(name.in(nodeFolder), name.in(data));
+      if (keyring.primarysList() instanceof SignedTokens list) {
+        lists.add(new Left(name.peer(), list));
+      } else if (!keyring.revokedHashes().isEmpty()) {
+        String subject = SignedTokens.subject(name.peer(), name.droppedAtMillis());
+        List<Token> revoked = keyring.revokedHashes().stream().map(Token::tombstone).toList();
+        lists.add(
+            new Left(
+                name.peer(),
+                SignedTokens.sign(SignedTokens.farewellSubject(subject), revoked, keys)));
       }
     }
     return new LeftLists(lists);
   }
 
-  /** Only those that this key has signed. */
   byte[] encodeFor(String key) {
     var out = new ByteWriter(256);
     for (Left left : lists) {
-      if (Keys.sha256(left.list.signer()).equals(key)) {
+      if (Keys.sha256(left.list.signer()).equals(key)
+          || left.list.tokens().stream().allMatch(Token::isTombstone)) {
         var _ = left.list.encode(out.putString(left.peer));
       }
     }

@@ -25,6 +25,11 @@ record SignedTokens(List<Token> tokens, byte[] signer, byte[] signature) {
     return droppedAtMillis == 0 ? peer : peer + " " + droppedAtMillis;
   }
 
+  /** What a dismissed primary signs its revocations for. They must not pass for a whole list. */
+  static String farewellSubject(String subject) {
+    return subject + " farewell";
+  }
+
   static SignedTokens sign(String subject, List<Token> tokens, KeyPair node) {
     byte[] signature = Keys.sign(node.getPrivate(), statement(subject, tokens));
     return new SignedTokens(tokens, node.getPublic().getEncoded(), signature);

@@ -5,7 +5,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Moves;
@@ -37,7 +36,6 @@ final class Takeover {
   private final TokenFile inData;
   private final TokenFile inNodeFolder;
   private final long placementMillis;
-  private final long question = ThreadLocalRandom.current().nextLong();
   private final Set<String> answered = ConcurrentHashMap.newKeySet();
   private final Set<String> revoked = new HashSet<>();
   private volatile List<String> formerPrimaries;
@@ -71,11 +69,16 @@ final class Takeover {
     isMarked =
         isFinished || isMarkedSince(inData, sinceMillis) || (sinceMillis == 0 && inData.exists());
     List<String> named = isMarked ? List.of() : history.formerPrimaries();
-    String last =
-        predecessor.equals(Placement.NOBODY) && !named.isEmpty() ? named.getLast() : predecessor;
+    String last = predecessor(placement, predecessor);
     formerPrimaries =
         named.stream().filter(key -> key.equals(last) || history.trustsEarlierPrimaries()).toList();
     earlierPrimaries = named.stream().filter(key -> !formerPrimaries.contains(key)).toList();
+  }
+
+  /** The key of the last primary before this one, or {@link Placement#NOBODY}. */
+  static String predecessor(Placement placement, String recorded) {
+    List<String> named = placement.history().formerPrimaries();
+    return recorded.equals(Placement.NOBODY) && !named.isEmpty() ? named.getLast() : recorded;
   }
 
   /** When the term began as far as the directory shows, or 0 if before terms were recorded. */
@@ -130,10 +133,6 @@ final class Takeover {
   private static boolean isOff(String key, Moves moves) {
     return moves.areAllOthersOff()
         || moves.formerCopies().stream().anyMatch(copy -> copy.isOff() && copy.key().equals(key));
-  }
-
-  long question() {
-    return question;
   }
 
   /** Returns whether it is that former primary's first answer to this term's question. */

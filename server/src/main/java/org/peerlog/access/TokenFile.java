@@ -14,6 +14,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.file.Durable;
@@ -31,6 +33,9 @@ import org.slf4j.LoggerFactory;
 public final class TokenFile {
   private static final Logger LOG = LoggerFactory.getLogger(TokenFile.class);
   private static final String SIGNED = ".signed";
+  private static final Pattern FILE_NAME =
+      Pattern.compile("(.+)\\.json(?:\\.(\\d{1,18}))?(?:\\.[a-z-]+)?");
+  private static final Pattern HEARD = Pattern.compile("(\\d{1,18}) ?([0-9a-f]{64}|)");
   private static final JsonMapper JSON =
       JsonMapper.builder()
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
@@ -57,20 +62,23 @@ public final class TokenFile {
     return new TokenFile(folder.resolve("tokens").resolve(peer + ".json"));
   }
 
-  /** Those under a data folder that have a primary's list beside them. */
-  static List<TokenFile> withSignedLists(Path data) {
-    Path folder = data.resolve("tokens");
-    return Stream.ofNullable(folder.toFile().list())
-        .flatMap(Stream::of)
-        .filter(name -> name.contains(".json") && name.endsWith(SIGNED))
-        .map(name -> name.substring(0, name.length() - SIGNED.length()))
-        .map(name -> new TokenFile(folder.resolve(name)))
-        .toList();
+  /** Which peer's tokens a file has, and from which time. */
+  record Name(String peer, long droppedAtMillis) {
+    TokenFile in(Path folder) {
+      return of(folder, peer).since(droppedAtMillis);
+    }
   }
 
-  String peer() {
-    String name = String.valueOf(path.getFileName());
-    return name.substring(0, name.lastIndexOf(".json"));
+  /** Of all tokens and revocations under these folders. */
+  static List<Name> namesIn(Path... folders) {
+    return Stream.of(folders)
+        .flatMap(folder -> Stream.ofNullable(folder.resolve("tokens").toFile().list()))
+        .flatMap(Stream::of)
+        .map(FILE_NAME::matcher)
+        .filter(Matcher::matches)
+        .map(name -> new Name(name.group(1), name.group(2) == null ? 0 : Long.parseLong(name.group(2))))
+        .distinct()
+        .toList();
   }
 
   /** Once an owner has dropped a peer's tokens, those that it makes have a file of their own. */
@@ -89,21 +97,29 @@ public final class TokenFile {
     return readTime(takeoverPath());
   }
 
-  /** The time that {@link FormerReplicas} last saved here, or -1. */
-  long readHeard() throws IOException {
-    return readTime(heardPath());
+  /** Null if there is none, or it is damaged. */
+  FormerReplicas.@Nullable Mark readHeard() throws IOException {
+    Matcher mark = HEARD.matcher(readLine(heardPath()));
+    return mark.matches()
+        ? new FormerReplicas.Mark(Long.parseLong(mark.group(1)), mark.group(2))
+        : null;
   }
 
-  void writeHeard(long placementMillis) throws IOException {
-    replace(heardPath(), (placementMillis + "\n").getBytes(ISO_8859_1));
+  void writeHeard(FormerReplicas.Mark mark) throws IOException {
+    String line = mark.placedAtMillis() + " " + mark.partner() + "\n";
+    replace(heardPath(), line.getBytes(ISO_8859_1));
   }
 
   private Path heardPath() {
     return path.resolveSibling(path.getFileName() + ".heard");
   }
 
+  private static String readLine(Path file) throws IOException {
+    return Files.exists(file) ? Files.readString(file, ISO_8859_1).strip() : "";
+  }
+
   private static long readTime(Path file) throws IOException {
-    String text = Files.exists(file) ? Files.readString(file, ISO_8859_1).strip() : "";
+    String text = readLine(file);
     return text.matches("\\d{1,18}") ? Long.parseLong(text) : -1;
   }
 
@@ -186,13 +202,29 @@ public final class TokenFile {
 
   /** The primary's list, which a replica keeps beside its own. Null if there is none. */
   @Nullable SignedTokens readSigned() throws IOException {
-    Path file = signedPath();
+    return readList(signedPath());
+  }
+
+  /** What a dismissed primary had revoked, which the replica keeps for the next one. */
+  @Nullable SignedTokens readFarewell() throws IOException {
+    return readList(farewellPath());
+  }
+
+  void writeFarewell(SignedTokens revoked) throws IOException {
+    replace(farewellPath(), revoked.encode(new ByteWriter(256)).toArray());
+  }
+
+  private Path farewellPath() {
+    return path.resolveSibling(path.getFileName() + ".farewell");
+  }
+
+  private static @Nullable SignedTokens readList(Path file) throws IOException {
     try {
       return Files.exists(file)
           ? SignedTokens.decode(new ByteReader(Files.readAllBytes(file)))
           : null;
     } catch (MalformedException e) {
-      LOG.warn("{} is damaged, and is ignored; the primary will send it again", file);
+      LOG.warn("{} is damaged, and is ignored; it will be sent again", file);
       return null;
     }
   }

@@ -21,6 +21,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.crypto.SecretKey;
@@ -212,7 +213,16 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
 
   /** The machine with this key, which the directory no longer lists, has stopped serving. */
   public void departed(String formerKey, Farewell itsFarewell) {
-    hosted.values().forEach(copy -> copy.departed(formerKey, itsFarewell));
+    departed(formerKey, itsFarewell, _ -> true);
+  }
+
+  /** The same, for some of the peers. */
+  public void departed(String formerKey, Farewell itsFarewell, Predicate<Peer> concerns) {
+    for (Peer peer : directory.peers()) {
+      if (hosted.get(peer.id()) instanceof HostedCopy copy && concerns.test(peer)) {
+        copy.departed(formerKey, itsFarewell);
+      }
+    }
   }
 
   /** For a node that has been dismissed, and hosts nothing. It does not block. */

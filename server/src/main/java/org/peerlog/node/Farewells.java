@@ -9,7 +9,7 @@ import org.peerlog.value.ByteWriter;
 /**
  * What a dismissed node hands over, of its facts and its tokens.
  *
- * <p>Invariant: it says both or neither, and the tokens are taken first. So no copy begins to serve
+ * <p>Invariant: it says both or neither, and the tokens are taken first, by a copy that can take them. So no copy begins to serve
  * on its word while a revocation is still to come.
  */
 record Farewells(Copies copies, Keyrings keyrings) {
@@ -30,6 +30,6 @@ record Farewells(Copies copies, Keyrings keyrings) {
     }
     var in = new ByteReader(bytes);
     Farewell facts = Farewell.decode(in.getBytes());
-    keyrings.departed(key, in.getBytes(), () -> copies.departed(key, facts));
+    keyrings.departed(key, in.getBytes(), () -> copies.departed(key, facts, peer -> keyrings.mayPassOnFarewell(peer, key)));
   }
 }

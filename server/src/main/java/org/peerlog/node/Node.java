@@ -197,7 +197,7 @@ public final class Node implements AutoCloseable {
     var farewells = new Farewells(copies, keyrings);
     folder.onDeparture(farewells::read);
     folder.setFarewell(farewells::write);
-    folder.setHandovers(other -> copies.hasHandoverWith(other, folder.get()));
+    folder.setHandovers(other -> copies.hasHandoverWith(other, folder.get()) || keyrings.awaits(other));
     disclosures.begin(
         folder.get().peers().stream().filter(peer -> peer.livesOn(id)).map(Peer::name).toList());
     mesh.start();

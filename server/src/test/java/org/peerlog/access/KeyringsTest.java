@@ -25,6 +25,7 @@ import org.peerlog.membership.OwnerChoices;
 import org.peerlog.membership.OwnerFolder;
 import org.peerlog.trust.Keys;
 import org.peerlog.trust.Placement;
+import org.peerlog.value.ByteWriter;
 
 class KeyringsTest {
   private static final long NOW = 1_000_000;
@@ -159,6 +160,143 @@ class KeyringsTest {
     }
     TwoCopies.eventually(() -> copies.at(0).isCurrent(ACME));
     assertThat(keyring(0).tokens()).contains(dana.token()).doesNotContain(forged);
+  }
+
+  @ParameterizedTest(name = "the former replica is dismissed: {0}")
+  @ValueSource(booleans = {false, true})
+  void anOldMachineThatBecomesTheReplicaHandsOnNoOldList(boolean isDismissed) throws IOException {
+    copyTree(folder.resolve("n0"), folder.resolve("snapshot"));
+    Token eli = Token.mint("eli", Role.AUDITOR, null).token();
+    assertThat(copies.at(0).add(ACME, eli).join()).isTrue();
+    assertThat(copies.at(0).revoke(ACME, dana.token()).join()).isTrue();
+    String former = copies.placementOf(ACME).replica().key();
+    byte[] farewell = copies.stopWithFarewell(1, 0);
+    copies.movePrimaryAndListTheFormer(2, 0, isDismissed);
+    turnThePrimarysMachineBack();
+    copies.restart(2, "data");
+    assertThat(copies.at(0).awaitsFormerCopy(new Peer(ACME.id(), ACME.name(), 2, 0))).isTrue();
+
+    if (isDismissed) {
+      copies.at(0).departed(former, farewell, () -> {});
+    } else {
+      copies.restart(1, "data");
+    }
+    awaitComplete(2);
+    assertThat(keyring(2).tokens()).contains(dana.token().revoke(), eli);
+  }
+
+  @Test
+  void aNewReplicaPassesNoFarewellOnBeforeItsPrimaryIsCurrent() throws IOException {
+    String former = copies.placementOf(ACME).replica().key();
+    copies.stop(0);
+    copies.moveReplicaAndListTheFormer(2);
+    copies.newcomer = Keys.fingerprint(copies.keysOf(2).getPublic());
+    copies.restart(2, "data");
+    assertThat(copies.at(2).mayPassOnFarewell(ACME, former)).isFalse();
+
+    copies.restart(0, "data");
+    assertThat(copies.at(0).mayPassOnFarewell(ACME, former)).isTrue();
+    TwoCopies.eventually(() -> copies.at(2).mayPassOnFarewell(ACME, former));
+  }
+
+  /** It knows no address of its successor. The replica's data folder is old. */
+  @Test
+  void aDismissedPrimarysRevocationsReachItsSuccessorThroughTheReplica() throws IOException {
+    assertThat(copies.at(0).add(ACME, dana.token()).join()).isTrue();
+    copyTree(folder.resolve("n1/data"), folder.resolve("n1/old"));
+    assertThat(copies.at(0).revoke(ACME, dana.token()).join()).isTrue();
+    String former = copies.placementOf(ACME).primary().key();
+    byte[] farewell = copies.stopWithFarewell(0, 1);
+    copies.movePrimaryAndListTheFormer(2, 1, true);
+    var isTaken = new CompletableFuture<Boolean>();
+    copies.at(1).departed(former, farewell, () -> isTaken.complete(true));
+    assertThat(isTaken.join()).isTrue();
+
+    copies.inStepAtMillis = copies.placementOf(ACME).signedAtMillis();
+    copies.restart(1, "old");
+    copies.restart(2, "data");
+    awaitComplete(2);
+    assertThat(isRevokedAt(2)).isTrue();
+  }
+
+  @Test
+  void itsSuccessorWaitsForThemUntilTheCopiesAreInStep() throws IOException {
+    assertThat(copies.at(0).add(ACME, dana.token()).join()).isTrue();
+    copies.stop(0);
+    copies.movePrimaryAndListTheFormer(2, 1, true);
+    copies.restart(2, "data");
+    assertThat(copies.at(2).awaitsFormerCopy(new Peer(ACME.id(), ACME.name(), 2, 1))).isTrue();
+    copies.inStepAtMillis = copies.placementOf(ACME).signedAtMillis();
+    awaitComplete(2);
+  }
+
+  @Test
+  void aDismissedPrimarysKeyMakesNoToken() throws IOException {
+    assertThat(copies.at(0).add(ACME, dana.token()).join()).isTrue();
+    Token forged = Token.mint("forged", Role.OWNER, null).token();
+    String former = copies.placementOf(ACME).primary().key();
+    var farewell = new ByteWriter(256);
+    for (String subject : List.of("acme", "acme farewell")) {
+      var list = SignedTokens.sign(subject, List.of(forged), copies.keysOf(0));
+      var _ = list.encode(farewell.putString("acme"));
+    }
+    copies.stop(0);
+    copies.movePrimaryAndListTheFormer(2, 1, true);
+    copies.restart(2, "data");
+    copies.at(1).departed(former, farewell.toArray(), () -> {});
+    copies.at(2).departed(former, farewell.toArray(), () -> {});
+    awaitComplete(2);
+    assertThat(keyring(2).tokens()).contains(dana.token()).doesNotContain(forged);
+  }
+
+  @Test
+  void aTokenIsKeptIfDataGoesBackBeforeTheNewReplicaHasIt() throws IOException {
+    copyTree(folder.resolve("n0/data"), folder.resolve("n0/old"));
+    Token eli = Token.mint("eli", Role.AUDITOR, null).token();
+    assertThat(copies.at(0).add(ACME, eli).join()).isTrue();
+    copies.moveReplicaAndListTheFormer(2);
+    copies.restart(0, "old");
+    copies.restart(2, "data");
+    TwoCopies.eventually(() -> copies.at(0).isCurrent(ACME));
+    assertThat(keyring(0).tokens()).contains(eli);
+  }
+
+  @Test
+  void onceItHasALostDiskWaitsForNoFormerReplica() throws IOException {
+    copies.stop(1);
+    copies.moveReplicaAndListTheFormer(2);
+    copies.restart(2, "data");
+    assertThat(copies.at(0).add(ACME, dana.token()).join()).isTrue();
+    copies.restart(0, "empty");
+    TwoCopies.eventually(() -> copies.at(0).isCurrent(ACME));
+    assertThat(keyring(0).tokens()).contains(dana.token());
+  }
+
+  /** A new owner's folder lists no former copy, and its clock may be behind the last one's. */
+  @ParameterizedTest(name = "the former replica is listed: {0}")
+  @ValueSource(booleans = {false, true})
+  void anOldMachineUndoesNoRevocationAfterANewOwnersMove(boolean isListed) throws IOException {
+    copies.setOwnersClock(NOW);
+    copies.moveReplicaAndListTheFormer(2);
+    copies.restart(2, "data");
+    assertThat(copies.at(0).add(ACME, dana.token()).join()).isTrue();
+    copyTree(folder.resolve("n0"), folder.resolve("snapshot"));
+    copies.setOwnersClock(1);
+    if (isListed) {
+      copies.moveReplicaTo(4);
+      copies.restart(4, "data");
+    }
+    assertThat(copies.at(0).revoke(ACME, dana.token()).join()).isTrue();
+    if (isListed) {
+      copies.moveReplicaAndListTheFormer(3);
+    } else {
+      var _ = copies.keysOf(3);
+      copies.moveReplicaTo(3);
+    }
+    turnThePrimarysMachineBack();
+    copies.restart(3, "data");
+    TwoCopies.eventually(() -> copies.at(0).isCurrent(ACME));
+    assertThat(isRevokedAt(0)).isTrue();
   }
 
   private void turnThePrimarysMachineBack() throws IOException {

@@ -61,6 +61,12 @@ public final class TwoCopies implements AutoCloseable {
   /** As an authority of 534a749 does, or one that has no record of the peer. */
   volatile boolean omitsMoves;
 
+  /** As the authority has it. */
+  volatile String newcomer = Placement.NOBODY;
+
+  /** The last placement under which the copies' facts were in step. */
+  volatile long inStepAtMillis;
+
   /** Runs on the sender's thread, before a frame is delivered. It is given the receiver. */
   volatile IntConsumer onSend = _ -> {};
 
@@ -122,6 +128,31 @@ public final class TwoCopies implements AutoCloseable {
     }
     var _ = keysOf(node);
     place(acme.primary(), node, new History(0, List.of(), 0, formers, List.of(), 0).text());
+  }
+
+  /** Gives acme a new primary, and lists the node that leaves. It may also be dismissed. */
+  void movePrimaryAndListTheFormer(int primary, int replica, boolean dismisses) throws IOException {
+    Peer acme = requireNonNull(directory.peer(ACME.name()));
+    int leaving = acme.primary() == replica ? acme.replica() : acme.primary();
+    long now = placedAtMillis + 1;
+    var formers = List.of(new History.FormerCopy(host(leaving), now, /* isOff= */ false));
+    var signed = new History(now, List.of(host(acme.primary()).key()), 0, formers, List.of(), 0);
+    placedAtMillis = now;
+    primarySinceMillis = now;
+    newcomer = host(primary).key();
+    if (dismisses) {
+      keys.remove(leaving);
+    }
+    place(primary, replica, signed.text());
+  }
+
+  /** Stops a node, and returns what it would say as a dismissed one to the other. */
+  byte[] stopWithFarewell(int node, int other) {
+    String key = host(other).key();
+    eventually(() -> at(node).farewell(key) != null);
+    byte[] farewell = requireNonNull(at(node).farewell(key));
+    stop(node);
+    return farewell;
   }
 
   void place(int primary, int replica, String history) throws IOException {
@@ -237,8 +268,8 @@ public final class TwoCopies implements AutoCloseable {
         _ ->
             omitsMoves
                 ? Register.Move.NONE
-                : new Register.Move(primarySinceMillis, Placement.NOBODY, predecessor),
-        _ -> 0);
+                : new Register.Move(primarySinceMillis, newcomer, predecessor),
+        _ -> inStepAtMillis);
   }
 
   public void awaitCurrent(int node) {
