@@ -498,6 +498,9 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
         List<SignedTokens> lists = message.list() == null ? List.of() : List.of(message.list());
         if (message.question() == exchange.question) {
           String key = now.keyOf(from);
+          if (exchange.takeover != null && message.list() != null) {
+            exchange.takeover.takeLastList(key, message.list(), exchange.subject());
+          }
           boolean wasReplica =
               awaitedReplicas(exchange).contains(key) && takeOwnLists(exchange, key, lists);
           if (takeRevocations(exchange, key, message.hashes()) || wasReplica) {
@@ -667,11 +670,14 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
                 TokenFile.of(nodeFolder, placement.peer()).since(droppedAtMillis),
                 TokenFile.of(data, placement.peer()).since(droppedAtMillis));
     SignedTokens list = keyring.primarysList();
-    return new Revocations(
-        peer.name(),
-        question,
-        keyring.revokedHashes(),
-        list != null && Keys.sha256(list.signer()).equals(askersKey) ? list : null);
+    if (list != null) {
+      list = Keys.sha256(list.signer()).equals(askersKey) ? list : null;
+    } else if (placement.primary().key().equals(askersKey)
+        && signers.isOwnersWord().test(placement)) {
+      String subject = SignedTokens.subject(placement.peer(), droppedAtMillis);
+      list = SignedTokens.sign(subject, keyring.list(), signers.node().get());
+    }
+    return new Revocations(peer.name(), question, keyring.revokedHashes(), list);
   }
 
   /** Whether this copy has yet to hear from a former copy which tokens are revoked. */
@@ -695,13 +701,19 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
    * which has served throughout vouches for it. So the wait also ends once they are in step.
    */
   private boolean awaitsFormerCopy(Exchange exchange, Peer peer) {
-    List<String> keys = awaitedKeys(exchange, peer);
     return !awaitedNodes(exchange, peer).isEmpty()
         || (!isUpToDate(exchange)
-            && exchange.moves.formerCopies().stream()
-                .filter(copy -> keys.contains(copy.key()))
-                .anyMatch(
-                    copy -> copy.leftAtMillis() > signers.inStepAtMillis().applyAsLong(peer)));
+            && awaitedKeys(exchange, peer).stream()
+                .anyMatch(key -> isUnaccountedFor(key, exchange.moves, peer)));
+  }
+
+  /** If the placement does not say when it left, the copy's own record has to. */
+  private boolean isUnaccountedFor(String key, Moves moves, Peer peer) {
+    return moves.formerCopies().stream()
+        .filter(copy -> copy.key().equals(key))
+        .map(copy -> copy.leftAtMillis() > signers.inStepAtMillis().applyAsLong(peer))
+        .reduce(Boolean::logicalOr)
+        .orElseGet(() -> signers.recordsHolder().test(peer, key));
   }
 
   /** A machine that the directory no longer lists can't be asked. */
@@ -832,7 +844,9 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     }
     if (!takeover.isFinished()) {
       // An earlier merge may also have failed to save.
-      exchange.keyring.merge(takeover.withRevocations(List.of()));
+      var last = new ArrayList<>(takeover.lastTokensOf(list, exchange.subject()));
+      last.addAll(takeover.lastTokensOf(exchange.keyring.primarysList(), exchange.subject()));
+      exchange.keyring.merge(takeover.withRevocations(last));
     }
     // A replica on an empty disk has nothing to hand over, and its real disk may yet come back.
     if (!exchange.keyring.tokens().isEmpty()

@@ -1,14 +1,17 @@
 package org.peerlog.access;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Moves;
 import org.peerlog.trust.History;
+import org.peerlog.trust.Keys;
 import org.peerlog.trust.Placement;
 
 /**
@@ -38,6 +41,7 @@ final class Takeover {
   private final long placementMillis;
   private final Set<String> answered = ConcurrentHashMap.newKeySet();
   private final Set<String> revoked = new HashSet<>();
+  private final Map<String, SignedTokens> lastLists = new HashMap<>();
   private volatile List<String> formerPrimaries;
   private final List<String> earlierPrimaries;
   private boolean isMarked;
@@ -144,6 +148,25 @@ final class Takeover {
     return counts;
   }
 
+  /** The list that a former primary has sent with its answer. */
+  void takeLastList(String key, SignedTokens list, String subject) {
+    if (formerPrimaries.contains(key) && list.isSignedByOneOf(List.of(key), subject)) {
+      lastLists.put(key, list);
+    }
+  }
+
+  /**
+   * The last tokens of the former primary that signed this list, which may be from an old disk. One
+   * of which the replica has no list may never have taken over, so its own would be out of date.
+   */
+  List<Token> lastTokensOf(@Nullable SignedTokens list, String subject) {
+    return list != null
+            && lastLists.get(Keys.sha256(list.signer())) instanceof SignedTokens last
+            && list.isSignedByOneOf(formerPrimaries, subject)
+        ? last.tokens()
+        : List.of();
+  }
+
   /** The same tokens, and a tombstone for each that a former primary has said is revoked. */
   List<Token> withRevocations(List<Token> tokens) {
     return Stream.concat(tokens.stream(), revoked.stream().map(Token::tombstone)).toList();
@@ -155,6 +178,7 @@ final class Takeover {
       inData.writeTakeover(placementMillis);
       isMarked = true;
       formerPrimaries = List.of();
+      lastLists.clear();
     }
   }
 

@@ -57,6 +57,22 @@ public final class KnownOwners {
     return known;
   }
 
+  /** Whether the node has checked this placement, as it does even after the peer has left it. */
+  public static boolean hasChecked(Path nodeFolder, Placement placement) {
+    var known = new KnownOwners(nodeFolder.resolve(FILE));
+    try {
+      known.read();
+    } catch (ConfigException _) {
+      return false;
+    }
+    return known.byPeer.get(placement.peer()) instanceof Known last
+        && last.digest.equals(digestOf(placement));
+  }
+
+  private static String digestOf(Placement placement) {
+    return Keys.sha256(placement.text().getBytes(UTF_8));
+  }
+
   /** A node follows a peer that has left it, or an old placement could send that peer back. */
   private boolean hasSameOwner(String peer, Register register) {
     return byPeer.get(peer) instanceof Known before
@@ -82,7 +98,7 @@ public final class KnownOwners {
 
   private void learn(Placement placement) {
     String peer = placement.peer();
-    String digest = Keys.sha256(placement.text().getBytes(UTF_8));
+    String digest = digestOf(placement);
     Known before = byPeer.get(peer);
     if (before != null && before.digest.equals(digest)) {
       return;

@@ -273,6 +273,12 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
     return record == null ? 0 : Math.max(record.settledAtMillis(), record.inStepAtMillis());
   }
 
+  /** Whether the machine with this key may be serving the peer, as far as the copy here knows. */
+  public boolean recordsHolder(Peer peer, String holdersKey) {
+    return lastRecord(peer) instanceof CopyRecord record
+        && record.others().stream().anyMatch(other -> other.key().equals(holdersKey));
+  }
+
   private @Nullable CopyRecord lastRecord(Peer peer) {
     // A node that was admitted again has a new number, under which the peer may be its own.
     return directory.keyOf(resources.node()).equals(key.get())

@@ -25,6 +25,7 @@ import org.peerlog.access.IdentityProvider;
 import org.peerlog.access.Keyrings;
 import org.peerlog.access.Signers;
 import org.peerlog.config.ConfigException;
+import org.peerlog.config.KnownOwners;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.config.Settings;
 import org.peerlog.copy.Copies;
@@ -156,7 +157,7 @@ public final class Node implements AutoCloseable {
             () -> folder.credentials().keys(),
             peer -> folder.signedDirectory().register().placement(peer.name().toString()),
             peer -> folder.signedDirectory().register().move(peer.name().toString()),
-            copies::inStepAtMillis);
+            copies::inStepAtMillis, copies::recordsHolder, placement -> KnownOwners.hasChecked(folder.root(), placement));
     Keyrings keyrings =
         own(new Keyrings(id, () -> agreed, signers, mesh.links(Lane.ACCESS), folder.root(), data));
     var secret = new ByteWriter(64).putBytes(folder.credentials().secret().getEncoded());

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.directory.Peer;
 import org.peerlog.membership.OwnerChoices;
@@ -297,6 +298,41 @@ class KeyringsTest {
     copies.restart(3, "data");
     TwoCopies.eventually(() -> copies.at(0).isCurrent(ACME));
     assertThat(isRevokedAt(0)).isTrue();
+  }
+
+  @Test
+  void norIfThatOwnersMoveReplacesTheReplica() throws IOException {
+    assertThat(copies.at(0).add(ACME, dana.token()).join()).isTrue();
+    copyTree(folder.resolve("n0"), folder.resolve("snapshot"));
+    assertThat(copies.at(0).revoke(ACME, dana.token()).join()).isTrue();
+    copies.recordedHolder = copies.placementOf(ACME).replica().key();
+    byte[] farewell = copies.stopWithFarewell(1, 0);
+    copies.dismiss(1);
+    copies.moveReplicaTo(2);
+    turnThePrimarysMachineBack();
+    copies.restart(2, "data");
+    assertThat(copies.at(0).awaitsFormerCopy(ACME)).isTrue();
+
+    copies.at(0).departed(copies.recordedHolder, farewell, () -> {});
+    TwoCopies.eventually(() -> copies.at(0).isCurrent(ACME));
+    assertThat(isRevokedAt(0)).isTrue();
+  }
+
+  @ParameterizedTest(name = "to node {0}, on the owner''s word: {1}")
+  @CsvSource({"1, true", "2, true", "2, false"})
+  void aFormerPrimaryHandsOverTheTokensThatTheReplicasOldDiskLacks(
+      int primary, boolean isOwnersWord) throws IOException {
+    assertThat(copies.at(0).add(ACME, dana.token()).join()).isTrue();
+    copyTree(folder.resolve("n1/data"), folder.resolve("n1/old"));
+    Token eli = Token.mint("eli", Role.AUDITOR, null).token();
+    assertThat(copies.at(0).add(ACME, eli).join()).isTrue();
+    copies.stop(1);
+    copies.isOwnersWord = isOwnersWord;
+    copies.movePrimaryAndListTheFormer(primary, 3 - primary, false);
+    copies.restart(1, "old");
+    copies.restart(2, "data");
+    awaitComplete(primary);
+    assertThat(keyring(primary).tokens().contains(eli)).isEqualTo(isOwnersWord);
   }
 
   private void turnThePrimarysMachineBack() throws IOException {

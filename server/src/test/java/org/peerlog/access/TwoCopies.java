@@ -67,6 +67,12 @@ public final class TwoCopies implements AutoCloseable {
   /** The last placement under which the copies' facts were in step. */
   volatile long inStepAtMillis;
 
+  /** A key that the copies' own records have. */
+  volatile String recordedHolder = Placement.NOBODY;
+
+  /** False if an administrator has made up the placement. */
+  volatile boolean isOwnersWord = true;
+
   /** Runs on the sender's thread, before a frame is delivered. It is given the receiver. */
   volatile IntConsumer onSend = _ -> {};
 
@@ -141,9 +147,14 @@ public final class TwoCopies implements AutoCloseable {
     primarySinceMillis = now;
     newcomer = host(primary).key();
     if (dismisses) {
-      keys.remove(leaving);
+      dismiss(leaving);
     }
     place(primary, replica, signed.text());
+  }
+
+  /** The next directory does not list its key. */
+  void dismiss(int node) {
+    keys.remove(node);
   }
 
   /** Stops a node, and returns what it would say as a dismissed one to the other. */
@@ -269,7 +280,7 @@ public final class TwoCopies implements AutoCloseable {
             omitsMoves
                 ? Register.Move.NONE
                 : new Register.Move(primarySinceMillis, newcomer, predecessor),
-        _ -> inStepAtMillis);
+        _ -> inStepAtMillis, (_, key) -> key.equals(recordedHolder), _ -> isOwnersWord);
   }
 
   public void awaitCurrent(int node) {
