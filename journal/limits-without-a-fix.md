@@ -23,7 +23,7 @@ A primary's host makes the tokens' secrets and is sent them, so it has an owner'
 A primary keeps its revocations outside its data folder too, and asks former primaries and replicas for what it may have missed ([B146](bugs/B146-replica-hides-a-revocation-from-a-new-primary.md), [B172](bugs/B172-old-machine-undoes-a-revocation.md)).
 But if its whole machine is lost, turned back or signed off, only a replica has the later lists. A host that shows an earlier one shows exactly what an honest replica would if the revocation had never been made, so no signature or counter tells the two apart.
 Telling would need a third party that hears of each revocation before it is acknowledged, and a revocation must work with the primary alone.
-A former primary whose key has left the directory counts as lost, even if it runs: the key may have been stolen, and no link carries its word to its successor. To keep that word, move the primary to another node before you remove the old one.
+A former primary whose key has left the directory counts as lost, even if it runs. Its farewell has its revocations, but may reach only the replica, whose host can withhold it. To keep that word, move the primary to another node before you remove the old one.
 Refusing every token after each such loss is safe, and the owner can choose that with `owner place --drop-tokens`.
 
 ## A move after both nodes died in the middle of a write may wait for the owner (P38, P47)

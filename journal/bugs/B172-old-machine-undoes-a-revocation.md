@@ -13,7 +13,7 @@ Only the former replica still knows of the revocation, and it hands over its pla
 ## Fix
 
 A replica keeps the last list that its primary signed, and its host can't forge one. So a primary that starts takes that list back from each replica that has left since its folder was last known to be current, and takes no token until it has (`FormerReplicas`).
-That time is in the node's folder, so it goes back with a snapshot. A primary that runs through a move advances it at once, and never waits for that replica.
+That time is in the node's folder, so it goes back with a snapshot. A primary that runs through a move advances it, and does not wait for that replica.
 
 A former replica gives the list only to the key that signed it. One that has been dismissed sends it with its [farewell](B174-returning-peer-never-serves.md). One that the owner has signed off is not waited for.
 
@@ -40,3 +40,18 @@ Four variations broke it, each at least twice:
 - The dismissed replica reached the new replica, and was cut off from the primary. The revoked token wrote until the cut ended.
 - A new owner's folder signed the move. The revoked token made an owner's token.
 - The primary heard of the move, and then only its `data/` went back. A token that had been made was lost, though the former replica ran.
+
+## What the first fix left
+
+A tester broke it in four ways on real nodes. The revoked token wrote in the first three, and an acknowledged token got 401 in the fourth.
+
+| how it showed | cause | fix | test in `KeyringsTest`, and case in `operator/` |
+|---|---|---|---|
+| The old machine became the replica of a new primary. | Only a primary asked. | A replica that was the last primary asks too, and offers no list until then. | `anOldMachineThatBecomesTheReplicaHandsOnNoOldList`, `old_machine_becomes_the_replica.py` |
+| The dismissed replica reached only the new one. | That one passed the farewell on without the list, and the copies got in step. | A newcomer acts on a former replica's farewell only once its own tokens are current. | `aNewReplicaPassesNoFarewellOnBeforeItsPrimaryIsCurrent`, `farewell_passed_on_without_tokens.py` |
+| A new owner signed the move. | That placement lists no former copy. | The mark names the partner of its time, which is asked whether it is listed or not. | `anOldMachineUndoesNoRevocationAfterANewOwnersMove`, `norIfThatOwnersMoveReplacesTheReplica`, `new_owners_move_undoes_a_revocation.py` |
+| Only `data/` went back, before the new replica had the list. | The mark in the node's folder had advanced, and did not go back with the tokens. | The mark that advances at once is in `data/`. The other one advances when the partner has confirmed the list. | `aTokenIsKeptIfDataGoesBackBeforeTheNewReplicaHasIt`, `old_data_loses_a_token_in_a_move.py` |
+
+A mark whose time is later than the placement in force is by a former owner's clock, and that time does not count, as in [B197](B197-earlier-takeover-passes-for-this-one.md). The new owner's test shows that too. Each of these tests fails without its fix.
+
+**Disk:** `tokens/PEER.json.heard` also has a key, and is in `data/` as well. A dismissed replica that reaches only the new one no longer lets a restarted primary serve: it must reach the primary, or be signed off.

@@ -29,3 +29,15 @@ Three things went wrong, each at least twice:
 - The primary's machine was replaced, and the replica's `data/` went back to before a revocation. The revoked token wrote. Before this fix it got 503.
 - A removed key said falsely that it had never held a write, and an old disk was served without an acknowledged write. Before this fix the copies went on waiting.
 - A peer that came back on two new nodes could not begin afresh in 60 s, though its dismissed node ran.
+
+## A regression of this fix
+
+A tester replaced a running primary, and turned back the replica's `data/`. The farewell let the pair serve with no word from the owner, but carried no revocations, so a revoked token wrote. This breaks P81.
+
+A dismissed primary now signs the hashes that it has revoked, and they are part of its farewell. It may know no address of its successor, so the replica saves them in its folder and passes them on.
+The new primary waits for them, or until the copies are in step, and then takes only a list that the replica has sent since. That key may have been stolen, so it can make no token in this way. [B214](B214-replaced-primary-and-old-disk-lose-a-token.md) is what that leaves.
+
+`KeyringsTest.aDismissedPrimarysRevocationsReachItsSuccessorThroughTheReplica` and `itsSuccessorWaitsForThemUntilTheCopiesAreInStep` fail without the fix, and `operator/replaced_primary_undoes_a_revocation.py` is the tester's case. `aDismissedPrimarysKeyMakesNoToken` holds the fix to P89.
+
+**Wire:** a part of version 15. **Disk:** `tokens/PEER.json.farewell` at the replica. Any holder of a certificate can learn the hashes of the revoked tokens, and whoever has the dismissed key can revoke tokens until its successor has taken over.
+If the replaced primary is dead and the replica has restarted, requests about tokens now wait for `--former-is-off`, as queries and writes did.

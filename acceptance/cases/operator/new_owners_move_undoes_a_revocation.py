@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""As B172, but a new owner's folder signs the move of the replica. The control signs with the first owner's folder."""
+"""A token is revoked, and the primary's whole folder goes back while a new owner's folder moves the replica. The control signs with the first owner's folder."""
 import shutil
 import signal
 import sys

@@ -9,12 +9,13 @@ import org.peerlog.value.MalformedException;
 import org.peerlog.value.Text;
 
 /**
- * A copy's question to a former copy, or its answer. The answer shows live tokens only to the key that signed them, or to the primary that the peer's owner has signed for.
+ * A copy's question to a former copy, or its answer. The answer shows live tokens only to the key
+ * that signed them, or to the primary that the peer's owner has signed for.
  *
  * @param question a random number, which the answer repeats
  * @param hashes of the tokens that have been revoked; null in the question
- * @param list the asker's own, if the former copy was its replica, or the last one of a former primary. From the present replica, it is
- *     what a dismissed primary has signed as revoked.
+ * @param list the asker's own, if the former copy was its replica, or the last one of a former
+ *     primary. From the present replica, it is what a dismissed primary has signed as revoked.
  */
 record Revocations(
     Text peer, long question, @Nullable List<String> hashes, @Nullable SignedTokens list) {

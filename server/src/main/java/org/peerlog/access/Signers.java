@@ -25,4 +25,6 @@ public record Signers(
     Supplier<KeyPair> node,
     Function<Peer, Placement> placements,
     Function<Peer, Register.Move> moves,
-    ToLongFunction<Peer> inStepAtMillis, BiPredicate<Peer, String> recordsHolder, Predicate<Placement> isOwnersWord) {}
+    ToLongFunction<Peer> inStepAtMillis,
+    BiPredicate<Peer, String> recordsHolder,
+    Predicate<Placement> isOwnersWord) {}

@@ -76,7 +76,9 @@ public final class TokenFile {
         .flatMap(Stream::of)
         .map(FILE_NAME::matcher)
         .filter(Matcher::matches)
-        .map(name -> new Name(name.group(1), name.group(2) == null ? 0 : Long.parseLong(name.group(2))))
+        .map(
+            name ->
+                new Name(name.group(1), name.group(2) == null ? 0 : Long.parseLong(name.group(2))))
         .distinct()
         .toList();
   }

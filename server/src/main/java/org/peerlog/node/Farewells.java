@@ -9,8 +9,8 @@ import org.peerlog.value.ByteWriter;
 /**
  * What a dismissed node hands over, of its facts and its tokens.
  *
- * <p>Invariant: it says both or neither, and the tokens are taken first, by a copy that can take them. So no copy begins to serve
- * on its word while a revocation is still to come.
+ * <p>Invariant: it says both or neither, and the tokens are taken first, by a copy that can take
+ * them. So no copy begins to serve on its word while a revocation is still to come.
  */
 record Farewells(Copies copies, Keyrings keyrings) {
   /** For the node with this key. */
@@ -30,6 +30,9 @@ record Farewells(Copies copies, Keyrings keyrings) {
     }
     var in = new ByteReader(bytes);
     Farewell facts = Farewell.decode(in.getBytes());
-    keyrings.departed(key, in.getBytes(), () -> copies.departed(key, facts, peer -> keyrings.mayPassOnFarewell(peer, key)));
+    keyrings.departed(
+        key,
+        in.getBytes(),
+        () -> copies.departed(key, facts, peer -> keyrings.mayPassOnFarewell(peer, key)));
   }
 }

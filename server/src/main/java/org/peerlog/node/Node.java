@@ -157,7 +157,9 @@ public final class Node implements AutoCloseable {
             () -> folder.credentials().keys(),
             peer -> folder.signedDirectory().register().placement(peer.name().toString()),
             peer -> folder.signedDirectory().register().move(peer.name().toString()),
-            copies::inStepAtMillis, copies::recordsHolder, placement -> KnownOwners.hasChecked(folder.root(), placement));
+            copies::inStepAtMillis,
+            copies::recordsHolder,
+            placement -> KnownOwners.hasChecked(folder.root(), placement));
     Keyrings keyrings =
         own(new Keyrings(id, () -> agreed, signers, mesh.links(Lane.ACCESS), folder.root(), data));
     var secret = new ByteWriter(64).putBytes(folder.credentials().secret().getEncoded());
@@ -198,7 +200,8 @@ public final class Node implements AutoCloseable {
     var farewells = new Farewells(copies, keyrings);
     folder.onDeparture(farewells::read);
     folder.setFarewell(farewells::write);
-    folder.setHandovers(other -> copies.hasHandoverWith(other, folder.get()) || keyrings.awaits(other));
+    folder.setHandovers(
+        other -> copies.hasHandoverWith(other, folder.get()) || keyrings.awaits(other));
     disclosures.begin(
         folder.get().peers().stream().filter(peer -> peer.livesOn(id)).map(Peer::name).toList());
     mesh.start();

@@ -280,7 +280,9 @@ public final class TwoCopies implements AutoCloseable {
             omitsMoves
                 ? Register.Move.NONE
                 : new Register.Move(primarySinceMillis, newcomer, predecessor),
-        _ -> inStepAtMillis, (_, key) -> key.equals(recordedHolder), _ -> isOwnersWord);
+        _ -> inStepAtMillis,
+        (_, key) -> key.equals(recordedHolder),
+        _ -> isOwnersWord);
   }
 
   public void awaitCurrent(int node) {
