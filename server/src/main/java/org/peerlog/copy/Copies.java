@@ -21,6 +21,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.crypto.SecretKey;
@@ -212,7 +213,16 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
 
   /** The machine with this key, which the directory no longer lists, has stopped serving. */
   public void departed(String formerKey, Farewell itsFarewell) {
-    hosted.values().forEach(copy -> copy.departed(formerKey, itsFarewell));
+    departed(formerKey, itsFarewell, _ -> true);
+  }
+
+  /** The same, for some of the peers. */
+  public void departed(String formerKey, Farewell itsFarewell, Predicate<Peer> concerns) {
+    for (Peer peer : directory.peers()) {
+      if (hosted.get(peer.id()) instanceof HostedCopy copy && concerns.test(peer)) {
+        copy.departed(formerKey, itsFarewell);
+      }
+    }
   }
 
   /** For a node that has been dismissed, and hosts nothing. It does not block. */
@@ -261,6 +271,12 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
   public long inStepAtMillis(Peer peer) {
     CopyRecord record = resources.records().get(peer);
     return record == null ? 0 : Math.max(record.settledAtMillis(), record.inStepAtMillis());
+  }
+
+  /** Whether the machine with this key may be serving the peer, as far as the copy here knows. */
+  public boolean recordsHolder(Peer peer, String holdersKey) {
+    return lastRecord(peer) instanceof CopyRecord record
+        && record.others().stream().anyMatch(other -> other.key().equals(holdersKey));
   }
 
   private @Nullable CopyRecord lastRecord(Peer peer) {
