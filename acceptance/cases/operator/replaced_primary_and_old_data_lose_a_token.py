@@ -22,6 +22,8 @@ def case(old):
         w.cli("authority", "admit", w.auth, w.dir("n2") / "request.pem", placement, "--replace")
         w.cli("member", "install", w.dir("n2"), w.auth / "directory.txt", w.auth / "ca.pem", w.auth / "issued" / "n0.pem")
         w.install("n1"); w.start("n1", "n2")
+        if not eventually(lambda: w.write("n2", "b"), 30):     # A replaced key can't vouch for a disk (B212).
+            w.stop("n0"); w.cli("authority", "place", w.auth, w.sign("n2", "n1", "--former-is-off")); w.install("n1"); w.install("n2")
         if not eventually(lambda: w.write("n2", "b"), 50): raise RuntimeError("no write")
         works = eventually(lambda: w.query("n2", token=made["token"])[0] == "complete", 8)
         print(f"old={old}: the token gets", [w.query(n, token=made["token"])[0] for n in ("n1", "n2")])
