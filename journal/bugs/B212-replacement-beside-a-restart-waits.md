@@ -13,4 +13,4 @@ The fix for [B174](B174-returning-peer-never-serves.md) believed the old machine
 An honest machine beside a current disk says just what a thief says beside an old one. Only the owner could tell them apart, by signing that the key is in good hands, and a placement has no such word.
 
 ## Test
-`operator/replacement_beside_a_restart_waits.py` is expected to fail. The case of B172 used to demand that such a peer serves with no signature. That demand is now here, and that case has the owner sign before it tries the revoked token again. So does `operator/farewell_passed_on_without_tokens.py`, and the case of B214 signs before it tries the lost token.
+`operator/replacement_beside_a_restart_waits.py` is expected to fail. The case of B172 used to demand that such a peer serves with no signature. That demand is now here, and that case has the owner sign before it tries the revoked token again. The case of B214 also signs before it tries the lost token.

@@ -38,7 +38,5 @@ def case(cut):
         if 200 in seen:
             print("later it gets 401:", bool(eventually(lambda: w.query("n0", token=made["token"])[0] == 401, 25)))
             return "the revoked token writes"
-        if not eventually(lambda: w.query("n0", token=made["token"])[0] == 401, 35):     # A removed key can't vouch for a disk (B212).
-            w.stop("n1"); w.cli("authority", "place", w.auth, w.sign("n0", "n2", "--former-is-off")); w.install("n0"); w.install("n2")
         if not eventually(lambda: w.query("n0", token=made["token"])[0] == 401, 45): return "the cut has ended, and the peer does not serve"
 conclude(case)
