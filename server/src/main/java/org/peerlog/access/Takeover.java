@@ -1,15 +1,17 @@
 package org.peerlog.access;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Moves;
 import org.peerlog.trust.History;
+import org.peerlog.trust.Keys;
 import org.peerlog.trust.Placement;
 
 /**
@@ -37,9 +39,9 @@ final class Takeover {
   private final TokenFile inData;
   private final TokenFile inNodeFolder;
   private final long placementMillis;
-  private final long question = ThreadLocalRandom.current().nextLong();
   private final Set<String> answered = ConcurrentHashMap.newKeySet();
   private final Set<String> revoked = new HashSet<>();
+  private final Map<String, SignedTokens> lastLists = new HashMap<>();
   private volatile List<String> formerPrimaries;
   private final List<String> earlierPrimaries;
   private boolean isMarked;
@@ -71,11 +73,16 @@ final class Takeover {
     isMarked =
         isFinished || isMarkedSince(inData, sinceMillis) || (sinceMillis == 0 && inData.exists());
     List<String> named = isMarked ? List.of() : history.formerPrimaries();
-    String last =
-        predecessor.equals(Placement.NOBODY) && !named.isEmpty() ? named.getLast() : predecessor;
+    String last = predecessor(placement, predecessor);
     formerPrimaries =
         named.stream().filter(key -> key.equals(last) || history.trustsEarlierPrimaries()).toList();
     earlierPrimaries = named.stream().filter(key -> !formerPrimaries.contains(key)).toList();
+  }
+
+  /** The key of the last primary before this one, or {@link Placement#NOBODY}. */
+  static String predecessor(Placement placement, String recorded) {
+    List<String> named = placement.history().formerPrimaries();
+    return recorded.equals(Placement.NOBODY) && !named.isEmpty() ? named.getLast() : recorded;
   }
 
   /** When the term began as far as the directory shows, or 0 if before terms were recorded. */
@@ -132,10 +139,6 @@ final class Takeover {
         || moves.formerCopies().stream().anyMatch(copy -> copy.isOff() && copy.key().equals(key));
   }
 
-  long question() {
-    return question;
-  }
-
   /** Returns whether it is that former primary's first answer to this term's question. */
   boolean takeAnswer(String key, List<String> hashes) {
     boolean counts = formerPrimaries.contains(key) && answered.add(key);
@@ -143,6 +146,25 @@ final class Takeover {
       hashes.stream().filter(Token::isHash).forEach(revoked::add);
     }
     return counts;
+  }
+
+  /** The list that a former primary has sent with its answer. */
+  void takeLastList(String key, SignedTokens list, String subject) {
+    if (formerPrimaries.contains(key) && list.isSignedByOneOf(List.of(key), subject)) {
+      lastLists.put(key, list);
+    }
+  }
+
+  /**
+   * The last tokens of the former primary that signed this list, which may be from an old disk. One
+   * of which the replica has no list may never have taken over, so its own would be out of date.
+   */
+  List<Token> lastTokensOf(@Nullable SignedTokens list, String subject) {
+    return list != null
+            && lastLists.get(Keys.sha256(list.signer())) instanceof SignedTokens last
+            && list.isSignedByOneOf(formerPrimaries, subject)
+        ? last.tokens()
+        : List.of();
   }
 
   /** The same tokens, and a tombstone for each that a former primary has said is revoked. */
@@ -156,6 +178,7 @@ final class Takeover {
       inData.writeTakeover(placementMillis);
       isMarked = true;
       formerPrimaries = List.of();
+      lastLists.clear();
     }
   }
 

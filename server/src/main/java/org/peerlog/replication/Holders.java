@@ -1,7 +1,9 @@
 package org.peerlog.replication;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,9 @@ final class Holders {
   /** Those that have confirmed in this round. They name each other, and must not come back. */
   private final List<Machine> stopped = new ArrayList<>();
 
+  /** The keys of the placement's former copies that have confirmed, in any round. */
+  private final Set<String> heardFrom = new HashSet<>();
+
   Holders(ReplicatorHost host, Store store) {
     this.host = host;
     CopyRecord saved = host.record();
@@ -55,10 +60,27 @@ final class Holders {
     }
   }
 
-  /** Whether the copy was off when it left. A record that was lost says nothing either way. */
+  /** Whether it was off or dismissed when it left. A lost record says nothing either way. */
   private boolean missedItsLeaving(@Nullable CopyRecord last) {
     long metAtMillis = last == null ? 0 : last.lastMeeting().placedAtMillis();
-    return metAtMillis > 0 && metAtMillis < moves().returned().getOrDefault(host.key(), 0L);
+    return last != null
+        && metAtMillis > 0
+        && (metAtMillis < moves().returned().getOrDefault(host.key(), 0L) || hadAStandIn(last));
+  }
+
+  /**
+   * The authority can't tell that a new key is on a machine that comes back. But a mere change of
+   * key leaves no room for a copy that this one never met, and that left later than the old key.
+   */
+  private boolean hadAStandIn(CopyRecord last) {
+    Meeting meeting = last.lastMeeting();
+    List<String> known = last.others().stream().map(Machine::key).toList();
+    List<FormerCopy> since =
+        moves().formerCopies().stream()
+            .filter(former -> former.leftAtMillis() > meeting.placedAtMillis())
+            .dropWhile(former -> !former.key().equals(meeting.key()))
+            .toList();
+    return since.stream().skip(1).anyMatch(former -> !known.contains(former.key()));
   }
 
   /** The peer's removal stopped no machine, and made no left-over folder current. */
@@ -228,15 +250,23 @@ final class Holders {
     if (stopped.size() >= MOST_STOPPED) {
       throw new MalformedException("over " + MOST_STOPPED + " machines are said to have stopped");
     }
-    Reach all = record.handedOver().and(reach);
-    if (!all.equals(record.handedOver())) {
-      save(record.with(all));
-    }
+    require(reach);
     stopped.add(machine);
+    if (moves().formerCopies().stream().anyMatch(former -> former.key().equals(machine.key()))) {
+      heardFrom.add(machine.key());
+    }
     var others = new ArrayList<>(record.others());
     include(others, itsOthers.stream().filter(Predicate.not(this::hasStopped)).toList());
     others.removeIf(machine::isSameAs);
     replace(others);
+  }
+
+  /** Adds to what is {@link #required}, and clears nobody. */
+  void require(Reach reach) {
+    Reach all = record.handedOver().and(reach);
+    if (!all.equals(record.handedOver())) {
+      save(record.with(all));
+    }
   }
 
   /** What a log must cover, if no serving copy vouches for it. */
@@ -265,8 +295,8 @@ final class Holders {
         .filter(former -> isUnsettled(former) && !former.isOff())
         .allMatch(
             former ->
-                Stream.concat(others.stream(), stopped.stream())
-                    .anyMatch(other -> other.key().equals(former.key())));
+                heardFrom.contains(former.key())
+                    || others.stream().anyMatch(other -> other.key().equals(former.key())));
   }
 
   /** A node can hold the peer more than once, so its key alone does not say. */
