@@ -13,7 +13,7 @@ def case(old):
     with World() as w:
         w.start("n0", "n1"); w.need("n0", "n1"); w.rules("n0"); w.write("n0", "a")
         w.stop("n1"); shutil.copytree(w.dir("n1") / "data", w.top / "snapshot"); w.start("n1"); w.need("n0", "n1")
-        if not (made := eventually(lambda: w.token("n0", "dana"), 15)): raise RuntimeError("no token")
+        if not (made := eventually(lambda: w.token("n0", "dana", "owner"), 15)): raise RuntimeError("no token")
         w.port["n2"] = w.next_port
         w.cli("member", "request", w.dir("n2"), "--name", "n0", "--host", "127.0.0.1", "--port", w.port["n2"], "--peers", "x")
         placement = w.sign("n2", "n1")
@@ -22,8 +22,9 @@ def case(old):
         w.cli("authority", "admit", w.auth, w.dir("n2") / "request.pem", placement, "--replace")
         w.cli("member", "install", w.dir("n2"), w.auth / "directory.txt", w.auth / "ca.pem", w.auth / "issued" / "n0.pem")
         w.install("n1"); w.start("n1", "n2")
-        if not eventually(lambda: w.write("n2", "b"), 50): raise RuntimeError("no write")
-        works = eventually(lambda: w.query("n2", token=made["token"])[0] == "complete", 8)
-        print(f"old={old}: the token gets", [w.query(n, token=made["token"])[0] for n in ("n1", "n2")])
+        def ask(): return w.http("n2", "x", "GET", "/tokens", token=made["token"])[0]
+        if not eventually(lambda: ask() in (200, 401), 50): raise RuntimeError("the new primary takes no token")
+        works = eventually(lambda: ask() == 200, 8)
+        print(f"old={old}: the token gets {ask()}")
         if not works: return "an acknowledged token is lost"
 conclude(case)
