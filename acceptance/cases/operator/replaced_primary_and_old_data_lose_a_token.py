@@ -12,6 +12,7 @@ from world import World, conclude, eventually
 def case(old):
     with World() as w:
         w.start("n0", "n1"); w.need("n0", "n1"); w.rules("n0"); w.write("n0", "a")
+        w.http("n0", "x", "DELETE", "/tokens/" + w.token("n0", "eli")["id"])     # so that the farewell says something of tokens
         w.stop("n1"); shutil.copytree(w.dir("n1") / "data", w.top / "snapshot"); w.start("n1"); w.need("n0", "n1")
         if not (made := eventually(lambda: w.token("n0", "dana", "owner"), 15)): raise RuntimeError("no token")
         w.port["n2"] = w.next_port
