@@ -165,6 +165,11 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
   }
 
   @Override
+  public void startedOver() {
+    client().startedOver();
+  }
+
+  @Override
   public void waiting(List<Wait> peers) {
     client().waiting(peers);
   }
