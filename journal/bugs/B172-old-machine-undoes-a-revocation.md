@@ -41,6 +41,8 @@ Four variations broke it, each at least twice:
 - A new owner's folder signed the move. The revoked token made an owner's token.
 - The primary heard of the move, and then only its `data/` went back. A token that had been made was lost, though the former replica ran.
 
+After the second fix, a tester turned back the primary's whole folder on real nodes while it became the replica of a new node, and while a new owner moved its replica. The revoked token stayed revoked, and a new token worked.
+
 ## What the first fix left
 
 A tester broke it in four ways on real nodes. The revoked token wrote in the first three, and an acknowledged token got 401 in the fourth.

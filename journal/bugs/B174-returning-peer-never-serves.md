@@ -30,6 +30,9 @@ Three things went wrong, each at least twice:
 - A removed key said falsely that it had never held a write, and an old disk was served without an acknowledged write. Before this fix the copies went on waiting.
 - A peer that came back on two new nodes could not begin afresh in 60 s, though its dismissed node ran.
 
+A tester broke the dismissed primary's farewell on real nodes. The replica keeps that file for ever. When the same key was the primary again and was replaced again beside an old `data/`, the first farewell passed for the second, and a revoked token made an owner's token. With the file deleted, it did not.
+A removed peer came back and served without its primary, and without its replica. One whose node had once changed its key, or had been replaced, waited for the old key until the tester gave up, though it came back on its last two nodes.
+
 ## A remainder: two new nodes
 A dismissed node gets no new directory, so it never dialled the two new nodes. Now a node whose copy waits for one that was removed with its peer dials it, every two seconds, at the address in the placement (`RemovedNodes`). The handshake takes the farewell, and makes no link.
 `ChangingMembersTest.aNewNodeOfAPeerThatHasComeBackCallsTheOneThatWasRemovedWithIt` fails without that, and `operator/peer_cannot_begin_on_two_new_nodes.py` is the tester's case.

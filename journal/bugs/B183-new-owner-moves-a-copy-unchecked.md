@@ -23,6 +23,8 @@ A tester stopped the primary on real nodes, and had a new owner move the replica
 It took the move when the new owner had first signed for the same two nodes, and nothing served afterwards. It also took one from the first owner's folder that followed an extra placement.
 With no fault at all, a move that a new owner signed took no write in 45 s, and waited for the former copy, which ran.
 
+After the second fix, a tester stopped the primary and signed twice more for the same nodes. `owner place` refused to move the replica, also from a new owner's folder that had first signed for those nodes.
+
 ## A remainder: signing twice
 `Succession.checkSurvivor` counted the leaving copy as complete only under the last placement that was signed, which it can't be while its partner is down. It now counts one that is complete under any placement.
 `JoiningTest.anOwnerDoesNotSignAwayTheOnlyCopyThatIsSeenToBeComplete` fails without that. The cost is that an owner who takes away a copy that serves from the past, while the other does not serve, must say `--survivor-is-complete`.

@@ -27,3 +27,7 @@ A term began at the earlier of the owner's time and the authority's. An authorit
 **Disk:** `tokens/PEER.json.deposed` at each replica and former copy, and `removed/PEER.term` at the authority. Earlier releases ignore both.
 A node that has held the peer before and is made its primary by the tools of 534a749 now waits for the former primary, as any other does. If that one is dead and still listed, the owner needs the present tools to sign it off.
 If a peer is admitted by an authority that has lost its record, a primary that the owner signed for but that was never in force may be believed once.
+
+## Attempts to break it
+
+A tester moved the primary to a new node and back on real nodes, while the replica's `data/` went back in time, and then swapped the roles. No revoked token worked, and no token was lost. The same held for a swap that a new owner signed. The tools of 534a749 were not tried.

@@ -21,3 +21,7 @@ A copy passes on every hash that it knows to be revoked, and keeps every one tha
 ## Cost
 
 No format changes. Tombstones fill only the room that tokens leave among a list's 40,000 entries.
+
+## Attempts to break it
+
+A tester moved the primary on real nodes, revoked a token, deleted `data/tokens/` at both copies, and moved the primary back. The token stayed revoked at both, and the owner's token wrote.

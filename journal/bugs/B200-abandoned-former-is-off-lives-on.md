@@ -22,3 +22,7 @@ Only a placement that itself says the word may call a node off that may be servi
 ## Cost
 
 An owner whose flagged placement was refused or given up must say the flag again, or sign once more. A removed peer whose owner's folder had once forgotten a node needs the flag whenever it comes back.
+
+## Attempts to break it
+
+A tester signed a move with the flag and gave it up, signed for the present two nodes, and then moved the replica without the flag while it was paused. No write was acknowledged in 15 s, and one was after the node resumed.

@@ -21,3 +21,7 @@ A revocation list goes by serial numbers, and only the authority's folder had th
 ## Cost
 
 **Disk:** `ca.pem` grows by a line for each such key. `curl` and earlier clients read only serial numbers, so for them the administrator must copy the nodes' certificates in. A host that a node both came to and left after the backup is not listed while its key stays in the directory, unless that request is admitted again.
+
+## Attempts to break it
+
+A tester gave a node an address that is not loopback, changed it, and changed it back. The command line trusted the node each time with the latest `ca.pem`. After a renewal, a restore of the authority's folder and the peer's removal, it refused the node.

@@ -21,3 +21,7 @@ A node also opens them to a machine that one of its copies waits for, and to the
 ## Cost
 
 A copy's partner can name another member as a former holder, which may then open those lanes. Its frames are checked as any former copy's are. An unlisted former copy that has lost its record still needs `--former-is-off`.
+
+## Attempts to break it
+
+A tester had a new owner's folder move the replica while the primary's whole folder went back, and had one make the replica the primary beside a new node. Both moves ended on real nodes, with every write and token.

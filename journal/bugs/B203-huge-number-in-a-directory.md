@@ -21,3 +21,7 @@ No directory can be read or made with a negative number, a node's over 65,535 or
 ## Cost
 
 Numbers are never used again, so a consortium can admit 65,536 nodes and 1,048,576 peers in its life.
+
+## Attempts to break it
+
+A tester signed directories with a peer's number, a replica's number or a next number of 2,000,000,000, a negative node and a short line. `member install` refused each, and a running node that was given the file went on taking writes. It also did so after a directory with the highest numbers that are allowed.

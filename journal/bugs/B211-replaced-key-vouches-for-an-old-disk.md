@@ -21,3 +21,8 @@ In `SimulationTest.norIfAReplacedKeyLies` the replaced machines lie, and the own
 ## Cost
 The outage of [B212](B212-replacement-beside-a-restart-waits.md), which is the lesser harm. No format changes.
 A node that was removed with its peer can still tell this lie, as a former copy that is still a member can.
+
+## Attempts to break it
+
+A tester replaced a running primary and then a running replica on real nodes, and the peer served each time with every write and token.
+The fix left a removed peer waiting for its owner, with no fault, if it came back after an earlier move or an earlier removal. Its earlier node ran and was dismissed, but only the last two keys count as removed with the peer. The first form showed twice and the second once.

@@ -23,3 +23,8 @@ The new primary takes it once, in its takeover, and only if the replica has a li
 
 **Wire:** a part of version 15. Until its successor has taken over, a former primary that is still a member can add tokens without the replica's help. Its host has had an owner's token all along ([B73](B73-former-primary-makes-an-owners-token.md)).
 A former primary that does not know a new owner's key gives only its revocations, as before.
+
+## Attempts to break it
+
+A tester made a token, and turned back the survivor's `data/` on real nodes while the primary moved back to an earlier node, swapped roles, changed its key, or left in favour of its replica. The token worked each time.
+It was lost once when the primary was removed with its peer and the peer came back on the replica's old `data/`, which is a form of [B214](B214-replaced-primary-and-old-disk-lose-a-token.md).
