@@ -92,7 +92,12 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
       String primaryKey,
       long sinceMillis,
       long droppedAtMillis,
-      boolean trustsEarlierPrimaries) {}
+      boolean trustsEarlierPrimaries) {
+    /** Tells this primary's term from every other, on disk. */
+    String name() {
+      return primaryKey + " " + sinceMillis;
+    }
+  }
 
   private static final class Exchange {
     final Text peer;
@@ -307,7 +312,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
                     signers.inStepAtMillis().applyAsLong(peer),
                     placement.signedAtMillis())
                 : null);
-    exchange.farewell = term.isPrimary ? null : granted.readFarewell();
+    exchange.farewell = term.isPrimary ? null : granted.readFarewell(term.name());
     exchange.isCurrent = last != null && last.isCurrent && hosted.contains(peer.name());
     exchange.moves = movesOf(peer, placement);
     byPeer.put(peer.name(), exchange);
@@ -551,7 +556,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
           || !Arrays.equals(exchange.farewell.signature(), list.signature())) {
         TokenFile.of(nodeFolder, exchange.peer.toString())
             .since(exchange.term.droppedAtMillis)
-            .writeFarewell(list);
+            .writeFarewell(list, exchange.term.name());
         exchange.farewell = list;
         send(exchange, false, exchange.offer);
       }

@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -204,27 +205,34 @@ public final class TokenFile {
 
   /** The primary's list, which a replica keeps beside its own. Null if there is none. */
   @Nullable SignedTokens readSigned() throws IOException {
-    return readList(signedPath());
+    return readList(signedPath(), _ -> true);
   }
 
-  /** What a dismissed primary had revoked, which the replica keeps for the next one. */
-  @Nullable SignedTokens readFarewell() throws IOException {
-    return readList(farewellPath());
+  /**
+   * What a dismissed primary had revoked, which the replica keeps for the next one. Null unless it
+   * was saved in this term: the same key may have been the primary again since, and revoked more.
+   */
+  @Nullable SignedTokens readFarewell(String term) throws IOException {
+    return readList(farewellPath(), rest -> rest.remaining() > 0 && rest.getString().equals(term));
   }
 
-  void writeFarewell(SignedTokens revoked) throws IOException {
-    replace(farewellPath(), revoked.encode(new ByteWriter(256)).toArray());
+  void writeFarewell(SignedTokens revoked, String term) throws IOException {
+    replace(farewellPath(), revoked.encode(new ByteWriter(256)).putString(term).toArray());
   }
 
   private Path farewellPath() {
     return path.resolveSibling(path.getFileName() + ".farewell");
   }
 
-  private static @Nullable SignedTokens readList(Path file) throws IOException {
+  private static @Nullable SignedTokens readList(Path file, Predicate<ByteReader> acceptsRest)
+      throws IOException {
+    if (!Files.exists(file)) {
+      return null;
+    }
     try {
-      return Files.exists(file)
-          ? SignedTokens.decode(new ByteReader(Files.readAllBytes(file)))
-          : null;
+      var in = new ByteReader(Files.readAllBytes(file));
+      SignedTokens list = SignedTokens.decode(in);
+      return acceptsRest.test(in) ? list : null;
     } catch (MalformedException e) {
       LOG.warn("{} is damaged, and is ignored; it will be sent again", file);
       return null;

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.KeyPair;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -229,6 +230,41 @@ class KeyringsTest {
     assertThat(copies.at(2).awaitsFormerCopy(new Peer(ACME.id(), ACME.name(), 2, 1))).isTrue();
     copies.inStepAtMillis = copies.placementOf(ACME).signedAtMillis();
     awaitComplete(2);
+  }
+
+  @ParameterizedTest(name = "the second successor is node {0}")
+  @ValueSource(ints = {2, 3})
+  void aFarewellFromAnEarlierTermDoesNotPassForThePresentOne(int successor) throws IOException {
+    assertThat(copies.at(0).add(ACME, dana.token()).join()).isTrue();
+    assertThat(copies.at(0).revoke(ACME, Token.mint("carl", Role.AUDITOR, null).token()).join())
+        .isTrue();
+    KeyPair keys = copies.keysOf(0);
+    String former = Keys.fingerprint(keys.getPublic());
+    byte[] first = copies.stopWithFarewell(0, 1);
+    copies.movePrimaryAndListTheFormer(2, 1, true);
+    copies.restart(2, "data");
+    copies.at(1).departed(former, first, () -> {});
+    awaitComplete(2);
+
+    copies.admitAgain(0, keys);
+    copies.movePrimaryAndListTheFormer(0, 1, false);
+    copies.restart(0, "data");
+    awaitComplete(0);
+    copies.stop(2);
+    copyTree(folder.resolve("n1/data"), folder.resolve("n1/old"));
+    assertThat(copies.at(0).revoke(ACME, dana.token()).join()).isTrue();
+
+    byte[] second = copies.stopWithFarewell(0, 1);
+    copies.stop(1);
+    copies.movePrimaryAndListTheFormer(successor, 1, true);
+    copies.restart(successor, "data");
+    var offers = new AtomicInteger();
+    copies.onSend = to -> offers.addAndGet(to == successor ? 1 : 0);
+    copies.restart(1, "old");
+    TwoCopies.eventually(() -> offers.get() >= 2);
+    copies.at(1).departed(former, second, () -> {});
+    awaitComplete(successor);
+    assertThat(isRevokedAt(successor)).isTrue();
   }
 
   @Test

@@ -157,6 +157,11 @@ public final class TwoCopies implements AutoCloseable {
     keys.remove(node);
   }
 
+  /** The next directory lists a key that was dismissed. */
+  void admitAgain(int node, KeyPair itsKeys) {
+    keys.put(node, itsKeys);
+  }
+
   /** Stops a node, and returns what it would say as a dismissed one to the other. */
   byte[] stopWithFarewell(int node, int other) {
     String key = host(other).key();
