@@ -8,6 +8,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.replication.MovesSimulation.Owner;
@@ -87,12 +88,16 @@ class SimulationTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"NONE", "OLD_DISKS"})
-  void norIfAReplacedKeyLies(Trouble trouble) {
+  @CsvSource({
+    "ASKS, NONE",
+    "ASKS, OLD_DISKS",
+    "ASKS, RETURNS",
+    "VOUCHES_IF_SERVING, NONE",
+    "VOUCHES_BLINDLY, NONE"
+  })
+  void norIfAReplacedKeyLies(Owner owner, Trouble trouble) {
     assertThat(
-            runEach(
-                1000,
-                seed -> new MovesSimulation(seed, Owner.ASKS, trouble).withStolenKeys().run()))
+            runEach(1000, seed -> new MovesSimulation(seed, owner, trouble).withStolenKeys().run()))
         .as("writes acknowledged after a move")
         .isGreaterThan(1000);
   }
