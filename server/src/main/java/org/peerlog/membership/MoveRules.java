@@ -105,6 +105,7 @@ final class MoveRules {
     checkOffMarksAreCurrent(was, next);
     boolean dropsTokens = dropsTokens(was, next);
     checkNoHolderIsForgotten(was, next);
+    checkLeavingsAreCurrent(was, next);
     String primary = next.primary().key();
     List<String> added =
         Stream.of(primary, next.replica().key()).filter(key -> !was.names(key)).toList();
@@ -121,6 +122,27 @@ final class MoveRules {
     }
     return new Register.Move(
         next.signedAtMillis(), newcomer, was.primary().key(), leftAtMillis, List.of());
+  }
+
+  /**
+   * A copy that comes back does not wait for a node that had left when it was last in step. A
+   * restored folder may not know that such a node has held the peer again.
+   */
+  private static void checkLeavingsAreCurrent(Placement was, Placement next) {
+    for (History.FormerCopy copy : next.history().formerCopies()) {
+      String key = copy.host().key();
+      boolean hasHeldItSince =
+          was.names(key)
+              ? copy.leftAtMillis() <= was.signedAtMillis()
+              : copy.leftAtMillis() < leftAtMillis(was, key);
+      if (hasHeldItSince && !copy.isOff()) {
+        throw new ConfigException(
+            ("%s was held at %s later than this placement, from a new or restored folder, says."
+                    + " Sign from a later folder; or make sure that the peer's former nodes are"
+                    + " off, and sign with --former-is-off.")
+                .formatted(was.peer(), copy.host().url()));
+      }
+    }
   }
 
   /** Neither of the peer's last two nodes stays, so none has its last writes and revocations. */

@@ -50,12 +50,12 @@ final class Holders {
     this.host = host;
     CopyRecord saved = host.record();
     isSaved = saved != null;
-    record = saved != null ? saved : inferred(host.assignment(), host.key(), store);
-    if (saved == null && host.recordFromBeforeRemoval() instanceof CopyRecord earlier) {
-      recall(earlier);
+    CopyRecord last = saved != null ? saved : host.recordFromBeforeRemoval();
+    record = saved != null ? saved : inferred(host.assignment(), host.key(), store, last);
+    if (saved == null && last != null) {
+      recall(last);
     }
-    if (record.standing() == Standing.WRITTEN
-        && missedItsLeaving(saved != null ? saved : host.recordFromBeforeRemoval())) {
+    if (record.standing() == Standing.WRITTEN && missedItsLeaving(last)) {
       record = record.with(Standing.LEFT);
     }
   }
@@ -99,21 +99,30 @@ final class Holders {
   /**
    * A store that has served, with no record, is from an earlier release or another machine, or its
    * record was lost, or its peer was removed and admitted again. Nothing then says that any former
-   * copy has stopped.
+   * copy has stopped, except those that had been settled before that removal.
    */
-  private static CopyRecord inferred(Assignment now, String key, Store store) {
+  private static CopyRecord inferred(
+      Assignment now, String key, Store store, @Nullable CopyRecord beforeRemoval) {
+    // A time that is later than the placement is by a former owner's clock.
+    long settledAtMillis =
+        beforeRemoval != null && beforeRemoval.settledAtMillis() <= now.moves().placedAtMillis()
+            ? beforeRemoval.settledAtMillis()
+            : 0;
     if (RestoredStore.hasNoPast(store)) {
-      return new CopyRecord(key, Standing.FOUNDING, List.of(), 0);
+      return new CopyRecord(key, Standing.FOUNDING, List.of(), settledAtMillis);
     }
     var others = new ArrayList<Machine>();
     others.add(new Machine(now.partnerNode(), now.partnerKey(), now.partnerKey()));
-    others.addAll(notSignedOff(now));
+    others.addAll(notSignedOff(now, settledAtMillis));
     boolean isWritten = store.lastVersion() > 0 || store.lostVersion() > 0;
-    return new CopyRecord(key, isWritten ? Standing.WRITTEN : Standing.UNWRITTEN, others, 0);
+    Standing standing = isWritten ? Standing.WRITTEN : Standing.UNWRITTEN;
+    return new CopyRecord(key, standing, others, settledAtMillis);
   }
 
-  private static List<Machine> notSignedOff(Assignment now) {
-    Stream<FormerCopy> formers = now.moves().formerCopies().stream();
+  private static List<Machine> notSignedOff(Assignment now, long leftAfterMillis) {
+    Stream<FormerCopy> formers =
+        now.moves().formerCopies().stream()
+            .filter(former -> former.leftAtMillis() > leftAfterMillis);
     return withKeys(now, formers.filter(former -> !former.isOff()).map(FormerCopy::key).toList());
   }
 
@@ -172,7 +181,7 @@ final class Holders {
         && standing() == Standing.JOINING
         && partnersStanding == Standing.JOINING
         && partner.others().isEmpty()) {
-      include(others, notSignedOff(now));
+      include(others, notSignedOff(now, 0));
     }
     if (!isVouchedFor) {
       include(others, withKeys(now, missedKeys(others)));

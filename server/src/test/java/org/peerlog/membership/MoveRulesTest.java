@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.tuple;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.directory.FormerCopy;
 
 class MoveRulesTest {
@@ -23,6 +25,23 @@ class MoveRulesTest {
 
     assertThat(authority.place(0, 3, KEYS, OwnerChoices.NONE)).isEmpty();
     assertThat(authority.place(0, 3, KEYS, FORMER_IS_OFF)).isPresent();
+  }
+
+  /** The copy on node 0 would take node 1 for one that it had settled with long before. */
+  @ParameterizedTest(name = "it has left again: {0}")
+  @ValueSource(booleans = {false, true})
+  void norCanItBringAPeerBackWithAnEarlierLeavingOfSuchANode(boolean hasLeft) {
+    var authority = new SimulatedAuthority(KEYS);
+    assertThat(authority.place(0, 2, KEYS, OwnerChoices.NONE)).isPresent();
+    authority.backUpOwnersFolder();
+    assertThat(authority.place(0, 1, KEYS, OwnerChoices.NONE)).isPresent();
+    if (hasLeft) {
+      assertThat(authority.place(0, 2, KEYS, OwnerChoices.NONE)).isPresent();
+    }
+    authority.restoreOwnersFolder();
+    assertThat(authority.readmitFromOwnersFolder(0, 3, KEYS, OwnerChoices.NONE)).isEmpty();
+    authority.restoreOwnersFolder();
+    assertThat(authority.readmitFromOwnersFolder(0, 3, KEYS, FORMER_IS_OFF)).isPresent();
   }
 
   @Test

@@ -57,11 +57,15 @@ public final class SimulatedAuthority {
   /** As {@link #place}, after the peer has been removed. If that is refused, it never was. */
   public Optional<Moves> readmit(
       int primary, int replica, List<String> keys, OwnerChoices choices) {
+    forgetRefusedPlacements();
+    return readmitFromOwnersFolder(primary, replica, keys, choices);
+  }
+
+  /** The same, whatever the owner's folder has become. */
+  Optional<Moves> readmitFromOwnersFolder(
+      int primary, int replica, List<String> keys, OwnerChoices choices) {
     Placement was = register.placement(PEER);
-    Placement.Host first = host(primary, keys);
-    Placement.Host second = host(replica, keys);
-    nowMillis++;
-    lastSigned = placement(first, second, Succession.of(was, first, second, nowMillis, choices));
+    sign(primary, replica, keys, choices);
     try {
       List<String> neverHeld =
           MoveRules.neverHeld(was, register.move(PEER).neverHeld(), lastSigned, List.of());

@@ -402,6 +402,54 @@ class HoldersTest {
     }
   }
 
+  @Test
+  void aPeerThatComesBackDoesNotWaitForACopyThatWasSettledBeforeItsRemoval() {
+    for (long placedAtMillis : List.of(4L, 5L)) {
+      comeBack(new Moves(placedAtMillis, 0, List.of(left("key2", 2))));
+      assertThat(primary.status().serving()).isTrue();
+      assertThat(takesAWrite()).isTrue();
+    }
+  }
+
+  @Test
+  void butItWaitsForOneThatHasHeldThePeerAgainSince() {
+    comeBack(new Moves(6, 0, List.of(left("key2", 5))));
+    assertThat(primary.status().serving()).isFalse();
+    assertThat(primary.status().reason()).contains("key2");
+  }
+
+  /** A placement from a restored folder may repeat when that node first left. */
+  @Test
+  void andForOneThatItsRecordStillHas() {
+    rememberOnlyAtThePrimary(new Machine(FORMER, "key2", "key2"));
+    comeBack(new Moves(6, 0, List.of(left("key2", 2))));
+    assertThat(primary.status().serving()).isFalse();
+    assertThat(primary.status().reason()).contains("key2");
+  }
+
+  @Test
+  void andForAllIfTheyWereSettledByAFormerOwnersClock() {
+    comeBack(new Moves(2, 0, List.of(left("key3", 2))));
+    assertThat(primary.status().serving()).isFalse();
+    assertThat(primary.status().reason()).contains("key3");
+  }
+
+  /** The peer is removed, and admitted again on the same two nodes. */
+  private void comeBack(Moves moves) {
+    for (SimulatedNode node : List.of(primary, replica)) {
+      int id = node.assignment.node();
+      long serial = node.assignment.serial() + 2;
+      String partner = "key" + (1 - id);
+      node.assignment =
+          new Assignment(
+              serial, id, 1 - id, partner, moves, key -> key.equals(partner) ? 1 - id : FORMER);
+      node.recordFromBeforeRemoval = node.record;
+      node.record = null;
+    }
+    pair.restartBoth(primary.disk(), replica.disk());
+    pair.settle();
+  }
+
   private static FormerCopy left(String key, long atMillis) {
     return new FormerCopy(key, "", atMillis, /* isOff= */ false);
   }
