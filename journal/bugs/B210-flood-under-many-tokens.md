@@ -20,4 +20,5 @@ It is partly mended. Another member's queries now count for at most twice those 
 
 ## Cost
 
-None that we measured.
+On 40 simulated nodes with loss at three times their capacity, seed 111, goodput fell from 97 to 88 a second, where `LoadTest` demands over 90, and one audit of 2,921 missed. That row keeps its bound and seed, and is now expected to fail under B118.
+We kept the change, since without it ten tokens' flood got 21 of another member's 26 audits refused, and with it 1 of 45.

@@ -27,4 +27,8 @@ def case(old):
         code = w.http("n2", "x", "POST", "/facts", {"add": {"f": [["by the revoked token"]]}}, made["token"])[0]
         print(f"old={old}: the owner's write {version}; a write by the revoked token got {code}; queries", [w.query(n, token=made["token"])[0] for n in ("n1", "n2")], "its list of tokens", w.http("n2", "x", "GET", "/tokens", token=made["token"])[0])
         if code == 200: return "the revoked token writes"
+        # Since B211 this peer takes no write at all, so only a request about tokens shows what the primary believes.
+        def ask(): return w.http("n2", "x", "GET", "/tokens", token=made["token"])[0]
+        if not eventually(lambda: ask() in (200, 401), 50): raise RuntimeError("the new primary takes no token")
+        if ask() != 401: return "the revoked token lists the tokens"
 conclude(case)

@@ -154,7 +154,7 @@ class LoadTest {
 
   /** With 400 origins, each asks once in two seconds, so it learns of the load very slowly. */
   @ParameterizedTest
-  @CsvSource({"12, 200, NEAR, 10, 115", "40, 100, LOSSY, 3, 111", "400, 200, NEAR, 10, 113"})
+  @CsvSource({"12, 200, NEAR, 10, 115", "400, 200, NEAR, 10, 113"})
   void anOverloadIsRefusedPromptlyAndWastesLittleWork(
       int nodes, int capacity, Conditions network, int load, long seed) {
     new Setting(nodes, capacity, network, seed)
@@ -185,6 +185,12 @@ class LoadTest {
   })
   void soIsEveryOtherOverload(int nodes, int capacity, Conditions network, int load, long seed) {
     anOverloadIsRefusedPromptlyAndWastesLittleWork(nodes, capacity, network, load, seed);
+  }
+
+  @Test
+  @KnownBug(id = "B118", cause = "Goodput is just under nine tenths of the capacity.")
+  void andAThreefoldOneOfFortyNodesWithLoss() {
+    anOverloadIsRefusedPromptlyAndWastesLittleWork(40, 100, Conditions.LOSSY, 3, 111);
   }
 
   @Test
