@@ -34,3 +34,8 @@ Two attempts succeeded against the first fix, which kept a store only if it foun
 
 - At a start, the check of the tables dropped the log while a merge was failing on it. The next write stopped the store, and no damaged table was left to be found. This showed in 3 of 3 runs, on a disk that was slowed to widen the window. A restart of both nodes brought every write back.
 - A bit was flipped in the footer of the log's table. This showed in 2 of 2 runs.
+
+A second tester attacked the present fix with 30 to 32 peers on two nodes, in eight runs. Each copy at one node had one file flipped, cut, emptied or deleted: a table of facts or of the log, the write-ahead log or the manifest.
+Others had a bit flipped in `CURRENT`, the seal, the options, the metadata or the note. A salvage was brought on by a damaged footer in the log at a start, or by an open table that read wrongly while the node ran.
+The partner was sound, stopped or empty, and the node was killed five times while a draft existed. No complete answer lacked a fact, even after both nodes were restarted.
+Beside an empty partner, every copy with damaged facts or a short write-ahead log ended in `conflict`, and every copy with only a damaged log served all its facts. No copy had a hash index file, so those were not tried.

@@ -21,3 +21,8 @@ It is partly mended. Another member's queries now count for at most twice those 
 ## Cost
 
 None that we measured.
+
+## Attempts to break it
+
+A tester sent one volley of 600 queries under 100 tokens, on four real nodes that shared two cores. In two tries, another member at the same origin had 7 and 8 of 32 small queries refused, and a member at another node had none.
+With one token or three, none was refused.

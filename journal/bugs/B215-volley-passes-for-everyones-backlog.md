@@ -21,3 +21,8 @@ The worker remembers who last filled its queue, and makes that token heavy as so
 ## Cost
 
 A burst that all comes under one token has a fifth of a worker while others want it.
+
+## Attempts to break it
+
+A tester sent volleys of 600 queries of 20 ms to one supplier, on four real nodes that shared two cores. Two other members each asked eight small queries a second, one at the volley's origin and one elsewhere.
+With the volley under one token or three, twice each, none of their 256 queries was refused. The slowest took 2.7 s. A volley under 100 tokens shows [B210](B210-flood-under-many-tokens.md).
