@@ -97,7 +97,9 @@ class NodeTest {
     }
     eventually(
         () ->
-            disclosedBySmelt().equals(Set.of("gap", "acme dana alloy 1", "acme jwt:dana alloy 1")));
+            disclosedBySmelt()
+                .equals(
+                    Set.of("gap at the primary", "acme dana alloy 1", "acme jwt:dana alloy 1")));
   }
 
   @Test
@@ -256,7 +258,7 @@ class NodeTest {
         for (JsonNode line : copy.get("/disclosures").get("disclosures")) {
           lines.add(
               line.has("lost")
-                  ? "gap"
+                  ? "gap at the " + copy.get("/status").path("role").asText()
                   : Stream.of("origin", "asker", "relation", "tuples")
                       .map(field -> line.get(field).asText())
                       .collect(Collectors.joining(" ")));

@@ -200,6 +200,17 @@ class LoadTest {
     anOverloadIsRefusedPromptlyAndWastesLittleWork(400, 200, Conditions.LOSSY, 10, 116);
   }
 
+  /** The two runs above fall short only in goodput, and are held to all else here. */
+  @ParameterizedTest
+  @CsvSource({"40, 100, 3, 111", "400, 200, 10, 116"})
+  @Tag("long")
+  void evenThoseAreRefusedPromptly(int nodes, int capacity, int load, long seed) {
+    new Setting(nodes, capacity, Conditions.LOSSY, seed)
+        .check(
+            scenarios -> scenarios.steady(load, 30),
+            overload -> assertOverloadIsHandled(overload, 0.95 * capacity));
+  }
+
   @ParameterizedTest
   @CsvSource({"LOSSY, 111", "LOSSY, 126"})
   @Tag("long")
