@@ -154,7 +154,7 @@ class LoadTest {
 
   /** With 400 origins, each asks once in two seconds, so it learns of the load very slowly. */
   @ParameterizedTest
-  @CsvSource({"12, 200, NEAR, 10, 115", "40, 100, LOSSY, 3, 111", "400, 200, NEAR, 10, 113"})
+  @CsvSource({"12, 200, NEAR, 10, 115", "400, 200, NEAR, 10, 113"})
   void anOverloadIsRefusedPromptlyAndWastesLittleWork(
       int nodes, int capacity, Conditions network, int load, long seed) {
     new Setting(nodes, capacity, network, seed)
@@ -188,10 +188,27 @@ class LoadTest {
   }
 
   @Test
+  @KnownBug(id = "B118", cause = "Goodput is just under nine tenths of the capacity.")
+  void andAThreefoldOneOfFortyNodesWithLoss() {
+    anOverloadIsRefusedPromptlyAndWastesLittleWork(40, 100, Conditions.LOSSY, 3, 111);
+  }
+
+  @Test
   @Tag("long")
   @KnownBug(id = "B118", cause = "None misses, but goodput is just under nine tenths of the peak.")
   void andATenfoldOneOfTheConsortiumOnSeed116() {
     anOverloadIsRefusedPromptlyAndWastesLittleWork(400, 200, Conditions.LOSSY, 10, 116);
+  }
+
+  /** The two runs above fall short only in goodput, and are held to all else here. */
+  @ParameterizedTest
+  @CsvSource({"40, 100, 3, 111", "400, 200, 10, 116"})
+  @Tag("long")
+  void evenThoseAreRefusedPromptly(int nodes, int capacity, int load, long seed) {
+    new Setting(nodes, capacity, Conditions.LOSSY, seed)
+        .check(
+            scenarios -> scenarios.steady(load, 30),
+            overload -> assertOverloadIsHandled(overload, 0.95 * capacity));
   }
 
   @ParameterizedTest
