@@ -16,7 +16,7 @@ Nodes learn those keys from the directory's line for the peer's removal (`Moves.
 
 ## Test
 `HoldersTest.aReplacedKeyCannotVouchForAnOldDisk` fails without the fix. `JoiningTest.andNotOneThatWasReplacedSince` checks the authority's side, and `operator/replaced_key_vouches_for_an_old_disk.py` is the tester's case.
-In `SimulationTest.norIfAReplacedKeyLies` the replaced machines lie, and the owner may have to sign. In the other runs of `MovesSimulation` they are honest, and are marked as removed with their peer, so those runs demand what they did before of that path.
+In `SimulationTest.norIfAReplacedKeyLies` the replaced machines lie, and the owner may have to sign. It runs with each kind of owner, with old disks, and with a peer that returns. In the other runs of `MovesSimulation` they are honest, and are marked as removed with their peer, so those runs demand what they did before of that path.
 
 ## Cost
 The outage of [B212](B212-replacement-beside-a-restart-waits.md), which is the lesser harm. No format changes.

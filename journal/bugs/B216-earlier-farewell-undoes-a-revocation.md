@@ -1,6 +1,6 @@
 # B216: an earlier farewell passes for the present one, and a revoked token works
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -8,16 +8,19 @@ A tester who attacked the latest repair of B174 found it on real nodes, in three
 
 ## Cause
 
-The replica never deletes `tokens/PEER.json.farewell`, and what that file signs names no term. The new primary takes it for the old one's answer, and then ignores the real one.
+The replica keeps a dismissed primary's farewell in `tokens/PEER.json.farewell`, and passed it on in any later term. When the same key was dismissed again, the new primary took the old file for its answer, and then ignored the real one.
 
 ## Fix
 
-None has been tried yet. The file could go once the replica has heard from its primary, and a later farewell's revocations could always count.
+The replica saves the farewell together with the term in which it came: the new primary's key, and when that one's term began. It passes the file on only in that term.
+Deleting the file would not be enough, since the replica may miss the term in between, or its whole folder may go back.
+
+The signature still names no term, since that would change the wire. So a replica's host that lies can replay an earlier farewell. By the code, it could already end the wait by saying that its copy is serving.
 
 ## Test
 
-`operator/earlier_farewell_undoes_a_revocation.py` is expected to fail.
+`KeyringsTest.aFarewellFromAnEarlierTermDoesNotPassForThePresentOne` fails without the fix, with the same successor both times and with another. `operator/earlier_farewell_undoes_a_revocation.py` is the tester's case.
 
 ## Cost
 
-None so far.
+**Disk:** the file ends in its term. One that an earlier build wrote is ignored, and the dismissed node says its farewell again if it runs. The wire is unchanged.

@@ -1,6 +1,6 @@
 # B217: a removed peer that comes back waits for keys that left it long before
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -8,16 +8,21 @@ A tester who attacked the fixes of B174 and B211 found it on real nodes, with no
 
 ## Cause
 
-By the code, a returning copy forgets which former copies had been settled before the removal, and since B211 only the last two keys count as removed with their peer.
+A returning copy began a new record, and waited for every former copy that had never been signed off, even one that had been settled long before the removal. Since B211 only the last two keys count as removed with their peer, so an earlier one could not end the wait.
 
 ## Fix
 
-None has been tried yet. The earlier record's settled time could be carried across the removal.
+The new record takes over the time at which the old one was last settled (`Holders.inferred`). The copy waits for those that left later, and for all that the old record still has. No further key is believed.
+
+That rests on when the placement says that each node left. A restored owner's folder may not know that a node has held the peer again, and a copy that was off would then not wait for it. So the authority refuses such a placement for a returning peer, unless it says `--former-is-off` (`MoveRules.checkLeavingsAreCurrent`).
+
+By the code, the owner must still sign if an earlier key is out of the directory, and no returning copy had settled with it: when the peer was removed in the middle of a move, or begins afresh on two new nodes. Those were not run. Nothing tells such a key from a stolen one, as in [B212](B212-replacement-beside-a-restart-waits.md).
 
 ## Test
 
-Both cases are expected to fail.
+`HoldersTest.aPeerThatComesBackDoesNotWaitForACopyThatWasSettledBeforeItsRemoval` fails without the fix, and the three tests after it hold the waits that must stay. `MoveRulesTest.norCanItBringAPeerBackWithAnEarlierLeavingOfSuchANode` fails without the authority's check.
+`operator/returning_peer_waits_for_an_old_key.py` and `operator/returning_peer_waits_for_an_earlier_node.py` are the tester's cases, and `operator/peer_that_returns_twice_waits_again.py` follows the tester's notes.
 
 ## Cost
 
-None so far.
+The authority's new refusal. No format changes.
