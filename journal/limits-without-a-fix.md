@@ -21,7 +21,7 @@ A primary's host makes the tokens' secrets and is sent them, so it has an owner'
 ## A replica's host can hide a revocation when it is the only source (P81, P89)
 
 A primary keeps its revocations outside its data folder too, and asks former primaries and replicas for what it may have missed ([B146](bugs/B146-replica-hides-a-revocation-from-a-new-primary.md), [B172](bugs/B172-old-machine-undoes-a-revocation.md)).
-But if its whole machine is lost, turned back or signed off, only a replica has the later lists. A host that shows an earlier one shows exactly what an honest replica would if the revocation had never been made, so no signature or counter tells the two apart.
+But if its whole machine is lost, turned back or signed off, only a replica has the later lists ([B220](bugs/B220-replica-hides-a-revocation-as-the-only-source.md)). A host that shows an earlier one shows exactly what an honest replica would if the revocation had never been made, so no signature or counter tells the two apart.
 Telling would need a third party that hears of each revocation before it is acknowledged, and a revocation must work with the primary alone.
 A former primary whose key has left the directory counts as lost, even if it runs. Its farewell has its revocations, but may reach only the replica, whose host can withhold it. To keep that word, move the primary to another node before you remove the old one.
 Refusing every token after each such loss is safe, and the owner can choose that with `owner place --drop-tokens`.

@@ -19,7 +19,7 @@ The former primary answers once its own directory shows the move, and so can tak
 The answer has only the hashes of revoked tokens. So the former host can add no token, and a node that the administrator has falsely named as the primary learns of none.
 
 The new primary does not wait for a machine that the owner has signed off with `--former-is-off`, or that the directory no longer lists, such as one whose node has a new key. Such a primary counts as lost, like one that has lost its disk.
-The replica is then the only source, as SECURITY.md says, and [we know no fix for that](../limits-without-a-fix.md). An older list can also lack a token that was made later. That token is then refused, which lets nobody in.
+The replica is then the only source, as SECURITY.md says, and [we know no fix for that](../limits-without-a-fix.md). It is [B220](B220-replica-hides-a-revocation-as-the-only-source.md). An older list can also lack a token that was made later. That token is then refused, which lets nobody in.
 
 ## Test
 

@@ -29,4 +29,4 @@ The authority counted only nodes that were signed off, but a dismissal changes n
 `JoiningTest.theDirectorySaysWhenANodeThatComesBackWasLeft` and `HoldersTest.norDoesOneThatComesBackWithANewKey` fail without that. `operator/dismissed_folder_fills_an_emptied_copy.py` is the tester's case.
 
 The cost is that a folder which was off and never signed off, and so lacks no write, also counts as left over. Beside an emptied partner it waits for an operator.
-From the code, a folder is still believed if the placement in force no longer lists it, as after a change of owner or sixteen further moves.
+A folder was still believed if the placement in force no longer listed it, which is [B219](B219-unlisted-folder-fills-an-emptied-copy.md).

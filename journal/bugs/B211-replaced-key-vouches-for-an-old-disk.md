@@ -20,7 +20,8 @@ In `SimulationTest.norIfAReplacedKeyLies` the replaced machines lie, and the own
 
 ## Cost
 The outage of [B212](B212-replacement-beside-a-restart-waits.md), which is the lesser harm. No format changes.
-A node that was removed with its peer can still tell this lie, as a former copy that is still a member can.
+A node that was removed with its peer can still tell this lie, as a former copy that is still a member can. We ran that in `HoldersTest`'s pair, and the old disk was served.
+It breaks no promise, since it needs both an old disk and a lie by one of the peer's last two hosts. A primary's host is trusted, and [SECURITY.md](../../SECURITY.md#what-a-replicas-host-can-do) says that a replica's host can confirm writes that it has not stored, and forge the past of a primary that has lost data. That host could have told the same lie the day before the removal.
 
 ## Attempts to break it
 

@@ -1,6 +1,6 @@
-# B214: a token is lost if the replica's disk goes back while the primary's machine is replaced
+# B214: a token was lost if the replica's disk goes back while the primary's machine is replaced
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,13 +12,14 @@ Only the dismissed machine has those tokens, and it is believed only on revocati
 
 ## Fix
 
-None yet. The farewell could carry the whole list, as the answer in B213 does. We did not do that, since a key is also replaced because it was stolen, and the thief could then make an owner's token after the removal.
-A second copy of the signed list in the replica's own folder would mend the case in which only `data/` goes back. That was not tried, and would not help if the whole machine went back.
+The replica now keeps the primary's signed list in its own folder as well. When it starts it takes that one, if the same primary signed it and it has all that the list in `data/` has, and more. So an old or damaged file in either place changes nothing.
+No word of the dismissed machine is needed, so this also holds if that is dead. [B224](B224-replaced-primary-and-old-machine-lose-a-token.md) is what is left when both folders go back.
 
 ## Test
 
-`operator/replaced_primary_and_old_data_lose_a_token.py` is expected to fail.
+`KeyringsTest.aReplicaWhoseDataGoesBackStillHasThePrimarysLastList` and `operator/replaced_primary_and_old_data_lose_a_token.py` fail without the fix. `aListInTheNodesFolderCountsOnlyIfItIsSoundAndLater` holds its conditions.
+The three tests and three cases of B174, B213 and B216 that turn back the replica's `data/` now delete the second list too. They would otherwise pass without their own fixes.
 
 ## Cost
 
-None.
+**Disk:** `tokens/PEER.json.signed` is also in the replica's own folder, so a change of tokens syncs one more file there.

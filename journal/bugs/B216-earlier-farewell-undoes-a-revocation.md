@@ -15,7 +15,7 @@ The replica keeps a dismissed primary's farewell in `tokens/PEER.json.farewell`,
 The replica saves the farewell together with the term in which it came: the new primary's key, and when that one's term began. It passes the file on only in that term.
 Deleting the file would not be enough, since the replica may miss the term in between, or its whole folder may go back.
 
-The signature still names no term, since that would change the wire. So a replica's host that lies can replay an earlier farewell. By the code, it could already end the wait by saying that its copy is serving.
+The signature still names no term, since that would change the wire. So a replica's host that lies can replay an earlier farewell. By the code, it could already end the wait by saying that its copy is serving. Both are [B220](B220-replica-hides-a-revocation-as-the-only-source.md).
 
 ## Test
 

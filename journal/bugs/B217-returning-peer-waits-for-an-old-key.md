@@ -16,7 +16,7 @@ The new record takes over the time at which the old one was last settled (`Holde
 
 That rests on when the placement says that each node left. A restored owner's folder may not know that a node has held the peer again, and a copy that was off would then not wait for it. So the authority refuses such a placement for a returning peer, unless it says `--former-is-off` (`MoveRules.checkLeavingsAreCurrent`).
 
-By the code, the owner must still sign if an earlier key is out of the directory, and no returning copy had settled with it: when the peer was removed in the middle of a move, or begins afresh on two new nodes. Those were not run. Nothing tells such a key from a stolen one, as in [B212](B212-replacement-beside-a-restart-waits.md).
+By the code, the owner must still sign if an earlier key is out of the directory, and no returning copy had settled with it: when the peer was removed in the middle of a move, or begins afresh on two new nodes. The first shows on real nodes, and is [B221](B221-peer-removed-in-mid-move-waits.md). The second was not run. Nothing tells such a key from a stolen one, as in [B212](B212-replacement-beside-a-restart-waits.md).
 
 ## Test
 

@@ -35,6 +35,7 @@ def case(kept):
         revoke(w, made)
         request(w, "n3")
         w.stop("n1", signal.SIGKILL); shutil.rmtree(w.dir("n1") / "data"); shutil.copytree(w.top / "snapshot", w.dir("n1") / "data")
+        (w.dir("n1") / "tokens/x.json.signed").unlink(missing_ok=True)     # or the later list would still be there
         farewells = list(w.dir("n1").glob("tokens/*.farewell"))
         if not kept:
             for file in farewells: file.unlink()

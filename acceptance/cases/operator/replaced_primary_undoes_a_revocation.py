@@ -20,6 +20,7 @@ def case(old):
         placement = w.sign("n2", "n1")
         w.stop("n1", signal.SIGKILL)
         if old: shutil.rmtree(w.dir("n1") / "data"); shutil.copytree(w.top / "snapshot/data", w.dir("n1") / "data")
+        if old: (w.dir("n1") / "tokens/x.json.signed").unlink(missing_ok=True)     # or the later list would still be there
         w.cli("authority", "admit", w.auth, w.dir("n2") / "request.pem", placement, "--replace")
         w.cli("member", "install", w.dir("n2"), w.auth / "directory.txt", w.auth / "ca.pem", w.auth / "issued" / "n0.pem")
         w.install("n1"); w.start("n1", "n2")

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * primary's list, with any revocations of its own. Revocations are also kept outside the data
  * folder, since after a move no partner may know of those that an old disk lacks. One that outlives
  * its token is passed on as a {@link Token#tombstone}, for an earlier copy may still have that
- * token as a live one.
+ * token as a live one. The replica keeps the primary's list in both folders, since it is the only
+ * source once that machine has been replaced.
  */
 public final class Keyring {
   /** How many tokens a peer may make, revoked and expired ones included. */
@@ -47,6 +48,7 @@ public final class Keyring {
   private volatile Map<String, Token> byHash = Map.of();
   private volatile boolean isDropped;
   private boolean unsaved;
+  private boolean isListInBothFolders;
   private volatile @Nullable SignedTokens primarysList;
 
   /**
@@ -62,6 +64,14 @@ public final class Keyring {
     byHash = withRevocations(with(kept));
     unsaved = kept.isEmpty(); // It may be damaged.
     primarysList = saved.readSigned();
+    if (primarysList != null
+        && granted.readSignedAfter(primarysList) instanceof SignedTokens later) {
+      Map<String, Token> all = withRevocations(with(later.tokens()));
+      all.values().removeIf(Token::isTombstone);
+      byHash = all;
+      unsaved = true;
+      primarysList = later;
+    }
   }
 
   /**
@@ -121,6 +131,7 @@ public final class Keyring {
   /** At the primary: a list from its time as a replica must not pass for its latest. */
   void forgetPrimarysList() throws IOException {
     if (primarysList != null) {
+      granted.deleteSigned();
       saved.deleteSigned();
       primarysList = null;
     }
@@ -146,11 +157,15 @@ public final class Keyring {
     }
     become(next);
     if (primarysList == null
+        || !isListInBothFolders
         || !primarysList.tokens().equals(list.tokens())
         || !Arrays.equals(primarysList.signer(), list.signer())
         || !Arrays.equals(primarysList.signature(), list.signature())) {
+      isListInBothFolders = false;
       saved.writeSigned(list);
       primarysList = list;
+      granted.writeSigned(list);
+      isListInBothFolders = true;
     }
   }
 

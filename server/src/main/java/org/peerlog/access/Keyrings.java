@@ -9,6 +9,7 @@ import java.security.KeyPair;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -837,7 +838,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
       awaitOwnersWord(exchange);
       return;
     }
-    if (list != null && !Set.copyOf(before).containsAll(list.tokens())) {
+    if (list != null && !hasAll(before, list.tokens())) {
       var trusted = new ArrayList<>(takeover.formerPrimaries());
       trusted.add(exchange.term.primaryKey);
       if (list.isSignedByOneOf(trusted, exchange.subject())) {
@@ -865,6 +866,13 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     if (isFirst || !before.equals(exchange.keyring.list())) {
       offerAfresh(exchange);
     }
+  }
+
+  /** By their hashes as text, since a set of tokens is slow if those were chosen to collide. */
+  private static boolean hasAll(List<Token> own, List<Token> others) {
+    var byHash = new HashMap<String, Token>();
+    own.forEach(token -> byHash.put(token.sha256(), token));
+    return others.stream().allMatch(token -> token.equals(byHash.get(token.sha256())));
   }
 
   private static boolean isInDoubt(

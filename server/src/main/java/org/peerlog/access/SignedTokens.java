@@ -2,7 +2,9 @@ package org.peerlog.access;
 
 import java.security.KeyPair;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.peerlog.trust.Keys;
 import org.peerlog.trust.TrustException;
 import org.peerlog.value.ByteReader;
@@ -45,6 +47,24 @@ record SignedTokens(List<Token> tokens, byte[] signer, byte[] signature) {
     } catch (TrustException _) {
       return false;
     }
+  }
+
+  /** Whether it has every token and every revocation of that list, and more. */
+  boolean isLaterThan(SignedTokens other) {
+    Set<String> own = changes();
+    Set<String> others = other.changes();
+    return own.size() > others.size() && own.containsAll(others);
+  }
+
+  private Set<String> changes() {
+    var changes = new HashSet<String>();
+    for (Token token : tokens) {
+      changes.add(token.sha256());
+      if (token.revoked()) {
+        changes.add("revoked " + token.sha256());
+      }
+    }
+    return changes;
   }
 
   ByteWriter encode(ByteWriter out) {

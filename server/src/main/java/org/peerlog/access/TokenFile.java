@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -54,13 +55,17 @@ public final class TokenFile {
 
   private final Path path;
 
-  private TokenFile(Path path) {
+  /** See {@link SignedTokens#subject}. */
+  private final String subject;
+
+  private TokenFile(Path path, String subject) {
+    this.subject = subject;
     this.path = path;
   }
 
   /** The file for {@code peer} under a node's folder, or under its data folder. */
   public static TokenFile of(Path folder, String peer) {
-    return new TokenFile(folder.resolve("tokens").resolve(peer + ".json"));
+    return new TokenFile(folder.resolve("tokens").resolve(peer + ".json"), peer);
   }
 
   /** Which peer's tokens a file has, and from which time. */
@@ -88,7 +93,9 @@ public final class TokenFile {
   TokenFile since(long droppedAtMillis) {
     return droppedAtMillis == 0
         ? this
-        : new TokenFile(path.resolveSibling(path.getFileName() + "." + droppedAtMillis));
+        : new TokenFile(
+            path.resolveSibling(path.getFileName() + "." + droppedAtMillis),
+            SignedTokens.subject(subject, droppedAtMillis));
   }
 
   boolean exists() {
@@ -153,11 +160,15 @@ public final class TokenFile {
     return path.resolveSibling(path.getFileName() + ".deposed");
   }
 
-  /** The hashes that {@link #writeRevoked} last saved. A damaged line is left out. */
+  /**
+   * The hashes that {@link #writeRevoked} last saved. A damaged line is left out. Another member
+   * may have chosen them to collide, which makes an immutable set take quadratic time.
+   */
   Set<String> readRevoked() throws IOException {
     Path file = revokedPath();
     return Files.exists(file)
-        ? Set.copyOf(Files.readAllLines(file, ISO_8859_1).stream().filter(Token::isHash).toList())
+        ? new HashSet<>(
+            Files.readAllLines(file, ISO_8859_1).stream().filter(Token::isHash).toList())
         : Set.of();
   }
 
@@ -206,6 +217,15 @@ public final class TokenFile {
   /** The primary's list, which a replica keeps beside its own. Null if there is none. */
   @Nullable SignedTokens readSigned() throws IOException {
     return readList(signedPath(), _ -> true);
+  }
+
+  /** The same, but null unless the signer of that list has signed it, and has done so later. */
+  @Nullable SignedTokens readSignedAfter(SignedTokens earlier) throws IOException {
+    return readSigned() instanceof SignedTokens list
+            && list.isLaterThan(earlier)
+            && list.isSignedByOneOf(List.of(Keys.sha256(earlier.signer())), subject)
+        ? list
+        : null;
   }
 
   /**

@@ -9,8 +9,8 @@ import java.util.Map;
  * @param placedAtMillis the placement in force
  * @param signedOffAtMillis the last one that vouched that every other copy was off, or 0
  * @param formerCopies the latest nodes that the peer has left, oldest first
- * @param returned by key, when the peer left a node that it has now come back to. This is the
- *     authority's word.
+ * @param returned by key, the last placement before that node came to the peer. If it has held the
+ *     peer before, it had left by then. This is the authority's word.
  * @param removedKeys those that are out of the directory only because the peer was once removed.
  *     Any other key that is out may have been stolen. This is the authority's word too.
  */
@@ -33,7 +33,7 @@ public record Moves(
   }
 
   /**
-   * @param leftAtMillis 0 if that node has not come back
+   * @param leftAtMillis 0 if there is no such node
    */
   public Moves withReturn(String key, long leftAtMillis) {
     return leftAtMillis == 0

@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.peerlog.config.ConfigException;
@@ -254,6 +256,7 @@ public final class AuthorityFolder {
           Register after = step.apply(before.register());
           if (!after.equals(before.register())) {
             keepForgottenPlacements(before.register(), after);
+            keepUnlistedKeys(before.register(), after);
             Register next = after.withoutOutdatedRemovals(before.register());
             publish(next.withDismissals(dismissals(before, after)), before.authorities());
           } else {
@@ -272,6 +275,17 @@ public final class AuthorityFolder {
           && !MoveRules.forgottenHolders(before.placement(name), after.placement(name)).isEmpty()) {
         removed.addForgotten(before.placement(name));
       }
+    }
+  }
+
+  private void keepUnlistedKeys(Register before, Register after) {
+    for (Map.Entry<String, Placement> next : after.placements().entrySet()) {
+      String name = next.getKey();
+      Optional.ofNullable(before.placements().get(name))
+          .or(() -> removed.lastPlacement(name))
+          .filter(was -> !was.equals(next.getValue()))
+          .ifPresent(
+              was -> removed.addUnlisted(name, MoveRules.unlistedKeys(was, next.getValue())));
     }
   }
 

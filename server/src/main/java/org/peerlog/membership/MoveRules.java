@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.peerlog.config.ConfigException;
 import org.peerlog.directory.Peer;
@@ -51,6 +52,9 @@ final class MoveRules {
           checkNoHolderIsForgotten(earlier, after.placement(name));
         }
         Placement next = after.placement(name);
+        if (!was.names(next.primary().key()) && !was.names(next.replica().key())) {
+          checkNoEarlierNodeReturns(was, next, removed.unlisted(name)::contains);
+        }
         List<String> neverHeld =
             neverHeld(was, removed.neverHeld(name), next, removed.forgotten(name));
         checked = checked.withMove(name, checkReturn(was, next).withNeverHeld(neverHeld));
@@ -113,7 +117,7 @@ final class MoveRules {
       checkNothingOldIsRevived(was, next, dropsTokens);
     }
     String newcomer = added.size() == 1 ? added.getFirst() : Placement.NOBODY;
-    long leftAtMillis = leftAtMillis(was, newcomer);
+    long leftAtMillis = lastBefore(was, newcomer);
     if (primary.equals(was.primary().key())) {
       return new Register.Move(0, newcomer, Placement.NOBODY, leftAtMillis, List.of());
     }
@@ -147,26 +151,31 @@ final class MoveRules {
 
   /** Neither of the peer's last two nodes stays, so none has its last writes and revocations. */
   private static void checkNothingOldIsRevived(Placement was, Placement next, boolean dropsTokens) {
-    for (History.FormerCopy copy : was.history().formerCopies()) {
-      String key = copy.host().key();
-      boolean isVouchedFor =
-          next.history().completeCopies().stream()
-              .anyMatch(
-                  seen -> seen.key().equals(key) && seen.placementMillis() > was.signedAtMillis());
-      if (next.names(key) && !isVouchedFor) {
-        throw new ConfigException(
-            ("%s would come back on neither of its last two nodes, but at %s, which it had left"
-                    + " before. A folder that is left over there lacks the later writes. Place the"
-                    + " peer on one of its last nodes. If that folder is deleted, or you mean to go"
-                    + " on from it, sign with --survivor-is-complete and --drop-tokens.")
-                .formatted(was.peer(), copy.host().url()));
-      }
-    }
+    checkNoEarlierNodeReturns(was, next, key -> isKnown(was, key));
     if (!dropsTokens) {
       throw new ConfigException(
           ("%s would come back on neither of its last two nodes, which alone know what has been"
                   + " revoked. Place it on one of them, or sign with --drop-tokens.")
               .formatted(was.peer()));
+    }
+  }
+
+  private static void checkNoEarlierNodeReturns(
+      Placement was, Placement next, Predicate<String> hasHeldIt) {
+    for (Placement.Host host : List.of(next.primary(), next.replica())) {
+      String key = host.key();
+      boolean isVouchedFor =
+          next.history().completeCopies().stream()
+              .anyMatch(
+                  seen -> seen.key().equals(key) && seen.placementMillis() > was.signedAtMillis());
+      if (hasHeldIt.test(key) && !isVouchedFor) {
+        throw new ConfigException(
+            ("%s would come back on neither of its last two nodes, but at %s, which it had left"
+                    + " before. A folder that is left over there lacks the later writes. Place the"
+                    + " peer on one of its last nodes. If that folder is deleted, or you mean to go"
+                    + " on from it, sign with --survivor-is-complete and --drop-tokens.")
+                .formatted(was.peer(), host.url()));
+      }
     }
   }
 
@@ -186,6 +195,16 @@ final class MoveRules {
         .forEach(copy -> holders.add(copy.host()));
     holders.removeIf(host -> isKnown(next, host.key()));
     return holders;
+  }
+
+  /** The keys that one placement knows of and a later one does not, signed off or not. */
+  static List<String> unlistedKeys(Placement was, Placement next) {
+    return Stream.concat(
+            Stream.of(was.primary(), was.replica()),
+            was.history().formerCopies().stream().map(History.FormerCopy::host))
+        .map(Placement.Host::key)
+        .filter(key -> !isKnown(next, key))
+        .toList();
   }
 
   private static boolean isKnown(Placement next, String key) {
@@ -232,7 +251,7 @@ final class MoveRules {
         primaryStays ? last.primarySinceMillis() : next.signedAtMillis(),
         newcomer,
         primaryStays ? last.formerPrimary() : was.primary().key(),
-        was.names(newcomer) ? last.newcomerLeftAtMillis() : leftAtMillis(was, newcomer),
+        was.names(newcomer) ? last.newcomerLeftAtMillis() : lastBefore(was, newcomer),
         List.of());
   }
 
@@ -249,12 +268,16 @@ final class MoveRules {
   }
 
   /**
-   * See {@link Register.Move#newcomerLeftAtMillis}. A copy that was not signed off may have been
-   * dismissed, which changes no record.
+   * See {@link Register.Move#newcomerLeftAtMillis}. A placement need not list every former copy, so
+   * only the newcomer itself can tell whether it has been one.
    */
-  private static long leftAtMillis(Placement was, String newcomer) {
+  private static long lastBefore(Placement was, String newcomer) {
+    return newcomer.equals(Placement.NOBODY) ? 0 : was.signedAtMillis();
+  }
+
+  private static long leftAtMillis(Placement was, String key) {
     return was.history().formerCopies().stream()
-        .filter(copy -> copy.host().key().equals(newcomer))
+        .filter(copy -> copy.host().key().equals(key))
         .mapToLong(History.FormerCopy::leftAtMillis)
         .max()
         .orElse(0);

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.peerlog.config.ConfigException;
 import org.peerlog.config.TextFiles;
@@ -104,6 +105,23 @@ record RemovedPeers(Path folder) {
     } catch (IOException e) {
       throw new ConfigException("cannot read " + forgottenOf(peer) + ": " + e.getMessage(), e);
     }
+  }
+
+  void addUnlisted(String peer, List<String> keys) {
+    var all = new TreeSet<>(unlisted(peer));
+    if (all.addAll(keys)) {
+      save(unlistedOf(peer), String.join("\n", all));
+    }
+  }
+
+  /** The keys that the peer's placements have ceased to list. Each may have a left-over folder. */
+  List<String> unlisted(String peer) {
+    Path file = unlistedOf(peer);
+    return Files.exists(file) ? TextFiles.read(file).lines().toList() : List.of();
+  }
+
+  private Path unlistedOf(String peer) {
+    return folder.resolve(peer + ".unlisted");
   }
 
   private Path forgottenOf(String peer) {

@@ -51,7 +51,7 @@ final class Holders {
     CopyRecord saved = host.record();
     isSaved = saved != null;
     CopyRecord last = saved != null ? saved : host.recordFromBeforeRemoval();
-    record = saved != null ? saved : inferred(host.assignment(), host.key(), store, last);
+    record = saved != null ? saved : inferred(host.assignment(), firstKey(last), store, last);
     if (saved == null && last != null) {
       recall(last);
     }
@@ -60,12 +60,34 @@ final class Holders {
     }
   }
 
+  /** A machine that was removed with its peer may come back with a new key. */
+  private String firstKey(@Nullable CopyRecord beforeRemoval) {
+    String key = beforeRemoval == null ? host.key() : beforeRemoval.lastMeeting().key();
+    return moves().removedKeys().contains(key) ? key : host.key();
+  }
+
+  /** The key under which this very machine was removed with its peer, or null. */
+  @Nullable String ownRemovedKey() {
+    return moves().removedKeys().contains(record.firstKey()) ? record.firstKey() : null;
+  }
+
   /** Whether it was off or dismissed when it left. A lost record says nothing either way. */
   private boolean missedItsLeaving(@Nullable CopyRecord last) {
     long metAtMillis = last == null ? 0 : last.lastMeeting().placedAtMillis();
     return last != null
         && metAtMillis > 0
-        && (metAtMillis < moves().returned().getOrDefault(host.key(), 0L) || hadAStandIn(last));
+        && (missedThePlacementBefore(metAtMillis) || hadAStandIn(last));
+  }
+
+  /**
+   * A newcomer's folder is current only if it has just changed its key, or has met its partner
+   * since it came. A time that is later than the placement is by a former owner's clock.
+   */
+  private boolean missedThePlacementBefore(long metAtMillis) {
+    return moves().returned().get(host.key()) instanceof Long beforeMillis
+        && metAtMillis != beforeMillis
+        && metAtMillis != moves().placedAtMillis()
+        && (metAtMillis < beforeMillis || metAtMillis > moves().placedAtMillis());
   }
 
   /**

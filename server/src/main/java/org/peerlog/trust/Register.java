@@ -79,8 +79,8 @@ public record Register(
    *     since it came, or {@link Placement#NOBODY}
    * @param formerPrimary the key of the primary that was in force before the present one, or {@link
    *     Placement#NOBODY} if that is not known
-   * @param newcomerLeftAtMillis if the newcomer has held the peer before, the placement that took
-   *     the peer from it; otherwise 0. It may never have heard of that.
+   * @param newcomerLeftAtMillis the last placement before the newcomer came, or 0. If its machine
+   *     has held the peer before, it had left by then, and may never have heard of that.
    * @param neverHeld the keys that the placement lists as former copies, though no placement that
    *     named them was in force
    */

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.KeyPair;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.KnownBug;
 import org.peerlog.directory.Peer;
 import org.peerlog.membership.OwnerChoices;
 import org.peerlog.membership.OwnerFolder;
@@ -215,7 +217,7 @@ class KeyringsTest {
     assertThat(isTaken.join()).isTrue();
 
     copies.inStepAtMillis = copies.placementOf(ACME).signedAtMillis();
-    copies.restart(1, "old");
+    restartTheReplicaWithOnlyItsOldList();
     copies.restart(2, "data");
     awaitComplete(2);
     assertThat(isRevokedAt(2)).isTrue();
@@ -260,7 +262,7 @@ class KeyringsTest {
     copies.restart(successor, "data");
     var offers = new AtomicInteger();
     copies.onSend = to -> offers.addAndGet(to == successor ? 1 : 0);
-    copies.restart(1, "old");
+    restartTheReplicaWithOnlyItsOldList();
     TwoCopies.eventually(() -> offers.get() >= 2);
     copies.at(1).departed(former, second, () -> {});
     awaitComplete(successor);
@@ -365,10 +367,58 @@ class KeyringsTest {
     copies.stop(1);
     copies.isOwnersWord = isOwnersWord;
     copies.movePrimaryAndListTheFormer(primary, 3 - primary, false);
-    copies.restart(1, "old");
+    restartTheReplicaWithOnlyItsOldList();
     copies.restart(2, "data");
     awaitComplete(primary);
     assertThat(keyring(primary).tokens().contains(eli)).isEqualTo(isOwnersWord);
+  }
+
+  /** The primary's machine is gone. */
+  @ParameterizedTest(name = "the new primary is node {0}")
+  @ValueSource(ints = {1, 2})
+  void aReplicaWhoseDataGoesBackStillHasThePrimarysLastList(int primary) throws IOException {
+    assertThat(copies.at(0).add(ACME, dana.token()).join()).isTrue();
+    copyTree(folder.resolve("n1/data"), folder.resolve("n1/old"));
+    Token eli = Token.mint("eli", Role.AUDITOR, null).token();
+    assertThat(copies.at(0).add(ACME, eli).join()).isTrue();
+    assertThat(copies.at(0).revoke(ACME, dana.token()).join()).isTrue();
+    loseThePrimaryAndRestartTheReplicaOn("old", primary);
+    assertThat(keyring(primary).tokens()).contains(eli, dana.token().revoke());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"old", "damaged"})
+  void aListInTheNodesFolderCountsOnlyIfItIsSoundAndLater(String state) throws IOException {
+    assertThat(copies.at(0).add(ACME, dana.token()).join()).isTrue();
+    Path file = folder.resolve("n1/tokens/acme.json.signed");
+    byte[] earlier = Files.readAllBytes(file);
+    assertThat(copies.at(0).revoke(ACME, dana.token()).join()).isTrue();
+    List<Token> latest = keyring(0).tokens();
+    Files.write(file, earlier);
+    if (state.equals("damaged")) {
+      SignedTokens sound = requireNonNull(keyring(1).primarysList());
+      var more = new ArrayList<>(latest);
+      more.add(Token.mint("eli", Role.OWNER, null).token());
+      TokenFile.of(folder.resolve("n1"), "acme")
+          .writeSigned(new SignedTokens(more, sound.signer(), sound.signature()));
+    }
+    loseThePrimaryAndRestartTheReplicaOn("data", 2);
+    assertThat(keyring(2).tokens()).isEqualTo(latest);
+  }
+
+  private void loseThePrimaryAndRestartTheReplicaOn(String data, int primary) throws IOException {
+    copies.stop(0);
+    copies.stop(1);
+    copies.movePrimaryAndListTheFormer(primary, 3 - primary, true);
+    copies.signOff();
+    copies.restart(1, data);
+    copies.restart(2, "data");
+    awaitComplete(primary);
+  }
+
+  private void restartTheReplicaWithOnlyItsOldList() throws IOException {
+    Files.delete(folder.resolve("n1/tokens/acme.json.signed"));
+    copies.restart(1, "old");
   }
 
   private void turnThePrimarysMachineBack() throws IOException {
@@ -827,6 +877,38 @@ class KeyringsTest {
     copies.restart(2, "data");
     copies.at(2).received(1, offer(older));
     copies.restart(2, "data"); // It finishes with that list first.
+    assertThat(keyring(2).tokens()).doesNotContain(dana.token());
+  }
+
+  /** An honest replica that had missed the revocation would send the same. */
+  @Test
+  @KnownBug(id = "B220", cause = "the replica is the only source once the primary is signed off")
+  void norOnceTheFormerOneIsLost() throws IOException {
+    SignedTokens older = SignedTokens.sign("acme", keyring(0).tokens(), copies.keysOf(0));
+    assertThat(copies.at(0).revoke(ACME, dana.token()).join()).isTrue();
+    copies.stop(0);
+    copies.cut(true);
+    copies.movePrimary(2, 1, false);
+    copies.signOff();
+    copies.restart(2, "data");
+    copies.at(2).received(1, offer(older));
+    copies.restart(2, "data"); // It finishes with that list first.
+    assertThat(keyring(2).tokens()).doesNotContain(dana.token());
+  }
+
+  /** The replica's host passes on what that key had signed when it was dismissed once before. */
+  @Test
+  @KnownBug(id = "B220", cause = "a dismissed primary is heard only through the replica")
+  void norByAnEarlierFarewellOfADismissedOne() throws IOException {
+    SignedTokens older = SignedTokens.sign("acme", keyring(0).tokens(), copies.keysOf(0));
+    SignedTokens farewell = SignedTokens.sign("acme farewell", List.of(), copies.keysOf(0));
+    assertThat(copies.at(0).revoke(ACME, dana.token()).join()).isTrue();
+    copies.cut(true);
+    copies.movePrimaryAndListTheFormer(2, 1, true);
+    copies.restart(2, "data");
+    copies.at(2).received(1, new Revocations(ACME.name(), 0, List.of(), farewell).encode());
+    copies.at(2).received(1, offer(older));
+    copies.restart(2, "data");
     assertThat(keyring(2).tokens()).doesNotContain(dana.token());
   }
 

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -55,6 +57,15 @@ class TokenLimitTest {
     assertThat(keyring.tokens().size()).isEqualTo(MOST);
     assertThat(keyring.identify(owner.secret(), 0).name()).isEqualTo("owner");
     assertThatThrownBy(() -> keyring.identify(dana.secret(), 0)).hasMessageContaining("revoked");
+  }
+
+  /** With a set that probes linearly, one list held the thread for tokens for many seconds. */
+  @Test
+  void hashesFromADiskAreKeptInASetThatCollisionsDoNotSlow(@TempDir Path folder)
+      throws IOException {
+    TokenFile file = TokenFile.of(folder, "acme");
+    file.writeRevoked(Set.of(Token.hash("a"), Token.hash("b"), Token.hash("c")));
+    assertThat(file.readRevoked()).hasSize(3).isInstanceOf(HashSet.class);
   }
 
   private static List<Token> revoked(int from, int count) {

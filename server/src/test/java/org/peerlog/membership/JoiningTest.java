@@ -524,6 +524,42 @@ class JoiningTest {
   }
 
   @Test
+  void alsoIfThePlacementInForceNoLongerListsIt() throws IOException {
+    Placement unaware = moveAndForgetTheFormerNode();
+    place("acme", "a1", "a2");
+    assertThat(admin.directory().register().movesOf("acme").returned())
+        .isEqualTo(Map.of(key("a2"), unaware.signedAtMillis()));
+  }
+
+  @Test
+  void norDoesARemovedPeerComeBackToSuchANodeUnawares() throws IOException {
+    var _ = moveAndForgetTheFormerNode();
+    admin.removePeer("acme");
+    JoinRequest earlier = request("a2", "a2", "acme");
+    JoinRequest fresh = request("c1", "c1", "acme");
+    admit(false, earlier, fresh);
+    var owner = new OwnerFolder(folder.resolve("acme"));
+    Placement unaware =
+        owner.place("acme", earlier, fresh, new OwnerChoices(true, true, false, List.of()));
+    assertRefused(() -> admin.place(unaware, false), "which it had left before");
+    admin.place(
+        owner.place("acme", earlier, fresh, new OwnerChoices(true, true, true, List.of())), false);
+  }
+
+  /** The replica leaves a2, which is signed off. Then the owner's folder loses its placement. */
+  private Placement moveAndForgetTheFormerNode() throws IOException {
+    JoinRequest a1 = member("a1").lastRequest();
+    JoinRequest b1 = request("b1", "b1", "acme");
+    admit(false, b1);
+    var owner = new OwnerFolder(folder.resolve("acme"));
+    admin.place(owner.place("acme", a1, b1, new OwnerChoices(false, true, List.of())), false);
+    Files.delete(owner.placementFile());
+    Placement unaware = owner.place("acme", a1, b1, OwnerChoices.NONE);
+    admin.place(unaware, false);
+    return unaware;
+  }
+
+  @Test
   void onlyAKeyThatLeftWithItsPeerIsBelievedWhenThatComesBack() {
     admin.removePeer("acme");
     admit(false, member("a1").lastRequest(), request("b1", "b1", "acme"));

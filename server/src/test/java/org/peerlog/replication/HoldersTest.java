@@ -380,6 +380,26 @@ class HoldersTest {
     }
   }
 
+  /** The copy last met its partner under placement 3. A new owner's clock may be behind. */
+  @ParameterizedTest(name = "placement {0} follows {1}, with the key {2}")
+  @CsvSource({
+    "6, 5, key6, true",
+    "2, 1, key0, true",
+    "6, 3, key6, false",
+    "2, 3, key6, false",
+    "3, 9, key0, false"
+  })
+  void aNewcomerIsLeftOverIfItMissedThePlacementBefore(
+      long placedAtMillis, long beforeMillis, String key, boolean isLeftOver) {
+    primary.key = key;
+    var moves = new Moves(placedAtMillis, placedAtMillis, List.of()).withReturn(key, beforeMillis);
+    primary.assignment = new Assignment(6, 0, 1, "key1", moves, _ -> 0);
+    replica.assignment = new Assignment(6, 1, 0, key, moves, _ -> 1);
+    pair.restartBoth(primary.disk(), Image.EMPTY);
+    pair.settle();
+    assertThat(replica.status().serving()).isEqualTo(!isLeftOver);
+  }
+
   /** Node 5 held the peer in its place, from placement 4 to 6. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -432,6 +452,30 @@ class HoldersTest {
     comeBack(new Moves(2, 0, List.of(left("key3", 2))));
     assertThat(primary.status().serving()).isFalse();
     assertThat(primary.status().reason()).contains("key3");
+  }
+
+  @ParameterizedTest(name = "it is the same machine: {0}")
+  @ValueSource(booleans = {true, false})
+  void aMachineThatComesBackWithANewKeyAnswersForItsOldOne(boolean isSameMachine) {
+    var moves =
+        new Moves(4, 0, List.of(left("key2", 2), left("key1", 4))).withRemoved(List.of("key1"));
+    replica.key = "key5";
+    primary.assignment = new Assignment(5, 0, 1, "key5", moves, key -> key.equals("key5") ? 1 : 0);
+    replica.assignment = new Assignment(5, 1, 0, "key0", moves, key -> key.equals("key0") ? 0 : 1);
+    primary.recordFromBeforeRemoval = primary.record;
+    replica.recordFromBeforeRemoval = isSameMachine ? replica.record : null;
+    primary.record = null;
+    replica.record = null;
+    pair.restartBoth(primary.disk(), replica.disk());
+    pair.settle();
+    for (int i = 0; i < 2; i++) {
+      replica.tick(100);
+      pair.settle();
+    }
+    assertThat(primary.status().serving()).isEqualTo(isSameMachine);
+    if (isSameMachine) {
+      assertThat(takesAWrite()).isTrue();
+    }
   }
 
   /** The peer is removed, and admitted again on the same two nodes. */

@@ -1,0 +1,25 @@
+# B220: a replica's host can hide a revocation when it is the only source
+
+Status: open
+
+## How it showed
+
+It is what the fix of [B146](B146-replica-hides-a-revocation-from-a-new-primary.md) leaves. A token is revoked at both copies, and the primary is then lost and signed off, or its key leaves the directory. The replica's host gives the new primary an earlier list, and the token is live there. This breaks P81, P89 of [the promises](../../docs/promise-list.md).
+
+## Cause
+
+Nothing in a signed list shows that it is the latest. A dismissed primary's farewell has its revocations, but may reach only the replica. That host can withhold it, or pass on one that the same key signed at an earlier dismissal ([B216](B216-earlier-farewell-undoes-a-revocation.md)).
+
+## Fix
+
+None. If the primary is lost, none is possible with two copies. The new primary is sent exactly the bytes that an honest replica would send if the token had never been revoked, and must then accept the token. Only a third party that hears of every revocation could tell the two apart, and a revocation must work with the primary alone.
+
+If the dismissed primary runs, a term in its signature would stop the replay, but not the lie. The host can send no farewell, and say that its copy is serving, which ends the wait. A successor that insisted on the farewell would wait for its owner after every replacement of a dead machine, against P47, and the owner's signature leads back to the first case. So the wire was left as it is.
+
+## Test
+
+`KeyringsTest.norOnceTheFormerOneIsLost` and `norByAnEarlierFarewellOfADismissedOne` are expected to fail.
+
+## Cost
+
+None.

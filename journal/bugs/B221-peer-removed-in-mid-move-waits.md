@@ -1,0 +1,23 @@
+# B221: a peer that was removed in the middle of a move waits for its owner when it comes back
+
+Status: open
+
+## How it showed
+
+The author of the fix for [B217](B217-returning-peer-waits-for-an-old-key.md) saw it in the code, and it shows on real nodes. The replica is moved, and the peer is removed before its copies have heard of that. The former replica's node is removed with it. When the peer comes back it answers 503, though every machine runs. Once the owner signs `--former-is-off` it serves, and nothing is lost. This breaks P38, P47 of [the promises](../../docs/promise-list.md).
+
+## Cause
+
+Only the keys of the last placement count as removed with their peer ([B211](B211-replaced-key-vouches-for-an-old-disk.md)). The former replica's key is out too, and nodes can't tell it from one that was replaced because it was stolen, as in [B212](B212-replacement-beside-a-restart-waits.md).
+
+## Fix
+
+None was tried. The authority knows why that key left, and could list it in the removal's line. That changes the directory's format, and widens the set of keys whose farewell is believed, which is how B211 lost a write.
+
+## Test
+
+`operator/peer_removed_in_mid_move_waits.py` is expected to fail.
+
+## Cost
+
+None.

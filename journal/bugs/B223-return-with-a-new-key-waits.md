@@ -1,0 +1,23 @@
+# B223: a removed peer that came back on its own machines waited if one had a new key
+
+Status: mended
+
+## How it showed
+
+A tester of the fix for [B217](B217-returning-peer-waits-for-an-old-key.md) found it on real nodes, with no fault. The peer answered 503 for as long as the tester waited. Nothing was lost. This breaks P38, P47, P93 of [the promises](../../docs/promise-list.md).
+
+## Cause
+
+A returning copy begins a new record, so both copies took the old key for a third machine, which could never answer.
+
+## Fix
+
+A machine whose own earlier key was removed with the peer keeps that as its first key, and says that key's farewell itself (`Holders.ownRemovedKey`). It brings that key's log to the meeting. Such a key's farewell was believed already.
+
+## Test
+
+`HoldersTest.aMachineThatComesBackWithANewKeyAnswersForItsOldOne` fails without the fix, and holds that another machine can't answer. `operator/return_with_a_new_key_waits.py` is the tester's case.
+
+## Cost
+
+A copy of a running node's folder can now answer for the original after a removal, as it can in any change of key.
