@@ -12,7 +12,11 @@ Only the dismissed machine has those tokens, and its key may have been stolen.
 
 ## Fix
 
-None.
+None. The attempt in B214 does not reach this form, as the case shows. If the replaced machine is dead, both copies of the tokens are gone and no fix is possible.
+If it runs, its word alone can't be taken: an honest machine beside an old replica says just what a thief with a new token says beside a current one (`KeyringsTest.aDismissedPrimarysKeyMakesNoToken`).
+
+One design is left, and was not built. The replica would countersign each list, and the dismissed primary would show it that receipt, which a thief can't forge. It needs a new message and a new file.
+It would still lose the tokens if the farewell reached the new primary before the replica, or the owner signed first, since a successor takes the tokens over only once.
 
 ## Test
 

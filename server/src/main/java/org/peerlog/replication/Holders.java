@@ -121,7 +121,8 @@ final class Holders {
   /**
    * A store that has served, with no record, is from an earlier release or another machine, or its
    * record was lost, or its peer was removed and admitted again. Nothing then says that any former
-   * copy has stopped, except those that had been settled before that removal.
+   * copy has stopped, except those that had been settled before that removal. A copy that had
+   * served before it is no newcomer, even if its store is empty or restored.
    */
   private static CopyRecord inferred(
       Assignment now, String key, Store store, @Nullable CopyRecord beforeRemoval) {
@@ -130,13 +131,17 @@ final class Holders {
         beforeRemoval != null && beforeRemoval.settledAtMillis() <= now.moves().placedAtMillis()
             ? beforeRemoval.settledAtMillis()
             : 0;
-    if (RestoredStore.hasNoPast(store)) {
+    Standing before = beforeRemoval == null ? Standing.FOUNDING : beforeRemoval.standing();
+    boolean hasPast = !RestoredStore.hasNoPast(store);
+    if (!hasPast && before != Standing.WRITTEN && before != Standing.UNWRITTEN) {
       return new CopyRecord(key, Standing.FOUNDING, List.of(), settledAtMillis);
     }
     var others = new ArrayList<Machine>();
     others.add(new Machine(now.partnerNode(), now.partnerKey(), now.partnerKey()));
     others.addAll(notSignedOff(now, settledAtMillis));
-    boolean isWritten = store.lastVersion() > 0 || store.lostVersion() > 0;
+    boolean isWritten =
+        before == Standing.WRITTEN
+            || (hasPast && (store.lastVersion() > 0 || store.lostVersion() > 0));
     Standing standing = isWritten ? Standing.WRITTEN : Standing.UNWRITTEN;
     return new CopyRecord(key, standing, others, settledAtMillis);
   }

@@ -478,8 +478,31 @@ class HoldersTest {
     }
   }
 
-  /** The peer is removed, and admitted again on the same two nodes. */
+  @Test
+  void twoEmptyDisksDoNotPassForANewPeerWhenItComesBack() {
+    Image real = primary.disk();
+    comeBack(new Moves(4, 0, List.of()), Image.EMPTY, Image.EMPTY);
+    assertThat(primary.status().serving()).isFalse();
+    pair.restart(primary, real);
+    pair.settle();
+    assertThat(takesAWrite()).isTrue();
+  }
+
+  /** Its record is from before node 2 held the peer, and a restored store has no past either. */
+  @Test
+  void aCopyThatComesBackWithNoPastStillAsksTheCopyThatItMissed() {
+    var asked = new ArrayList<Integer>();
+    primary.toFormer = (node, _) -> asked.add(node);
+    comeBack(new Moves(6, 0, List.of(left("key2", 6))), Image.EMPTY, Image.EMPTY);
+    assertThat(asked).contains(FORMER);
+  }
+
   private void comeBack(Moves moves) {
+    comeBack(moves, primary.disk(), replica.disk());
+  }
+
+  /** The peer is removed, and admitted again on the same two nodes. */
+  private void comeBack(Moves moves, Image primarysDisk, Image replicasDisk) {
     for (SimulatedNode node : List.of(primary, replica)) {
       int id = node.assignment.node();
       long serial = node.assignment.serial() + 2;
@@ -490,7 +513,7 @@ class HoldersTest {
       node.recordFromBeforeRemoval = node.record;
       node.record = null;
     }
-    pair.restartBoth(primary.disk(), replica.disk());
+    pair.restartBoth(primarysDisk, replicasDisk);
     pair.settle();
   }
 
