@@ -12,7 +12,7 @@ Only the dismissed machine has those tokens, and it is believed only on revocati
 
 ## Fix
 
-The replica now keeps the primary's signed list in its own folder as well. When it starts it takes that one, if the same primary signed it and it has all that the list in `data/` has, and more. So an old or damaged file in either place changes nothing.
+The replica now keeps the primary's signed list in its own folder as well. When it starts it takes that one, if the same primary signed it and it has all that the list in `data/` has, and more. It also stands in for a damaged one. So an old or damaged file in either place changes nothing.
 No word of the dismissed machine is needed, so this also holds if that is dead. [B224](B224-replaced-primary-and-old-machine-lose-a-token.md) is what is left when both folders go back.
 
 ## Test

@@ -852,6 +852,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
       // An earlier merge may also have failed to save.
       var last = new ArrayList<>(takeover.lastTokensOf(list, exchange.subject()));
       last.addAll(takeover.lastTokensOf(exchange.keyring.primarysList(), exchange.subject()));
+      last.addAll(takeover.lastTokensThatWereSeen());
       exchange.keyring.merge(takeover.withRevocations(last));
     }
     // A replica on an empty disk has nothing to hand over, and its real disk may yet come back.

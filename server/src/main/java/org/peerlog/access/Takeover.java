@@ -44,6 +44,10 @@ final class Takeover {
   private final Map<String, SignedTokens> lastLists = new HashMap<>();
   private volatile List<String> formerPrimaries;
   private final List<String> earlierPrimaries;
+
+  /** The keys of the copies that the owner has seen to have the peer's tokens. */
+  private final List<String> seenComplete;
+
   private boolean isMarked;
   private boolean isMarkedInNodeFolder;
   private volatile boolean isFinished;
@@ -63,6 +67,7 @@ final class Takeover {
     this.inNodeFolder = inNodeFolder;
     History history = placement.history();
     placementMillis = placement.signedAtMillis();
+    seenComplete = seenUnderTheLatestPlacement(history.completeCopies());
     long sinceMillis =
         inNodeFolder.isDeposed() ? ownersWord(placement) : sinceMillis(placement, recordedMillis);
     isMarkedInNodeFolder = isMarkedSince(inNodeFolder, sinceMillis);
@@ -77,6 +82,16 @@ final class Takeover {
     formerPrimaries =
         named.stream().filter(key -> key.equals(last) || history.trustsEarlierPrimaries()).toList();
     earlierPrimaries = named.stream().filter(key -> !formerPrimaries.contains(key)).toList();
+  }
+
+  /** A copy that is behind its partner may have missed another primary's whole term. */
+  private static List<String> seenUnderTheLatestPlacement(List<History.CompleteCopy> seen) {
+    return seen.stream()
+        .filter(
+            copy ->
+                seen.stream().allMatch(other -> other.placementMillis() <= copy.placementMillis()))
+        .map(History.CompleteCopy::key)
+        .toList();
   }
 
   /** The key of the last primary before this one, or {@link Placement#NOBODY}. */
@@ -165,6 +180,14 @@ final class Takeover {
             && list.isSignedByOneOf(formerPrimaries, subject)
         ? last.tokens()
         : List.of();
+  }
+
+  /** The last tokens of a former primary that the owner has seen to have taken over. */
+  List<Token> lastTokensThatWereSeen() {
+    return seenComplete.stream()
+        .flatMap(key -> Stream.ofNullable(lastLists.get(key)))
+        .flatMap(list -> list.tokens().stream())
+        .toList();
   }
 
   /** The same tokens, and a tombstone for each that a former primary has said is revoked. */

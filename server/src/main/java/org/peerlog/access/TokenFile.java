@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -219,11 +220,21 @@ public final class TokenFile {
     return readList(signedPath(), _ -> true);
   }
 
-  /** The same, but null unless the signer of that list has signed it, and has done so later. */
-  @Nullable SignedTokens readSignedAfter(SignedTokens earlier) throws IOException {
+  /** The same, if it is to stand in for the other file's, which is damaged or an earlier one. */
+  @Nullable SignedTokens readSignedInPlaceOf(TokenFile other) throws IOException {
+    if (!Files.exists(other.signedPath()) || !(readSound() instanceof SignedTokens list)) {
+      return null;
+    }
+    SignedTokens others = other.readSound();
+    return others == null
+            || (Arrays.equals(list.signer(), others.signer()) && list.isLaterThan(others))
+        ? list
+        : null;
+  }
+
+  private @Nullable SignedTokens readSound() throws IOException {
     return readSigned() instanceof SignedTokens list
-            && list.isLaterThan(earlier)
-            && list.isSignedByOneOf(List.of(Keys.sha256(earlier.signer())), subject)
+            && list.isSignedByOneOf(List.of(Keys.sha256(list.signer())), subject)
         ? list
         : null;
   }

@@ -55,6 +55,11 @@ final class Holders {
     if (saved == null && last != null) {
       recall(last);
     }
+    if (last == null
+        && record.standing() == Standing.WRITTEN
+        && moves().returned().containsKey(host.key())) {
+      record = record.served(Standing.WRITTEN, true); // Another primary may have written since.
+    }
     if (record.standing() == Standing.WRITTEN && missedItsLeaving(last)) {
       record = record.with(Standing.LEFT);
     }

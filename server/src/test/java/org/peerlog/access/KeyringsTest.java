@@ -27,6 +27,7 @@ import org.peerlog.KnownBug;
 import org.peerlog.directory.Peer;
 import org.peerlog.membership.OwnerChoices;
 import org.peerlog.membership.OwnerFolder;
+import org.peerlog.trust.History.CompleteCopy;
 import org.peerlog.trust.Keys;
 import org.peerlog.trust.Placement;
 import org.peerlog.value.ByteWriter;
@@ -404,6 +405,34 @@ class KeyringsTest {
     }
     loseThePrimaryAndRestartTheReplicaOn("data", 2);
     assertThat(keyring(2).tokens()).isEqualTo(latest);
+  }
+
+  @Test
+  void itAlsoStandsInForADamagedOne() throws IOException {
+    assertThat(copies.at(0).add(ACME, dana.token()).join()).isTrue();
+    Files.writeString(folder.resolve("n1/data/tokens/acme.json.signed"), "damaged");
+    loseThePrimaryAndRestartTheReplicaOn("data", 2);
+    assertThat(keyring(2).tokens()).contains(dana.token());
+  }
+
+  @ParameterizedTest(name = "the owner has seen that it had the tokens: {0}")
+  @ValueSource(booleans = {true, false})
+  void aFormerPrimaryHandsOverItsTokensThoughTheReplicaHasNoList(boolean isSeen)
+      throws IOException {
+    assertThat(copies.at(0).add(ACME, dana.token()).join()).isTrue();
+    var owner = new OwnerFolder(folder.resolve("owner"));
+    Placement first = owner.place("acme", copies.requestOf(0), copies.requestOf(1), true);
+    List<CompleteCopy> seen =
+        List.of(
+            new CompleteCopy(first.replica().key(), first.signedAtMillis()),
+            new CompleteCopy(first.primary().key(), first.signedAtMillis()));
+    var choices = new OwnerChoices(false, false, seen.subList(0, isSeen ? 2 : 1));
+    copies.stop(1);
+    copies.follow(owner.place("acme", copies.requestOf(2), copies.requestOf(1), choices), 2, 1);
+    copies.restart(1, "empty");
+    copies.restart(2, "data");
+    TwoCopies.eventually(() -> copies.at(2).isCurrent(ACME));
+    assertThat(keyring(2).tokens().contains(dana.token())).isEqualTo(isSeen);
   }
 
   private void loseThePrimaryAndRestartTheReplicaOn(String data, int primary) throws IOException {

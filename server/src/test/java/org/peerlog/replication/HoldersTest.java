@@ -348,6 +348,31 @@ class HoldersTest {
     assertThat(requireNonNull(primary.record).endsInOthersWrite()).isFalse();
   }
 
+  /** 534a749 kept no record. */
+  @ParameterizedTest(name = "it is the newcomer: {0}")
+  @ValueSource(booleans = {true, false})
+  void soDoesOneThatComesBackToAFolderWithNoRecord(boolean isNewcomer) {
+    Image old = primary.disk();
+    primary.assume(CopyRole.REPLICA);
+    replica.assume(CopyRole.PRIMARY);
+    List.of(primary, replica).forEach(SimulatedNode::flush);
+    pair.settle();
+    var outcome = new CompletableFuture<Long>();
+    replica.event(copy -> copy.write(SimulatedStore.write("second"), Pair.receipt(outcome)));
+    replica.flush();
+    pair.settle();
+    replica.assume(CopyRole.REPLICA);
+    primary.assume(CopyRole.PRIMARY);
+
+    var moves = new Moves(6, 6, List.of()).withReturn("key0", isNewcomer ? 4 : 0);
+    primary.assignment = new Assignment(6, 0, 1, "key1", moves, _ -> 0);
+    replica.assignment = new Assignment(6, 1, 0, "key0", moves, _ -> 1);
+    primary.record = null;
+    pair.restartBoth(old, replica.disk());
+    pair.settle();
+    assertThat(primary.status().serving()).isEqualTo(isNewcomer);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aCopyThatComesBackDoesNotWaitForAMachineThatWasSettledMeanwhile(boolean isPrimary) {
