@@ -42,3 +42,5 @@ Another tester found a document refused when only `metadata.supplier` or `metada
 With `--dry-run`, **the components were still taken for the importer's** when the non-member was named only as the product's `publisher` or in `metadata.authors`. So they were when it was `metadata.manufacturer`, and the importer was the supplier in `metadata` or of the product. None of those fields says who makes the product.
 
 The changed `butItsSupplierMayBeADistributor` keeps its assertion, and a new test demands the refusal of its former document. That one names only the non-member, where the old test also had a member.
+
+Since then a product with no maker is also refused if its `publisher` is another company, which `MisreadDocumentTest.aProductThatOnlyAnotherCompanyPublishesIsNotTakenForOurs` shows. `metadata.authors` are persons, and name no company.

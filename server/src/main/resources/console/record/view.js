@@ -3,7 +3,7 @@
 import { Answer } from "../answer/answer.js";
 import { Table } from "../answer/table.js";
 import { missingList } from "../answer/verdict.js";
-import { compareValues } from "../api/values.js";
+import { compareValues, constant } from "../api/values.js";
 import { button, field, fill, h } from "../ui/dom.js";
 import { notice, problem } from "../ui/notice.js";
 import { count, moment, visible } from "../ui/text.js";
@@ -89,7 +89,8 @@ async function answerNow(client, { query, form, parameters }) {
 
 function describe(record, isLive) {
   const { form, parameters, peer, asked_at, today, status, missing, rows } = record;
-  const query = form ? `The form ${form}: ${Object.values(parameters).join(", ")}` : record.query;
+  const query = form ? `The form ${visible(form)}` : record.query;
+  const values = Object.entries(parameters).map(([name, value]) => visible(`${name} = ${constant(value)}`));
   const facts = `${count(rows.length, "row")}, asked at ${visible(peer)} on ${moment(asked_at)}.${isLive ? "" : " It matches its digest."}`;
   return [
     status === "complete"
@@ -100,6 +101,7 @@ function describe(record, isLive) {
     isOfThePast(record) &&
       notice("warning", "Asked of the past.", "It read versions that its asker chose, not the latest."),
     h("pre.query", {}, query.split("\n").map(visible).join("\n")),
+    values.length > 0 && h("pre.query", {}, values.join("\n")),
   ];
 }
 

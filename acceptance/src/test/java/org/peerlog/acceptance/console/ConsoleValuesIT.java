@@ -67,6 +67,26 @@ class ConsoleValuesIT extends ConsoleFixture {
   }
 
   @Test
+  void aRecordIsShownWithItsParameters() throws Exception {
+    Path record = downloads.resolve("parameters.json");
+    Launcher.run(
+            "query",
+            "?- X = $part.",
+            "-p",
+            "part=WING",
+            "--record",
+            record,
+            "--cluster",
+            cluster.folder(),
+            "--at",
+            Demo.ORIGIN)
+        .expect(0);
+    console.open(asAuditor() + "&view=compare");
+    console.page().getByLabel("Earlier record").setInputFiles(record);
+    assertThat(console.find(".pair")).containsText("part = \"WING\"");
+  }
+
+  @Test
   void aRecordOfPastVersionsIsShownAsSuch() throws Exception {
     Path record = downloads.resolve("past.json");
     Launcher.run(

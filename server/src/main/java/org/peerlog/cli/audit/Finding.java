@@ -33,8 +33,10 @@ record Finding(int exitCode, String message, Difference difference) {
       return new Finding(Exit.DIFFERENT, "DIFFERENT: the record's columns are not its query's.");
     }
     Difference difference = Difference.between(record.rows(), again.rows());
-    if (!record.isComplete() && record.form() != null) {
-      // Evidence that did not come is a finding, so such rows need not be in the full answer.
+    boolean mayBeCutShort = verdict.isOrdered() && record.query().contains("limit");
+    if (!record.isComplete() && (record.form() != null || mayBeCutShort)) {
+      // Such rows need not be in the full answer. In a form, evidence that did not come is a
+      // finding. Under a limit, rows that did not come may be the first.
       return new Finding(
           Exit.INCOMPLETE,
           "INCOMPLETE: the record was not a full audit. Rows marked - are only in it, and + only in"

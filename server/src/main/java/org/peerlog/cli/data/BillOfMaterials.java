@@ -36,6 +36,7 @@ final class BillOfMaterials {
   private final Set<List<String>> parts = new LinkedHashSet<>();
   private final Set<String> raw = new LinkedHashSet<>();
   private final Set<String> partial = new LinkedHashSet<>();
+  private final Set<String> excluded = new HashSet<>();
   private final Set<String> products = new LinkedHashSet<>();
   private final Map<String, Set<String>> nonMembersByNumber = new LinkedHashMap<>();
   private final Set<String> members;
@@ -92,6 +93,7 @@ final class BillOfMaterials {
       checkIsOurs(document);
     }
     products.add(root.id());
+    document.excluded().forEach(each -> excluded.add(number(each)));
     add(document, product, root, root);
     List<Item> listed = new ArrayList<>();
     for (Component each : document.components()) {
@@ -123,7 +125,7 @@ final class BillOfMaterials {
     for (Item item : kept) {
       Map<List<String>, BigDecimal> bill = billOf(name, item, root, statedEmpty);
       describe(name, item, bill);
-      if (mayBeAnExcerpt && bill != null && !bill.isEmpty() && !complete.contains(item)) {
+      if (mayBeAnExcerpt && bill != null && !complete.contains(item)) {
         partial.add(item.id());
       }
       if (item.equals(root) || (isKept(item) && contents.containsKey(item))) {
@@ -248,6 +250,11 @@ final class BillOfMaterials {
     return products;
   }
 
+  /** The numbers of the components that a document lists, and says are not in its product. */
+  Set<String> excluded() {
+    return excluded;
+  }
+
   int foreignLinks() {
     return foreignLinks;
   }
@@ -264,17 +271,20 @@ final class BillOfMaterials {
     if (component.name() == null || component.name().isBlank()) {
       throw Failure.badInput("a component has no name; CycloneDX requires one");
     }
-    String group = Objects.toString(component.group(), "");
-    String version = Objects.toString(component.version(), "");
     return new Item(
-        (withGroups && !group.isEmpty() ? group + "/" : "")
-            + component.name()
-            + (withVersions && component.version() != null ? "@" + version : ""),
+        number(component),
         component.company() == null ? usualMaker : peerFor(component.company()),
-        group,
-        version,
+        Objects.toString(component.group(), ""),
+        Objects.toString(component.version(), ""),
         quantityOf(component),
         components++);
+  }
+
+  private String number(Component component) {
+    String group = Objects.toString(component.group(), "");
+    return (withGroups && !group.isEmpty() ? group + "/" : "")
+        + component.name()
+        + (withVersions && component.version() != null ? "@" + component.version() : "");
   }
 
   @CanIgnoreReturnValue

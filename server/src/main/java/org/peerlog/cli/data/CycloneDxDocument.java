@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -82,6 +83,7 @@ final class CycloneDxDocument {
   private final String linkToSelf;
   private final Set<String> nonParts = new HashSet<>();
   private final Set<String> onlyInsideExcluded = new HashSet<>();
+  private final List<Component> excluded = new ArrayList<>();
   private final List<Dependency> dependencies;
   private final List<Composition> compositions;
 
@@ -129,9 +131,15 @@ final class CycloneDxDocument {
 
   /** Who wrote the document, and who supplied its product. Either may be the maker, or not. */
   List<String> publishers() {
-    return Stream.of("manufacturer", "supplier")
-        .flatMap(role -> Stream.ofNullable(company(bom.path("metadata"), role)))
-        .toList();
+    List<String> companies =
+        Stream.of("manufacturer", "supplier")
+            .flatMap(role -> Stream.ofNullable(company(bom.path("metadata"), role)))
+            .toList();
+    return companies.isEmpty()
+            && text(bom.at("/metadata/component"), "publisher") instanceof String publisher
+            && !publisher.isBlank()
+        ? List.of(publisher)
+        : companies;
   }
 
   /** The product's. Before 1.6, it stood beside the product and not in it. */
@@ -152,6 +160,11 @@ final class CycloneDxDocument {
 
   List<Dependency> dependencies() {
     return dependencies;
+  }
+
+  /** Only their names, groups and versions are read. */
+  List<Component> excluded() {
+    return excluded;
   }
 
   /** Whether it is left out only for where it is listed. */
@@ -214,18 +227,33 @@ final class CycloneDxDocument {
         .toList();
   }
 
-  /** It is listed for testing or the like, and is not in the product. */
+  /** It is listed for testing or the like, or its user provides it. It is not in the product. */
   private boolean isExcluded(JsonNode component) {
     String scope = Objects.toString(text(component, "scope"), "required").strip();
     if (!Set.of("required", "optional", "excluded").contains(scope)) {
       throw malformed(name, "'%s' is no scope".formatted(scope));
     }
-    return scope.equals("excluded");
+    String external = Objects.toString(text(component, "isExternal"), "false").strip();
+    if (!Set.of("true", "1", "false", "0").contains(external)) {
+      throw malformed(name, "isExternal is '%s', and must be true or false".formatted(external));
+    }
+    return scope.equals("excluded") || external.equals("true") || external.equals("1");
   }
 
   private void addExcluded(JsonNode parent, boolean isParentExcluded) {
     for (JsonNode component : list(parent, "components").toList()) {
       boolean isExcluded = isParentExcluded || isExcluded(component);
+      if (!isParentExcluded && isExcluded) {
+        excluded.add(
+            new Component(
+                text(component, "name"),
+                text(component, "group"),
+                text(component, "version"),
+                null,
+                null,
+                List.of(),
+                List.of()));
+      }
       if (isExcluded && text(component, "bom-ref") instanceof String reference) {
         nonParts.add(reference);
         if (!isExcluded(component)) {

@@ -30,7 +30,8 @@ final class CycloneDxXml {
   private static final int MOST_DEPTH = 1000;
   private static final Set<String> OBJECTS =
       Set.of("metadata", "component", "supplier", "manufacturer", "manufacture");
-  private static final Set<String> TEXTS = Set.of("name", "group", "version", "aggregate", "scope");
+  private static final Set<String> TEXTS =
+      Set.of("name", "group", "version", "aggregate", "scope", "isExternal", "publisher");
 
   private static final Set<String> MAY_HAVE_ANY_ATTRIBUTE = Set.of("bom", "component");
 

@@ -162,9 +162,14 @@ public final class ImportCommand implements Callable<Integer> {
       throws IOException {
     var stored = new StoredFacts(peer, rules);
     Map<String, Set<String>> makers = isStandard ? bill.makers() : new LinkedHashMap<>();
-    var made = stored.startingWith(partRelation, makers.keySet());
-    Map<String, List<List<String>>> bills = bill.bills(made::containsKey);
-    makers.keySet().removeAll(made.keySet());
+    // Whichever relation gets the new parts, bom has the bills of those in part.
+    List<String> partRelations =
+        linkRelation.equals("bom")
+            ? Stream.of(partRelation, "part").distinct().toList()
+            : List.of(partRelation);
+    Set<String> made = stored.keysInAny(partRelations, makers.keySet());
+    Map<String, List<List<String>>> bills = bill.bills(made::contains);
+    makers.keySet().removeAll(made);
     var sharedNumbers = new SharedNumbers(stored, linkRelation, isMember);
     sharedNumbers.check(makers, bills);
     int width = isStandard ? 4 : 3;
@@ -181,7 +186,7 @@ public final class ImportCommand implements Callable<Integer> {
     var wasRaw = stored.startingWith("raw", hasRaw ? bills.keySet() : Set.of());
     if (isStandard) {
       var others = new OtherProducts(stored, linkRelation, peer.peer(), isMember);
-      Set<String> madeAndBought = new HashSet<>(made.keySet());
+      Set<String> madeAndBought = new HashSet<>(made);
       madeAndBought.retainAll(bill.boughtOutside());
       Set<String> changed = new TreeSet<>(OtherProducts.replaced(earlier, bills));
       Set<String> explained = new HashSet<>();
@@ -197,8 +202,11 @@ public final class ImportCommand implements Callable<Integer> {
       changed.removeAll(bill.products());
       Set<String> described = new HashSet<>(parts);
       described.addAll(bills.keySet());
-      refuseUnlessForced(changed, others.changedWith(changed, bill.products(), described));
+      bill.boughtOutside().stream().filter(id -> !made.contains(id)).forEach(described::add);
+      refuseUnlessForced(
+          changed, others.changedWith(changed, bill.products(), described, bills.keySet()));
     }
+    checkNothingExcludedStays(stored, bill, bills.keySet());
     Set<List<String>> kept = Set.copyOf(links);
     List<List<Object>> removed =
         earlier.values().stream()
@@ -207,7 +215,7 @@ public final class ImportCommand implements Callable<Integer> {
             .toList();
     List<List<Object>> leftBehind =
         isStandard
-            ? sharedNumbers.leftBehind(removed, bill.makers().keySet(), partRelation)
+            ? sharedNumbers.leftBehind(removed, bill.makers().keySet(), partRelations)
             : List.of();
     var changes =
         new Changes().removeAll(linkRelation, removed).removeAll(linkRelation, leftBehind);
@@ -259,7 +267,29 @@ public final class ImportCommand implements Callable<Integer> {
         "You make parts with these numbers too, so what is in the non-members' ones is left out:"
             + " %s.",
         bill.outsideAssemblies().stream()
-            .filter(id -> made.containsKey(id) || bill.parts().contains(List.of(id))));
+            .filter(id -> made.contains(id) || bill.parts().contains(List.of(id))));
+  }
+
+  /** An assembly that has only excluded components gets no bill, and so keeps its stored one. */
+  private void checkNothingExcludedStays(
+      StoredFacts stored, BillOfMaterials bill, Set<String> withNewBills) throws IOException {
+    Set<String> onlyNamed = new HashSet<>(bill.makers().keySet());
+    onlyNamed.removeAll(withNewBills);
+    List<String> lines =
+        stored.withValueIn(linkRelation, 1, bill.excluded()).values().stream()
+            .flatMap(List::stream)
+            .filter(line -> onlyNamed.contains(line.getFirst().toString()))
+            .map(line -> line.get(1) + " in " + line.getFirst())
+            .toList();
+    note(
+        "The document says that these components are not in its product, but gives no bill in place"
+            + " of the stored ones that have them: %s.",
+        lines.stream());
+    if (!lines.isEmpty() && !force) {
+      throw Failure.badInput(
+          "nothing was imported. Say what is in those assemblies, or that nothing is. To leave"
+              + " their bills as they are, use --force.");
+    }
   }
 
   private void refuseUnlessForced(Set<String> changed, Set<String> otherProducts) {

@@ -75,8 +75,10 @@ final class OtherProducts {
    * Whatever holds one of those products is meant to change with it.
    *
    * @param described the parts that the documents put in their products
+   * @param withNewBills the assemblies whose stored lines no longer say what is in a product
    */
-  SortedSet<String> changedWith(Set<String> changed, Set<String> products, Set<String> described)
+  SortedSet<String> changedWith(
+      Set<String> changed, Set<String> products, Set<String> described, Set<String> withNewBills)
       throws IOException {
     SortedSet<String> holders = new TreeSet<>(changed);
     Map<String, List<String>> contents = new HashMap<>();
@@ -98,7 +100,7 @@ final class OtherProducts {
     }
     var inProducts = new ArrayDeque<>(described);
     while (inProducts.poll() instanceof String id) {
-      if (holders.remove(id)) {
+      if (holders.remove(id) && !withNewBills.contains(id)) {
         inProducts.addAll(contents.getOrDefault(id, List.of()));
       }
     }

@@ -65,11 +65,11 @@ final class SharedNumbers {
         }
       }
       // A bill that no line buys is the peer's own, since an import leaves no other behind.
-      if (borrows && described.stream().noneMatch(isMember)) {
+      boolean replacesOwn = replaces && !before.isEmpty() && known.stream().allMatch(isMember);
+      if ((borrows || replacesOwn) && described.stream().noneMatch(isMember)) {
         throw Failure.badInput(
             ("nothing was imported. There is a bill for '%s' already, and nothing says that it is"
-                 + " that of the part from %s. Give this part's contents or another name, or remove"
-                 + " that bill.")
+                 + " that of the part from %s. Give this part another name, or remove that bill.")
                 .formatted(id, String.join(" or ", described)));
       }
     }
@@ -83,7 +83,8 @@ final class SharedNumbers {
    * @param stillUsed the numbers that the documents have
    */
   List<List<Object>> leftBehind(
-      List<List<Object>> removed, Set<String> stillUsed, String partRelation) throws IOException {
+      List<List<Object>> removed, Set<String> stillUsed, List<String> partRelations)
+      throws IOException {
     Set<List<Object>> gone = new HashSet<>(removed);
     List<List<Object>> leftBehind = new ArrayList<>();
     for (List<List<Object>> lines = removed; !lines.isEmpty(); ) {
@@ -93,7 +94,7 @@ final class SharedNumbers {
           .forEach(line -> unbought.add(line.get(PART).toString()));
       unbought.removeAll(stillUsed);
       var bills = stored.startingWith(linkRelation, unbought);
-      bills.keySet().removeAll(stored.startingWith(partRelation, bills.keySet()).keySet());
+      bills.keySet().removeAll(stored.keysInAny(partRelations, bills.keySet()));
       var buyers = stored.withValueIn(linkRelation, PART, bills.keySet());
       bills.keySet().removeIf(id -> !gone.containsAll(buyers.getOrDefault(id, List.of())));
       lines = bills.values().stream().flatMap(List::stream).filter(gone::add).toList();

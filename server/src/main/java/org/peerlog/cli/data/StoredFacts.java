@@ -6,9 +6,11 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.peerlog.client.Answer;
@@ -40,6 +42,15 @@ final class StoredFacts {
   Map<String, List<List<Object>>> startingWith(String name, Collection<String> keys)
       throws IOException {
     return withValueIn(name, 0, keys);
+  }
+
+  /** Those of the keys with which a row of one of the relations starts. */
+  Set<String> keysInAny(List<String> names, Collection<String> keys) throws IOException {
+    Set<String> found = new HashSet<>();
+    for (String name : names) {
+      found.addAll(startingWith(name, keys).keySet());
+    }
+    return found;
   }
 
   /** As {@link #startingWith}, for any column. */

@@ -31,14 +31,29 @@ class FindingTest {
         .isEqualTo(exitCode);
   }
 
+  @ParameterizedTest
+  @CsvSource({"order by X limit 1,3", "order by X,5"})
+  void anIncompleteRecordWithALimitMayHaveOtherRows(String ending, int exitCode) {
+    Query query = Query.of("?- p(X) " + ending + ".");
+    var record = AuditRecord.of("acme", query, Instant.EPOCH, answer("b?", true));
+    assertThat(Finding.of(record, answer("a", true)).exitCode()).isEqualTo(exitCode);
+  }
+
   private static Answer answer(String letters) {
+    return answer(letters, false);
+  }
+
+  private static Answer answer(String letters, boolean isOrdered) {
     boolean isComplete = !letters.endsWith("?");
     var verdict =
         new Verdict(
             isComplete ? List.of() : List.of(new Verdict.Missing("smelt", "unreachable", "")),
             Map.of("acme", 1L),
             new Verdict.Stats(0, 0, 0, 0, 0, 0, 0, 0, 0),
-            JsonNodeFactory.instance.objectNode().put("today", "2027-01-04"));
+            JsonNodeFactory.instance
+                .objectNode()
+                .put("today", "2027-01-04")
+                .put("ordered", isOrdered));
     return new Answer(
         List.of("X"),
         letters

@@ -113,6 +113,12 @@ class AmbiguousBillTest {
   }
 
   @Test
+  void norIsItsEmptyEntryAWholeBill() {
+    read("dependencies: [{ref: 'p'}], vulnerabilities: [{id: 'CVE-1', affects: [{ref: 'p'}]}]");
+    assertThat(bill.partial()).containsOnly("P");
+  }
+
+  @Test
   void emptyListsInXmlAreEmpty() {
     bill.read(
         "p.xml",

@@ -175,6 +175,24 @@ class MisreadDocumentTest {
   }
 
   @Test
+  void norIsAnExternalOne() {
+    json(
+        "name: 'P'", "components: [{name: 'a', isExternal: false}, {name: 'b', isExternal: true}]");
+    xml(part("a", "") + "<component isExternal='1'><name>c</name></component>", "");
+    assertThat(lines()).containsOnly("P a acme 1");
+    assertThatThrownBy(() -> json("name: 'P'", "components: [{name: 'a', isExternal: 'yes'}]"))
+        .hasMessageContaining("'yes'");
+  }
+
+  @Test
+  void aProductThatOnlyAnotherCompanyPublishesIsNotTakenForOurs() {
+    assertThatThrownBy(() -> json("name: 'radio', publisher: 'Waves'", "components: []"))
+        .hasMessageContaining("--supplier 'Waves=acme'");
+    json("name: 'P', publisher: 'Acme'", "components: [{name: 'a'}]");
+    assertThat(lines()).containsOnly("P a acme 1");
+  }
+
+  @Test
   void theProductsOwnSupplierMayBeOneToo() {
     soldByWaves(", 'manufacture': {'name': 'acme'}");
     assertThat(lines()).containsOnly("P a Waves 1");

@@ -1,0 +1,23 @@
+# B226: A VEX with an empty entry deleted its product's bill, and made it raw
+
+Status: mended
+
+## How it showed
+
+A tester of the clients found it on real nodes, in plain use. A VEX with no components and `"dependencies": [{"ref": "PUMP"}]` was imported with exit code 0, and the audit lost an uncertified seal. This breaks P72, P99 of [the promises](../../docs/promise-list.md).
+
+## Cause
+
+The fix of B36 asked for `--force` for each bill in a report of vulnerabilities, except an empty one.
+
+## Fix
+
+An empty bill in such a report needs `--force` like any other.
+
+## Test
+
+`AmbiguousBillTest.norIsItsEmptyEntryAWholeBill` and the tester's case fail without the fix.
+
+## Cost
+
+None.

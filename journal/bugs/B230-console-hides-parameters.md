@@ -1,0 +1,23 @@
+# B230: The console's Compare did not show a record's parameters
+
+Status: mended
+
+## How it showed
+
+A tester of the clients found it in a real browser. Records of one query for two parts were shown under the same question. A form's values had no names, so a record with part and maker swapped read as the right one. This breaks P98, P102 of [the promises](../../docs/promise-list.md).
+
+## Cause
+
+B187 was mended in `verify` only.
+
+## Fix
+
+Compare shows each parameter's name and value, for queries and forms. The console also spells out unusual spaces inside a text, as `verify` does.
+
+## Test
+
+`ConsoleValuesIT.aRecordIsShownWithItsParameters` and the tester's script fail without the fix.
+
+## Cost
+
+None.
