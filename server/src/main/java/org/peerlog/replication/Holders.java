@@ -51,13 +51,29 @@ final class Holders {
     CopyRecord saved = host.record();
     isSaved = saved != null;
     CopyRecord last = saved != null ? saved : host.recordFromBeforeRemoval();
-    record = saved != null ? saved : inferred(host.assignment(), host.key(), store, last);
+    record = saved != null ? saved : inferred(host.assignment(), firstKey(last), store, last);
     if (saved == null && last != null) {
       recall(last);
+    }
+    if (last == null
+        && record.standing() == Standing.WRITTEN
+        && moves().returned().containsKey(host.key())) {
+      record = record.served(Standing.WRITTEN, true); // Another primary may have written since.
     }
     if (record.standing() == Standing.WRITTEN && missedItsLeaving(last)) {
       record = record.with(Standing.LEFT);
     }
+  }
+
+  /** A machine that was removed with its peer may come back with a new key. */
+  private String firstKey(@Nullable CopyRecord beforeRemoval) {
+    String key = beforeRemoval == null ? host.key() : beforeRemoval.lastMeeting().key();
+    return moves().removedKeys().contains(key) ? key : host.key();
+  }
+
+  /** The key under which this very machine was removed with its peer, or null. */
+  @Nullable String ownRemovedKey() {
+    return moves().removedKeys().contains(record.firstKey()) ? record.firstKey() : null;
   }
 
   /** Whether it was off or dismissed when it left. A lost record says nothing either way. */
@@ -65,7 +81,18 @@ final class Holders {
     long metAtMillis = last == null ? 0 : last.lastMeeting().placedAtMillis();
     return last != null
         && metAtMillis > 0
-        && (metAtMillis < moves().returned().getOrDefault(host.key(), 0L) || hadAStandIn(last));
+        && (missedThePlacementBefore(metAtMillis) || hadAStandIn(last));
+  }
+
+  /**
+   * A newcomer's folder is current only if it has just changed its key, or has met its partner
+   * since it came. A time that is later than the placement is by a former owner's clock.
+   */
+  private boolean missedThePlacementBefore(long metAtMillis) {
+    return moves().returned().get(host.key()) instanceof Long beforeMillis
+        && metAtMillis != beforeMillis
+        && metAtMillis != moves().placedAtMillis()
+        && (metAtMillis < beforeMillis || metAtMillis > moves().placedAtMillis());
   }
 
   /**
@@ -99,7 +126,8 @@ final class Holders {
   /**
    * A store that has served, with no record, is from an earlier release or another machine, or its
    * record was lost, or its peer was removed and admitted again. Nothing then says that any former
-   * copy has stopped, except those that had been settled before that removal.
+   * copy has stopped, except those that had been settled before that removal. A copy that had
+   * served before it is no newcomer, even if its store is empty or restored.
    */
   private static CopyRecord inferred(
       Assignment now, String key, Store store, @Nullable CopyRecord beforeRemoval) {
@@ -108,13 +136,17 @@ final class Holders {
         beforeRemoval != null && beforeRemoval.settledAtMillis() <= now.moves().placedAtMillis()
             ? beforeRemoval.settledAtMillis()
             : 0;
-    if (RestoredStore.hasNoPast(store)) {
+    Standing before = beforeRemoval == null ? Standing.FOUNDING : beforeRemoval.standing();
+    boolean hasPast = !RestoredStore.hasNoPast(store);
+    if (!hasPast && before != Standing.WRITTEN && before != Standing.UNWRITTEN) {
       return new CopyRecord(key, Standing.FOUNDING, List.of(), settledAtMillis);
     }
     var others = new ArrayList<Machine>();
     others.add(new Machine(now.partnerNode(), now.partnerKey(), now.partnerKey()));
     others.addAll(notSignedOff(now, settledAtMillis));
-    boolean isWritten = store.lastVersion() > 0 || store.lostVersion() > 0;
+    boolean isWritten =
+        before == Standing.WRITTEN
+            || (hasPast && (store.lastVersion() > 0 || store.lostVersion() > 0));
     Standing standing = isWritten ? Standing.WRITTEN : Standing.UNWRITTEN;
     return new CopyRecord(key, standing, others, settledAtMillis);
   }

@@ -348,6 +348,31 @@ class HoldersTest {
     assertThat(requireNonNull(primary.record).endsInOthersWrite()).isFalse();
   }
 
+  /** 534a749 kept no record. */
+  @ParameterizedTest(name = "it is the newcomer: {0}")
+  @ValueSource(booleans = {true, false})
+  void soDoesOneThatComesBackToAFolderWithNoRecord(boolean isNewcomer) {
+    Image old = primary.disk();
+    primary.assume(CopyRole.REPLICA);
+    replica.assume(CopyRole.PRIMARY);
+    List.of(primary, replica).forEach(SimulatedNode::flush);
+    pair.settle();
+    var outcome = new CompletableFuture<Long>();
+    replica.event(copy -> copy.write(SimulatedStore.write("second"), Pair.receipt(outcome)));
+    replica.flush();
+    pair.settle();
+    replica.assume(CopyRole.REPLICA);
+    primary.assume(CopyRole.PRIMARY);
+
+    var moves = new Moves(6, 6, List.of()).withReturn("key0", isNewcomer ? 4 : 0);
+    primary.assignment = new Assignment(6, 0, 1, "key1", moves, _ -> 0);
+    replica.assignment = new Assignment(6, 1, 0, "key0", moves, _ -> 1);
+    primary.record = null;
+    pair.restartBoth(old, replica.disk());
+    pair.settle();
+    assertThat(primary.status().serving()).isEqualTo(isNewcomer);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aCopyThatComesBackDoesNotWaitForAMachineThatWasSettledMeanwhile(boolean isPrimary) {
@@ -378,6 +403,26 @@ class HoldersTest {
     } else {
       assertThat(Pair.latest(primary)).containsExactly("first", "second");
     }
+  }
+
+  /** The copy last met its partner under placement 3. A new owner's clock may be behind. */
+  @ParameterizedTest(name = "placement {0} follows {1}, with the key {2}")
+  @CsvSource({
+    "6, 5, key6, true",
+    "2, 1, key0, true",
+    "6, 3, key6, false",
+    "2, 3, key6, false",
+    "3, 9, key0, false"
+  })
+  void aNewcomerIsLeftOverIfItMissedThePlacementBefore(
+      long placedAtMillis, long beforeMillis, String key, boolean isLeftOver) {
+    primary.key = key;
+    var moves = new Moves(placedAtMillis, placedAtMillis, List.of()).withReturn(key, beforeMillis);
+    primary.assignment = new Assignment(6, 0, 1, "key1", moves, _ -> 0);
+    replica.assignment = new Assignment(6, 1, 0, key, moves, _ -> 1);
+    pair.restartBoth(primary.disk(), Image.EMPTY);
+    pair.settle();
+    assertThat(replica.status().serving()).isEqualTo(!isLeftOver);
   }
 
   /** Node 5 held the peer in its place, from placement 4 to 6. */
@@ -434,8 +479,55 @@ class HoldersTest {
     assertThat(primary.status().reason()).contains("key3");
   }
 
-  /** The peer is removed, and admitted again on the same two nodes. */
+  @ParameterizedTest(name = "it is the same machine: {0}")
+  @ValueSource(booleans = {true, false})
+  void aMachineThatComesBackWithANewKeyAnswersForItsOldOne(boolean isSameMachine) {
+    var moves =
+        new Moves(4, 0, List.of(left("key2", 2), left("key1", 4))).withRemoved(List.of("key1"));
+    replica.key = "key5";
+    primary.assignment = new Assignment(5, 0, 1, "key5", moves, key -> key.equals("key5") ? 1 : 0);
+    replica.assignment = new Assignment(5, 1, 0, "key0", moves, key -> key.equals("key0") ? 0 : 1);
+    primary.recordFromBeforeRemoval = primary.record;
+    replica.recordFromBeforeRemoval = isSameMachine ? replica.record : null;
+    primary.record = null;
+    replica.record = null;
+    pair.restartBoth(primary.disk(), replica.disk());
+    pair.settle();
+    for (int i = 0; i < 2; i++) {
+      replica.tick(100);
+      pair.settle();
+    }
+    assertThat(primary.status().serving()).isEqualTo(isSameMachine);
+    if (isSameMachine) {
+      assertThat(takesAWrite()).isTrue();
+    }
+  }
+
+  @Test
+  void twoEmptyDisksDoNotPassForANewPeerWhenItComesBack() {
+    Image real = primary.disk();
+    comeBack(new Moves(4, 0, List.of()), Image.EMPTY, Image.EMPTY);
+    assertThat(primary.status().serving()).isFalse();
+    pair.restart(primary, real);
+    pair.settle();
+    assertThat(takesAWrite()).isTrue();
+  }
+
+  /** Its record is from before node 2 held the peer, and a restored store has no past either. */
+  @Test
+  void aCopyThatComesBackWithNoPastStillAsksTheCopyThatItMissed() {
+    var asked = new ArrayList<Integer>();
+    primary.toFormer = (node, _) -> asked.add(node);
+    comeBack(new Moves(6, 0, List.of(left("key2", 6))), Image.EMPTY, Image.EMPTY);
+    assertThat(asked).contains(FORMER);
+  }
+
   private void comeBack(Moves moves) {
+    comeBack(moves, primary.disk(), replica.disk());
+  }
+
+  /** The peer is removed, and admitted again on the same two nodes. */
+  private void comeBack(Moves moves, Image primarysDisk, Image replicasDisk) {
     for (SimulatedNode node : List.of(primary, replica)) {
       int id = node.assignment.node();
       long serial = node.assignment.serial() + 2;
@@ -446,7 +538,7 @@ class HoldersTest {
       node.recordFromBeforeRemoval = node.record;
       node.record = null;
     }
-    pair.restartBoth(primary.disk(), replica.disk());
+    pair.restartBoth(primarysDisk, replicasDisk);
     pair.settle();
   }
 
