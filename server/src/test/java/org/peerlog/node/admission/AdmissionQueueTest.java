@@ -130,6 +130,34 @@ class AdmissionQueueTest {
     assertThat(clients).allMatch(client -> client.wasServed() && client.endsAt <= client.deadline);
   }
 
+  @ParameterizedTest
+  @CsvSource({"20, 30000", "20, 60000", "40, 60000"})
+  void soIsASmallOneWithLongDeadlinesOfWhichNoneHasEndedInItsTrial(int queries, long deadline) {
+    shareAWorker(queries, deadline, /* millisInAll= */ 2000);
+    assertThat(clients).allMatch(Client::wasServed);
+  }
+
+  @Test
+  void butALongDeadlineDoesNotAdmitWorkWithoutBound() {
+    shareAWorker(100, 30_000, /* millisInAll= */ 100_000);
+    assertThat(clients).allMatch(client -> client.wasServed() || client.wasRefusedPromptly());
+    assertThat(clients).filteredOn(Client::wasServed).hasSizeBetween(1, 30);
+  }
+
+  /** At a warm node that has been idle, they take turns, and so all end together. */
+  private void shareAWorker(int queries, long deadline, long millisInAll) {
+    offer(10, 1000);
+    pass(DEADLINE);
+    clients.clear();
+    serviceMillis = 0;
+    for (int i = 0; i < queries; i++) {
+      ask(i, deadline, millisInAll);
+    }
+    for (long end = now + millisInAll; now < end; pass(25)) {
+      admissionQueue.saturated(now);
+    }
+  }
+
   @Test
   void aBurstFromThousandsOfAuditorsMakesNoAdmittedQueryLate() {
     for (int i = 0; i < 2000; i++) {
