@@ -2,6 +2,7 @@ package org.peerlog.simulation;
 
 import static org.peerlog.simulation.Scheduler.SECOND;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -191,6 +192,15 @@ record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) 
 
   Outcome steady(double load, int seconds) {
     LoadedCluster cluster = warm(start());
+    return outcome(cluster, cluster.run(load * capacity, seconds));
+  }
+
+  /** As {@link #steady}, with the promise check's deadlines, and so much CPU for each request. */
+  Outcome steadyWithRequestCost(double load, int seconds, long requestMicros) {
+    LoadedCluster cluster = start();
+    cluster.requestNanos = requestMicros * Scheduler.MICROSECOND;
+    warm(cluster);
+    cluster.deadlines = () -> Duration.ofMillis(cluster.dice.between(2000, 10_000));
     return outcome(cluster, cluster.run(load * capacity, seconds));
   }
 

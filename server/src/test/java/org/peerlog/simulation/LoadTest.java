@@ -218,6 +218,28 @@ class LoadTest {
     anOverloadIsRefusedPromptlyAndWastesLittleWork(40, 100, network, 10, seed);
   }
 
+  /** A real node's event loop took 170 µs for each request of such an overload. */
+  @Test
+  @Tag("long")
+  @KnownBug(id = "B119", cause = "Refusals take the core that the admitted audits need.")
+  void aTenfoldOverloadOfSmallAuditsLeavesHalfOfTheGoodput() {
+    checkHalfOfTheGoodputIsLeft(/* requestMicros= */ 170);
+  }
+
+  @Test
+  @Tag("long")
+  void asItDoesIfARefusalCostsLittleBesideAnAudit() {
+    checkHalfOfTheGoodputIsLeft(/* requestMicros= */ 40);
+  }
+
+  private static void checkHalfOfTheGoodputIsLeft(long requestMicros) {
+    new Setting(2, 800, Conditions.NEAR, 119)
+        .compare(
+            scenarios -> scenarios.steadyWithRequestCost(10, 5, requestMicros),
+            scenarios -> scenarios.steadyWithRequestCost(1, 5, requestMicros),
+            (overload, peak) -> assertThat(overload.goodput()).isGreaterThan(0.5 * peak.goodput()));
+  }
+
   /** Workers see none of this queue, so the control is coarser, but it must not collapse. */
   @Test
   void anOverloadOfTheNetworkIsRefusedToo() {

@@ -127,6 +127,10 @@ final class LoadedNode implements EngineHost, PerfectLinks {
         });
   }
 
+  void readRequest() {
+    freeAt = nowNanos() + cluster.requestNanos / cores;
+  }
+
   void writeRows(int count) {
     spend(count * ROW_NANOS);
   }
