@@ -29,7 +29,7 @@ final class Pace {
   private static final int CHANCE_MARGIN = 4;
 
   /** Those that are ahead by chance are taken to leave in this long, even if none has yet. */
-  private static final double CHANCE_MILLIS = 10_000;
+  private static final long CHANCE_MILLIS = 10_000;
 
   /** A stall of one sample is no overload, so the pace of this many is remembered. */
   private static final int USUAL_SAMPLES = 4;
@@ -103,13 +103,13 @@ final class Pace {
    * must. It takes no overload to refuse by this, and nothing is allowed for a slow start.
    *
    * <p>Queries that share a worker may all outlast their trial, so that none has been seen to
-   * leave. A few are therefore backed without evidence, and more in proportion to a long deadline.
+   * leave. So there is a floor, which grows with the deadline.
    */
   boolean backs(Ticket ticket, int ahead, long now) {
     double left = Math.max(recentDepartures(now), usualDepartures(now)) + credit;
-    double byChance =
-        (FEW_AHEAD + CHANCE_MARGIN) * Math.max(1, ticket.allowedMillis() / CHANCE_MILLIS);
-    return ahead <= byChance + BACKED_SHARE * left * (ticket.deadline - now) / SAMPLE_MILLIS;
+    int few = FEW_AHEAD + CHANCE_MARGIN;
+    return ahead <= few + BACKED_SHARE * left * (ticket.deadline - now) / SAMPLE_MILLIS
+        || ahead <= few * ticket.allowedMillis() / CHANCE_MILLIS;
   }
 
   /** Whether so many would leave in half of this query's time, at the pace of the last seconds. */
