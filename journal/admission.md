@@ -72,6 +72,7 @@ At 0.75 s a query that meets any sign of load is refused, unless the queries tha
 
 - **A sign of load** is a backlog in the `Forecast`, reported waits for workers, or the origin's own workers being three quarters busy. The last is new: on new JVMs no report came for two seconds, and that silence had admitted everything. Distance and loss give none of the three.
 - **Seven may be ahead by chance,** and a node is credited with its first four departures. Without the seven, an origin with a few queries would refuse them whenever the hub paused.
+  With a longer deadline, at least seven for each 10 s of it may be ahead ([B218](bugs/B218-small-burst-at-an-idle-node.md)).
 - **At a worker,** a heavy asker's site that is stuck at the end of its trial needs a place among the `LongSites`, even if it has had no work. Such sites had escaped the bound. A member also gains no places by using more tokens.
 
 These seeds, 601 to 604, were first run after the last change to a constant. Each is a burst of 2,000 audits with deadlines of 10 s.
@@ -96,7 +97,7 @@ On 400 nodes, seed 115, a burst that needs 40 s still misses 1,200, and one that
 | Counting every large site ahead once a worker has had a backlog | A hub that is full of heavy askers reports no backlog, so nothing changed there. |
 | Judging a heavy asker's site against large sites of any age | One more audit was refused beside large ones on seeds 112 and 507, and two after a restart on seed 111. |
 
-**So P49 is held only under these conditions.** The nodes are warm and keep their speed. They can read and refuse requests as fast as those come. Seven queries at each origin are together a small part of what fits in a deadline.
+**So P49 is held only under these conditions.** The nodes are warm and keep their speed. They can read and refuse requests as fast as those come. Seven queries at each origin are together a small part of what fits in 10 s. The queries that end in a burst's first second are not much cheaper than the rest.
 No query needs more than about a sixth of its time at one worker, and its deadline is several seconds. [B109](bugs/B109-admitted-queries-miss.md) has what misses otherwise.
 
 ## What no design can promise
@@ -104,10 +105,10 @@ No query needs more than about a sixth of its time at one worker, and its deadli
 These are arguments, and not measurements. All rest on one fact: what a query will cost is not known until it has run.
 
 - **Rows in 30 ms (P56), and no miss (P49).** A response that has begun can't become a 429. A hundred queries that each find a row at once, and then need half of a hub's ten seconds, look like a hundred small ones at 30 ms.
-  Either their rows wait, or they are all admitted. The brief promises P49 and says nothing of streaming, so rows wait ([B116](bugs/B116-waiting-line-and-rows-come-late.md)).
+  Either the rows of most of them wait, or they are all admitted. That does not rule out early rows for a few queries at a time. The brief promises P49 and says nothing of streaming, so rows wait ([B116](bugs/B116-waiting-line-and-rows-come-late.md)).
 - **Naming a dead peer (P32, P52), and no miss.** In its first second, a query whose peer will never come back looks like one whose peer will come back just too late for all who wait.
   The first must be admitted, and the second refused ([B85](bugs/B85-returned-peer-is-called-unreachable.md)).
-- **No miss at all.** Many queries may be cheap for a second and costly afterwards. Only refusing a light load avoids that. Holding every answer until its verdict would turn each such `deadline` into a late 429,
+- **No miss at all.** Many queries may be cheap for a second and costly afterwards. If they all come at once, only refusing a light load avoids that. Holding every answer until its verdict would turn each such `deadline` into a late 429,
   which keeps P50 but is still a miss, and it would end P46 and P56 for every query ([B110](bugs/B110-load-is-blamed-on-a-query.md)).
 
 So P49 can hold only where queries show their cost in their first second, and the nodes that they need keep their speed. This does not excuse the [known limits](#known-limits), of which a better design might mend several.

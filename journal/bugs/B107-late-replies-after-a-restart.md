@@ -27,6 +27,8 @@ With four nodes on three cores of a busy machine, the first of these took the sc
 What remains is in the first seconds after a node listens. The loop then had a fifth to a quarter of a core, beside the compilers and the worker, and used about 2 ms for each request, although it refused most of them unread.
 So with a core for each node, and both fixes, a task still waited for up to 2.8 s. The next thing to try is to refuse in `RequestDecoder`, with bytes that are ready, before Vert.x sees the request.
 
+Replies are in time while a node's loops can refuse requests as fast as they come. That was about 500 a second for each whole core in a node's first seconds, and [over 5,000](B119-goodput-falls-in-an-overload.md) once it was warm. We have not shown that a new node can't do better.
+
 ## Test
 
 `acceptance/cases/run.py B107` runs that scenario, which CI expects to fail. The first case, `overload/crowd_at_restart.py`, had 17 of 4,000 replies late before these two fixes, and none after them (one run each).

@@ -46,6 +46,10 @@ So the bug is open, for these reasons.
 - A new JVM may finish nothing for seconds. Its first second looks the same under a light load, which must be served, so it keeps some tens of queries on credit.
 - A node with too little CPU sends its refusals late. In the run at 10× on the earlier code, ten nodes shared a few cores, the median late refusal took 1.4 s, and two thirds of them were asked in the first two seconds.
 - With hundreds of origins, each holds too little of a burst to judge by ([B118](B118-admission-misses-its-bounds.md)).
+- The pace of a burst's first 0.75 s is taken to hold until the deadline, so a long deadline multiplies any error in it. With 30 s, on 12 simulated nodes and seeds 701 and 702, a burst of 2,000 that needed 20 s missed none.
+  One that needed 60 s missed 196 and 321, and one that needed 120 s missed 648 and 737. It was nearly the same before [B218](B218-small-burst-at-an-idle-node.md)'s fix. No remedy has been tried.
+
+[The note on admission](../admission.md#failing-closed) has the conditions under which the promise held. Its [argument](../admission.md#what-no-design-can-promise) covers only queries that hide their cost for a second. We have not shown that the misses above are unavoidable.
 
 ## Test
 
@@ -55,5 +59,5 @@ So the bug is open, for these reasons.
 
 ## Cost
 
-Of many long queries at once, a worker takes four if they have 10 s, even if more would fit. In an overload, a query with a short deadline is refused if it has not finished in 0.7 s.
+Of many long queries at once, a worker takes four if they have 10 s, even if more would fit: an idle node served 4 of 20 joins that needed 2 s together. In an overload, a query with a short deadline is refused if it has not finished in 0.7 s.
 Of a burst that needs two thirds of its deadline, 2% to 17% is now refused, so `LoadTest.andSoIsOneThatJustFits` keeps its bounds and seeds but is expected to fail. A burst that can't fit gets about a quarter fewer answers.

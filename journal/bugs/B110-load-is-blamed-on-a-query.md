@@ -21,7 +21,10 @@ It is mended for a query that has sent nothing, and made rarer for the others.
 
 What remains is a query that has sent rows, and then loses its memory or more time than that share makes up for. It still ends with `limit` or `deadline`.
 A few small queries in a crowd at restarted nodes have ended with `deadline` too, which has not been traced.
-A 200 can't be taken back, and a first row can't foresee later load, so only holding every answer until its verdict mends that. That gives up P56 and P46, and only turns the wrong verdict into a late 429, which breaks P49 instead. So it was not built: see [the argument](../admission.md#what-no-design-can-promise).
+A 200 can't be taken back, and a first row can't foresee later load, so there are two ways to mend that. Holding every answer until its verdict gives up P56 and P46, and only turns the wrong verdict into a late 429, which breaks P49 instead: see [the argument](../admission.md#what-no-design-can-promise).
+Giving a query that has sent rows first claim on time and memory would let one runaway shut out the others (P54), and would not help two such queries. Neither was built, and we have not shown that no better share exists.
+
+On warm nodes, the promise holds for a query that has sent nothing, and for one that has sent rows if it keeps its memory and its share of the worker is enough.
 
 ## Test
 

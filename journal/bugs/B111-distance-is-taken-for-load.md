@@ -26,7 +26,8 @@ Each refusal of that scenario was then logged with its reasons. With five cores 
 
 On four cores, which leave two for the ten nodes, the scenario's load is no light one: 373 of 409 refusals were of queries that had waited long for a worker, or had been warned by one. So CI now gives the case seven.
 
-What remains is a link on which 30 samples in a row are late. By its delays alone, it is like a very slow link that is full. Only the sender's kernel knows that it is resending, and Java's sockets do not say.
+What remains is a link on which 30 samples in a row are late. By its delays alone, it is like a very slow link that is full. Only the sender's kernel knows that it is resending. On Linux it would say so in `TCP_INFO`, which `TcpOptions` already reads for the round trip.
+That has not been tried, since the receiver would have to be told in a frame, and a full link loses packets too. A link that delivers on time at least once in 30 samples, and has silences between its late ones, is not taken for load.
 
 ## Test
 

@@ -17,6 +17,8 @@ The notice has a timer of its own. It is due 0.7 s after the query arrived, or l
 `Ticket` now lets a lone query begin its response when its trial ends, at 0.85 s, and not a second after its start. Among other queries, one that hears nothing is still held for longer.
 
 The first rows wait as long. Sending them in 30 ms would admit the query before its size is known, and [that can't be had together with P49](../admission.md#what-no-design-can-promise), which is the brief's.
+That argument is about many queries at once. It does not show that a query which is alone at an idle cluster must wait. Sending its rows sooner has not been tried, and would expose it to [B110](B110-load-is-blamed-on-a-query.md) for longer.
+Today, rows go out after 0.1 s if the query is alone at a warm origin and keeps a worker busy.
 
 ## Test
 

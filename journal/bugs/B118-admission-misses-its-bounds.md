@@ -14,10 +14,11 @@ Admission predicts from what one origin has seen, and lets a query stay when it 
 
 Bursts on 12 nodes meet their bound since admission [fails closed](../admission.md#failing-closed). The price is that a burst which just fits is partly refused, and that test is now marked too.
 So is a tenfold overload of 400 nodes on seed 116, in which none misses, but goodput is 179 a second where over 180 is needed. It is 194 without the new rules, and was 201 with them before a change to `LinkDelay`.
-Bursts on 400 nodes and surges still miss, since each origin has no more of them than a light load may leave there by chance. Only a sum over all origins would show them, and nodes exchange none.
+Bursts on 400 nodes and surges still miss, since each origin has no more of them than a light load may leave there by chance. Only a sum over all origins would show them, and nodes exchange none. That has not been tried, so these misses are not shown to be unavoidable.
+The same note has the conditions under which the bounds held. A threefold overload of 40 nodes is marked as the cost of [B210](B210-flood-under-many-tokens.md).
 
 ## Test
 
 The tests in `LoadTest` and `AdmissionQueueTest` that are marked `@KnownBug(id = "B118")` show it. They run with `-Pfull`.
 
-Seeds 214 and 9016 pass since [B25](B25-replica-host-falsifies-audit.md) was mended, and are ordinary tests now. Admission itself has not changed.
+Seeds 214 and 9016 pass since [B25](B25-replica-host-falsifies-audit.md) was mended, and are ordinary tests now.

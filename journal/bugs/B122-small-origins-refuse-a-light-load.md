@@ -28,6 +28,8 @@ Letting a token's one costly query fill no place in its window mended seed 112, 
 
 That was tried again once admission [failed closed](../admission.md#failing-closed). It mended seed 112, but got audits refused on seeds 111 and 503, and 5 missed at a small origin on seed 502. Without it, each of the two runs has 5 refused.
 
+At half load, the other runs of `LoadTest` refuse nothing unless a member floods or lies, or nodes have just restarted. These two need several very large audits at one core within seconds. Each attempt traded their refusals for misses, but we have not shown that every design must.
+
 ## Test
 
 `RunQueueTest.butALargeQueryWithTimeToSpareStandsAsideForAShortQueueThatLasts` fails without the rule for large sites.

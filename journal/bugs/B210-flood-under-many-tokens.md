@@ -12,7 +12,13 @@ An overloaded origin capped what each token's queries count against a newcomer, 
 
 ## Fix
 
-It is partly mended. Another member's queries now count for at most twice those of the newcomer's member, and two more. In one run of the case, 19 and 6 of 45 audits were then refused beside 100 tokens, where 25 and 23 of 26 had been. We have not traced those.
+It is partly mended. Another member's queries now count for at most twice those of the newcomer's member, and two more. In one run of the case, 19 and 6 of 45 audits were then refused beside 100 tokens, where 25 and 23 of 26 had been. A later run logged the reason for each of its 30 refusals, of 180 audits beside 10 or 100 tokens.
+
+- 13 were still due to that count. It grows by three with each of the modest member's own queries, so three of those are enough to pass the places of an origin whose queries leave slowly.
+- 14 followed a worker's warning of a backlog. We did not log whether the worker took the modest member for a heavy asker too.
+- 3 met the forecast, as a flood began.
+
+A pace and a backlog for each member might mend the first two. That has not been tried, and nothing shows that the bug is unavoidable. Beside a flood under one token, none of 120 was refused.
 
 ## Test
 
@@ -22,7 +28,6 @@ It is partly mended. Another member's queries now count for at most twice those 
 
 On 40 simulated nodes with loss at three times their capacity, seed 111, goodput fell from 97 to 88 a second, where `LoadTest` demands over 90, and one audit of 2,921 missed. That row keeps its bound and seed, and is now expected to fail under B118.
 We kept the change, since without it ten tokens' flood got 21 of another member's 26 audits refused, and with it 1 of 45.
-None that we measured.
 
 ## Attempts to break it
 

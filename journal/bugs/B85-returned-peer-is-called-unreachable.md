@@ -14,7 +14,12 @@ There are two. `Blame` kept the name from the last attempt that had run to its e
 
 The first is mended with [B84](B84-dead-peer-is-not-named.md): a peer that is back is no longer called `unreachable`.
 
-The second remains. In the case, about 11 s of work gathers for a hub, and comes back with 4 to 9 s left. Only a refusal in a query's first second would keep the promise, and its cost is not known then, since the peer that would show it is away. A bound that is low enough for the case, about 15 queries, would give 429 to most queries that need a dead peer, in place of the verdict that names it. It has not been tried. [The note on admission](../admission.md#what-no-design-can-promise) argues that no bound keeps both promises.
+The second remains. In the case, about 11 s of work gathers for a hub, and comes back with 4 to 9 s left. Only a refusal in a query's first second would keep the promise, and its cost is not known then, since the peer that would show it is away. [The note on admission](../admission.md#what-no-design-can-promise) argues that no bound keeps both promises.
+
+We tried one all the same: an origin let 15 queries await a peer, and refused more in their first second. In one run of the case, on a busy machine, 39 of 55 got a prompt 429, 10 completed, and 6 still ended with `deadline`.
+So no more completed than without it, and most queries that need a dead peer would get 429 in place of the verdict that names it. It was undone.
+
+The promise holds if the work that has gathered for a peer fits in the time that those queries have left when it returns.
 
 ## Test
 
