@@ -4,32 +4,60 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
+import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.peerlog.http.exchange.Connections;
 
 /** In what order one event loop does its work. */
 class AcceptingTransportTest {
   /** Netty runs 64 tasks before it looks at its clock. */
   private static final int REPLIES = 100;
 
+  /** How many connections a loop is given before it has seen any, and how many more may wait. */
+  private static final int UNSEEN = 256;
+
+  private static final int WAITING = 4096;
+
+  private static final String FLOODER = "127.0.0.2";
+  private static final String HONEST = "127.0.0.1";
+
+  /** The address of each connection, as its loop takes it in. */
+  private final BlockingQueue<String> takenIn = new LinkedBlockingQueue<>();
+
+  private final CompletableFuture<Boolean> mayGoOn = new CompletableFuture<>();
+
   private final Vertx vertx =
       Vertx.builder()
-          .withTransport(new AcceptingTransport((_, start) -> start.run()))
+          .withTransport(
+              new AcceptingTransport(
+                  new Connections(TestApi.ROOMY, new SimpleMeterRegistry()),
+                  (channel, start) -> {
+                    takenIn.add(((InetSocketAddress) channel.remoteAddress()).getHostString());
+                    start.run();
+                  }))
           .with(new VertxOptions().setEventLoopPoolSize(1))
           .build();
 
   @AfterEach
   void close() {
+    mayGoOn.complete(true);
     vertx.close().await();
   }
 
@@ -72,9 +100,68 @@ class AcceptingTransportTest {
     }
   }
 
+  @Test
+  void aFloodOfConnectionsHoldsUpNoOtherAddress() throws Exception {
+    int port = listenAndHoldTheLoop();
+    for (int i = 0; i < UNSEEN + WAITING; i++) {
+      connect(FLOODER, port).close();
+    }
+    try (var _ = connect(HONEST, port);
+        var surplus = connect(FLOODER, port)) {
+      assertThat(surplus.getInputStream().read()).isEqualTo(-1);
+      mayGoOn.complete(true);
+      assertThat(nextTakenIn(UNSEEN + 2)).contains(HONEST);
+    }
+  }
+
+  @Test
+  void aCrowdBehindOneProxyWaitsAndLosesNoConnection() throws Exception {
+    int crowd = 3000;
+    int port = listenAndHoldTheLoop();
+    for (int i = 0; i < crowd; i++) {
+      connect(HONEST, port).close();
+    }
+    mayGoOn.complete(true);
+    assertThat(nextTakenIn(crowd)).hasSize(crowd);
+  }
+
+  private int listenAndHoldTheLoop() {
+    int port = listen(request -> request.response().end());
+    var isHeld = new CompletableFuture<Boolean>();
+    vertx.runOnContext(
+        _ -> {
+          isHeld.complete(true);
+          mayGoOn.join();
+        });
+    isHeld.join();
+    return port;
+  }
+
+  private List<String> nextTakenIn(int most) throws InterruptedException {
+    var addresses = new ArrayList<String>();
+    while (addresses.size() < most && takenIn.poll(30, SECONDS) instanceof String address) {
+      addresses.add(address);
+    }
+    return addresses;
+  }
+
+  private static Socket connect(String from, int port) throws IOException {
+    var socket = new Socket();
+    socket.setSoLinger(true, 0); // So its port is free as soon as it is closed.
+    socket.setSoTimeout(30_000);
+    socket.bind(new InetSocketAddress(from, 0));
+    socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 30_000);
+    return socket;
+  }
+
   private int listen(Handler<HttpServerRequest> handler) {
     String host = InetAddress.getLoopbackAddress().getHostAddress();
-    return vertx.createHttpServer().requestHandler(handler).listen(0, host).await().actualPort();
+    return vertx
+        .createHttpServer(new HttpServerOptions().setAcceptBacklog(WAITING))
+        .requestHandler(handler)
+        .listen(0, host)
+        .await()
+        .actualPort();
   }
 
   private static void ask(Socket socket, String path) throws IOException {

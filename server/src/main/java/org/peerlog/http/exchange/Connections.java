@@ -27,6 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.fairness.Asker;
 import org.peerlog.fairness.Shares;
+import org.peerlog.process.OpenFiles;
 
 /**
  * Bounds how many connections clients hold, and how long each may keep the node waiting. A
@@ -43,7 +44,14 @@ public final class Connections {
   /** The kernel's clock for sockets may be this coarse, and no deadline may end early. */
   private static final long KERNEL_TICK_MILLIS = 10;
 
+  /** As many as the kernel's queue holds, so that an honest crowd behind one proxy fits. */
+  private static final int MOST_WAITING = 4096;
+
   private final HttpLimits limits;
+
+  /** For the connections that are open, and those that wait for an event loop. */
+  private final long files;
+
   private final Counter dropped;
   private final Map<Channel, Client> open = new ConcurrentHashMap<>();
   private final Map<EventLoop, BulkQueue> bulkQueues = new ConcurrentHashMap<>();
@@ -56,6 +64,9 @@ public final class Connections {
 
   public Connections(HttpLimits limits, MeterRegistry metrics) {
     this.limits = limits;
+    this.files =
+        Math.max((long) limits.connections(), OpenFiles.share(2, Integer.MAX_VALUE))
+            + OpenFiles.share(32, MOST_WAITING);
     this.dropped = metrics.counter("peerlog.http.connections.dropped");
     Gauge.builder("peerlog.http.connections", open, Map::size).register(metrics);
   }
@@ -77,6 +88,16 @@ public final class Connections {
       surplus.close();
     }
     return client;
+  }
+
+  /** How many new connections may wait for an event loop, in the files that the rest leave. */
+  public int roomToWait() {
+    return Math.clamp(files - open.size(), 1, MOST_WAITING);
+  }
+
+  /** For a connection that was closed while it waited. */
+  public void countDrop() {
+    dropped.increment();
   }
 
   /** Null once it has been dropped. */
@@ -123,7 +144,7 @@ public final class Connections {
   }
 
   /** One IPv6 client usually has all the addresses that begin with the same eight bytes. */
-  private static Asker strangerAt(SocketAddress address) {
+  public static Asker strangerAt(SocketAddress address) {
     if (!(address instanceof InetSocketAddress internet)) {
       return new Asker(Asker.STRANGERS, "");
     }

@@ -1,0 +1,108 @@
+package org.peerlog.http;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.concurrent.RejectedExecutionException;
+import org.peerlog.fairness.Asker;
+import org.peerlog.fairness.Shares;
+import org.peerlog.http.exchange.Connections;
+import org.peerlog.process.OpenFiles;
+
+/**
+ * Hands new connections to the event loops no faster than those take them in. Until its loop has
+ * seen a connection, no bound counts it, and the closing of others waits behind it. Confined to the
+ * thread that accepts connections.
+ *
+ * <p>Invariant: that thread never waits, because the kernel's queue is served in order and a flood
+ * there would delay everybody. Connections wait here, unread, and their network addresses take
+ * turns. When too many wait, the address with the most loses its newest.
+ *
+ * <p>A loop runs all its tasks before it looks at its sockets, so that replies which are due leave
+ * before more requests are read. So a connection's room is given back only after the next look.
+ * Otherwise a flood could push a client out before its request had been read.
+ */
+final class AcceptPacer extends ChannelInboundHandlerAdapter {
+  private static final int MOST_UNSEEN = 256;
+
+  private final int mostUnseen = OpenFiles.share(32, MOST_UNSEEN);
+  private final Connections connections;
+
+  /** The address whose turn is next comes first. */
+  private final SequencedMap<Asker, Deque<Channel>> waiting = new LinkedHashMap<>();
+
+  private final Shares shares = new Shares();
+  private int unseen;
+
+  AcceptPacer(Connections connections) {
+    this.connections = connections;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object accepted) {
+    var channel = (Channel) accepted;
+    Asker address = Connections.strangerAt(channel.remoteAddress());
+    waiting.computeIfAbsent(address, _ -> new ArrayDeque<>()).addLast(channel);
+    shares.add(address, 1);
+    handOver(context);
+    if (shares.ofMember(Asker.STRANGERS) > connections.roomToWait()) {
+      dropOne();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    while (!waiting.isEmpty()) {
+      dropOne();
+    }
+    context.fireChannelInactive();
+  }
+
+  private void handOver(ChannelHandlerContext context) {
+    while (unseen < mostUnseen && !waiting.isEmpty()) {
+      var next = waiting.pollFirstEntry();
+      Channel channel = next.getValue().removeFirst();
+      shares.add(next.getKey(), -1);
+      if (!next.getValue().isEmpty()) {
+        waiting.putLast(next.getKey(), next.getValue());
+      }
+      context.fireChannelRead(channel);
+      EventLoop loop = channel.eventLoop();
+      loop.execute(() -> AcceptingTransport.afterNextLook(loop, () -> seen(context)));
+      unseen++;
+    }
+  }
+
+  /** Runs on the connection's loop. */
+  private void seen(ChannelHandlerContext context) {
+    try {
+      context
+          .executor()
+          .execute(
+              () -> {
+                unseen--;
+                handOver(context);
+              });
+    } catch (RejectedExecutionException _) {
+      // The server has closed, and nothing waits.
+    }
+  }
+
+  private void dropOne() {
+    Asker largest = requireNonNull(shares.largest(_ -> true));
+    Deque<Channel> own = requireNonNull(waiting.get(largest));
+    own.removeLast().unsafe().closeForcibly();
+    shares.add(largest, -1);
+    if (own.isEmpty()) {
+      waiting.remove(largest);
+    }
+    connections.countDrop();
+  }
+}
