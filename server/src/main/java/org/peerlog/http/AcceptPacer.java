@@ -23,7 +23,8 @@ import org.peerlog.process.OpenFiles;
  *
  * <p>Invariant: that thread never waits, because the kernel's queue is served in order and a flood
  * there would delay everybody. Connections wait here, unread, and their network addresses take
- * turns. When too many wait, the address with the most loses its newest.
+ * turns. When too many wait, the address with the most loses its newest, and the kernel ignores its
+ * further attempts until an eighth of the room is free again.
  *
  * <p>A loop runs all its tasks before it looks at its sockets, so that replies which are due leave
  * before more requests are read. So a connection's room is given back only after the next look.
@@ -39,6 +40,7 @@ final class AcceptPacer extends ChannelInboundHandlerAdapter {
   private final SequencedMap<Asker, Deque<Channel>> waiting = new LinkedHashMap<>();
 
   private final Shares shares = new Shares();
+  private final SynFilter filter = new SynFilter();
   private int unseen;
 
   AcceptPacer(Connections connections) {
@@ -53,14 +55,15 @@ final class AcceptPacer extends ChannelInboundHandlerAdapter {
     shares.add(address, 1);
     handOver(context);
     if (shares.ofMember(Asker.STRANGERS) > connections.roomToWait()) {
-      dropOne();
+      filter.ignore(context.channel(), largest());
+      dropNewest(largest());
     }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     while (!waiting.isEmpty()) {
-      dropOne();
+      dropNewest(largest());
     }
     context.fireChannelInactive();
   }
@@ -77,6 +80,9 @@ final class AcceptPacer extends ChannelInboundHandlerAdapter {
       EventLoop loop = channel.eventLoop();
       loop.execute(() -> AcceptingTransport.afterNextLook(loop, () -> seen(context)));
       unseen++;
+    }
+    if (shares.ofMember(Asker.STRANGERS) <= connections.roomToWait() * 7L / 8) {
+      filter.ignoreNobody(context.channel());
     }
   }
 
@@ -95,13 +101,16 @@ final class AcceptPacer extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void dropOne() {
-    Asker largest = requireNonNull(shares.largest(_ -> true));
-    Deque<Channel> own = requireNonNull(waiting.get(largest));
+  private Asker largest() {
+    return requireNonNull(shares.largest(_ -> true));
+  }
+
+  private void dropNewest(Asker address) {
+    Deque<Channel> own = requireNonNull(waiting.get(address));
     own.removeLast().unsafe().closeForcibly();
-    shares.add(largest, -1);
+    shares.add(address, -1);
     if (own.isEmpty()) {
-      waiting.remove(largest);
+      waiting.remove(address);
     }
     connections.countDrop();
   }

@@ -3,8 +3,11 @@ package org.peerlog.http;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.channel.epoll.Epoll;
 import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
@@ -14,6 +17,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -24,6 +28,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.peerlog.http.exchange.Connections;
+import org.peerlog.process.OpenFiles;
 
 /** In what order one event loop does its work. */
 class AcceptingTransportTest {
@@ -102,16 +107,22 @@ class AcceptingTransportTest {
 
   @Test
   void aFloodOfConnectionsHoldsUpNoOtherAddress() throws Exception {
+    overfill(listenAndHoldTheLoop());
+    mayGoOn.complete(true);
+    assertThat(nextTakenIn(UNSEEN + 2)).contains(HONEST);
+  }
+
+  @Test
+  void theKernelIgnoresAFlooderUntilThereIsRoomAgain() throws Exception {
+    assumeThat(Epoll.isAvailable()).isTrue();
     int port = listenAndHoldTheLoop();
-    for (int i = 0; i < UNSEEN + WAITING; i++) {
-      connect(FLOODER, port).close();
-    }
-    try (var _ = connect(HONEST, port);
-        var surplus = connect(FLOODER, port)) {
-      assertThat(surplus.getInputStream().read()).isEqualTo(-1);
-      mayGoOn.complete(true);
-      assertThat(nextTakenIn(UNSEEN + 2)).contains(HONEST);
-    }
+    overfill(port);
+    assertThatThrownBy(() -> connect(FLOODER, port, 300).close())
+        .isInstanceOf(SocketTimeoutException.class);
+    connect(HONEST, port).close();
+    mayGoOn.complete(true);
+    assertThat(nextTakenIn(WAITING)).hasSize(WAITING);
+    connect(FLOODER, port).close();
   }
 
   @Test
@@ -125,7 +136,19 @@ class AcceptingTransportTest {
     assertThat(nextTakenIn(crowd)).hasSize(crowd);
   }
 
+  /** A flooder takes all the room, and then loses its newest connection to an honest client. */
+  private static void overfill(int port) throws IOException {
+    for (int i = 1; i < UNSEEN + WAITING; i++) {
+      connect(FLOODER, port).close();
+    }
+    try (var newest = connect(FLOODER, port);
+        var _ = connect(HONEST, port)) {
+      assertThat(newest.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
   private int listenAndHoldTheLoop() {
+    assumeThat(OpenFiles.share(32, UNSEEN)).as("the limit on open files").isEqualTo(UNSEEN);
     int port = listen(request -> request.response().end());
     var isHeld = new CompletableFuture<Boolean>();
     vertx.runOnContext(
@@ -146,11 +169,15 @@ class AcceptingTransportTest {
   }
 
   private static Socket connect(String from, int port) throws IOException {
+    return connect(from, port, 30_000);
+  }
+
+  private static Socket connect(String from, int port, int millis) throws IOException {
     var socket = new Socket();
     socket.setSoLinger(true, 0); // So its port is free as soon as it is closed.
     socket.setSoTimeout(30_000);
     socket.bind(new InetSocketAddress(from, 0));
-    socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 30_000);
+    socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), millis);
     return socket;
   }
 
