@@ -62,9 +62,7 @@ final class AcceptPacer extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    while (!waiting.isEmpty()) {
-      dropNewest(largest());
-    }
+    dropAll();
     context.fireChannelInactive();
   }
 
@@ -77,9 +75,13 @@ final class AcceptPacer extends ChannelInboundHandlerAdapter {
         waiting.putLast(next.getKey(), next.getValue());
       }
       context.fireChannelRead(channel);
-      EventLoop loop = channel.eventLoop();
-      loop.execute(() -> AcceptingTransport.afterNextLook(loop, () -> seen(context)));
-      unseen++;
+      try {
+        EventLoop loop = channel.eventLoop();
+        loop.execute(() -> AcceptingTransport.afterNextLook(loop, () -> seen(context)));
+        unseen++;
+      } catch (IllegalStateException | RejectedExecutionException _) {
+        dropAll(); // No loop took it, so the server is closing.
+      }
     }
     if (shares.ofMember(Asker.STRANGERS) <= connections.roomToWait() * 7L / 8) {
       filter.ignoreNobody(context.channel());
@@ -98,6 +100,12 @@ final class AcceptPacer extends ChannelInboundHandlerAdapter {
               });
     } catch (RejectedExecutionException _) {
       // The server has closed, and nothing waits.
+    }
+  }
+
+  private void dropAll() {
+    while (!waiting.isEmpty()) {
+      dropNewest(largest());
     }
   }
 
