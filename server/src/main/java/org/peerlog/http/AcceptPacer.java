@@ -23,8 +23,8 @@ import org.peerlog.process.OpenFiles;
  *
  * <p>Invariant: that thread never waits, because the kernel's queue is served in order and a flood
  * there would delay everybody. Connections wait here, unread, and their network addresses take
- * turns. When too many wait, the address with the most loses its newest, and the kernel ignores its
- * further attempts until an eighth of the room is free again.
+ * turns. When many wait, the kernel ignores the address with the most, until an eighth of them have
+ * gone. Only when there is no room at all does that address lose its newest.
  *
  * <p>A loop runs all its tasks before it looks at its sockets, so that replies which are due leave
  * before more requests are read. So a connection's room is given back only after the next look.
@@ -32,6 +32,9 @@ import org.peerlog.process.OpenFiles;
  */
 final class AcceptPacer extends ChannelInboundHandlerAdapter {
   private static final int MOST_UNSEEN = 256;
+
+  /** As many as the kernel's queue holds, so an honest crowd is put off no sooner than by that. */
+  private static final int MANY_WAITING = 4096;
 
   private final int mostUnseen = OpenFiles.share(32, MOST_UNSEEN);
   private final Connections connections;
@@ -54,8 +57,10 @@ final class AcceptPacer extends ChannelInboundHandlerAdapter {
     waiting.computeIfAbsent(address, _ -> new ArrayDeque<>()).addLast(channel);
     shares.add(address, 1);
     handOver(context);
-    if (shares.ofMember(Asker.STRANGERS) > connections.roomToWait()) {
+    if (shares.ofMember(Asker.STRANGERS) > many()) {
       filter.ignore(context.channel(), largest());
+    }
+    if (shares.ofMember(Asker.STRANGERS) > connections.roomToWait()) {
       dropNewest(largest());
     }
   }
@@ -83,7 +88,7 @@ final class AcceptPacer extends ChannelInboundHandlerAdapter {
         dropAll(); // No loop took it, so the server is closing.
       }
     }
-    if (shares.ofMember(Asker.STRANGERS) <= connections.roomToWait() * 7L / 8) {
+    if (shares.ofMember(Asker.STRANGERS) <= many() * 7L / 8) {
       filter.ignoreNobody(context.channel());
     }
   }
@@ -101,6 +106,10 @@ final class AcceptPacer extends ChannelInboundHandlerAdapter {
     } catch (RejectedExecutionException _) {
       // The server has closed, and nothing waits.
     }
+  }
+
+  private int many() {
+    return Math.min(MANY_WAITING, connections.roomToWait());
   }
 
   private void dropAll() {

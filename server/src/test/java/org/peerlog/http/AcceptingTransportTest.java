@@ -3,7 +3,6 @@ package org.peerlog.http;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -35,7 +34,7 @@ class AcceptingTransportTest {
   /** Netty runs 64 tasks before it looks at its clock. */
   private static final int REPLIES = 100;
 
-  /** How many connections a loop is given before it has seen any, and how many more may wait. */
+  /** How many connections a loop is given before it has seen any, and how many more are many. */
   private static final int UNSEEN = 256;
 
   private static final int WAITING = 4096;
@@ -106,23 +105,31 @@ class AcceptingTransportTest {
   }
 
   @Test
-  void aFloodOfConnectionsHoldsUpNoOtherAddress() throws Exception {
-    overfill(listenAndHoldTheLoop());
+  void aFloodOfConnectionsHoldsUpNoOtherAddressAndLosesNone() throws Exception {
+    assumeThat(Epoll.isAvailable()).isTrue();
+    int port = listenAndHoldTheLoop();
+    int flood = 0;
+    while (isHeard(FLOODER, port)) {
+      assertThat(++flood).as("connections before it is ignored").isLessThan(3 * WAITING);
+    }
+    assertThat(isHeard(HONEST, port)).as("the honest client is heard").isTrue();
+    assertThat(isHeard(FLOODER, port)).as("the flooder is heard").isFalse();
     mayGoOn.complete(true);
     assertThat(nextTakenIn(UNSEEN + 2)).contains(HONEST);
+    assertThat(nextTakenIn(flood - UNSEEN - 1)).hasSize(flood - UNSEEN - 1);
+    connect(FLOODER, port).close();
   }
 
   @Test
-  void theKernelIgnoresAFlooderUntilThereIsRoomAgain() throws Exception {
-    assumeThat(Epoll.isAvailable()).isTrue();
+  void aFloodFromManyAddressesHoldsOnlySoManyFiles() throws Exception {
     int port = listenAndHoldTheLoop();
-    overfill(port);
-    assertThatThrownBy(() -> connect(FLOODER, port, 300).close())
-        .isInstanceOf(SocketTimeoutException.class);
-    connect(HONEST, port).close();
-    mayGoOn.complete(true);
-    assertThat(nextTakenIn(WAITING)).hasSize(WAITING);
-    connect(FLOODER, port).close();
+    for (int i = 0; i < 9000; i++) {
+      connect("127.1.%d.%d".formatted(i / 250, 1 + i % 250), port).close();
+    }
+    // Among addresses with as many, the highest loses.
+    try (var surplus = connect("127.2.0.1", port)) {
+      assertThat(surplus.getInputStream().read()).isEqualTo(-1);
+    }
   }
 
   @Test
@@ -136,19 +143,17 @@ class AcceptingTransportTest {
     assertThat(nextTakenIn(crowd)).hasSize(crowd);
   }
 
-  /** A flooder takes all the room, and then loses its newest connection to an honest client. */
-  private static void overfill(int port) throws IOException {
-    for (int i = 1; i < UNSEEN + WAITING; i++) {
-      connect(FLOODER, port).close();
-    }
-    try (var newest = connect(FLOODER, port);
-        var _ = connect(HONEST, port)) {
-      assertThat(newest.getInputStream().read()).isEqualTo(-1);
+  /** On loopback the kernel answers within the call, so a short wait is enough. */
+  private static boolean isHeard(String from, int port) throws IOException {
+    try (var _ = connect(from, port, 900)) {
+      return true;
+    } catch (SocketTimeoutException _) {
+      return false;
     }
   }
 
   private int listenAndHoldTheLoop() {
-    assumeThat(OpenFiles.share(32, UNSEEN)).as("the limit on open files").isEqualTo(UNSEEN);
+    assumeThat(OpenFiles.share(1, 16_384)).as("the limit on open files").isEqualTo(16_384);
     int port = listen(request -> request.response().end());
     var isHeld = new CompletableFuture<Boolean>();
     vertx.runOnContext(

@@ -44,8 +44,8 @@ public final class Connections {
   /** The kernel's clock for sockets may be this coarse, and no deadline may end early. */
   private static final long KERNEL_TICK_MILLIS = 10;
 
-  /** As many as the kernel's queue holds, so that an honest crowd behind one proxy fits. */
-  private static final int MOST_WAITING = 4096;
+  /** Enough for a crowd behind one proxy, and for all that the kernel's queue holds besides. */
+  private static final int MOST_WAITING = 8448;
 
   private final HttpLimits limits;
 
