@@ -29,7 +29,7 @@ These are the honest client's median and slowest request, in seconds, in two run
 | the case's, from 1,000 addresses | 4.1 and 5.0; 4.1 and 4.6 | 0.37 and 1.6; 0.52 and 1.3 | 0.43 and 0.92; 0.48 and 1.0 |
 
 Those runs had room for only 4,096. There is now room for 8,448, so that what was in the kernel's queue when the filter began is kept, and an honest crowd behind one proxy is only delayed.
-In six more runs of the case's flood with both changes, the slowest took 0.6 to 1.4 s, and three of them took a second or more. So the bug stays open.
+In seven more runs of the case's flood with the smaller room, the slowest took 0.6 to 1.4 s, and four of them took a second or more. One run with the larger room passed, which does not show that the rest is gone. So the bug stays open.
 
 **What remains.** At 30,000 a second the kernel's queue fills in 0.14 s. We saw it full at the start of a flood, before the accepting thread had taken more than a few hundred, and now and then later.
 An honest attempt in such a moment is dropped, and costs a second. A flood from thousands of addresses looks like a crowd, and one through the honest client's own proxy has that client's address.
