@@ -31,4 +31,5 @@ def case(old):
         def ask(): return w.http("n2", "x", "GET", "/tokens", token=made["token"])[0]
         if not eventually(lambda: ask() in (200, 401), 50): raise RuntimeError("the new primary takes no token")
         if ask() != 401: return "the revoked token lists the tokens"
+        if w.http("n2", "x", "GET", "/tokens")[0] != 200: return "the owner's token is refused too, so that refusal shows nothing"
 conclude(case)

@@ -130,6 +130,7 @@ class LoadTest {
             burst -> {
               assertThat(burst.missed()).isZero();
               assertThat(burst.count(Fate.ON_TIME)).isGreaterThanOrEqualTo(2000 * percent / 100);
+              assertThat(burst.seconds(1)).isLessThanOrEqualTo(10);
             });
   }
 
