@@ -21,3 +21,8 @@ An empty bill in such a report needs `--force` like any other.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+A tester who did not write the fix imported reports with an empty entry for the product: in JSON, in XML, and beside an excluded component. Each was refused, and the bill stayed. A report with no entry changed nothing, and a whole bill with vulnerabilities and a `complete` composition was accepted.
+A document whose list of `vulnerabilities` is empty counts as an ordinary bill, so its empty entry still makes the product raw.

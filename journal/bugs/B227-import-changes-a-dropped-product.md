@@ -21,3 +21,8 @@ The tester's case fails without the fix.
 ## Cost
 
 To drop a sub-assembly and change something in it, in one import, needs `--force`.
+
+## Attempts to break it
+
+A tester who did not write the fix dropped a product from two levels down while changing its kit, and dropped one while calling its kit raw. Both imports were refused. An import was accepted if the other product had a document of its own in it, or stayed inside a sub-assembly or a non-member's part that was only named.
+The cost also falls on a non-member's dropped assembly, although the same import would remove its bill. Before the fix, that import was accepted.

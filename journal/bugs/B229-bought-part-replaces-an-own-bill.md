@@ -21,3 +21,9 @@ The case fails in both ways without the fix.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+A tester who did not write the fix imported a non-member's part again, with other contents, from another non-member, and from a member. Each was accepted, with the right bill.
+**The fix refused an honest document**, even with `--force`, in each of three runs. An import does leave a non-member's bill behind, if some line buys that number from a member. The part could then not be bought again with other contents. As before the fix, an own part with that number took over the bill, and passed its audit on it.
+**An own bill that is not in `part` was still lost** in each of three runs, if the bought part had the very same contents and was later dropped. It was also replaced, in one run, once a line already bought that number from a non-member.

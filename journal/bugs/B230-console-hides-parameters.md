@@ -21,3 +21,7 @@ Compare shows each parameter's name and value, for queries and forms. The consol
 ## Cost
 
 None.
+
+## Attempts to break it
+
+A tester who did not write the fix opened four records in a real browser. One had no parameters. The others had a 20-digit number, a date, a number as text, markup, line breaks in a name and in a value, a no-break space, a mark that reverses text, and an invisible character in a form's name. Every name and value was shown unambiguously, and nothing broke the fix.
