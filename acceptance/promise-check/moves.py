@@ -139,7 +139,8 @@ def move(rig, seconds):
 
     # The directory that this may make is never installed.
     first = shutil.copy(sign(rig, both, targets[both][0], rig.peers[both]["replica"]), rig.machines.scratch / "first-placement.txt")
-    second = sign(rig, both, *targets[both])
+    # `owner place` sees that the first target is empty. The owner overrules it, so that it is the authority that must refuse.
+    second = sign(rig, both, *targets[both], *re.findall("--survivor-is-complete", rig.must("owner", "place", "--help"))[:1])
     renewal = rig.machines.home(targets[both][0]) / "request.pem"
     t0, done = rig.now(), rig.machines.command("authority", "admit", "--shared-host", rig.machines.folder / "authority", renewal, first, second)
     rig.log("command", name="two placements that take both copies off their disks", promise="P47 both_moved", expect=[1, 2], expect_in_fault=[],
