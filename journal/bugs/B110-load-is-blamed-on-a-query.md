@@ -13,18 +13,21 @@ Later queries could take its memory. And time that uploads took from the worker 
 
 ## Fix
 
-It is mended for a query that has sent nothing, and made rarer for the others.
+It is mended for a query that has sent nothing, except in the two ways below, and made rarer for the others.
 
 - A response begins only with its first row, or with word of a peer that is awaited. CSV and proofs never begin early.
 - A heavy asker's site that has worked for 200 ms, and has used 30% of its time, is *overdue*. Such sites have twice the time of the small ones.
 - Time that a worker loses to the node's other work counts as load (`Displacement`), after a query's first second. Load must take a third of a query's time before it gets 429.
 
 What remains is a query that has sent rows, and then loses its memory or more time than that share makes up for. It still ends with `limit` or `deadline`.
-A few small queries in a crowd at restarted nodes have ended with `deadline` too, which has not been traced.
+A few small queries in a crowd at restarted nodes have ended with `deadline` too.
+[The promise check](../../docs/results/promise-check/at-9be183f.md) points to two more causes, for queries that have sent nothing. Both were found by reading its records and the code, and no fix was tried.
+Admission does not count as load the time between admitting a query and its worker's taking it up, which is seconds on a new JVM. And it lets the rows of a query go just before its deadline even if that query has lost its memory to others, so it ends with `limit`.
+Counting both would turn these verdicts into late refusals.
 A 200 can't be taken back, and a first row can't foresee later load, so there are two ways to mend that. Holding every answer until its verdict gives up P56 and P46, and only turns the wrong verdict into a late 429, which breaks P49 instead: see [the argument](../admission.md#what-no-design-can-promise).
 Giving a query that has sent rows first claim on time and memory would let one runaway shut out the others (P54), and would not help two such queries. Neither was built, and we have not shown that no better share exists.
 
-On warm nodes, the promise holds for a query that has sent nothing, and for one that has sent rows if it keeps its memory and its share of the worker is enough.
+On warm nodes, the promise holds for a query that keeps its memory, if it has sent nothing or its share of the worker is enough.
 
 ## Test
 

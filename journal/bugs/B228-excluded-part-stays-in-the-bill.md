@@ -27,3 +27,8 @@ A document needs `--force` if it excludes a component that is rightly inside a s
 A tester who did not write the fix saw `isExternal` read rightly in XML as `true`, `1` and `false`.
 **The bug still showed** in each of three runs when the stored line lay below a sub-assembly of the one that the document names. The import exited with 0, and the jig stayed in the bill. So it did, in one run each, when the jig was nested in an excluded component, and with `--with-versions` when it had only a `versionRange`.
 **The fix refused honest documents.** Two that were each accepted alone were refused together, since one excluded a jig that only the other's product holds. A document that excluded one company's bolt was refused for another company's bolt in a stored bill.
+
+## After those attempts
+
+Exclusions are now kept for each product, and the check follows the bills down from it to any depth. `excluded_part_stays_deeper.py` failed before that, and passes.
+Components are compared by number alone. One that is only nested in an excluded one is not taken to be absent from the rest of the product.

@@ -20,10 +20,15 @@ The case fails in both ways without the fix.
 
 ## Cost
 
-None.
+A non-member's part with contents is refused, even with `--force`, while its number has a stored bill that no line buys from a non-member.
 
 ## Attempts to break it
 
 A tester who did not write the fix imported a non-member's part again, with other contents, from another non-member, and from a member. Each was accepted, with the right bill.
 **The fix refused an honest document**, even with `--force`, in each of three runs. An import does leave a non-member's bill behind, if some line buys that number from a member. The part could then not be bought again with other contents. As before the fix, an own part with that number took over the bill, and passed its audit on it.
 **An own bill that is not in `part` was still lost** in each of three runs, if the bought part had the very same contents and was later dropped. It was also replaced, in one run, once a line already bought that number from a non-member.
+
+## After those attempts
+
+An equal bill is now refused too, so `equal_bill_is_adopted.py`, which failed, passes. The bill that stayed behind is B234.
+If a number is not in `part`, and a line buys it from a non-member, the stored facts say that its bill is that non-member's, and `import` takes it so. List your own products in `part`, as their audits require anyway.

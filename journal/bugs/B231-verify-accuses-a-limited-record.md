@@ -26,3 +26,5 @@ A forged incomplete record of such a query also gets 3, and not 5. It never veri
 
 A tester who did not write the fix made records while a peer was down, with `limit` alone, with `desc`, with `order by` alone, with `count`, with `min` and with a negation. `verify` exited with 3 for each. With a forged row, those with no limit got 5, and so did a complete record with a limit.
 A forged incomplete record also got 3 when its ordered query had no limit, but a relation named `credit_limit`. No forged record verified.
+
+Since then the name of a relation no longer counts as a limit, and `FindingTest` has a row for that.

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Screen;
 import org.peerlog.cli.output.Verdicts;
@@ -17,6 +18,9 @@ import org.peerlog.client.Verdict;
 record Finding(int exitCode, String message, Difference difference) {
   /** As much as a wrong time zone can put between the asker's clock and this one. */
   private static final Duration MOST_CLOCK_ERROR = Duration.ofDays(1);
+
+  /** The word itself, and not a relation of that name. */
+  private static final Pattern LIMIT = Pattern.compile("\\blimit(?!\\s*[\\w(@])|\\blimit\\s+\\d");
 
   private Finding(int exitCode, String message) {
     this(exitCode, message, new Difference(List.of(), List.of()));
@@ -33,7 +37,7 @@ record Finding(int exitCode, String message, Difference difference) {
       return new Finding(Exit.DIFFERENT, "DIFFERENT: the record's columns are not its query's.");
     }
     Difference difference = Difference.between(record.rows(), again.rows());
-    boolean mayBeCutShort = verdict.isOrdered() && record.query().contains("limit");
+    boolean mayBeCutShort = verdict.isOrdered() && LIMIT.matcher(record.query()).find();
     if (!record.isComplete() && (record.form() != null || mayBeCutShort)) {
       // Such rows need not be in the full answer. In a form, evidence that did not come is a
       // finding. Under a limit, rows that did not come may be the first.

@@ -36,7 +36,7 @@ final class BillOfMaterials {
   private final Set<List<String>> parts = new LinkedHashSet<>();
   private final Set<String> raw = new LinkedHashSet<>();
   private final Set<String> partial = new LinkedHashSet<>();
-  private final Set<String> excluded = new HashSet<>();
+  private final Map<String, Set<String>> excluded = new LinkedHashMap<>();
   private final Set<String> products = new LinkedHashSet<>();
   private final Map<String, Set<String>> nonMembersByNumber = new LinkedHashMap<>();
   private final Set<String> members;
@@ -93,7 +93,10 @@ final class BillOfMaterials {
       checkIsOurs(document);
     }
     products.add(root.id());
-    document.excluded().forEach(each -> excluded.add(number(each)));
+    document
+        .excluded()
+        .forEach(
+            each -> excluded.computeIfAbsent(root.id(), _ -> new HashSet<>()).add(number(each)));
     add(document, product, root, root);
     List<Item> listed = new ArrayList<>();
     for (Component each : document.components()) {
@@ -250,8 +253,8 @@ final class BillOfMaterials {
     return products;
   }
 
-  /** The numbers of the components that a document lists, and says are not in its product. */
-  Set<String> excluded() {
+  /** By product, the numbers of the components that its document says are not in it. */
+  Map<String, Set<String>> excluded() {
     return excluded;
   }
 

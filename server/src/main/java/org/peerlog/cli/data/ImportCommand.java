@@ -170,7 +170,7 @@ public final class ImportCommand implements Callable<Integer> {
     Set<String> made = stored.keysInAny(partRelations, makers.keySet());
     Map<String, List<List<String>>> bills = bill.bills(made::contains);
     makers.keySet().removeAll(made);
-    var sharedNumbers = new SharedNumbers(stored, linkRelation, isMember);
+    var sharedNumbers = new SharedNumbers(stored, linkRelation, peer.peer(), isMember);
     sharedNumbers.check(makers, bills);
     int width = isStandard ? 4 : 3;
     List<List<String>> links =
@@ -206,7 +206,7 @@ public final class ImportCommand implements Callable<Integer> {
       refuseUnlessForced(
           changed, others.changedWith(changed, bill.products(), described, bills.keySet()));
     }
-    checkNothingExcludedStays(stored, bill, bills.keySet());
+    checkNothingExcludedStays(stored, bill.excluded(), bills, sharedNumbers::keepsBillOf);
     Set<List<String>> kept = Set.copyOf(links);
     List<List<Object>> removed =
         earlier.values().stream()
@@ -270,17 +270,38 @@ public final class ImportCommand implements Callable<Integer> {
             .filter(id -> made.contains(id) || bill.parts().contains(List.of(id))));
   }
 
-  /** An assembly that has only excluded components gets no bill, and so keeps its stored one. */
+  /** An assembly that is only named, or has only excluded components, keeps its stored bill. */
   private void checkNothingExcludedStays(
-      StoredFacts stored, BillOfMaterials bill, Set<String> withNewBills) throws IOException {
-    Set<String> onlyNamed = new HashSet<>(bill.makers().keySet());
-    onlyNamed.removeAll(withNewBills);
-    List<String> lines =
-        stored.withValueIn(linkRelation, 1, bill.excluded()).values().stream()
-            .flatMap(List::stream)
-            .filter(line -> onlyNamed.contains(line.getFirst().toString()))
-            .map(line -> line.get(1) + " in " + line.getFirst())
-            .toList();
+      StoredFacts stored,
+      Map<String, Set<String>> excluded,
+      Map<String, List<List<String>>> bills,
+      Predicate<String> keepsBillOf)
+      throws IOException {
+    Set<String> lines = new TreeSet<>();
+    for (var product : excluded.entrySet()) {
+      List<String> level = List.of(product.getKey());
+      Set<String> reached = new HashSet<>(level);
+      while (!level.isEmpty()) {
+        List<String> onlyNamed = level.stream().filter(id -> !bills.containsKey(id)).toList();
+        List<List<String>> staying =
+            stored.startingWith(linkRelation, onlyNamed).values().stream()
+                .flatMap(List::stream)
+                .map(SharedNumbers::texts)
+                .filter(line -> line.size() > 2)
+                .toList();
+        staying.stream()
+            .filter(line -> product.getValue().contains(line.get(1)))
+            .forEach(line -> lines.add(line.get(1) + " in " + line.getFirst()));
+        level =
+            Stream.concat(
+                    staying.stream(),
+                    level.stream().flatMap(id -> bills.getOrDefault(id, List.of()).stream()))
+                .filter(line -> keepsBillOf.test(line.get(2)))
+                .map(line -> line.get(1))
+                .filter(reached::add)
+                .toList();
+      }
+    }
     note(
         "The document says that these components are not in its product, but gives no bill in place"
             + " of the stored ones that have them: %s.",

@@ -22,12 +22,19 @@ final class SharedNumbers {
 
   private final StoredFacts stored;
   private final String linkRelation;
+  private final String owner;
   private final Predicate<String> isMember;
 
-  SharedNumbers(StoredFacts stored, String linkRelation, Predicate<String> isMember) {
+  SharedNumbers(StoredFacts stored, String linkRelation, String owner, Predicate<String> isMember) {
     this.stored = stored;
     this.linkRelation = linkRelation;
+    this.owner = owner;
     this.isMember = isMember;
+  }
+
+  /** Another member answers for its own parts, so a line that buys one leads to no bill here. */
+  boolean keepsBillOf(String supplier) {
+    return supplier.equals(owner) || !isMember.test(supplier);
   }
 
   /**
@@ -65,8 +72,8 @@ final class SharedNumbers {
         }
       }
       // A bill that no line buys is the peer's own, since an import leaves no other behind.
-      boolean replacesOwn = replaces && !before.isEmpty() && known.stream().allMatch(isMember);
-      if ((borrows || replacesOwn) && described.stream().noneMatch(isMember)) {
+      boolean takesOwn = after != null && !before.isEmpty() && known.stream().allMatch(isMember);
+      if ((borrows || takesOwn) && described.stream().noneMatch(isMember)) {
         throw Failure.badInput(
             ("nothing was imported. There is a bill for '%s' already, and nothing says that it is"
                  + " that of the part from %s. Give this part another name, or remove that bill.")
@@ -96,6 +103,9 @@ final class SharedNumbers {
       var bills = stored.startingWith(linkRelation, unbought);
       bills.keySet().removeAll(stored.keysInAny(partRelations, bills.keySet()));
       var buyers = stored.withValueIn(linkRelation, PART, bills.keySet());
+      buyers
+          .values()
+          .forEach(all -> all.removeIf(line -> !keepsBillOf(line.get(SUPPLIER).toString())));
       bills.keySet().removeIf(id -> !gone.containsAll(buyers.getOrDefault(id, List.of())));
       lines = bills.values().stream().flatMap(List::stream).filter(gone::add).toList();
       leftBehind.addAll(lines);

@@ -32,7 +32,12 @@ class FindingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"order by X limit 1,3", "order by X,5"})
+  @CsvSource({
+    "order by X limit 1,3",
+    "limit $n,3",
+    "order by X,5",
+    "', credit_limit(X), limit(X) order by X',5"
+  })
   void anIncompleteRecordWithALimitMayHaveOtherRows(String ending, int exitCode) {
     Query query = Query.of("?- p(X) " + ending + ".");
     var record = AuditRecord.of("acme", query, Instant.EPOCH, answer("b?", true));

@@ -1,0 +1,71 @@
+#!/usr/bin/env python3
+"""A non-member's bill must go with the last line that buys it, even if a member has a part of that number."""
+
+import json
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from cluster import running
+from common import peerlog
+
+
+def certify(cluster, *parts):
+    cluster.write("acme", add={"certificate": [[each, "AS9100", "2099-01-01"] for each in parts]})
+
+
+def imports(cluster, document, *options):
+    file = cluster.folder / "document.json"
+    file.write_text(json.dumps({"bomFormat": "CycloneDX", "specVersion": "1.7"} | document))
+    done = peerlog("import", "--cluster", cluster.folder, "--at", "acme", *options, file, must=False)
+    print(f"  import gave {done.returncode}: {(done.stdout + done.stderr).strip()}")
+    return done.returncode
+
+
+def form(cluster, name, part):
+    done = peerlog("query", "--cluster", cluster.folder, "--at", "acme", "--format", "json", "--form", name, part, must=False)
+    answer = json.loads(done.stdout)
+    assert answer["status"] == "complete"
+    return {row[0]: row[2] for row in answer["rows"]}
+
+
+def part(name, *inside, **fields):
+    return {"type": "device", "name": name, "bom-ref": name} | ({"components": list(inside)} if inside else {}) | fields
+
+
+def product(name, *inside, empty=()):
+    return {"metadata": {"component": part(name)}, "components": list(inside), "dependencies": [{"ref": each} for each in empty]}
+
+
+def main():
+    bugs = []
+    with running(["acme", "rivet-co"], 2) as cluster:
+        for peer in cluster.peers:
+            cluster.put_rules(peer, peerlog("rules", "standard").stdout + "\n.decl draft(id: text).")
+        cluster.write("rivet-co", add={"part": [["RIVET"]], "raw": [["RIVET"]], "certificate": [["RIVET", "AS9100", "2099-01-01"]]})
+        waves, member = {"supplier": {"name": "Waves"}}, {"supplier": {"name": "rivet-co"}}
+        assert imports(cluster, product("OTHER", part("VALVE", **member))) == 0
+        for number in "CONTROL", "VALVE":
+            certify(cluster, number, "NEW-" + number)
+            old = "OLD-" + number
+            assert imports(cluster, product(old, part(number, part("RIVET", **member), **waves))) == 0
+            assert imports(cluster, product(old, part("PIPE"))) == 0
+            seen = []
+            if imports(cluster, product(old, part(number, part("SPRING"), **waves)), "--dry-run", "--force") != 0:
+                seen.append(f"{number} can't be bought from Waves again, even with --force")
+            imports(cluster, product("NEW-" + number, part(number)))
+            if "RIVET" in (audit := form(cluster, "upstream", "NEW-" + number)):
+                seen.append(f"our own {number}, which has no bill, passes on that of Waves: {audit}")
+            assert number != "CONTROL" or not seen
+            bugs += seen
+    return bugs
+
+
+if __name__ == "__main__":
+    try:
+        bugs = main()
+    except Exception as problem:
+        print(f"the set-up or the control failed: {problem!r}")
+        sys.exit(2)
+    print("\n".join(f"BUG: {each}" for each in bugs) or "ok")
+    sys.exit(1 if bugs else 0)
