@@ -41,6 +41,6 @@ did no harm. Two more tests hold that a large body and `100-continue` work with 
 
 The original case `security/stranger_kills_node.py` also killed the node again, in all three of its parts, when it ran on three cores. The thread that accepts connections ran
 ahead of the event loop without limit, and the closing of earlier connections waited behind the new ones. `AcceptingTransport` now lets at most 256 connections wait for their
-loop, and the rest wait in the kernel's queue of 4,096. That case is the only test of this, and it passes again. Since [B194](B194-flood-delays-new-connections.md), they wait by address in `AcceptPacer`.
+loop, and the rest wait in the kernel's queue of 4,096. That case is the only test of this, and it passes again.
 
 A second reviewer looked for honest requests that hang, without TLS. Eight kept connections each sent forty rounds with a new JWT, with bodies of up to 300 kB that were chunked or not, split at random, or pipelined. All got 200, as did a request after 3,000 connections that closed at once.

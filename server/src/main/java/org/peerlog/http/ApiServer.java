@@ -76,7 +76,7 @@ public final class ApiServer implements AutoCloseable {
     this.connections = new Connections(limits, services.metrics());
     this.vertx =
         Vertx.builder()
-            .withTransport(new AcceptingTransport(connections, this::accepted))
+            .withTransport(new AcceptingTransport(this::accepted))
             .with(
                 new VertxOptions()
                     .setEventLoopPoolSize(limits.threads())

@@ -27,7 +27,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.fairness.Asker;
 import org.peerlog.fairness.Shares;
-import org.peerlog.process.OpenFiles;
 
 /**
  * Bounds how many connections clients hold, and how long each may keep the node waiting. A
@@ -44,14 +43,7 @@ public final class Connections {
   /** The kernel's clock for sockets may be this coarse, and no deadline may end early. */
   private static final long KERNEL_TICK_MILLIS = 10;
 
-  /** Enough for a crowd behind one proxy, and for all that the kernel's queue holds besides. */
-  private static final int MOST_WAITING = 8448;
-
   private final HttpLimits limits;
-
-  /** For the connections that are open, and those that wait for an event loop. */
-  private final long files;
-
   private final Counter dropped;
   private final Map<Channel, Client> open = new ConcurrentHashMap<>();
   private final Map<EventLoop, BulkQueue> bulkQueues = new ConcurrentHashMap<>();
@@ -64,9 +56,6 @@ public final class Connections {
 
   public Connections(HttpLimits limits, MeterRegistry metrics) {
     this.limits = limits;
-    this.files =
-        Math.max((long) limits.connections(), OpenFiles.share(2, Integer.MAX_VALUE))
-            + OpenFiles.share(32, MOST_WAITING);
     this.dropped = metrics.counter("peerlog.http.connections.dropped");
     Gauge.builder("peerlog.http.connections", open, Map::size).register(metrics);
   }
@@ -88,16 +77,6 @@ public final class Connections {
       surplus.close();
     }
     return client;
-  }
-
-  /** How many new connections may wait for an event loop, in the files that the rest leave. */
-  public int roomToWait() {
-    return Math.clamp(files - open.size(), 1, MOST_WAITING);
-  }
-
-  /** For a connection that was closed while it waited. */
-  public void countDrop() {
-    dropped.increment();
   }
 
   /** Null once it has been dropped. */
@@ -144,7 +123,7 @@ public final class Connections {
   }
 
   /** One IPv6 client usually has all the addresses that begin with the same eight bytes. */
-  public static Asker strangerAt(SocketAddress address) {
+  private static Asker strangerAt(SocketAddress address) {
     if (!(address instanceof InetSocketAddress internet)) {
       return new Asker(Asker.STRANGERS, "");
     }
