@@ -93,10 +93,6 @@ final class BillOfMaterials {
       checkIsOurs(document);
     }
     products.add(root.id());
-    document
-        .excluded()
-        .forEach(
-            each -> excluded.computeIfAbsent(root.id(), _ -> new HashSet<>()).add(number(each)));
     add(document, product, root, root);
     List<Item> listed = new ArrayList<>();
     for (Component each : document.components()) {
@@ -119,6 +115,9 @@ final class BillOfMaterials {
     contents.forEach(
         (assembly, inner) ->
             foreignLinks += kept.contains(assembly) && isKept(assembly) ? 0 : inner.size());
+    Set<String> absent = excluded.computeIfAbsent(root.id(), _ -> new HashSet<>());
+    document.excluded().forEach(each -> absent.add(number(each)));
+    kept.forEach(item -> absent.remove(item.id()));
     Set<Item> doubted = doubted(document, kept);
     Set<Item> statedEmpty = items(document.statedEmpty());
     statedEmpty.removeAll(doubted);
@@ -194,19 +193,25 @@ final class BillOfMaterials {
   /**
    * By assembly, the rows of {@code (assembly, part, supplier, quantity)}. It has each assembly
    * whose contents the documents give, also if they give none. A peer keeps one bill for a number,
-   * so a non-member's is left out if the peer makes a part of that number too.
+   * so a non-member's is left out if the peer makes a part of that number too, and so are those
+   * that only it leads to.
    */
   Map<String, List<List<String>>> bills(Predicate<String> isMadeAlready) {
     Map<String, List<List<String>>> all = new LinkedHashMap<>();
-    ofNonMembers
-        .bills()
-        .forEach(
-            (id, bill) -> {
-              if (!parts.contains(List.of(id)) && !isMadeAlready.test(id)) {
-                all.put(id, rows(id, bill));
-              }
-            });
     own.bills().forEach((id, bill) -> all.put(id, rows(id, bill)));
+    var lines = new ArrayDeque<List<String>>();
+    all.values().forEach(lines::addAll);
+    while (lines.poll() instanceof List<String> line) {
+      String id = line.get(1);
+      if (!isMember.test(line.get(2))
+          && ofNonMembers.bills().get(id) instanceof Map<List<String>, BigDecimal> bill
+          && !all.containsKey(id)
+          && !parts.contains(List.of(id))
+          && !isMadeAlready.test(id)) {
+        all.put(id, rows(id, bill));
+        lines.addAll(rows(id, bill));
+      }
+    }
     return all;
   }
 

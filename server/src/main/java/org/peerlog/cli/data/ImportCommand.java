@@ -170,7 +170,12 @@ public final class ImportCommand implements Callable<Integer> {
     Set<String> made = stored.keysInAny(partRelations, makers.keySet());
     Map<String, List<List<String>>> bills = bill.bills(made::contains);
     makers.keySet().removeAll(made);
-    var sharedNumbers = new SharedNumbers(stored, linkRelation, peer.peer(), isMember);
+    // A company that has joined is not asked for as long as it is still listed in outside.
+    Set<String> joined =
+        stored.keysInAny(List.of("outside"), isStandard ? peer.members() : List.of());
+    Predicate<String> isAsked =
+        isMember.and(name -> name.equals(peer.peer()) || !joined.contains(name));
+    var sharedNumbers = new SharedNumbers(stored, linkRelation, peer.peer(), isAsked);
     sharedNumbers.check(makers, bills);
     int width = isStandard ? 4 : 3;
     List<List<String>> links =
@@ -185,7 +190,7 @@ public final class ImportCommand implements Callable<Integer> {
             && (linkRelation.equals("bom") || arity(rules, "bom") == 0);
     var wasRaw = stored.startingWith("raw", hasRaw ? bills.keySet() : Set.of());
     if (isStandard) {
-      var others = new OtherProducts(stored, linkRelation, peer.peer(), isMember);
+      var others = new OtherProducts(stored, linkRelation, peer.peer(), isAsked);
       Set<String> madeAndBought = new HashSet<>(made);
       madeAndBought.retainAll(bill.boughtOutside());
       Set<String> changed = new TreeSet<>(OtherProducts.replaced(earlier, bills));
@@ -213,10 +218,13 @@ public final class ImportCommand implements Callable<Integer> {
             .flatMap(List::stream)
             .filter(row -> !kept.contains(row.stream().map(Values::format).toList()))
             .toList();
+    Set<String> stillUsed = new HashSet<>();
+    links.stream()
+        .filter(line -> sharedNumbers.keepsBillOf(line.get(2)))
+        .forEach(line -> stillUsed.add(line.get(1)));
+    stillUsed.addAll(parts);
     List<List<Object>> leftBehind =
-        isStandard
-            ? sharedNumbers.leftBehind(removed, bill.makers().keySet(), partRelations)
-            : List.of();
+        isStandard ? sharedNumbers.leftBehind(removed, stillUsed, partRelations) : List.of();
     var changes =
         new Changes().removeAll(linkRelation, removed).removeAll(linkRelation, leftBehind);
     changes.addAll(partRelation, bill.parts()).addAll(linkRelation, links);
@@ -281,21 +289,21 @@ public final class ImportCommand implements Callable<Integer> {
     for (var product : excluded.entrySet()) {
       List<String> level = List.of(product.getKey());
       Set<String> reached = new HashSet<>(level);
-      while (!level.isEmpty()) {
+      while (!level.isEmpty() && !product.getValue().isEmpty()) {
         List<String> onlyNamed = level.stream().filter(id -> !bills.containsKey(id)).toList();
-        List<List<String>> staying =
-            stored.startingWith(linkRelation, onlyNamed).values().stream()
-                .flatMap(List::stream)
-                .map(SharedNumbers::texts)
-                .filter(line -> line.size() > 2)
+        List<List<String>> contents =
+            Stream.concat(
+                    stored.startingWith(linkRelation, onlyNamed).values().stream()
+                        .flatMap(List::stream)
+                        .map(SharedNumbers::texts)
+                        .filter(line -> line.size() > 2),
+                    level.stream().flatMap(id -> bills.getOrDefault(id, List.of()).stream()))
                 .toList();
-        staying.stream()
+        contents.stream()
             .filter(line -> product.getValue().contains(line.get(1)))
             .forEach(line -> lines.add(line.get(1) + " in " + line.getFirst()));
         level =
-            Stream.concat(
-                    staying.stream(),
-                    level.stream().flatMap(id -> bills.getOrDefault(id, List.of()).stream()))
+            contents.stream()
                 .filter(line -> keepsBillOf.test(line.get(2)))
                 .map(line -> line.get(1))
                 .filter(reached::add)
@@ -303,8 +311,8 @@ public final class ImportCommand implements Callable<Integer> {
       }
     }
     note(
-        "The document says that these components are not in its product, but gives no bill in place"
-            + " of the stored ones that have them: %s.",
+        "The document says that these components are not in its product, but bills that it does not"
+            + " give have them: %s.",
         lines.stream());
     if (!lines.isEmpty() && !force) {
       throw Failure.badInput(

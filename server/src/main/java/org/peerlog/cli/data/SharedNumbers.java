@@ -3,8 +3,9 @@ package org.peerlog.cli.data;
 import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -87,30 +88,38 @@ final class SharedNumbers {
    * said whose bills they are, so the next part with such a number would take one over.
    *
    * @param removed the stored lines that the import removes
-   * @param stillUsed the numbers that the documents have
+   * @param stillUsed the documents' own parts, and those whose bills their lines lead to
    */
   List<List<Object>> leftBehind(
       List<List<Object>> removed, Set<String> stillUsed, List<String> partRelations)
       throws IOException {
-    Set<List<Object>> gone = new HashSet<>(removed);
-    List<List<Object>> leftBehind = new ArrayList<>();
+    Map<String, List<List<Object>>> dropped = new LinkedHashMap<>();
     for (List<List<Object>> lines = removed; !lines.isEmpty(); ) {
-      Set<String> unbought = new HashSet<>();
+      Set<String> bought = new HashSet<>();
       lines.stream()
           .filter(line -> !isMember.test(line.get(SUPPLIER).toString()))
-          .forEach(line -> unbought.add(line.get(PART).toString()));
-      unbought.removeAll(stillUsed);
-      var bills = stored.startingWith(linkRelation, unbought);
+          .forEach(line -> bought.add(line.get(PART).toString()));
+      bought.removeAll(stillUsed);
+      bought.removeAll(dropped.keySet());
+      var bills = stored.startingWith(linkRelation, bought);
       bills.keySet().removeAll(stored.keysInAny(partRelations, bills.keySet()));
-      var buyers = stored.withValueIn(linkRelation, PART, bills.keySet());
-      buyers
-          .values()
-          .forEach(all -> all.removeIf(line -> !keepsBillOf(line.get(SUPPLIER).toString())));
-      bills.keySet().removeIf(id -> !gone.containsAll(buyers.getOrDefault(id, List.of())));
-      lines = bills.values().stream().flatMap(List::stream).filter(gone::add).toList();
-      leftBehind.addAll(lines);
+      dropped.putAll(bills);
+      lines = bills.values().stream().flatMap(List::stream).toList();
     }
-    return leftBehind;
+    // Bills may buy each other, so what stays is found from the lines that stay.
+    Set<List<Object>> gone = new HashSet<>(removed);
+    var staying = new ArrayDeque<List<Object>>();
+    stored.withValueIn(linkRelation, PART, dropped.keySet()).values().stream()
+        .flatMap(List::stream)
+        .filter(line -> !gone.contains(line) && !dropped.containsKey(line.getFirst().toString()))
+        .forEach(staying::add);
+    while (staying.poll() instanceof List<Object> line) {
+      if (keepsBillOf(line.get(SUPPLIER).toString())
+          && dropped.remove(line.get(PART).toString()) instanceof List<List<Object>> bill) {
+        staying.addAll(bill);
+      }
+    }
+    return dropped.values().stream().flatMap(List::stream).toList();
   }
 
   /** The first four columns, as a document's lines have them. */
