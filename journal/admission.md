@@ -72,7 +72,6 @@ At 0.75 s a query that meets any sign of load is refused, unless the queries tha
 
 - **A sign of load** is a backlog in the `Forecast`, reported waits for workers, or the origin's own workers being three quarters busy. The last is new: on new JVMs no report came for two seconds, and that silence had admitted everything. Distance and loss give none of the three.
 - **Seven may be ahead by chance,** and a node is credited with its first four departures. Without the seven, an origin with a few queries would refuse them whenever the hub paused.
-  With a longer deadline, at least seven for each 10 s of it may be ahead ([B218](bugs/B218-small-burst-at-an-idle-node.md)).
 - **At a worker,** a heavy asker's site that is stuck at the end of its trial needs a place among the `LongSites`, even if it has had no work. Such sites had escaped the bound. A member also gains no places by using more tokens.
 
 These seeds, 601 to 604, were first run after the last change to a constant. Each is a burst of 2,000 audits with deadlines of 10 s.
@@ -97,7 +96,7 @@ On 400 nodes, seed 115, a burst that needs 40 s still misses 1,200, and one that
 | Counting every large site ahead once a worker has had a backlog | A hub that is full of heavy askers reports no backlog, so nothing changed there. |
 | Judging a heavy asker's site against large sites of any age | One more audit was refused beside large ones on seeds 112 and 507, and two after a restart on seed 111. |
 
-**So P49 is held only under these conditions.** The nodes are warm and keep their speed. They can read and refuse requests as fast as those come. Seven queries at each origin are together a small part of what fits in 10 s. The queries that end in a burst's first second are not much cheaper than the rest.
+**So P49 is held only under these conditions.** The nodes are warm and keep their speed. They can read and refuse requests as fast as those come. Seven queries at each origin are together a small part of what fits in a deadline. The queries that end in a burst's first second are not much cheaper than the rest.
 No query needs more than about a sixth of its time at one worker, and its deadline is several seconds. [B109](bugs/B109-admitted-queries-miss.md) has what misses otherwise.
 
 ## What no design can promise

@@ -47,7 +47,7 @@ So the bug is open, for these reasons.
 - A node with too little CPU sends its refusals late. In the run at 10× on the earlier code, ten nodes shared a few cores, the median late refusal took 1.4 s, and two thirds of them were asked in the first two seconds.
 - With hundreds of origins, each holds too little of a burst to judge by ([B118](B118-admission-misses-its-bounds.md)).
 - The pace of a burst's first 0.75 s is taken to hold until the deadline, so a long deadline multiplies any error in it. With 30 s, on 12 simulated nodes and seeds 701 and 702, a burst of 2,000 that needed 20 s missed none.
-  One that needed 60 s missed 196 and 321, and one that needed 120 s missed 648 and 737. It was nearly the same before [B218](B218-small-burst-at-an-idle-node.md)'s fix. No remedy has been tried.
+  One that needed 60 s missed 196 and 321, and one that needed 120 s missed 648 and 737. That was with the attempt on [B218](B218-small-burst-at-an-idle-node.md), and it was nearly the same without it. No remedy has been tried.
 
 [The note on admission](../admission.md#failing-closed) has the conditions under which the promise held. Its [argument](../admission.md#what-no-design-can-promise) covers only queries that hide their cost for a second. We have not shown that the misses above are unavoidable.
 

@@ -1,6 +1,6 @@
 # B218: an idle node refuses all but eight of a small burst of costly queries
 
-Status: mended
+Status: open
 
 ## How it showed
 
@@ -8,21 +8,21 @@ A tester who attacked the admission that [fails closed](../admission.md#failing-
 
 ## Cause
 
-Queries of one size share the worker, so none has left when they are judged. With no departure seen, `Pace.backs` allowed seven ahead, however long the deadline.
+Queries of one size share the worker, so none has left when they are judged. With no departure seen, `Pace.backs` allows seven ahead, however long the deadline.
 
 ## Fix
 
-It now has a floor of seven for each 10 s of the deadline. So 22 are kept with the default of 30 s, and 43 with 60 s. Nothing changes for a deadline of 10 s or less.
+**One was made, and undone.** It gave `Pace.backs` a floor of seven for each 10 s of the deadline, so that 22 were kept with the default of 30 s. The case then served all 20 joins, and the load simulation passed.
+A tester who did not write it then sent 24 joins of 2 s each. With the floor, 21 were admitted, and all of them got 429 at their deadline. Without it, 8 were served and 16 refused at once.
+A late refusal breaks the brief's fifth promise and wastes the work, so that is the worse bug. In its first second, that burst looks just like the one that fits.
 
-A burst with short deadlines is still cut, though it would fit. Of those 20 joins, 14 were served with 20 s, 4 to 17 with 10 s, and 2 with 5 s. Before the fix it was 8, 4 and 2.
-The last two figures are the number of places that a worker has for long queries, one for each 2.5 s. That is a cost of [B109](B109-admitted-queries-miss.md)'s rules, and is listed with it.
+What might mend it is to run the oldest long queries to their end first, so that some have left when the rest are judged. That has not been tried.
+Short deadlines cut a burst further: of those 20 joins, 4 were served with 10 s, and 2 with 5 s. That is a cost of [B109](B109-admitted-queries-miss.md)'s rules, and is listed with it.
 
 ## Test
 
-`AdmissionQueueTest.soIsASmallOneWithLongDeadlinesOfWhichNoneHasEndedInItsTrial` fails without the fix, and `butALongDeadlineDoesNotAdmitWorkWithoutBound` holds the other side.
-`overload/small_burst_at_an_idle_node.py` had 12 of 20 refused, and now has none.
+`overload/small_burst_at_an_idle_node.py` and `AdmissionQueueTest.soIsASmallOneWithLongDeadlinesOfWhichNoneHasEndedInItsTrial` are expected to fail. `butALongDeadlineDoesNotAdmitWorkWithoutBound` holds the other side.
 
 ## Cost
 
-More is admitted without evidence, so more can miss if each query of a burst needs over 1.4 s. In eight simulated bursts of 2,000 audits with 30 s that could not fit, on seeds 701 and 702, 7,675 missed where 7,587 had.
-We first added the allowance to what the pace backs, in place of making it a floor. Then 8,842 missed.
+None, since nothing has changed.

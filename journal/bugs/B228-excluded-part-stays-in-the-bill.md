@@ -31,4 +31,5 @@ A tester who did not write the fix saw `isExternal` read rightly in XML as `true
 ## After those attempts
 
 Exclusions are now kept for each product, and the check follows the bills down from it to any depth. `excluded_part_stays_deeper.py` failed before that, and passes.
+Another tester then brought the jig in by a second file of the same import. The new bills are now checked too, and `other_file_brings_the_excluded_part.py`, which failed, passes.
 Components are compared by number alone. One that is only nested in an excluded one is not taken to be absent from the rest of the product.

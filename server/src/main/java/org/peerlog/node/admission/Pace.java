@@ -28,9 +28,6 @@ final class Pace {
   /** So many more may be ahead before that is taken for an overload. */
   private static final int CHANCE_MARGIN = 4;
 
-  /** Those that are ahead by chance are taken to leave in this long, even if none has yet. */
-  private static final long CHANCE_MILLIS = 10_000;
-
   /** A stall of one sample is no overload, so the pace of this many is remembered. */
   private static final int USUAL_SAMPLES = 4;
 
@@ -101,15 +98,13 @@ final class Pace {
   /**
    * Whether the departures that have been seen show that so many will leave well before this query
    * must. It takes no overload to refuse by this, and nothing is allowed for a slow start.
-   *
-   * <p>Queries that share a worker may all outlast their trial, so that none has been seen to
-   * leave. So there is a floor, which grows with the deadline.
    */
   boolean backs(Ticket ticket, int ahead, long now) {
     double left = Math.max(recentDepartures(now), usualDepartures(now)) + credit;
-    int few = FEW_AHEAD + CHANCE_MARGIN;
-    return ahead <= few + BACKED_SHARE * left * (ticket.deadline - now) / SAMPLE_MILLIS
-        || ahead <= few * ticket.allowedMillis() / CHANCE_MILLIS;
+    return ahead
+        <= FEW_AHEAD
+            + CHANCE_MARGIN
+            + BACKED_SHARE * left * (ticket.deadline - now) / SAMPLE_MILLIS;
   }
 
   /** Whether so many would leave in half of this query's time, at the pace of the last seconds. */

@@ -1,0 +1,23 @@
+# B240: `import` saved a non-member's bill that no line bought
+
+Status: mended
+
+## How it showed
+
+A tester who attacked the fix of B234 found it on real nodes. The peer made a HINGE and bought one too. The bought one's bill was left out, but that of a PIN inside it was saved. The peer's own PIN later passed its audit on that bill. Since the repair of B229, the same document was also refused the second time. This breaks P72, P99 of [the promises](../../docs/promise-list.md).
+
+## Cause
+
+`BillOfMaterials.bills` left out one bill, and not those that only it leads to.
+
+## Fix
+
+It saves a non-member's bill only if a line that it saves buys that part.
+
+## Test
+
+The tester's case fails without the fix.
+
+## Cost
+
+None.
