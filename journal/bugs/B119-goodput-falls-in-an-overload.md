@@ -33,3 +33,5 @@ Half of the goodput was kept when the nodes had been through an overload before,
 That cost is an input, which must be measured again after a fix, and the simulation refuses nothing unread. Its control, `asItDoesIfARefusalCostsLittleBesideAnAudit`, charges 40 µs and loses no goodput.
 
 `acceptance/cases/run.py B119` runs `promises/goodput_falls_in_an_overload.py`, which is the check's scenario. It usually passes.
+
+A reviewer who did not write the marked row of `LoadTest` judged it a model, and no reproduction: a request's cost is a constant there, so a cheaper refusal can't make it pass. The case on real nodes stays the test of this bug.

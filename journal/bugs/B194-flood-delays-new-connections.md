@@ -34,6 +34,7 @@ It did not mend the bug: in four of nine runs, the slowest request still took a 
 - With no flood and 4,096 open files, up to 1,319 of an honest burst of 3,500 were reset. All had been answered before.
 - The filter's tests failed for a user who is not root, so it would not have helped a node that runs as one on that kernel.
 
+That tester judged it better on balance, and a patch of theirs ended the first two in one run. It came too late to be tested, for a change that left the bug open anyway.
 The promise holds for a client that keeps its connections. A limit for each address in a firewall acts before the queue, and so covers a flood from a few addresses.
 That tester also saw, with and without the attempt, that a flood which resets its connections at a TLS port writes 2,000 warnings to the log in 5 s. That is not mended.
 
