@@ -20,7 +20,8 @@ record Finding(int exitCode, String message, Difference difference) {
   private static final Duration MOST_CLOCK_ERROR = Duration.ofDays(1);
 
   /** The word itself, and not a relation of that name. */
-  private static final Pattern LIMIT = Pattern.compile("\\blimit(?!\\s*[\\w(@])|\\blimit\\s+\\d");
+  private static final Pattern LIMIT =
+      Pattern.compile("(?<![A-Za-z_])limit(?:(?!\\s*[\\w(@])|\\s+\\d)");
 
   private Finding(int exitCode, String message) {
     this(exitCode, message, new Difference(List.of(), List.of()));

@@ -35,6 +35,7 @@ class FindingTest {
   @CsvSource({
     "order by X limit 1,3",
     "limit $n,3",
+    "', X < 9limit 1',3",
     "order by X,5",
     "', credit_limit(X), limit(X) order by X',5"
   })
