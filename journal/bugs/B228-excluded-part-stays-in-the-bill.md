@@ -32,3 +32,6 @@ A tester who did not write the fix saw `isExternal` read rightly in XML as `true
 
 Exclusions are now kept for each product, and the check follows the bills down from it to any depth. `excluded_part_stays_deeper.py` failed before that, and passes.
 Components are compared by number alone. One that is only nested in an excluded one is not taken to be absent from the rest of the product.
+
+A second tester who did not write the fix saw the check follow stored bills down, also under rules that are not the standard ones and with `--links`, and accept honest documents there twice. It ended on a loop of 1,000 stored bills (24 s on one core) and on a bill of 30,000 lines (13 s).
+**The bug still showed** in both runs when another file of the same import gave the assembly a bill with the excluded jig. The code before this repair accepted those files too.

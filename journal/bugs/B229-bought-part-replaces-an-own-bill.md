@@ -32,3 +32,6 @@ A tester who did not write the fix imported a non-member's part again, with othe
 
 An equal bill is now refused too, so `equal_bill_is_adopted.py`, which failed, passes. The bill that stayed behind is B234.
 If a number is not in `part`, and a line buys it from a non-member, the stored facts say that its bill is that non-member's, and `import` takes it so. List your own products in `part`, as their audits require anyway.
+
+A second tester who did not write the fix imported documents with nested non-members' parts again, also with `--links` and `--parts`, and they were accepted.
+**The repair refused the very same document the second time**, even with `--force`, in both runs, where the code before it did not. The document bought a number that the peer makes, with another non-member's assembly inside. That assembly's bill is saved with no line that buys it, and so is taken for the peer's own.

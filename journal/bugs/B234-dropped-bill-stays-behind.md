@@ -21,3 +21,9 @@ The tester's case fails without the fix.
 ## Cost
 
 None. A bill that an earlier import left behind stays until its owner removes it.
+
+## Attempts to break it
+
+A tester who did not write the fix dropped nested non-members' parts whose numbers other lines buy from a member. Their bills went, and they could be bought again.
+**The fix removed a bill that was in use**, in both runs, when the remaining line's supplier was a member and also in `outside`, as after it has joined. The other product's audit lost what is inside that part.
+**A bill still stayed behind** in three ways, each in two runs: when its last buyer named such a supplier, when it lay below a non-member's part whose number the peer makes, and when non-members' bills formed a loop. In the first two, an own part with that number then passed its audit on it.
