@@ -30,3 +30,7 @@ The authority counted only nodes that were signed off, but a dismissal changes n
 
 The cost is that a folder which was off and never signed off, and so lacks no write, also counts as left over. Beside an emptied partner it waits for an operator.
 A folder was still believed if the placement in force no longer listed it, which is [B219](B219-unlisted-folder-fills-an-emptied-copy.md).
+
+## Attempts to break it again
+A tester who did not write the fix for that remainder tried it on real nodes. It held with the returning node as the primary, with a restored owner's folder, after a second placement, and in a return straight after a removal.
+It failed three times of three when the machine came back with a new key in place of its old partner, and twice each in two narrower ways; see [B219](B219-unlisted-folder-fills-an-emptied-copy.md).

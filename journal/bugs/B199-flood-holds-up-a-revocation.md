@@ -21,3 +21,7 @@ The thread takes its tasks from a `FairQueue`, by the time that each asker has h
 ## Cost
 
 None is known. A member can still keep that thread busy while nobody else needs it.
+
+## Attempts to break it
+
+A tester who did not write the fix sent single lists of 40,000 revoked tokens to a real node after a restart. With random hashes another peer's revocation took a second at most. With colliding ones it took 5 to 11 s, six times of six, which is [B222](B222-colliding-hashes-hold-a-revocation.md). The first flood was not run again.

@@ -24,3 +24,7 @@ The signature still names no term, since that would change the wire. So a replic
 ## Cost
 
 **Disk:** the file ends in its term. One that an earlier build wrote is ignored, and the dismissed node says its farewell again if it runs. The wire is unchanged.
+
+## Attempts to break it
+
+A tester who did not write the fix removed the peer on real nodes, revoked a token at its removed nodes, and brought it back on a new primary while the old one was paused. That was done twice in a row with the same keys, once turning back the replica's `data/` and once its whole folder. The revoked token never worked. The paths for restored and new owners, and for the old tools, were only read.

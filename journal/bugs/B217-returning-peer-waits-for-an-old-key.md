@@ -26,3 +26,8 @@ By the code, the owner must still sign if an earlier key is out of the directory
 ## Cost
 
 The authority's new refusal. No format changes.
+
+## Attempts to break it
+
+A tester who did not write the fix tried returns on real nodes after moves, replacements, swaps and earlier returns, with restarted, emptied, old and restored survivors. No loss came from the carried time. The attempts found [B223](B223-return-with-a-new-key-waits.md) and [B225](B225-returning-peer-forgets-its-past.md), which by the code are older than this fix.
+One random walk needed `--former-is-off` after a whole old folder had met its partner, and that was not isolated. The authority's new refusal was only read.

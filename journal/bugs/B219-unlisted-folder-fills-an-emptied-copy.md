@@ -27,3 +27,10 @@ By the code, three folders are still believed once the owner has signed off the 
 
 A copy that misses a placement and then changes its key also counts as left over. Beside an emptied partner it waits for an operator.
 **Disk:** the authority's `removed/PEER.unlisted` is new. The directory's format is unchanged.
+
+## Attempts to break it
+
+A tester who did not write the fix placed a peer back on a left-over folder beside an emptied copy, on real nodes. It stayed in `conflict` after a further change of key, after a second placement, and with a restored owner's folder.
+The fix failed twice when the peer was removed, and came back on the same two nodes, before the returning machine had started. Its folder answered `complete` without an acknowledged write, as it did before the fix. The removal makes the authority forget the newcomer.
+
+The cost showed twice: a serving replica that missed a placement and changed its key went into `conflict` beside an emptied primary, which it had filled before the fix. A primary that did the same beside a current or an old disk served with every write.

@@ -21,3 +21,7 @@ The tester's case, `security/colliding_hashes_hold_a_revocation.py`, now sees 0.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+A tester who did not write the fix ran the case once on real nodes. With 40,000 colliding hashes, another peer's revoked token worked for 0.1 s at most, and with random ones for 0.2 s. The primary's comparison was only read.

@@ -21,3 +21,8 @@ Such a copy keeps the standing of its earlier record, and waits for the former c
 ## Cost
 
 A peer that comes back on its own nodes, after its folders were deleted on purpose, needs `rules install --afresh`. No format changes.
+
+## Attempts to break it
+
+A tester who did not write the fix brought a removed peer back on real nodes with both disks emptied, and with an emptied node beside a new one. Each stayed in `conflict` until it began afresh, and then took writes. With a backup restored at one of two emptied nodes it served. Two of the cases were run again, and the bug did not show.
+The tester also took eight steps under writes and queries: moves, changes of key, a swap and two returns, two of them with a killed node. None of 1,280 complete answers lacked an acknowledged write, no version was given out twice, and no revoked token worked.

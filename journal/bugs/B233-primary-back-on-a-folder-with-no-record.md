@@ -22,3 +22,7 @@ It is not marked as left over, since a healthy copy that has lost its record loo
 ## Cost
 
 A primary that came in the last move, and then loses its record, believes its replica at that one start.
+
+## Attempts to break it
+
+A tester who did not write the fix repeated the run with both releases once on real nodes, and the primary served. The tester also moved a primary back to its old folder under writes, within one release, and no write was lost. A replica that lies to such a primary was not tried.
