@@ -30,3 +30,4 @@ A forged incomplete record also got 3 when its ordered query had no limit, but a
 Since then the name of a relation no longer counts as a limit, and `FindingTest` has a row for that.
 
 A second tester who did not write the fix recorded incomplete answers with a line break or a comment after `limit`, and with `X < 9limit 1`, which the parser accepts. The run timed out before `verify` gave a result. By reading alone, the pattern misses that last limit, so an honest record would get 5.
+With the present pattern, a tester who did not write the fix saw `verify` exit with 3 for an honest incomplete record with `X < 9limit 1`.

@@ -21,3 +21,7 @@ The tester's case fails without the fix.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+A tester who did not write the fix imported a loop of two bills with a third below it twice, and let a second product buy the other part of the loop. All three bills stayed when the first product dropped them. When the second named only the third part, the loop went and that bill stayed, until its own last buyer went. Nothing broke.
