@@ -36,3 +36,5 @@ Components are compared by number alone. One that is only nested in an excluded 
 
 A second tester who did not write the fix saw the check follow stored bills down, also under rules that are not the standard ones and with `--links`, and accept honest documents there twice. It ended on a loop of 1,000 stored bills (24 s on one core) and on a bill of 30,000 lines (13 s).
 **The bug still showed** in both runs when another file of the same import gave the assembly a bill with the excluded jig. The code before this repair accepted those files too.
+
+A third tester found that this last repair let a namesake elsewhere in the product switch the check off. A stored line is now always checked, and `namesake_hides_an_exclusion.py`, which failed, passes. Nobody has attacked that change.

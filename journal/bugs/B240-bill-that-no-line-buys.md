@@ -26,3 +26,5 @@ None.
 
 A tester who did not write the fix imported a document with a made and a bought hinge twice. Both imports were accepted, and the pin's bill was not saved. The bill of a bought part inside an own part inside a bought one was saved.
 In both runs, the unchanged document was refused once another product had brought another company's pin with a bill, although it saves nothing of its own pin. The code before the fix refused it already at its second import.
+
+Since then `import` takes the makers of numbers from the lines that it saves, and goes by `outside` for those too. `left_out_part_blocks_an_import.py` failed before that, and passes. Nobody has attacked that change.

@@ -26,3 +26,5 @@ One more query for each 100 members.
 
 A tester who did not write the fix imported a product again with its valve from a supplier that had joined, and then moved the valve into a sub-assembly. Both were accepted, and the valve's bill stayed. It went with the last line that bought it, and the bill of a seat that was still in use stayed.
 **A new line is still misjudged.** A document that bought a valve from such a supplier was accepted, and its product then seemed to hold what is in another company's valve of that number. The valve was still a finding. This showed in one run with the fix and in one without it.
+
+Since then `import` takes the makers of numbers from the lines that it saves, and goes by `outside` for those too. `joined_supplier_borrows_a_bill.py` failed before that, and passes. Nobody has attacked that change.

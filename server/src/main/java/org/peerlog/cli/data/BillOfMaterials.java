@@ -37,6 +37,7 @@ final class BillOfMaterials {
   private final Set<String> raw = new LinkedHashSet<>();
   private final Set<String> partial = new LinkedHashSet<>();
   private final Map<String, Set<String>> excluded = new LinkedHashMap<>();
+  private final Set<List<String>> held = new HashSet<>();
   private final Set<String> products = new LinkedHashSet<>();
   private final Map<String, Set<String>> nonMembersByNumber = new LinkedHashMap<>();
   private final Set<String> members;
@@ -117,7 +118,7 @@ final class BillOfMaterials {
             foreignLinks += kept.contains(assembly) && isKept(assembly) ? 0 : inner.size());
     Set<String> absent = excluded.computeIfAbsent(root.id(), _ -> new HashSet<>());
     document.excluded().forEach(each -> absent.add(number(each)));
-    kept.forEach(item -> absent.remove(item.id()));
+    kept.forEach(item -> held.add(List.of(root.id(), item.id())));
     Set<Item> doubted = doubted(document, kept);
     Set<Item> statedEmpty = items(document.statedEmpty());
     statedEmpty.removeAll(doubted);
@@ -241,9 +242,28 @@ final class BillOfMaterials {
         .collect(toCollection(LinkedHashSet::new));
   }
 
-  /** For each number whose bill the peer keeps, whose part that bill is taken to be about. */
-  Map<String, Set<String>> makers() {
-    Map<String, Set<String>> makers = new LinkedHashMap<>(nonMembersByNumber);
+  /** Those of the peer's own parts, and of non-members'. */
+  Set<String> numbers() {
+    Set<String> numbers = new LinkedHashSet<>(nonMembersByNumber.keySet());
+    parts.forEach(numbers::addAll);
+    return numbers;
+  }
+
+  /**
+   * For each number whose bill the peer keeps, whose part that bill is taken to be about.
+   *
+   * @param bills those that are to be saved
+   * @param isAsked whether a supplier answers for its own parts
+   */
+  Map<String, Set<String>> makers(
+      Map<String, List<List<String>>> bills, Predicate<String> isAsked) {
+    Map<String, Set<String>> makers = new LinkedHashMap<>();
+    bills.values().stream()
+        .flatMap(List::stream)
+        .filter(line -> !isAsked.test(line.get(2)))
+        .forEach(
+            line ->
+                makers.computeIfAbsent(line.get(1), _ -> new LinkedHashSet<>()).add(line.get(2)));
     parts.forEach(row -> makers.put(row.getFirst(), Set.of(owner)));
     return makers;
   }
@@ -261,6 +281,11 @@ final class BillOfMaterials {
   /** By product, the numbers of the components that its document says are not in it. */
   Map<String, Set<String>> excluded() {
     return excluded;
+  }
+
+  /** Whether the product's own document puts a part of that number in it. */
+  boolean holds(String product, String id) {
+    return held.contains(List.of(product, id));
   }
 
   int foreignLinks() {

@@ -161,21 +161,22 @@ public final class ImportCommand implements Callable<Integer> {
       Predicate<String> isMember)
       throws IOException {
     var stored = new StoredFacts(peer, rules);
-    Map<String, Set<String>> makers = isStandard ? bill.makers() : new LinkedHashMap<>();
     // Whichever relation gets the new parts, bom has the bills of those in part.
     List<String> partRelations =
         linkRelation.equals("bom")
             ? Stream.of(partRelation, "part").distinct().toList()
             : List.of(partRelation);
-    Set<String> made = stored.keysInAny(partRelations, makers.keySet());
+    Set<String> made = stored.keysInAny(partRelations, isStandard ? bill.numbers() : Set.of());
     Map<String, List<List<String>>> bills = bill.bills(made::contains);
-    makers.keySet().removeAll(made);
     // A company that has joined is not asked for as long as it is still listed in outside.
     Set<String> joined =
         stored.keysInAny(List.of("outside"), isStandard ? peer.members() : List.of());
     Predicate<String> isAsked =
         isMember.and(name -> name.equals(peer.peer()) || !joined.contains(name));
     var sharedNumbers = new SharedNumbers(stored, linkRelation, peer.peer(), isAsked);
+    Map<String, Set<String>> makers =
+        isStandard ? bill.makers(bills, isAsked) : new LinkedHashMap<>();
+    makers.keySet().removeAll(stored.keysInAny(partRelations, makers.keySet()));
     sharedNumbers.check(makers, bills);
     int width = isStandard ? 4 : 3;
     List<List<String>> links =
@@ -211,7 +212,7 @@ public final class ImportCommand implements Callable<Integer> {
       refuseUnlessForced(
           changed, others.changedWith(changed, bill.products(), described, bills.keySet()));
     }
-    checkNothingExcludedStays(stored, bill.excluded(), bills, sharedNumbers::keepsBillOf);
+    checkNothingExcludedStays(stored, bill, bills, sharedNumbers::keepsBillOf);
     Set<List<String>> kept = Set.copyOf(links);
     List<List<Object>> removed =
         earlier.values().stream()
@@ -281,12 +282,12 @@ public final class ImportCommand implements Callable<Integer> {
   /** An assembly that is only named, or has only excluded components, keeps its stored bill. */
   private void checkNothingExcludedStays(
       StoredFacts stored,
-      Map<String, Set<String>> excluded,
+      BillOfMaterials bill,
       Map<String, List<List<String>>> bills,
       Predicate<String> keepsBillOf)
       throws IOException {
     Set<String> lines = new TreeSet<>();
-    for (var product : excluded.entrySet()) {
+    for (var product : bill.excluded().entrySet()) {
       List<String> level = List.of(product.getKey());
       Set<String> reached = new HashSet<>(level);
       while (!level.isEmpty() && !product.getValue().isEmpty()) {
@@ -301,6 +302,10 @@ public final class ImportCommand implements Callable<Integer> {
                 .toList();
         contents.stream()
             .filter(line -> product.getValue().contains(line.get(1)))
+            .filter(
+                line ->
+                    !bills.containsKey(line.getFirst())
+                        || !bill.holds(product.getKey(), line.get(1)))
             .forEach(line -> lines.add(line.get(1) + " in " + line.getFirst()));
         level =
             contents.stream()
