@@ -1,6 +1,6 @@
-# B223: a removed peer that came back on its own machines waited if one had a new key
+# B223: a removed peer that comes back on its own machines waits if one has a new key
 
-Status: mended
+Status: open
 
 ## How it showed
 
@@ -8,16 +8,19 @@ A tester of the fix for [B217](B217-returning-peer-waits-for-an-old-key.md) foun
 
 ## Cause
 
-A returning copy begins a new record, so both copies took the old key for a third machine, which could never answer.
+A returning copy begins a new record, so both copies take the old key for a third machine, which can never answer.
 
 ## Fix
 
-A machine whose own earlier key was removed with the peer keeps that as its first key, and says that key's farewell itself (`Holders.ownRemovedKey`). It brings that key's log to the meeting. Such a key's farewell was believed already.
+None. In one attempt, a machine whose own earlier key was removed with the peer said that key's farewell itself. That ended the wait, and was undone because it lost a write.
+A tester gave a copy of the replica's folder a new key, and restored the primary from a backup. The copy answered for the original, which had the last write and was not signed off. The pair answered `complete` without that write, and gave its version out again.
+Asking for the data too, as [B235](B235-copied-folder-passes-for-its-original.md) does, would leave that open to a copy with old data, as in [B236](B236-copied-machine-passes-for-its-original.md).
 
 ## Test
 
-`HoldersTest.aMachineThatComesBackWithANewKeyAnswersForItsOldOne` fails without the fix, and holds that another machine can't answer. `operator/return_with_a_new_key_waits.py` is the tester's case.
+`HoldersTest.aMachineThatComesBackWithANewKeyAnswersForItsOldOne` and `operator/return_with_a_new_key_waits.py` are expected to fail.
+`HoldersTest.norDoesACopyOfItsFolder` and `operator/copied_folder_answers_for_a_removed_key.py` show the lost write with that attempt in place. The case is listed under B235, so that CI requires it to pass.
 
 ## Cost
 
-A copy of a running node's folder can now answer for the original after a removal, as it can in any change of key.
+None.

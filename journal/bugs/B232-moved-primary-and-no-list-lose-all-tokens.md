@@ -21,4 +21,4 @@ By the code, a replica with no list at all still loses them if the placement doe
 
 ## Cost
 
-None. No key is believed that was not believed before.
+No key is believed that was not believed before. The fix caused [B238](B238-old-former-primary-revives-a-token.md) and [B239](B239-old-second-list-revives-a-token.md), which are mended.

@@ -64,7 +64,7 @@ public final class Keyring {
     byHash = withRevocations(with(kept));
     unsaved = kept.isEmpty(); // It may be damaged.
     primarysList = saved.readSigned();
-    if (granted.readSignedInPlaceOf(saved) instanceof SignedTokens later) {
+    if (granted.readSignedInPlaceOf(saved, revokedHashes()) instanceof SignedTokens later) {
       Map<String, Token> all = withRevocations(with(later.tokens()));
       all.values().removeIf(Token::isTombstone);
       byHash = all;

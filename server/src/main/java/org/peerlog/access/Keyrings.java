@@ -852,7 +852,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
       // An earlier merge may also have failed to save.
       var last = new ArrayList<>(takeover.lastTokensOf(list, exchange.subject()));
       last.addAll(takeover.lastTokensOf(exchange.keyring.primarysList(), exchange.subject()));
-      last.addAll(takeover.lastTokensThatWereSeen());
+      last.addAll(withRevocationsOf(list, takeover.lastTokensThatWereSeen(), before));
       exchange.keyring.merge(takeover.withRevocations(last));
     }
     // A replica on an empty disk has nothing to hand over, and its real disk may yet come back.
@@ -867,6 +867,25 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     if (isFirst || !before.equals(exchange.keyring.list())) {
       offerAfresh(exchange);
     }
+  }
+
+  /**
+   * A former primary's machine may have gone back. So the replica is believed on revocations,
+   * whoever signed its list, but only for tokens that it could otherwise have withheld.
+   */
+  private static List<Token> withRevocationsOf(
+      @Nullable SignedTokens replicasList, List<Token> tokens, List<Token> own) {
+    var revoked = new HashSet<String>();
+    if (replicasList != null) {
+      replicasList.tokens().stream()
+          .filter(Token::revoked)
+          .map(Token::sha256)
+          .forEach(revoked::add);
+    }
+    own.forEach(token -> revoked.remove(token.sha256()));
+    return tokens.stream()
+        .map(token -> revoked.contains(token.sha256()) ? token.revoke() : token)
+        .toList();
   }
 
   /** By their hashes as text, since a set of tokens is slow if those were chosen to collide. */

@@ -220,16 +220,25 @@ public final class TokenFile {
     return readList(signedPath(), _ -> true);
   }
 
-  /** The same, if it is to stand in for the other file's, which is damaged or an earlier one. */
-  @Nullable SignedTokens readSignedInPlaceOf(TokenFile other) throws IOException {
+  /**
+   * The same, if it is to stand in for the other file's, which is damaged or an earlier one.
+   *
+   * @param revoked the hashes that this copy holds revoked. A damaged list may have had them all.
+   */
+  @Nullable SignedTokens readSignedInPlaceOf(TokenFile other, List<String> revoked)
+      throws IOException {
     if (!Files.exists(other.signedPath()) || !(readSound() instanceof SignedTokens list)) {
       return null;
     }
     SignedTokens others = other.readSound();
-    return others == null
-            || (Arrays.equals(list.signer(), others.signer()) && list.isLaterThan(others))
-        ? list
-        : null;
+    if (others == null) {
+      var hashes = new HashSet<>(revoked);
+      return list.tokens().stream()
+              .anyMatch(token -> !token.revoked() && hashes.contains(token.sha256()))
+          ? null
+          : list;
+    }
+    return Arrays.equals(list.signer(), others.signer()) && list.isLaterThan(others) ? list : null;
   }
 
   private @Nullable SignedTokens readSound() throws IOException {

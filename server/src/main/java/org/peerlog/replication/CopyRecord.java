@@ -46,6 +46,18 @@ public record CopyRecord(
     return served(newStanding, endsInOthersWrite);
   }
 
+  CopyRecord withFirstKey(String key) {
+    return new CopyRecord(
+        key,
+        standing,
+        others,
+        settledAtMillis,
+        handedOver,
+        inStepAtMillis,
+        endsInOthersWrite,
+        lastMeeting);
+  }
+
   CopyRecord served(Standing newStanding, boolean isOthersWrite) {
     return new CopyRecord(
         firstKey,

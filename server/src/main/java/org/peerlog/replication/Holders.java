@@ -51,9 +51,12 @@ final class Holders {
     CopyRecord saved = host.record();
     isSaved = saved != null;
     CopyRecord last = saved != null ? saved : host.recordFromBeforeRemoval();
-    record = saved != null ? saved : inferred(host.assignment(), firstKey(last), store, last);
+    record = saved != null ? saved : inferred(host.assignment(), host.key(), store, last);
     if (saved == null && last != null) {
       recall(last);
+    }
+    if (hasANewKeyAndNoData(store)) {
+      record = record.withFirstKey(host.key());
     }
     if (last == null
         && record.standing() == Standing.WRITTEN
@@ -65,15 +68,10 @@ final class Holders {
     }
   }
 
-  /** A machine that was removed with its peer may come back with a new key. */
-  private String firstKey(@Nullable CopyRecord beforeRemoval) {
-    String key = beforeRemoval == null ? host.key() : beforeRemoval.lastMeeting().key();
-    return moves().removedKeys().contains(key) ? key : host.key();
-  }
-
-  /** The key under which this very machine was removed with its peer, or null. */
-  @Nullable String ownRemovedKey() {
-    return moves().removedKeys().contains(record.firstKey()) ? record.firstKey() : null;
+  /** It may be a copy of a folder, whose original still has the old key and later writes. */
+  private boolean hasANewKeyAndNoData(Store store) {
+    String lastKey = record.lastMeeting().key();
+    return !lastKey.isEmpty() && !lastKey.equals(host.key()) && RestoredStore.hasNoPast(store);
   }
 
   /** Whether it was off or dismissed when it left. A lost record says nothing either way. */

@@ -304,9 +304,6 @@ public abstract sealed class Replicator permits Primary, Replica {
     }
     if (holders.hasFormers() && ++unaskedTicks >= limits.retryTicks()) {
       guard(this::askFormers);
-      if (holders.ownRemovedKey() instanceof String key) {
-        departed(key, Reach.NONE); // This copy brings that key's log to the meeting.
-      }
     }
   }
 

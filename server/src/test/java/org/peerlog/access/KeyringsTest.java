@@ -435,6 +435,48 @@ class KeyringsTest {
     assertThat(keyring(2).tokens().contains(dana.token())).isEqualTo(isSeen);
   }
 
+  @Test
+  void butNoneThatTheReplicaKnowsToBeRevoked() throws IOException {
+    Token eli = Token.mint("eli", Role.AUDITOR, null).token();
+    assertThat(copies.at(0).add(ACME, dana.token()).join()).isTrue();
+    assertThat(copies.at(0).add(ACME, eli).join()).isTrue();
+    copyTree(folder.resolve("n0"), folder.resolve("snapshot"));
+    assertThat(copies.at(0).revoke(ACME, dana.token()).join()).isTrue();
+    var owner = new OwnerFolder(folder.resolve("owner"));
+    Placement first = owner.place("acme", copies.requestOf(0), copies.requestOf(1), true);
+    List<CompleteCopy> seen =
+        List.of(
+            new CompleteCopy(first.replica().key(), first.signedAtMillis()),
+            new CompleteCopy(first.primary().key(), first.signedAtMillis()));
+    var choices = new OwnerChoices(false, false, seen);
+    copies.stop(1);
+    turnThePrimarysMachineBack();
+    copies.follow(owner.place("acme", copies.requestOf(2), copies.requestOf(1), choices), 2, 1);
+    copies.restart(0, "data");
+    copies.restart(1, "empty");
+    copies.restart(2, "data");
+    TwoCopies.eventually(() -> copies.at(2).isCurrent(ACME));
+    assertThat(keyring(2).tokens()).contains(eli).doesNotContain(dana.token());
+  }
+
+  @Test
+  void aListThatLacksARevocationDoesNotStandInForADamagedOne() throws IOException {
+    assertThat(copies.at(0).add(ACME, dana.token()).join()).isTrue();
+    Path file = folder.resolve("n1/tokens/acme.json.signed");
+    byte[] earlier = Files.readAllBytes(file);
+    assertThat(copies.at(0).revoke(ACME, dana.token()).join()).isTrue();
+    copies.stop(0);
+    copies.stop(1);
+    Files.write(file, earlier);
+    Files.writeString(folder.resolve("n1/data/tokens/acme.json.signed"), "damaged");
+    copies.movePrimaryAndListTheFormer(2, 1, true);
+    copies.signOff();
+    copies.restart(1, "data");
+    copies.restart(2, "data");
+    TwoCopies.eventually(() -> copies.at(2).isCurrent(ACME));
+    assertThat(keyring(2).tokens()).doesNotContain(dana.token());
+  }
+
   private void loseThePrimaryAndRestartTheReplicaOn(String data, int primary) throws IOException {
     copies.stop(0);
     copies.stop(1);

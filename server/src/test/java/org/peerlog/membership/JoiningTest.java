@@ -532,6 +532,20 @@ class JoiningTest {
   }
 
   @Test
+  void alsoIfThePeerIsRemovedMeanwhile() throws IOException {
+    Placement unaware = moveAndForgetTheFormerNode();
+    place("acme", "a1", "a2");
+    admin.removePeer("acme");
+    JoinRequest a1 = member("a1").lastRequest();
+    JoinRequest a2 = member("a2").lastRequest();
+    admit(false, a1, a2);
+    var owner = new OwnerFolder(folder.resolve("acme"));
+    admin.place(owner.place("acme", a1, a2, new OwnerChoices(false, true, List.of())), false);
+    assertThat(admin.directory().register().movesOf("acme").returned())
+        .isEqualTo(Map.of(key("a2"), unaware.signedAtMillis()));
+  }
+
+  @Test
   void norDoesARemovedPeerComeBackToSuchANodeUnawares() throws IOException {
     var _ = moveAndForgetTheFormerNode();
     admin.removePeer("acme");

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.KnownBug;
 import org.peerlog.directory.FormerCopy;
 import org.peerlog.directory.Moves;
 import org.peerlog.replication.ReplicationMessage.Vacated;
@@ -479,27 +481,55 @@ class HoldersTest {
     assertThat(primary.status().reason()).contains("key3");
   }
 
-  @ParameterizedTest(name = "it is the same machine: {0}")
+  @Test
+  @KnownBug(id = "B223", cause = "both copies take the old key for a third machine")
+  void aMachineThatComesBackWithANewKeyAnswersForItsOldOne() {
+    comeBackWithANewKey(replica.record, primary.disk(), replica.disk());
+    assertThat(primary.status().serving()).isTrue();
+    assertThat(takesAWrite()).isTrue();
+  }
+
+  @Test
+  void anotherMachineDoesNotAnswerForARemovedKey() {
+    comeBackWithANewKey(null, primary.disk(), replica.disk());
+    assertThat(primary.status().serving()).isFalse();
+  }
+
+  @Test
+  void norDoesACopyOfItsFolder() {
+    comeBackWithANewKey(replica.record, primary.disk(), Image.EMPTY);
+    assertThat(primary.status().serving()).isFalse();
+  }
+
+  /** Without the data it may be a copy of the folder, whose original has later writes. */
+  @ParameterizedTest(name = "it has its data: {0}")
   @ValueSource(booleans = {true, false})
-  void aMachineThatComesBackWithANewKeyAnswersForItsOldOne(boolean isSameMachine) {
+  void aNewKeyStandsForTheOldOneOnlyWithItsData(boolean hasData) {
+    var moves = new Moves(4, 0, List.of(left("key2", 2), left("key1", 4)));
+    replica.key = "key5";
+    primary.assignment = new Assignment(5, 0, 1, "key5", moves, key -> key.equals("key5") ? 1 : 0);
+    replica.assignment = new Assignment(5, 1, 0, "key0", moves, key -> key.equals("key0") ? 0 : 1);
+    pair.restartBoth(primary.disk(), hasData ? replica.disk() : Image.EMPTY);
+    pair.settle();
+    assertThat(primary.status().serving()).isEqualTo(hasData);
+  }
+
+  private void comeBackWithANewKey(
+      @Nullable CopyRecord replicasRecord, Image primarysDisk, Image replicasDisk) {
     var moves =
         new Moves(4, 0, List.of(left("key2", 2), left("key1", 4))).withRemoved(List.of("key1"));
     replica.key = "key5";
     primary.assignment = new Assignment(5, 0, 1, "key5", moves, key -> key.equals("key5") ? 1 : 0);
     replica.assignment = new Assignment(5, 1, 0, "key0", moves, key -> key.equals("key0") ? 0 : 1);
     primary.recordFromBeforeRemoval = primary.record;
-    replica.recordFromBeforeRemoval = isSameMachine ? replica.record : null;
+    replica.recordFromBeforeRemoval = replicasRecord;
     primary.record = null;
     replica.record = null;
-    pair.restartBoth(primary.disk(), replica.disk());
+    pair.restartBoth(primarysDisk, replicasDisk);
     pair.settle();
     for (int i = 0; i < 2; i++) {
       replica.tick(100);
       pair.settle();
-    }
-    assertThat(primary.status().serving()).isEqualTo(isSameMachine);
-    if (isSameMachine) {
-      assertThat(takesAWrite()).isTrue();
     }
   }
 
