@@ -57,7 +57,9 @@ final class MoveRules {
         }
         List<String> neverHeld =
             neverHeld(was, removed.neverHeld(name), next, removed.forgotten(name));
-        checked = checked.withMove(name, checkReturn(was, next).withNeverHeld(neverHeld));
+        Register.Move move = checkReturn(was, next).withNeverHeld(neverHeld);
+        boolean isSamePair = was.names(next.primary().key()) && was.names(next.replica().key());
+        checked = checked.withMove(name, isSamePair ? removed.withNewcomer(was, move) : move);
       }
       if (before.peer(name).isEmpty() && checked.move(name).primarySinceMillis() == 0) {
         long sinceMillis = removed.primarySinceMillis(after.placement(name));

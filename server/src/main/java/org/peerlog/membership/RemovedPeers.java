@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.peerlog.config.ConfigException;
 import org.peerlog.config.TextFiles;
 import org.peerlog.trust.Placement;
+import org.peerlog.trust.Register;
 import org.peerlog.trust.Removal;
 
 /**
@@ -74,6 +75,32 @@ record RemovedPeers(Path folder) {
 
   private Path termOf(String peer) {
     return folder.resolve(peer + ".term");
+  }
+
+  void addNewcomer(Placement last, Register.Move move) {
+    String record =
+        last.signedAtMillis() + " " + move.newcomer() + " " + move.newcomerLeftAtMillis();
+    save(newcomerOf(last.peer()), record + "\n");
+  }
+
+  /** The same move, with the newcomer that the peer had when it was removed, if any. */
+  Register.Move withNewcomer(Placement last, Register.Move move) {
+    Path file = newcomerOf(last.peer());
+    String record = Files.exists(file) ? TextFiles.read(file).strip() : "";
+    if (!record.matches(last.signedAtMillis() + " \\S+ [1-9]\\d{0,17}")) {
+      return move;
+    }
+    List<String> words = List.of(record.split(" "));
+    return new Register.Move(
+        move.primarySinceMillis(),
+        words.get(1),
+        move.formerPrimary(),
+        Long.parseLong(words.get(2)),
+        move.neverHeld());
+  }
+
+  private Path newcomerOf(String peer) {
+    return folder.resolve(peer + ".newcomer");
   }
 
   Optional<Placement> lastPlacement(String peer) {
