@@ -31,6 +31,6 @@ A copy that misses a placement and then changes its key also counts as left over
 ## Attempts to break it
 
 A tester who did not write the fix placed a peer back on a left-over folder beside an emptied copy, on real nodes. It stayed in `conflict` after a further change of key, after a second placement, and with a restored owner's folder.
-The fix failed twice when the peer was removed, and came back on the same two nodes, before the returning machine had started. Its folder answered `complete` without an acknowledged write, as it did before the fix. The removal makes the authority forget the newcomer.
+The fix failed twice when the peer was removed, and came back on the same two nodes, before the returning machine had started. Its folder answered `complete` without an acknowledged write, as it did before the fix. The removal makes the authority forget the newcomer. That is [B237](B237-removal-forgets-a-left-over-newcomer.md).
 
 The cost showed twice: a serving replica that missed a placement and changed its key went into `conflict` beside an emptied primary, which it had filled before the fix. A primary that did the same beside a current or an old disk served with every write.

@@ -26,8 +26,8 @@ Asking for the data too, as [B235](B235-copied-folder-passes-for-its-original.md
 None.
 A copy of a running node's folder can now answer for the original after a removal, as it can in any change of key.
 
-## Attempts to break it
+## Attempts to break the fix that was undone
 
 A tester who did not write the fix brought a removed peer back on real nodes with a new key at the primary, at both nodes, and at the replica beside an emptied primary. It served with every write, and dropped tokens stayed refused. With a new key and both disks emptied, `rules install --afresh` was refused twice, since the peer still waited for the old key.
 
-The fix lost a write twice. The replica's folder was copied without its data to a new machine with a new key, the primary was restored from a backup, and the old replica was paused and not signed off. The pair answered `complete` without the last write, where it had waited before the fix. With no removal that write is lost in the same way, also before the fix.
+The fix lost a write twice. The replica's folder was copied without its data to a new machine with a new key, the primary was restored from a backup, and the old replica was paused and not signed off. The pair answered `complete` without the last write, where it had waited before the fix. With no removal that write is lost in the same way, also before the fix, which is [B235](B235-copied-folder-passes-for-its-original.md).

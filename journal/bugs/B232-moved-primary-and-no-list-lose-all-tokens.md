@@ -27,4 +27,4 @@ None. No key is believed that was not believed before.
 ## Attempts to break it
 
 A tester who did not write the fix moved a primary on real nodes while the replica's `data/` was restored from a backup. The token worked, and a revoked one stayed refused even when the former primary's `data/` went back too.
-When that node's whole folder went back, the revoked token worked at the new primary, three times of three. The replica still had the revocation, but a list that it signs itself is ignored. Before the fix the token was refused.
+When that node's whole folder went back, the revoked token worked at the new primary, three times of three. The replica still had the revocation, but a list that it signs itself is ignored. Before the fix the token was refused. That is [B238](B238-old-former-primary-revives-a-token.md).
