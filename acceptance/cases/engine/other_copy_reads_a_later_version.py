@@ -2,7 +2,11 @@
 """A query that turns to a peer's other copy reads a later version than the first copy had read.
 
 The bytes from one copy of x to the origin are held up, and so are those from the origin to the other copy. The first receives the query and reads P.
-P is then removed, that copy is killed, and the bytes flow again. The answer should have P. Each copy takes its turn at being the first.
+P is then removed, that copy is killed, and the bytes flow again. The answer should have P. Each copy takes its turn at being the first,
+and is asked from the origin that prefers it.
+
+In a last turn only a retry can reach the reader. None does if the origin suspects that node already. Then no copy receives the query before the write,
+and the later version is right, so the reader is watched.
 """
 import contextlib
 import json
@@ -15,6 +19,7 @@ import sys
 import tempfile
 import threading
 import time
+import urllib.request
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
@@ -59,36 +64,49 @@ def proxy(cluster, node, listener, port):
             threading.Thread(target=pump, args=(source, sink, pair), daemon=True).start()
 
 
-def run(cluster, reader, other):
-    held.update([(reader, "n0"), ("n0", other)])
+def has_a_query(cluster, node):
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(cluster.nodes[node]["url"] + "/metrics", timeout=30) as response:
+        return any(line.startswith("peerlog_query_sites ") and float(line.split()[-1]) > 0 for line in response.read().decode().splitlines())
+
+
+def run(cluster, origin, reader, other):
+    copy = "primary" if origin == "n0" else "replica"
+    held.update([(reader, origin), (origin, other)])
     for peer in "ax":
         cluster.put_rules(peer, RULES)
     first = cluster.write("x", add={"certified": [["P"]]})
     for _ in range(3):
-        cluster.query("a", '?- certified@x("none").')
+        cluster.query("a", '?- certified@x("none").', copy=copy)
+    has_a_query(cluster, reader)  # The first scrape is slow.
     time.sleep(2)
     flowing.clear()
     lines = []
 
     def ask():
-        with cluster.request("a", "POST", "/query", json.dumps({"query": "?- certified@x(P)."}).encode(), token="auditor") as response:
+        with cluster.request("a", "POST", "/query", json.dumps({"query": "?- certified@x(P)."}).encode(), copy=copy, token="auditor") as response:
             lines.extend(json.loads(line) for line in response)
 
     asker = threading.Thread(target=ask)
     asker.start()
-    time.sleep(6)
+    is_reached, end = (origin, reader) != ("n0", "n3"), time.monotonic() + 6
+    while time.monotonic() < end:
+        is_reached = is_reached or has_a_query(cluster, reader)
+        time.sleep(0.02)
     later = cluster.write("x", remove={"certified": [["P"]]})
     stop(cluster, reader, signal.SIGKILL)
     flowing.set()
     asker.join()
     rows, verdict = [row for line in lines for row in line.get("rows", [])], lines[-1]
     print(f"P was there at version {first}, and removed by {later}; the answer is {verdict['status']} at {verdict['versions']}, with rows {rows}")
-    is_wrong = verdict["status"] != "complete" or rows != [["P"]]
+    if not is_reached:
+        print(f"{reader} was not seen to receive the query")
+    expected = [["P"]] if is_reached or verdict["versions"].get("x") == first else []
+    is_wrong = verdict["status"] != "complete" or rows != expected
     print("BUG: x held P when it first received the query, and the answer lacks it" if is_wrong else "ok")
     return 1 if is_wrong else 0
 
 
-def main(reader, other):
+def main(origin, reader, other):
     held.clear()
     scratch = Path(tempfile.mkdtemp(prefix="peerlog-"))
     (scratch / "peers.txt").write_text("a\nb\nx\ny\n")  # a on n0 and n1, x on n2 and n3
@@ -104,11 +122,11 @@ def main(reader, other):
         threading.Thread(target=proxy, args=(cluster, node, listener, base + 16 + i), daemon=True).start()
     try:
         cluster.up()
-        return run(cluster, reader, other)
+        return run(cluster, origin, reader, other)
     finally:
         flowing.set()
         cluster.down()
         shutil.rmtree(scratch, ignore_errors=True)
 
 
-sys.exit(max(main("n2", "n3"), main("n3", "n2")))
+sys.exit(max(main("n0", "n2", "n3"), main("n1", "n3", "n2"), main("n0", "n3", "n2")))
