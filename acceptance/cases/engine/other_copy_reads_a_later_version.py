@@ -6,7 +6,7 @@ P is then removed, that copy is killed, and the bytes flow again. The answer sho
 and is asked from the origin that prefers it.
 
 In a last turn only a retry can reach the reader. None does if the origin suspects that node already. Then no copy receives the query before the write,
-and the later version is right, so the reader is watched.
+and the later version is right, so the reader is watched. A site may come and go between two looks, so its disclosure log is read too.
 """
 import contextlib
 import json
@@ -92,12 +92,14 @@ def run(cluster, origin, reader, other):
     while time.monotonic() < end:
         is_reached = is_reached or has_a_query(cluster, reader)
         time.sleep(0.02)
+    log = cluster.call("x", "GET", "/disclosures", copy="primary" if reader == "n2" else "replica")["disclosures"]
     later = cluster.write("x", remove={"certified": [["P"]]})
     stop(cluster, reader, signal.SIGKILL)
     flowing.set()
     asker.join()
     rows, verdict = [row for line in lines for row in line.get("rows", [])], lines[-1]
     print(f"P was there at version {first}, and removed by {later}; the answer is {verdict['status']} at {verdict['versions']}, with rows {rows}")
+    is_reached = is_reached or any(entry.get("query") == verdict["query_id"] for entry in log)
     if not is_reached:
         print(f"{reader} was not seen to receive the query")
     expected = [["P"]] if is_reached or verdict["versions"].get("x") == first else []
