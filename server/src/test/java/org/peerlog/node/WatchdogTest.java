@@ -89,14 +89,17 @@ class WatchdogTest {
   @Test
   @EnabledOnOs(OS.LINUX)
   void aWorkerThatComputesOrLacksACoreIsNotStuckUnlessThatNeverEnds() {
-    var _ =
+    Heartbeat worker =
         beginTurn(
             () -> {
               while (!isOver) {
                 Thread.onSpinWait();
               }
             });
-    look(Watchdog.ENDLESS * PATIENCE_LOOKS);
+    for (int i = 0; i < Watchdog.ENDLESS * PATIENCE_LOOKS; i++) {
+      awaitRunnable(worker);
+      look(1);
+    }
     assertThat(changes).isEmpty();
     look(1);
     assertThat(changes).containsExactly(true);
@@ -153,6 +156,14 @@ class WatchdogTest {
   private void awaitBlocked(Heartbeat worker) {
     while (!disk.hasQueuedThreads() || worker.isRunnable()) {
       Thread.onSpinWait();
+    }
+  }
+
+  /** The JVM may put any thread to sleep for a moment, and here a moment lasts for many looks. */
+  private static void awaitRunnable(Heartbeat worker) {
+    long end = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+    while (!worker.isRunnable()) {
+      assertThat(end - System.nanoTime()).as("the time left for it to be runnable").isPositive();
     }
   }
 
