@@ -21,3 +21,8 @@ A copy whose key has changed since its last meeting, and whose store is empty or
 ## Cost
 
 **Availability:** if a node changes its key and loses its data before it has met its partner again, the peer waits for the old key as for a dead machine. Its owner must sign `owner place --former-is-off`.
+
+## Attempts to break it
+
+A tester who did not write the fix changed the key of the primary, and of the replica, of a peer with no writes on real nodes, and it went on to take rules. With a new key and lost data at either copy, queries were complete, and writes waited until `--former-is-off` was signed. A copied folder that was restarted before it met its partner still left the peer waiting for the original.
+A write was lost when the partner had lost `copies/` too, which is [B243](B243-copied-folder-does-not-wait-for-its-original.md).

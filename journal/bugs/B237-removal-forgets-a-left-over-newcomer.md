@@ -22,3 +22,8 @@ By the code, the newcomer is still forgotten if the peer returns on it and a thi
 ## Cost
 
 **Disk:** the authority's `removed/PEER.newcomer` is new. The directory's format is unchanged.
+
+## Attempts to break it
+
+A tester who did not write the fix moved a replica on real nodes, and then twice removed the peer and brought it back on the same two. The second time the roles were swapped and the older copy was emptied. It served every write and took new ones.
+Both remainders lost a write. They are [B244](B244-left-over-newcomer-returns-with-a-third-node.md) and [B245](B245-restored-authority-forgets-a-left-over-newcomer.md).

@@ -21,3 +21,8 @@ A token that the new primary has only from such a list is taken as revoked if th
 ## Cost
 
 A replica's host that lies can have those tokens revoked. Before B232 was mended it could lose them all, by sending no list.
+
+## Attempts to break it
+
+A tester who did not write the fix turned the former primary's machine back on real nodes and emptied the replica's `data/`, once with the replica starting last and once with the former primary starting last. The revoked token never got 200, and a live token worked at both copies.
+The revoked token did work when both of the replica's signed lists were old, which is [B246](B246-two-old-lists-revive-a-token.md).

@@ -21,3 +21,8 @@ It does not if it has a live token that this copy holds revoked.
 ## Cost
 
 With those faults the peer's tokens are lost, as they were before B214 was mended.
+
+## Attempts to break it
+
+A tester who did not write the fix added a former primary whose machine had gone back to the damaged list and the old one, on real nodes. The revoked token got 401 at both copies, and a live token worked.
+With the list in `data/` old instead of damaged, the revoked token got 200, which is [B246](B246-two-old-lists-revive-a-token.md).
