@@ -55,3 +55,20 @@ No node was taken for stuck in 50 s of queries with `as_of` for eight programs o
 The review's three cases passed. The project's case passed three times with all four nodes on one core, and twice with two busy processes there too. Its changes only add demands.
 
 Not tried: an HTTP loop reads the disk in the moment when new rules are stored but not yet served. That read is not watched.
+
+## A change to a test
+
+`WatchdogTest.aWorkerThatComputesOrLacksACoreIsNotStuckUnlessThatNeverEnds` failed once in CI, after 37 ms, with "Expecting empty but was: [true]". Its 200 looks followed each other at once,
+so one short sleep of the spinning thread could count as five blocked looks, which at a node's pace take half a second. The test now waits before each look until the kernel says that the thread is runnable.
+Its limits and assertions are the same, and `Watchdog` is unchanged.
+
+A reviewer who did not write the change found that the test was wrong, and that the new form is as strict.
+
+- A driver ran both forms in turn on two shared cores. With the JVM's default compilers, as in the profile `full`, and a freshly loaded spinning loop each time, the old form failed 242 of 4,975 times and the new form never.
+  With the options of the other test runs (the first compiler only), the old form failed 2 of 3,290 times and the new form never.
+- In the 79 failures that were timed, the blocked looks lay within 15 ms, and in 78 of them they were one unbroken run.
+- Safepoints alone did not cause it. With a loop that was loaded only once, neither form failed in 2,003 runs beside collections or thread dumps. That points to a wait inside the JVM while new code is compiled, but the wait itself was not identified.
+- At a node's pace, none of 1,277 looks at a spinning thread counted as blocked, beside collections or thread dumps. For 1,080 of them the thread had the idle priority, and shared one core with a busy thread.
+- With `&& !heartbeat.isRunnable()` taken out of `Watchdog.isBlocked`, the new form failed with the same message as in CI.
+
+The new form could still fail if five separate sleeps each began between the wait and the look, since blocked looks add up until the next beat. The most seen in one run was three, beside thread dumps without pause.
