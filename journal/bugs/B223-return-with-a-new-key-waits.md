@@ -19,7 +19,7 @@ Asking for the data too, as [B235](B235-copied-folder-passes-for-its-original.md
 ## Test
 
 `HoldersTest.aMachineThatComesBackWithANewKeyAnswersForItsOldOne` and `operator/return_with_a_new_key_waits.py` are expected to fail.
-`HoldersTest.norDoesACopyOfItsFolder` and `operator/copied_folder_answers_for_a_removed_key.py` show the lost write with that attempt in place. The case is listed under B235, so that CI requires it to pass.
+`operator/copied_folder_answers_for_a_removed_key.py` shows the lost write with that attempt in place, and `HoldersTest.norDoesACopyOfItsFolder` holds that the primary waits. The case is listed under B235, so that CI requires it to pass.
 
 ## Cost
 
