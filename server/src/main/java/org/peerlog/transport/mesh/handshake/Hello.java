@@ -14,7 +14,7 @@ import org.peerlog.value.MalformedException;
  */
 public record Hello(Lane lane, long serial) {
   /** Covers all that nodes say to each other, on every lane. */
-  public static final int WIRE_VERSION = 15;
+  public static final int WIRE_VERSION = 16;
 
   /** The sender knows that its key is out of the directory, and has stopped serving. */
   static final long DISMISSED = -1;
