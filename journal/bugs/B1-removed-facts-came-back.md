@@ -1,6 +1,8 @@
 # B1: removed facts come back when old versions are swept
 
-Status: mended
+- Status: mended
+- Promises: P7, P12, P15
+- Tests: RetentionTest, SweepModelTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B10: a release that refuses a stored rule makes both copies set sound stores aside
 
-Status: mended
+- Status: mended
+- Promises: P1, P100
+- Tests: RefusedRulesTest, HashIndexTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B100: changing a service's key as root cuts the node off
 
-Status: mended
+- Status: mended
+- Promises: P93
+- Tests: JoiningTest, operator/new_key_as_root_cuts_off_the_service.py
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B101: a renewal loses links when the old certificate expires
 
-Status: mended
+- Status: mended
+- Promises: P93
+- Tests: ChangingMembersTest, RenewalsTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B102: nodes that are admitted again while running drop their copies
 
-Status: mended
+- Status: mended
+- Promises: P93
+- Tests: NodeTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B103: `cluster down` misses a starting node
 
-Status: mended
+- Status: mended
+- Promises: P100
+- Tests: NodeProcessTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B104: a peer with no writes and one damaged file needs an operator
 
-Status: mended
+- Status: mended
+- Promises: P39
+- Tests: DamagedDisksTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B105: one kill while a store is first made leaves it "corrupt"
 
-Status: mended
+- Status: mended
+- Promises: P38
+- Tests: DamageTest
 
 ## How it showed
 

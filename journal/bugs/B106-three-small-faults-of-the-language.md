@@ -1,6 +1,8 @@
 # B106: an over-long fact is installed, a legal rule ends with `limit`, and U+2028 breaks a form
 
-Status: mended
+- Status: mended
+- Promises: P50, P67, P68
+- Tests: LimitsTest, BodyOrderTest, FormsTest
 
 ## How it showed
 

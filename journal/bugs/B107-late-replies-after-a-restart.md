@@ -1,6 +1,11 @@
 # B107: a crowd at restarted nodes gets replies seconds after their deadlines
 
-Status: open
+- Status: open
+- Promises: P35
+- Tests: promises/late_replies_after_restart.py, overload/crowd_at_restart.py
+- Kind: overload
+- Symptom: A node that has just started can reply over a second after the deadline, under a crowd, and on one slow or shared core even under a light load.
+- Workaround: Bring load back gradually, and give clients a timeout of their own.
 
 ## How it showed
 

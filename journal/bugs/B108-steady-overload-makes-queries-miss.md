@@ -1,6 +1,11 @@
 # B108: in a steady overload by one token, about 40% of the admitted queries miss
 
-Status: open
+- Status: open
+- Promises: P49
+- Tests: overload/overload_by_one_token.py
+- Kind: overload
+- Symptom: Now and then, in a steady overload, a few per cent of the admitted queries get 429 late, or the work done halves.
+- Workaround: Limit how many queries each client has in flight, and honour `Retry-After`.
 
 ## How it showed
 

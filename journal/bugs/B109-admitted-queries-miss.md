@@ -1,6 +1,11 @@
 # B109: admitted queries miss in a burst, on new JVMs, beside a fault and at a full hub
 
-Status: open
+- Status: open
+- Promises: P49
+- Tests: overload/burst_that_cannot_fit.py, overload/overload_of_new_nodes.py
+- Kind: overload
+- Symptom: In a burst over many origins or of very large queries, on nodes that have just started, and at a full hub, some admitted queries get 429 late instead of at once.
+- Workaround: Limit how many queries each client has in flight, and honour `Retry-After`.
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B11: one `authority admit` took both copies off their disks
 
-Status: mended
+- Status: mended
+- Promises: P1, P47
+- Tests: JoiningTest, MembershipIT, FormerFormatTest
 
 ## How it showed
 Replacing the primary's machine and moving the replica in one step was accepted. Both new copies then served at version 0. Two quick steps did the same.

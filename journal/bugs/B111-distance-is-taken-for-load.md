@@ -1,6 +1,11 @@
 # B111: a longer route, or lost packets, get a light load refused
 
-Status: open
+- Status: open
+- Promises: P52
+- Tests: promises/lost_packets_taken_for_load.py, overload/slower_route_at_light_load.py, LinkDelayTest
+- Kind: overload
+- Symptom: If a link loses packet after packet for seconds on end, that can be taken for load, and a few queries get 429.
+- Workaround: Ask again at the other copy.
 
 ## How it showed
 

@@ -1,6 +1,11 @@
 # B112: one token's flood gets another member refused
 
-Status: open
+- Status: open
+- Promises: P35, P54
+- Tests: overload/flood_of_another_token.py
+- Kind: overload
+- Symptom: Now and then, one token's flood gets another member's queries refused, or answered late.
+- Workaround: Limit how many queries each client has in flight, and honour `Retry-After`.
 
 ## How it showed
 

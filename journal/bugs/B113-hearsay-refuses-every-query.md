@@ -1,6 +1,8 @@
 # B113: three lying nodes get every query refused at an idle node
 
-Status: mended
+- Status: mended
+- Promises: P52
+- Tests: ForecastTest
 
 ## How it showed
 

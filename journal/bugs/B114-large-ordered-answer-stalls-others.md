@@ -1,6 +1,8 @@
 # B114: on one core, a large ordered answer stalls other tokens' small ones
 
-Status: mended
+- Status: mended
+- Promises: P50, P53
+- Tests: SortedRowsTest, transport/one_core_summary_stalls_other_queries.py
 
 ## How it showed
 

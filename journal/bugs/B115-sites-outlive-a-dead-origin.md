@@ -1,6 +1,8 @@
 # B115: a dead origin's sites stay until their deadlines, and pass for load
 
-Status: mended
+- Status: mended
+- Promises: P53, P55
+- Tests: SiteLeaseTest
 
 ## How it showed
 

@@ -1,6 +1,11 @@
 # B116: the `waiting` line comes after 2 s, and the first rows after 1 s
 
-Status: open
+- Status: open
+- Promises: P46, P56
+- Tests: promises/waiting_and_rows_come_late.py
+- Kind: overload
+- Symptom: The first rows and the `waiting` line of a query that waits are held until it is 0.85 s old, and for longer among other queries.
+- Workaround: Do not take a second of silence for a failure.
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B117: refusals come long after their deadlines, and the load simulation could not see it
 
-Status: mended
+- Status: mended
+- Promises: P35
+- Tests: AdmissionTickerTest, LoadTest
 
 ## How it showed
 

@@ -1,6 +1,11 @@
 # B119: at ten times overload, goodput can fall below half of the capacity
 
-Status: open
+- Status: open
+- Promises: P52
+- Tests: LoadTest, promises/goodput_falls_in_an_overload.py
+- Kind: overload
+- Symptom: In a tenfold overload, the work done can fall below half of the capacity.
+- Workaround: Limit how many queries each client has in flight, and honour `Retry-After`.
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B12: two placements of one peer in one `admit` moved both copies
 
-Status: mended
+- Status: mended
+- Promises: P1, P47
+- Tests: JoiningTest
 
 ## How it showed
 Each placement moved one copy, and both were accepted together. The two empty copies then served at version 0.

@@ -1,6 +1,11 @@
 # B120: with 2,000 queries in flight, failover takes over 3 s
 
-Status: open
+- Status: open
+- Promises: P48
+- Tests: promises/failover_is_slow_in_a_crowd.py
+- Kind: overload
+- Symptom: With 2,000 queries in flight on few cores, failover takes over 3 s, as many of those queries do with no fault.
+- Workaround: Allow deadlines of 10 s or more.
 
 ## How it showed
 

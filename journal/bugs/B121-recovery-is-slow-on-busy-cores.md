@@ -1,6 +1,11 @@
 # B121: nodes that start together on busy cores take over 20 s to serve
 
-Status: open
+- Status: open
+- Promises: P48
+- Tests: promises/recovery_is_slow_on_busy_cores.py
+- Kind: overload
+- Symptom: Nodes that start together on few, busy cores can take over 20 s to serve.
+- Workaround: Give each node a core, and restart one at a time.
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B123: any member has a newcomer read at an old version
 
-Status: mended
+- Status: mended
+- Promises: P14, P86
+- Tests: LyingMemberTest, FirstVersionTest
 
 ## How it showed
 

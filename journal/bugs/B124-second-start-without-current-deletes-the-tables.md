@@ -1,6 +1,8 @@
 # B124: the second opening of a store that has lost CURRENT deletes its tables
 
-Status: mended
+- Status: mended
+- Promises: P1, P41
+- Tests: LogDamageTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B125: a replica writes to its primary by naming a false known place
 
-Status: mended
+- Status: mended
+- Promises: P89
+- Tests: HostileReplicaTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B126: a query that ends while a link is down keeps memory at the other node until its deadline
 
-Status: mended
+- Status: mended
+- Promises: P55
+- Tests: FirstVersionTest
 
 ## How it showed
 

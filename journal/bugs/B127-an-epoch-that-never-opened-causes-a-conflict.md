@@ -1,6 +1,8 @@
 # B127: an epoch that never opened can cause a needless conflict
 
-Status: mended
+- Status: mended
+- Promises: P38
+- Tests: SimulationTest
 
 ## How it showed
 

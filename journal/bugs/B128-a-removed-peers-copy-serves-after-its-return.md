@@ -1,6 +1,8 @@
 # B128: a removed peer's former copy answers from the past after the peer has come back
 
-Status: mended
+- Status: mended
+- Promises: P14
+- Tests: CopiesTest, JoiningTest
 
 ## How it showed
 A reviewer of [B14](B14-replaced-machine-serves-on.md) removed a peer, and admitted it again on one of its nodes and a new one. It took writes, while the other former node went on serving the old version.

@@ -1,6 +1,11 @@
 # B129: a large audit that was complete at 534a749 now ends with `limit`
 
-Status: open
+- Status: open
+- Promises: P27
+- Tests: language/large_audit_ends_with_limit.py
+- Kind: operations
+- Symptom: With 512 MiB of heap, `upstream` ends with `limit` above about 250,000 parts, and `quantities` above 40,000.
+- Workaround: Give the nodes more heap, or audit the sub-assemblies one by one.
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B13: a moved copy gives complete answers that lack acknowledged writes
 
-Status: mended
+- Status: mended
+- Promises: P14
+- Tests: HoldersTest, MoveRulesTest, JoiningTest, CopiesTest, SimulationTest, engine/moved_copy_gives_stale_complete_answer.py
 
 ## How it showed
 

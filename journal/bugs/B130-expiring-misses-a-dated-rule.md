@@ -1,6 +1,8 @@
 # B130: `expiring` misses a part that its maker's own rules recall from a coming day
 
-Status: mended
+- Status: mended
+- Promises: P74
+- Tests: FormsTest, FormsModelTest, language/expiring_misses_a_dated_rule.py
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B131: a flood of sites counts as everyone's backlog after its member is known to be heavy
 
-Status: mended
+- Status: mended
+- Promises: P54
+- Tests: RunQueueTest
 
 ## How it showed
 

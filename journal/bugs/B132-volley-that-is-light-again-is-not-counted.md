@@ -1,6 +1,8 @@
 # B132: a volley whose asker is light again is missing from the backlog
 
-Status: mended
+- Status: mended
+- Promises: P52
+- Tests: RunQueueTest
 
 ## How it showed
 

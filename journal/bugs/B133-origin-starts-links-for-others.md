@@ -1,6 +1,8 @@
 # B133: an origin gives another peer's call the answers of any link
 
-Status: mended
+- Status: mended
+- Promises: P78
+- Tests: PathPrivacyTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B134: a partner kills a node with a catch-up's epochs, or with a checkpoint's list of contents
 
-Status: mended
+- Status: mended
+- Promises: P38, P90
+- Tests: LargeEntriesTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B135: news of links piles up outside any quota
 
-Status: mended
+- Status: mended
+- Promises: P90
+- Tests: LinkNewsTest
 
 ## How it showed
 

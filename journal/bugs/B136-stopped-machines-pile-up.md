@@ -1,6 +1,8 @@
 # B136: a former copy's host makes a copy remember any number of stopped machines
 
-Status: mended
+- Status: mended
+- Promises: P90
+- Tests: HoldersTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B137: a log that nobody reads stopped every thread
 
-Status: mended
+- Status: mended
+- Promises: P34, P44
+- Tests: LifecycleTest
 
 ## How it showed
 

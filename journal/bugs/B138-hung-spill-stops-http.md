@@ -1,6 +1,8 @@
 # B138: a spill to a disk that hangs stopped all HTTP
 
-Status: mended
+- Status: mended
+- Promises: P34, P55
+- Tests: AnswerStreamTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B139: one exception ended a timer, or a link's dialling, for good
 
-Status: mended
+- Status: mended
+- Promises: P38
+- Tests: JobsTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B14: a replaced machine went on giving stale audits, and took revoked tokens
 
-Status: mended
+- Status: mended
+- Promises: P14, P81
+- Tests: ChangingMembersTest, MovedCopyTest, PeerClientTest
 
 ## How it showed
 15 s after a certificate and a token had been revoked at the new machine, the old one gave that token a complete audit that passed the part.

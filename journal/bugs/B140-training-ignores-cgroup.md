@@ -1,6 +1,8 @@
 # B140: training could pass a container's limit on memory
 
-Status: mended
+- Status: mended
+- Promises: P38
+- Tests: LauncherIT
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B141: a member puts its words in another's entry of `missing`
 
-Status: mended
+- Status: mended
+- Promises: P86
+- Tests: HostileMemberTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B142: a retry at a peer's other copy reads a later version than the first copy had read
 
-Status: mended
+- Status: mended
+- Promises: P14
+- Tests: CopiesTest, ReadersTest, engine/other_copy_reads_a_later_version.py
 
 This is the part of [B22](B22-retry-reads-a-later-version.md) that its first fix left, and that can be mended. That file has the design, its cost, and what remains.
 

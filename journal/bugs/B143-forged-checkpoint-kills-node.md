@@ -1,6 +1,8 @@
 # B143: a forged checkpoint kills the node that receives it
 
-Status: mended
+- Status: mended
+- Promises: P90
+- Tests: LargeEntriesTest, TransferTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B144: `why` gives 400 for a true row if its query has over 128 hidden variables
 
-Status: mended
+- Status: mended
+- Promises: P30
+- Tests: StandardRulesIT
 
 ## How it showed
 

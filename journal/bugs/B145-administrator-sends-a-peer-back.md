@@ -1,6 +1,8 @@
 # B145: the administrator can send a peer back to the nodes that it has left
 
-Status: mended
+- Status: mended
+- Promises: P88
+- Tests: HostileAdministratorTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B146: a replica's host can hide a revocation from a new primary
 
-Status: mended
+- Status: mended
+- Promises: P81, P89
+- Tests: KeyringsTest, operator/primary_moves_to_a_stranger.py
 
 ## How it showed
 

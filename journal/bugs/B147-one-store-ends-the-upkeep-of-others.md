@@ -1,6 +1,8 @@
 # B147: a forged checkpoint in one store keeps a node's other stores from being swept
 
-Status: mended
+- Status: mended
+- Promises: P90
+- Tests: RetentionTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B148: small rules that are often replaced get queries refused
 
-Status: mended
+- Status: mended
+- Promises: P50, P52
+- Tests: ReplacedRulesTest
 
 ## How it showed
 

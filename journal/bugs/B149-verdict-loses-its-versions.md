@@ -1,6 +1,8 @@
 # B149: a verdict that the origin cuts short loses its versions, and the peers that are down
 
-Status: mended
+- Status: mended
+- Promises: P31
+- Tests: AnswerStreamTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B15: moving the primary lost every token, or brought a revoked one back
 
-Status: mended
+- Status: mended
+- Promises: P47, P81
+- Tests: KeyringsTest, JoiningTest, PeerClientTest, security/former_primary_key_mints_owner_token.py
 
 ## How it showed
 With a new node as the primary and the old primary as the replica, every token got 401. If the new primary had held the peer before, a revoked owner's token wrote again.

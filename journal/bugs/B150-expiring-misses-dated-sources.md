@@ -1,6 +1,8 @@
 # B150: `expiring` misses a dated `source`, a raw part's later lines, and a dated `finding`
 
-Status: mended
+- Status: mended
+- Promises: P74
+- Tests: FormsTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B151: `verify` says nothing of a record that is dated before its facts were written
 
-Status: mended
+- Status: mended
+- Promises: P98
+- Tests: operator/verify_passes_an_early_date.py, operator/verify_passes_a_date_before_a_cut.py
 
 ## How it showed
 

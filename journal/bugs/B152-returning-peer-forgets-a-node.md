@@ -1,6 +1,8 @@
 # B152: a removed peer can come back without a node that a restored owner's folder left out
 
-Status: mended
+- Status: mended
+- Promises: P14
+- Tests: JoiningTest
 
 ## How it showed
 

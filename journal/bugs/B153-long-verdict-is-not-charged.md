@@ -1,6 +1,8 @@
 # B153: a long verdict was held for a slow client in nobody's account
 
-Status: mended
+- Status: mended
+- Promises: P90
+- Tests: AnswerStreamTest
 
 ## How it showed
 

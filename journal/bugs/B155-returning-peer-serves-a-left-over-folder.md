@@ -1,6 +1,8 @@
 # B155: a removed peer came back to an earlier node's facts and tokens
 
-Status: mended
+- Status: mended
+- Promises: P1, P14, P81
+- Tests: CopiesTest, JoiningTest, SimulationTest
 
 ## How it showed
 A tester of the operator's tools found it. A peer left a node, took writes, was removed, and was placed on that node and a new one. It served the left-over folder, and a revoked owner's token wrote again.

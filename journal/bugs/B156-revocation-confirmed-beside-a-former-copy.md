@@ -1,6 +1,8 @@
 # B156: a revocation got 200 while a former copy still served the token
 
-Status: mended
+- Status: mended
+- Promises: P81
+- Tests: RoutesTest, CopiesTest
 
 ## How it showed
 A tester of the operator's tools found it. The replica was cut off from the other nodes, and moved. A revocation got 200, and ten seconds later the former replica gave that token a private relation.

@@ -1,6 +1,8 @@
 # B157: two revocations at once revoked the last owner's token
 
-Status: mended
+- Status: mended
+- Promises: P81
+- Tests: KeyringsTest, RoutesTest
 
 ## How it showed
 A tester of the operator's tools found it. Two owners revoked each other's tokens at the same moment, and both got 200.

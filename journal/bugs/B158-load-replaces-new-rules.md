@@ -1,6 +1,8 @@
 # B158: `load` replaced rules that had just been installed at a new peer
 
-Status: mended
+- Status: mended
+- Promises: P1
+- Tests: NewPeerTest, RoutesTest, RocksStoreTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B159: `import` lost parts of a document, and audits then passed
 
-Status: mended
+- Status: mended
+- Promises: P71, P99
+- Tests: MisreadDocumentTest
 
 ## How it showed
 

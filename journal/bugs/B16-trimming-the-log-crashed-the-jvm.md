@@ -1,6 +1,8 @@
 # B16: trimming the log beside a background write crashes the JVM
 
-Status: mended
+- Status: mended
+- Promises: P38
+- Tests: ConcurrentWritersTest
 
 ## How it showed
 

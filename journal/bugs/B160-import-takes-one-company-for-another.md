@@ -1,6 +1,8 @@
 # B160: `import` took one company for another
 
-Status: mended
+- Status: mended
+- Promises: P71, P99
+- Tests: MisreadDocumentTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B161: a backup counted a write that was only ever on one disk
 
-Status: mended
+- Status: mended
+- Promises: P7, P42, P43
+- Tests: BackupTest
 
 ## How it showed
 

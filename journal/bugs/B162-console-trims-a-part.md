@@ -1,6 +1,8 @@
 # B162: the console audited another part than its link named
 
-Status: mended
+- Status: mended
+- Promises: P71, P102
+- Tests: ConsoleValuesIT
 
 ## How it showed
 

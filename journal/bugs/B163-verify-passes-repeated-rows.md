@@ -1,6 +1,8 @@
 # B163: `verify` passed a record with a repeated row
 
-Status: mended
+- Status: mended
+- Promises: P98
+- Tests: AuditRecordTest
 
 ## How it showed
 

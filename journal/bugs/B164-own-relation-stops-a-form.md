@@ -1,6 +1,8 @@
 # B164: a member's own relation could stop a form
 
-Status: mended
+- Status: mended
+- Promises: P75
+- Tests: StandardRulesIT, LoadAndImportIT
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B165: the process at a node's old address went on serving
 
-Status: mended
+- Status: mended
+- Promises: P14, P47
+- Tests: ChangingMembersTest
 
 ## How it showed
 A tester of the operator's tools found it. A node's folder was copied to a new address, and started there before the old process was stopped. The old one gave complete answers that lacked acknowledged writes.

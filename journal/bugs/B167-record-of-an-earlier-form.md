@@ -1,6 +1,11 @@
 # B167: `verify` calls an honest record of 534a749 different
 
-Status: open
+- Status: open
+- Promises: P20
+- Tests: AuditRecordTest
+- Kind: operations
+- Symptom: `verify` exits with 5 for an honest record of an earlier build, if the form now judges its parts more strictly.
+- Workaround: Read the rows that it marks, and make the record again.
 
 ## How it showed
 A tester of the operator's tools found it. A record of `quantities` was made at 534a749, for a product with a part that has no bill and is not raw. After the upgrade, `verify` exits with 5, as for a forged record.

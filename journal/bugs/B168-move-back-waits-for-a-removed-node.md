@@ -1,6 +1,8 @@
 # B168: a move back to an earlier node stopped writes until the owner signed again
 
-Status: mended
+- Status: mended
+- Promises: P47, P93
+- Tests: HoldersTest
 
 ## How it showed
 A tester of the operator's tools found it, with no fault. A copy moved back to a node that still remembered a machine which had since confirmed its stop, and been removed. Writes waited for that machine. Nothing was lost.

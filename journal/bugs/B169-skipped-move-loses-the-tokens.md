@@ -1,6 +1,8 @@
 # B169: a move of the primary that never reached the nodes made the next one lose every token
 
-Status: mended
+- Status: mended
+- Promises: P47, P81
+- Tests: JoiningTest
 
 ## How it showed
 A tester of the operator's tools found it. A move of the primary was admitted, but its directory was installed nowhere. The next move was accepted with no warning, and its primary refused every token.

@@ -1,6 +1,8 @@
 # B17: `store.retention = 365` meant milliseconds, and erased all past versions
 
-Status: mended
+- Status: mended
+- Promises: P21, P100
+- Tests: NodeFolderTest
 
 ## How it showed
 The node started, and within five seconds an audit record from a minute before was `version_gone` for good. `links.backlog = 64` and

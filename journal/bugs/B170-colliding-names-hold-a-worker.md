@@ -1,6 +1,8 @@
 # B170: one client's colliding names held a worker for most of a minute
 
-Status: mended
+- Status: mended
+- Promises: P54
+- Tests: CollidingNamesTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B171: a peer that left and came back in mid-query was read at two versions
 
-Status: mended
+- Status: mended
+- Promises: P12, P13
+- Tests: BlameTest
 
 ## How it showed
 

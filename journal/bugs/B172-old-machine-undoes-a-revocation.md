@@ -1,6 +1,8 @@
 # B172: a primary whose whole folder goes back during a move of its replica undoes a revocation
 
-Status: mended
+- Status: mended
+- Promises: P81
+- Tests: KeyringsTest, operator/old_machine_undoes_a_revocation.py, operator/old_machine_becomes_the_replica.py, operator/farewell_passed_on_without_tokens.py, operator/new_owners_move_undoes_a_revocation.py, operator/old_data_loses_a_token_in_a_move.py
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B174: a removed peer that returns without a removed node serves nothing
 
-Status: mended
+- Status: mended
+- Promises: P38, P47, P81
+- Tests: ChangingMembersTest, operator/returning_peer_never_serves.py, operator/peer_cannot_begin_on_two_new_nodes.py, operator/replaced_primary_undoes_a_revocation.py
 
 ## How it showed
 A tester of the fix for [B154](B154-move-beside-an-old-disk.md) found this regression. A peer is removed, and one of its nodes with it. It is admitted again on the other node and a new one. The removed node runs, is dismissed and stops serving, but every query and write gets 503. Nothing is lost. This breaks P38 and P47.

@@ -1,6 +1,8 @@
 # B175: an unconfirmed write at a former primary stops a moved peer
 
-Status: mended
+- Status: mended
+- Promises: P38, P47
+- Tests: operator/unconfirmed_write_stops_a_moved_peer.py
 
 ## How it showed
 A tester of the fix for [B154](B154-move-beside-an-old-disk.md) found that one of its costs is partly needless. The primary dies with a write that got 503 and never reached the replica. The replica sees the link end, and restarts on its own disk. The primary is moved, all three nodes run, and nothing serves. Nothing is lost. This breaks P38 and P47.

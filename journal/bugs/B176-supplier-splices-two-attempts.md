@@ -1,6 +1,8 @@
 # B176: a supplier can splice two attempts of a form, and so cut what honest members said
 
-Status: mended
+- Status: mended
+- Promises: P74, P75, P76
+- Tests: SplicedAttemptsTest, security/supplier_splices_two_attempts.py
 
 ## How it showed
 

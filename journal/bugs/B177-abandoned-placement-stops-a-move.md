@@ -1,6 +1,8 @@
 # B177: a placement that was never admitted can stop a later move
 
-Status: mended
+- Status: mended
+- Promises: P38, P47
+- Tests: operator/abandoned_placement_stops_a_move.py
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B178: `import` took a bought part for the importer's own
 
-Status: mended
+- Status: mended
+- Promises: P72, P99
+- Tests: MisreadDocumentTest, operator/import_takes_a_bought_part_for_its_own.py
 
 ## How it showed
 

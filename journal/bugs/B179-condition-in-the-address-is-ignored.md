@@ -1,6 +1,8 @@
 # B179: a write ignored `?if_version=` in its address
 
-Status: mended
+- Status: mended
+- Promises: P8, P94
+- Tests: RoutesTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B18: a clock that is wrong for one sweep erases past versions
 
-Status: mended
+- Status: mended
+- Promises: P21
+- Tests: RetentionTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B180: `verify` did not doubt the date of a record that leaves versions out
 
-Status: mended
+- Status: mended
+- Promises: P98
+- Tests: operator/verify_passes_a_record_without_versions.py
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B182: a restored authority's folder took a removed peer for a new one
 
-Status: mended
+- Status: mended
+- Promises: P81
+- Tests: JoiningTest
 
 ## How it showed
 A reviewer noted that a backup lacks the files in `removed/` for later removals. In a test, the authority then let such a peer come back on an earlier node, with its tokens, though only its last nodes knew what had been revoked. This breaks P81.

@@ -1,6 +1,8 @@
 # B183: a new owner could move the good copy away from one that was down or empty
 
-Status: mended
+- Status: mended
+- Promises: P47
+- Tests: JoiningTest
 
 ## How it showed
 A reviewer noted that a new owner's folder skips `Succession.checkSurvivor`. In a test, the authority took such a placement, though nobody had seen the copy that was to stay. This breaks P47.

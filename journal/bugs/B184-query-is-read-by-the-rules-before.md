@@ -1,6 +1,8 @@
 # B184: a query was read by one version's rules, and answered at the next
 
-Status: mended
+- Status: mended
+- Promises: P12, P20
+- Tests: RulesChangeTest, language/query_is_read_by_the_rules_before.py
 
 ## How it showed
 

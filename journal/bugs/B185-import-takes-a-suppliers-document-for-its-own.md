@@ -1,6 +1,8 @@
 # B185: `import` took a non-member's own document for the importer's
 
-Status: mended
+- Status: mended
+- Promises: P72, P99
+- Tests: MisreadDocumentTest
 
 ## How it showed
 

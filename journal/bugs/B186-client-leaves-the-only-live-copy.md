@@ -1,6 +1,8 @@
 # B186: the client gave up on the only live copy
 
-Status: mended
+- Status: mended
+- Promises: P34, P97
+- Tests: PeerClientTest
 
 ## How it showed
 

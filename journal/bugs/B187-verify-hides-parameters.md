@@ -1,6 +1,8 @@
 # B187: `verify` did not show a query's parameters, and ignored text after a record
 
-Status: mended
+- Status: mended
+- Promises: P98
+- Tests: AuditRecordTest
 
 ## How it showed
 

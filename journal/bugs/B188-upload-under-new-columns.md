@@ -1,6 +1,8 @@
 # B188: a CSV upload could be saved in the wrong columns
 
-Status: mended
+- Status: mended
+- Promises: P9, P94
+- Tests: RoutesTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B189: `"if_version": null` was taken as no condition
 
-Status: mended
+- Status: mended
+- Promises: P8, P94
+- Tests: JsonTest
 
 ## How it showed
 

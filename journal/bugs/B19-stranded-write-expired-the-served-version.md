@@ -1,6 +1,8 @@
 # B19: an unacknowledged write starts the expiry of the version that is still served
 
-Status: mended
+- Status: mended
+- Promises: P21, P34
+- Tests: RetentionTest, RocksStoreTest, ModelTest, WriteTest
 
 ## How it showed
 

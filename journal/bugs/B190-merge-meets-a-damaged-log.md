@@ -1,6 +1,8 @@
 # B190: a damaged table of the log cost the only copy its facts, if a merge met it first
 
-Status: mended
+- Status: mended
+- Promises: P1, P39
+- Tests: CopiesTest, DamageTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B191: rules with colliding steps took minutes to plan
 
-Status: mended
+- Status: mended
+- Promises: P53, P54
+- Tests: CollidingStepsTest
 
 ## How it showed
 

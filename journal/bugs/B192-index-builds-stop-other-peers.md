@@ -1,6 +1,8 @@
 # B192: sixteen index builds stopped the writes of every other peer on a node
 
-Status: mended
+- Status: mended
+- Promises: P54
+- Tests: CopiesTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B193: `load` blamed the file for a busy node, and `why` gave up after a minute
 
-Status: mended
+- Status: mended
+- Promises: P35, P95
+- Tests: LoadCommandTest, PeerClientTest
 
 ## How it showed
 

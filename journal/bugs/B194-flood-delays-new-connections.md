@@ -1,6 +1,11 @@
 # B194: a stranger's flood of connections delays honest clients' new ones
 
-Status: open
+- Status: open
+- Promises: P55
+- Tests: security/flood_delays_new_connections.py
+- Kind: overload
+- Symptom: A stranger who opens connections faster than a node takes them in delays other clients' new connections, by seconds or more.
+- Workaround: Keep connections open, and limit new ones for each address in a firewall.
 
 ## How it showed
 

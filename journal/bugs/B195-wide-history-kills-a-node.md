@@ -1,6 +1,8 @@
 # B195: one wide fact's recent history could fill a node's heap
 
-Status: mended
+- Status: mended
+- Promises: P90
+- Tests: LongHistoryTest, security/wide_history_kills_node.py
 
 ## How it showed
 

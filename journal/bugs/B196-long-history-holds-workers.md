@@ -1,6 +1,8 @@
 # B196: one fact's long history held a worker for seconds
 
-Status: mended
+- Status: mended
+- Promises: P54, P90
+- Tests: LongHistoryTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B197: an earlier term's takeover passed for this one's, and a revoked token worked again
 
-Status: mended
+- Status: mended
+- Promises: P81
+- Tests: KeyringsTest, JoiningTest, operator/returning_peer_undoes_a_revocation.py
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B198: a revocation that had outlived its token was not passed on
 
-Status: mended
+- Status: mended
+- Promises: P81
+- Tests: KeyringsTest, operator/restore_and_move_back_undo_a_revocation.py
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B199: one member's flood held up another peer's revocation
 
-Status: mended
+- Status: mended
+- Promises: P81, P90
+- Tests: KeyringsTest, security/token_flood_blocks_a_revocation.py
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B2: one zeroed page in a write-ahead log leaves a silent hole
 
-Status: mended
+- Status: mended
+- Promises: P1, P12, P39
+- Tests: LogDamageTest, PowerCutTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B20: a power cut could lose a token or a revocation that had got 200
 
-Status: mended
+- Status: mended
+- Promises: P3, P81
+- Tests: TokenFileTest
 
 ## How it showed
 With a file system that keeps only what was synced, `data/tokens/` vanished at both nodes, and a revoked token worked again.

@@ -1,6 +1,8 @@
 # B200: a `--former-is-off` that was never in force counted in a later move
 
-Status: mended
+- Status: mended
+- Promises: P14
+- Tests: MoveRulesTest, JoiningTest, operator/abandoned_former_is_off_lives_on.py
 
 ## How it showed
 

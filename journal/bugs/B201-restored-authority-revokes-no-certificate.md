@@ -1,6 +1,8 @@
 # B201: a restored authority did not revoke a certificate that it issued after its backup
 
-Status: mended
+- Status: mended
+- Promises: P84
+- Tests: HttpsTest, JoiningTest
 
 ## How it showed
 

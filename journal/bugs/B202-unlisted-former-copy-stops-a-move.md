@@ -1,6 +1,8 @@
 # B202: a move never ended if its placement did not list the former copy
 
-Status: mended
+- Status: mended
+- Promises: P47, P93
+- Tests: RefusalTest, CopiesTest, operator/restored_owner_move_never_ends.py
 
 ## How it showed
 

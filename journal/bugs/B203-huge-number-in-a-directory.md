@@ -1,6 +1,8 @@
 # B203: a signed directory with a huge number ended a node
 
-Status: mended
+- Status: mended
+- Promises: P90
+- Tests: SignedDirectoryTest
 
 ## How it showed
 

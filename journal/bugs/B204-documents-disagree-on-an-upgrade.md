@@ -1,6 +1,8 @@
 # B204: the documents disagreed on how to upgrade
 
-Status: mended
+- Status: mended
+- Promises: P45
+- Tests: UpgradeDocumentsTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B205: `import --links` could make a part of another product raw
 
-Status: mended
+- Status: mended
+- Promises: P72, P99
+- Tests: operator/import_into_other_links_makes_a_part_raw.py
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B206: `import` took a component with `scope: excluded` for a part
 
-Status: mended
+- Status: mended
+- Promises: P72, P75, P99
+- Tests: MisreadDocumentTest
 
 ## How it showed
 

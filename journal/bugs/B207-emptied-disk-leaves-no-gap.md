@@ -1,6 +1,8 @@
 # B207: a disclosure log that was lost with its disk showed no gap
 
-Status: mended
+- Status: mended
+- Promises: P92
+- Tests: DisclosureLogTest, security/emptied_disk_leaves_no_gap.py
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B208: after going back to 534a749, versions were swept before their time
 
-Status: mended
+- Status: mended
+- Promises: P21
+- Tests: RetentionTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B209: a partner's index builds kept a node from stopping in order
 
-Status: mended
+- Status: mended
+- Promises: P44, P90
+- Tests: StoppingTest, security/index_churn_holds_replication.py
 
 ## How it showed
 

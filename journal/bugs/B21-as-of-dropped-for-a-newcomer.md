@@ -1,6 +1,8 @@
 # B21: `as_of` is dropped for a peer that the origin has not heard of
 
-Status: mended
+- Status: mended
+- Promises: P20
+- Tests: AsOfTest
 
 ## How it showed
 

@@ -1,6 +1,11 @@
 # B210: one member's flood under 100 tokens gets another member's audits refused
 
-Status: open
+- Status: open
+- Promises: P54
+- Tests: overload/flood_under_many_tokens.py
+- Kind: overload
+- Symptom: One member's flood under many tokens can get some of another member's queries refused at that node.
+- Workaround: Honour `Retry-After`, or ask at the other copy.
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B213: a token was lost if the replica's disk went back while the primary moved
 
-Status: mended
+- Status: mended
+- Promises: P81
+- Tests: KeyringsTest, operator/moved_primary_and_old_data_lose_a_token.py
 
 ## How it showed
 

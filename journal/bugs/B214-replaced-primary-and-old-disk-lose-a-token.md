@@ -1,6 +1,8 @@
 # B214: a token was lost if the replica's disk goes back while the primary's machine is replaced
 
-Status: mended
+- Status: mended
+- Promises: P81
+- Tests: KeyringsTest, operator/replaced_primary_and_old_data_lose_a_token.py
 
 ## How it showed
 

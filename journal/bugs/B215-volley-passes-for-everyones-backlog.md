@@ -1,6 +1,8 @@
 # B215: one token's volley of sites got another member's audit refused
 
-Status: mended
+- Status: mended
+- Promises: P54
+- Tests: RunQueueTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B216: an earlier farewell passes for the present one, and a revoked token works
 
-Status: mended
+- Status: mended
+- Promises: P81
+- Tests: KeyringsTest, operator/earlier_farewell_undoes_a_revocation.py
 
 ## How it showed
 

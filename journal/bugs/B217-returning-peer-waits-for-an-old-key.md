@@ -1,6 +1,8 @@
 # B217: a removed peer that comes back waits for keys that left it long before
 
-Status: mended
+- Status: mended
+- Promises: P38, P47
+- Tests: HoldersTest, MoveRulesTest, operator/returning_peer_waits_for_an_old_key.py, operator/returning_peer_waits_for_an_earlier_node.py, operator/peer_that_returns_twice_waits_again.py
 
 ## How it showed
 

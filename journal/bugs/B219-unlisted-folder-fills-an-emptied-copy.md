@@ -1,6 +1,8 @@
 # B219: a left-over folder that the placement did not show filled an emptied copy
 
-Status: mended
+- Status: mended
+- Promises: P4, P7
+- Tests: JoiningTest, HoldersTest, operator/unlisted_folder_fills_an_emptied_copy.py, operator/new_key_serves_a_left_over_folder.py
 
 ## How it showed
 

@@ -1,6 +1,11 @@
 # B22: a retry reads a later version than the peer had when it first received the query
 
-Status: open
+- Status: open
+- Promises: P14
+- Tests: FirstVersionTest
+- Kind: data
+- Symptom: If the copy that first received a query dies before it has answered, and the peer is then written, the query reads that later version. We know no fix. A retry can do the same if a node is out of memory, or if over 3,000 queries are open at one copy and its origin has more than an equal share of them. The answer is still exact for its `versions`, and has every write from before the asking.
+- Workaround: Rely on the verdict's `versions`, or name the versions with `as_of`.
 
 A query keeps its first version at both copies, and on their disks. What remains is a version that only a dead process knew of.
 

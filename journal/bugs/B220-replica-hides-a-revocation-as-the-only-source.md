@@ -1,6 +1,11 @@
 # B220: a replica's host can hide a revocation when it is the only source
 
-Status: open
+- Status: open
+- Promises: P81, P89
+- Tests: KeyringsTest
+- Kind: security
+- Symptom: A replica's host can hide a revocation from a primary whose whole machine is lost, replaced or turned back, since it is then the only source. We know no fix.
+- Workaround: After that, list the tokens and revoke again, or sign `owner place --drop-tokens`.
 
 ## How it showed
 

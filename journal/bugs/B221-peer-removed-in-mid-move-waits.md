@@ -1,6 +1,11 @@
 # B221: a peer that was removed in the middle of a move waits for its owner when it comes back
 
-Status: open
+- Status: open
+- Promises: P38, P47
+- Tests: operator/peer_removed_in_mid_move_waits.py
+- Kind: operations
+- Symptom: A peer that was removed in the middle of a move serves nothing when it comes back, until its owner signs.
+- Workaround: Let a move end before you remove the peer. Otherwise stop the former node, and sign `owner place --former-is-off`.
 
 ## How it showed
 

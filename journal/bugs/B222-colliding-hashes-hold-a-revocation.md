@@ -1,6 +1,8 @@
 # B222: a member's colliding token hashes held up another peer's revocation
 
-Status: mended
+- Status: mended
+- Promises: P81, P90
+- Tests: TokenLimitTest, security/colliding_hashes_hold_a_revocation.py
 
 ## How it showed
 

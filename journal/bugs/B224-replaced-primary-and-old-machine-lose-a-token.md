@@ -1,6 +1,11 @@
 # B224: a token is lost if the replica's whole machine goes back while the primary's is replaced
 
-Status: open
+- Status: open
+- Promises: P81
+- Tests: operator/replaced_primary_and_old_machine_lose_a_token.py, operator/replaced_primary_and_restored_replica_lose_all_tokens.py
+- Kind: security
+- Symptom: If the primary's machine is replaced while the replica's whole machine goes back in time, the tokens that were made since that time are lost. They can all be lost if the replica's `data/` is restored from a backup, lacks its list of tokens, or is from before the primary's last change of key. Revocations are kept.
+- Workaround: Make those tokens again. To avoid it, move the primary to another node before you remove the old one.
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B226: A VEX with an empty entry deleted its product's bill, and made it raw
 
-Status: mended
+- Status: mended
+- Promises: P72, P99
+- Tests: AmbiguousBillTest, operator/vex_makes_a_product_raw.py
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B227: `import` changed another product, if the imported one used to hold it
 
-Status: mended
+- Status: mended
+- Promises: P72, P99
+- Tests: operator/import_changes_a_dropped_product.py
 
 ## How it showed
 

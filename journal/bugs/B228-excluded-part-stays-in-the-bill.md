@@ -1,6 +1,8 @@
 # B228: What a document says is not in the product was still a part of it
 
-Status: mended
+- Status: mended
+- Promises: P72, P75, P99
+- Tests: MisreadDocumentTest, operator/excluded_part_stays_in_the_bill.py, operator/excluded_part_stays_deeper.py, operator/other_file_brings_the_excluded_part.py, operator/namesake_hides_an_exclusion.py
 
 ## How it showed
 

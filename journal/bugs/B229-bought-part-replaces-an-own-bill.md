@@ -1,6 +1,8 @@
 # B229: What is in a non-member's part replaced the bill of the peer's own product
 
-Status: mended
+- Status: mended
+- Promises: P72, P99
+- Tests: operator/bought_part_replaces_an_own_bill.py, operator/equal_bill_is_adopted.py
 
 ## How it showed
 

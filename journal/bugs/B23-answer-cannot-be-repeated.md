@@ -1,6 +1,8 @@
 # B23: the replica answers at a version that the primary will not repeat
 
-Status: mended
+- Status: mended
+- Promises: P7, P20, P36
+- Tests: WriteTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B230: The console's Compare did not show a record's parameters
 
-Status: mended
+- Status: mended
+- Promises: P98, P102
+- Tests: ConsoleValuesIT
 
 ## How it showed
 

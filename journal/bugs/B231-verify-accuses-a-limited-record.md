@@ -1,6 +1,8 @@
 # B231: `verify` called an honest incomplete record of a query with `limit` false
 
-Status: mended
+- Status: mended
+- Promises: P98
+- Tests: FindingTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B232: every token was lost if the replica had no list while the primary moved
 
-Status: mended
+- Status: mended
+- Promises: P39, P47, P81
+- Tests: KeyringsTest, operator/moved_primary_and_restored_replica_lose_all_tokens.py
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B233: a primary that moved back to a folder which 534a749 had left never served
 
-Status: mended
+- Status: mended
+- Promises: P38, P47
+- Tests: HoldersTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B234: A non-member's bill stayed behind if a member had a part of that number
 
-Status: mended
+- Status: mended
+- Promises: P72, P99
+- Tests: operator/dropped_bill_stays_behind.py
 
 ## How it showed
 

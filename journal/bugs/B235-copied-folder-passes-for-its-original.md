@@ -1,6 +1,8 @@
 # B235: a copy of a node's folder, with a new key and no data, passed for its original
 
-Status: mended
+- Status: mended
+- Promises: P4, P7
+- Tests: HoldersTest, operator/copied_folder_passes_for_its_original.py, operator/copied_folder_answers_for_a_removed_key.py
 
 ## How it showed
 

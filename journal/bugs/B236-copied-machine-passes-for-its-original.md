@@ -1,6 +1,11 @@
 # B236: a copy of a node's folder, with a new key and old data, passes for its original
 
-Status: open
+- Status: open
+- Promises: P4, P7
+- Tests: operator/copied_machine_passes_for_its_original.py
+- Kind: data
+- Symptom: If a node's folder is copied with its data and admitted with a new key, it passes for the original. Beside a partner that has lost its data, the writes since the copying are then lost.
+- Workaround: Give a new machine an empty folder, or stop the original for good before you copy it.
 
 ## How it showed
 

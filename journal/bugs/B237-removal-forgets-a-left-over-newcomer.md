@@ -1,6 +1,8 @@
 # B237: a peer's removal made the authority forget a left-over newcomer
 
-Status: mended
+- Status: mended
+- Promises: P4, P7
+- Tests: JoiningTest, operator/removal_forgets_a_left_over_newcomer.py
 
 ## How it showed
 

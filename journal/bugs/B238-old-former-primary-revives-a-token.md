@@ -1,6 +1,8 @@
 # B238: a former primary whose machine had gone back revived a token
 
-Status: mended
+- Status: mended
+- Promises: P81
+- Tests: KeyringsTest, operator/old_former_primary_revives_a_token.py
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B239: an old list stood in for a damaged one, and revived a token
 
-Status: mended
+- Status: mended
+- Promises: P81
+- Tests: KeyringsTest, operator/old_second_list_revives_a_token.py
 
 ## How it showed
 

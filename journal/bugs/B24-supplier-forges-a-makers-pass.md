@@ -1,6 +1,8 @@
 # B24: a supplier makes an honest maker appear to certify a counterfeit
 
-Status: mended
+- Status: mended
+- Promises: P15, P86
+- Tests: LyingMemberTest, LyingSupplierTest, ForgingSupplierTest, security/supplier_forges_honest_makers_pass.py
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B240: `import` saved a non-member's bill that no line bought
 
-Status: mended
+- Status: mended
+- Promises: P72, P99
+- Tests: operator/bill_that_no_line_buys.py, operator/left_out_part_blocks_an_import.py
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B241: `import` misjudged the stored lines of a supplier that had joined since
 
-Status: mended
+- Status: mended
+- Promises: P72, P99
+- Tests: operator/bill_of_a_supplier_that_joined.py, operator/joined_supplier_borrows_a_bill.py
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B242: Non-members' bills that formed a loop stayed behind
 
-Status: mended
+- Status: mended
+- Promises: P99
+- Tests: operator/loop_of_bills_stays_behind.py
 
 ## How it showed
 

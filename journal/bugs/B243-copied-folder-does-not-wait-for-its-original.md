@@ -1,6 +1,11 @@
 # B243: a copy of a folder, with a new key and no data, does not wait for its original
 
-Status: open
+- Status: open
+- Promises: P4, P7
+- Tests: operator/copied_folder_does_not_wait_for_its_original.py
+- Kind: data
+- Symptom: If a node's folder is copied without its data and admitted with a new key, and its partner has lost both `data/` and `copies/`, nobody waits for the original. A restored backup is then served without the later writes.
+- Workaround: Give a new machine an empty folder.
 
 ## How it showed
 

@@ -1,6 +1,11 @@
 # B244: a left-over newcomer is served if its removed peer comes back on it and a new node
 
-Status: open
+- Status: open
+- Promises: P4, P7
+- Tests: operator/left_over_newcomer_returns_with_a_third_node.py
+- Kind: data
+- Symptom: If a peer is placed back on a left-over folder, is removed before that has caught up, and comes back on it and a new node, the old folder is served without the later writes.
+- Workaround: Let a move end before you remove the peer. Otherwise bring it back on the same two nodes.
 
 ## How it showed
 

@@ -1,6 +1,11 @@
 # B245: a restored authority forgets a removed peer's left-over newcomer
 
-Status: open
+- Status: open
+- Promises: P4
+- Tests: operator/restored_authority_forgets_a_left_over_newcomer.py
+- Kind: data
+- Symptom: If a peer is placed back on a left-over folder and removed before that has caught up, an authority whose folder is restored to before the removal forgets this. If the peer comes back and its other copy loses its data, the old folder is served.
+- Workaround: Let a move end before you remove the peer, and back the authority's folder up after a removal.
 
 ## How it showed
 

@@ -1,6 +1,11 @@
 # B246: two old lists at the replica revive a token that it holds revoked
 
-Status: open
+- Status: open
+- Promises: P81
+- Tests: operator/two_old_lists_revive_a_token.py
+- Kind: security
+- Symptom: If the primary's machine is lost or turned back, and both of the replica's `.signed` lists of tokens go back while its other files do not, a revoked token works at the new primary.
+- Workaround: After that, list the tokens and revoke again.
 
 ## How it showed
 

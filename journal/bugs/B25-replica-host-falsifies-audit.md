@@ -1,6 +1,8 @@
 # B25: the replica's host falsifies an audit that is asked at the primary
 
-Status: mended
+- Status: mended
+- Promises: P15, P86
+- Tests: BusyOriginTest, NodeFolderTest, BusyCopyIT
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B26: a middle supplier's rules hide an honest maker's expired part, and the audit is green
 
-Status: mended
+- Status: mended
+- Promises: P72
+- Tests: FormsTest, FormsModelTest
 
 ## How it showed
 

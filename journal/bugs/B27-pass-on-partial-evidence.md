@@ -1,6 +1,8 @@
 # B27: an incomplete audit shows a recalled part as `certified`
 
-Status: mended
+- Status: mended
+- Promises: P15, P72
+- Tests: FormsTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B28: `why` takes an incomplete answer for a whole one
 
-Status: mended
+- Status: mended
+- Promises: P30
+- Tests: WhyTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B29: with a locale that is not installed, the command line asks about another part
 
-Status: mended
+- Status: mended
+- Promises: P12, P68
+- Tests: LauncherIT
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B3: a flipped bit in the middle of a log silently deletes the later writes
 
-Status: mended
+- Status: mended
+- Promises: P1, P41
+- Tests: LogDamageTest, CrashTest
 
 ## How it showed
 

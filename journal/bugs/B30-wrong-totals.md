@@ -1,6 +1,8 @@
 # B30: `quantities` gives wrong totals with exit code 0
 
-Status: mended
+- Status: mended
+- Promises: P75
+- Tests: FormsTest, FormsModelTest
 
 ## How it showed
 

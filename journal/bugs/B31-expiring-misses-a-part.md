@@ -1,6 +1,8 @@
 # B31: `expiring` passes a part that `upstream` fails a week later
 
-Status: mended
+- Status: mended
+- Promises: P74
+- Tests: FormsTest, FormsModelTest
 
 ## How it showed
 

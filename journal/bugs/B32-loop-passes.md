@@ -1,6 +1,8 @@
 # B32: a bill that only leads round a loop passes
 
-Status: mended
+- Status: mended
+- Promises: P72
+- Tests: FormsTest
 
 ## How it showed
 

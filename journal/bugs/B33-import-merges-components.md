@@ -1,6 +1,8 @@
 # B33: `import` merges different components of one name
 
-Status: mended
+- Status: mended
+- Promises: P75, P99
+- Tests: AmbiguousBillTest
 
 ## How it showed
 

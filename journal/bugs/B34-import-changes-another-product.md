@@ -1,6 +1,8 @@
 # B34: importing one product changes what is in another
 
-Status: mended
+- Status: mended
+- Promises: P99
+- Tests: ExactCommandsIT, AmbiguousBillTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B35: `import` takes a bill that calls itself incomplete
 
-Status: mended
+- Status: mended
+- Promises: P99
+- Tests: AmbiguousBillTest
 
 ## How it showed
 

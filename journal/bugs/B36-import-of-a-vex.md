@@ -1,6 +1,8 @@
 # B36: `import` of a document with no components deletes the product's bill
 
-Status: mended
+- Status: mended
+- Promises: P99
+- Tests: AmbiguousBillTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B37: a product that is listed among its own components is imported into itself
 
-Status: mended
+- Status: mended
+- Promises: P75
+- Tests: AmbiguousBillTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B38: `verify` passes a record of another peer, and one of old versions that is dated now
 
-Status: mended
+- Status: mended
+- Promises: P98
+- Tests: operator/verify_passes_a_forged_date.py
 
 ## How it showed
 

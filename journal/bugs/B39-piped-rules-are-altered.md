@@ -1,6 +1,8 @@
 # B39: piped rules that are not UTF-8 are altered
 
-Status: mended
+- Status: mended
+- Promises: P94
+- Tests: ExactCommandsIT
 
 ## How it showed
 

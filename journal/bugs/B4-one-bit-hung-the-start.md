@@ -1,6 +1,8 @@
 # B4: one flipped bit makes a copy's start loop for ever
 
-Status: mended
+- Status: mended
+- Promises: P39, P44
+- Tests: LogDamageTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B40: the built-in `contains` displaces a relation, and `2027-12` is a subtraction
 
-Status: mended
+- Status: mended
+- Promises: P12, P62
+- Tests: MisreadTextTest
 
 ## How it showed
 

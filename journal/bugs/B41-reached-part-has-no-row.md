@@ -1,6 +1,8 @@
 # B41: an incomplete `upstream` has no row for a reached part
 
-Status: mended
+- Status: mended
+- Promises: P71, P73, P76
+- Tests: FormsTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B42: `Standard` and `Expires` show another certificate than the status speaks of
 
-Status: mended
+- Status: mended
+- Promises: P72
+- Tests: FormsTest, StandardRulesIT
 
 ## How it showed
 

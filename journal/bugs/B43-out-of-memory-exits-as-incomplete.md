@@ -1,6 +1,8 @@
 # B43: out of memory, a command exits with 3
 
-Status: mended
+- Status: mended
+- Promises: P96
+- Tests: ExactCommandsIT
 
 ## How it showed
 

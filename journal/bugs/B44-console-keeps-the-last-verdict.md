@@ -1,6 +1,8 @@
 # B44: the console keeps the last verdict under another link, and hides some characters
 
-Status: mended
+- Status: mended
+- Promises: P102
+- Tests: ConsoleValuesIT
 
 ## How it showed
 

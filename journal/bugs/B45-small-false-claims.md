@@ -1,6 +1,8 @@
 # B45: six small faults of the command line
 
-Status: mended
+- Status: mended
+- Promises: P20, P96, P99
+- Tests: ExactCommandsIT
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B46: one query through a hub, or a supplier's rules, killed both nodes of a peer
 
-Status: mended
+- Status: mended
+- Promises: P53, P54
+- Tests: CallGraphTest
 
 ## How it showed
 10,000 assemblies shared a kit of 10,000 parts, and a query of 20,000 rows ended its origin with `OutOfMemoryError`. A hostile query of 2 kB did the

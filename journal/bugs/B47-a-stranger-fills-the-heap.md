@@ -1,6 +1,8 @@
 # B47: a stranger with no token killed any node in seconds
 
-Status: mended
+- Status: mended
+- Promises: P55, P90
+- Tests: StrangersTest, security/stranger_kills_node.py
 
 ## How it showed
 A node ended with `OutOfMemoryError` after unfinished requests with thousands of tiny headers, after tiny pipelined requests behind a slow one, and after

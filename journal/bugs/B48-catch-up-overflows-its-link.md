@@ -1,6 +1,8 @@
 # B48: a catch-up overflows its link and starts over for ever
 
-Status: mended
+- Status: mended
+- Promises: P38
+- Tests: ReconciliationTest, CatchUpBudgetTest
 
 ## How it showed
 

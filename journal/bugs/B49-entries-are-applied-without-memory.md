@@ -1,6 +1,8 @@
 # B49: a rebuild, or one large write, kills a node at every start
 
-Status: mended
+- Status: mended
+- Promises: P38, P54
+- Tests: LargeEntriesTest, ModelTest, PartnersFramesTest, storage/crash_loop_of_smaller_replica.py
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B5: a copy forgets a version that it knew, and serves without it
 
-Status: mended
+- Status: mended
+- Promises: P14, P41
+- Tests: DamagedDisksTest, CopiesTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B50: a member, even a removed one, kills any node with false directories
 
-Status: mended
+- Status: mended
+- Promises: P84, P90
+- Tests: GossipTest, security/false_directories_kill_node.py
 
 ## How it showed
 

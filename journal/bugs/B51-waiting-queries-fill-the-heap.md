@@ -1,6 +1,8 @@
 # B51: queries that wait for a dead member fill the heap
 
-Status: mended
+- Status: mended
+- Promises: P49, P54
+- Tests: EngineBoundsTest, engine/waiting_queries_fill_the_heap.py
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B52: a replica's host kills the primary's node with one frame
 
-Status: mended
+- Status: mended
+- Promises: P90
+- Tests: GreedyPartnerTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B53: seven lists of tokens kill the partner's node
 
-Status: mended
+- Status: mended
+- Promises: P90
+- Tests: TokenLimitTest, security/token_lists_kill_replicas_host.py
 
 ## How it showed
 

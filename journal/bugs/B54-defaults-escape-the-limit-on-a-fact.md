@@ -1,6 +1,8 @@
 # B54: defaults escape the limit on a fact
 
-Status: mended
+- Status: mended
+- Promises: P54, P66, P67
+- Tests: ColumnDefaultsTest
 
 ## How it showed
 

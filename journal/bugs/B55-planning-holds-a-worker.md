@@ -1,6 +1,8 @@
 # B55: planning one legal rule holds a worker for 95 s
 
-Status: mended
+- Status: mended
+- Promises: P50, P54
+- Tests: PlanningCostTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B56: nine frames make a node refuse every query
 
-Status: mended
+- Status: mended
+- Promises: P90
+- Tests: EngineBoundsTest, SiteLeaseTest, security/renewed_sites_lock_out_every_query.py
 
 ## How it showed
 

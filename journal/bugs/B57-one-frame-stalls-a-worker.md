@@ -1,6 +1,8 @@
 # B57: one frame holds a worker for up to 23 s
 
-Status: mended
+- Status: mended
+- Promises: P90
+- Tests: EngineBoundsTest
 
 ## How it showed
 

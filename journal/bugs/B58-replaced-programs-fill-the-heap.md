@@ -1,6 +1,8 @@
 # B58: replaced programs that queries still hold fill the heap
 
-Status: mended
+- Status: mended
+- Promises: P54
+- Tests: ReplacedRulesTest, EvaluatorTest, security/pinned_programs_fill_heap.py
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B59: a node whose disk reads hang is never failed over
 
-Status: mended
+- Status: mended
+- Promises: P34, P44
+- Tests: WatchdogTest, LifecycleTest, JobsTest, CopiesTest, AnswerStreamTest, RoutesTest, storage/hanging_disk_is_not_failed_over.py
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B6: a backup of a damaged copy replaces the last good one
 
-Status: mended
+- Status: mended
+- Promises: P42, P43
+- Tests: BackupTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B60: one thread that fails to start leaves a node that does nothing
 
-Status: mended
+- Status: mended
+- Promises: P34, P38, P44
+- Tests: LifecycleTest, transport/failed_thread_start_leaves_zombie.py
 
 ## How it showed
 

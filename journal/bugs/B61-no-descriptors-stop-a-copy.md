@@ -1,6 +1,8 @@
 # B61: a copy that once lacks a file descriptor stops for good
 
-Status: mended
+- Status: mended
+- Promises: P38, P55
+- Tests: CopiesTest, NoDescriptorsTest, transport/descriptors_return_copy_stays_stopped.py
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B62: a damaged JVM cache crashes every start
 
-Status: mended
+- Status: mended
+- Promises: P38
+- Tests: LauncherIT
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B63: a query hangs if a node that it had only checked restarts
 
-Status: mended
+- Status: mended
+- Promises: P22, P34
+- Tests: CheckedNodeTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B64: a query whose copy was moved away spun until its deadline, and blamed a healthy peer
 
-Status: mended
+- Status: mended
+- Promises: P33, P36
+- Tests: MovedCopyTest
 
 ## How it showed
 The other copy could answer after 5 s, but the query ended after 46 s with another peer "unreachable".

@@ -1,6 +1,8 @@
 # B65: `backup` waits for ever on a silent node, and a form takes a minute to fail over
 
-Status: mended
+- Status: mended
+- Promises: P97
+- Tests: PeerClientTest
 
 ## How it showed
 

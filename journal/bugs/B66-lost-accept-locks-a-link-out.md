@@ -1,6 +1,8 @@
 # B66: a lost ACCEPT locks a link out
 
-Status: mended
+- Status: mended
+- Promises: P34, P38
+- Tests: RefusalTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B67: an unreadable sector stops a copy, which is never rebuilt
 
-Status: mended
+- Status: mended
+- Promises: P39
+- Tests: DamageTest, CopiesTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B68: any member reads private facts behind a negation
 
-Status: mended
+- Status: mended
+- Promises: P78
+- Tests: GuardTest, security/early_release_opens_local_guard.py, security/early_release_opens_remote_guard.py
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B69: an unlisted member reads `.export … to` through an honest go-between
 
-Status: mended
+- Status: mended
+- Promises: P79
+- Tests: ProvenOriginTest, security/forged_origin_reads_export_to.py
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B7: a backup of an emptied peer replaces the only good file
 
-Status: mended
+- Status: mended
+- Promises: P43
+- Tests: BackupTest, BackupIT
 
 ## How it showed
 

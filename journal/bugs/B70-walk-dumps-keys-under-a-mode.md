@@ -1,6 +1,8 @@
 # B70: one frame makes a peer send out most of its private keys
 
-Status: mended
+- Status: mended
+- Promises: P65, P78
+- Tests: PathPrivacyTest, security/walk_dumps_keys_under_mode.py
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B71: a link's id gets round a mode for ever
 
-Status: mended
+- Status: mended
+- Promises: P65
+- Tests: PathPrivacyTest, security/link_id_gets_round_mode.py
 
 ## How it showed
 

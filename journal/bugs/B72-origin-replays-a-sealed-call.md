@@ -1,6 +1,8 @@
 # B72: an origin replays a sealed call
 
-Status: mended
+- Status: mended
+- Promises: P65, P87
+- Tests: HostileMemberTest, SealKeysTest, security/origin_replays_sealed_call.py
 
 ## How it showed
 

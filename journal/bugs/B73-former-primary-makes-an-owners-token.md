@@ -1,6 +1,8 @@
 # B73: a former primary's host could make an owner's token at any later restart
 
-Status: mended
+- Status: mended
+- Promises: P89
+- Tests: KeyringsTest, JoiningTest
 
 ## How it showed
 Long after the primary had moved, the replica gave it a list that the former primary's key had signed, just after a restart. The token in it replaced the rules.

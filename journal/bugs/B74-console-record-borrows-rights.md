@@ -1,6 +1,8 @@
 # B74: in the console, somebody else's audit record runs with the owner's rights
 
-Status: mended
+- Status: mended
+- Promises: P78, P98
+- Tests: ConsoleValuesIT
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B75: a site that is kept open keeps old rights for 24 days
 
-Status: mended
+- Status: mended
+- Promises: P78, P85
+- Tests: SiteLeaseTest, security/withdrawn_export_still_answers.py, security/former_replica_host_keeps_asking.py
 
 ## How it showed
 

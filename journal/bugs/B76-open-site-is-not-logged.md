@@ -1,6 +1,8 @@
 # B76: what an open site reads never reaches the disclosure log
 
-Status: mended
+- Status: mended
+- Promises: P92
+- Tests: SiteLeaseTest, security/reads_missing_from_disclosure_log.py
 
 ## How it showed
 

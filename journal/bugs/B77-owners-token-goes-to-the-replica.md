@@ -1,6 +1,11 @@
 # B77: the command line gives the whole owner's token to a replica that is listed first
 
-Status: open
+- Status: open
+- Promises: P89
+- Tests: LoneAddressTest
+- Kind: security
+- Symptom: A replica's host that lies gets the whole of a token that an earlier build made, if a change is sent with its address and without the primary's. We know no fix that keeps such tokens working.
+- Workaround: Make a new owner's token and revoke the old one. Until then give both addresses, or only the primary's.
 
 ## How it showed
 

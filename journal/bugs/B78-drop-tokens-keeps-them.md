@@ -1,6 +1,8 @@
 # B78: `--drop-tokens` dropped nothing if the former replica was promoted
 
-Status: mended
+- Status: mended
+- Promises: P81
+- Tests: KeyringsTest, JoiningTest
 
 ## How it showed
 A thief's owner's token still replaced the rules after the move.

@@ -1,6 +1,8 @@
 # B79: a removed member kept a node in the consortium
 
-Status: mended
+- Status: mended
+- Promises: P84
+- Tests: JoiningTest
 
 ## How it showed
 A node that the peer had moved from stayed listed after `remove --peer`, linked to the others, and got each new directory.

@@ -1,6 +1,8 @@
 # B8: two emptied disks serve as a new peer
 
-Status: mended
+- Status: mended
+- Promises: P15, P41
+- Tests: DamagedDisksTest, CopiesTest, RulesCommandTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B80: after the authority's folder was restored, a removal succeeded and did nothing
 
-Status: mended
+- Status: mended
+- Promises: P84, P93
+- Tests: JoiningTest
 
 ## How it showed
 The removal got a serial that was in use. `member install` exited with 0, and the node put its own directory back.

@@ -1,6 +1,8 @@
 # B81: a node's name passes for another node's host name
 
-Status: mended
+- Status: mended
+- Promises: P83
+- Tests: HttpsTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B82: a query outlasts its JWT
 
-Status: mended
+- Status: mended
+- Promises: P81, P82
+- Tests: FairSharesTest
 
 ## How it showed
 

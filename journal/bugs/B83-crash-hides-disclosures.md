@@ -1,6 +1,8 @@
 # B83: a crash loses entries of the disclosure log, and leaves no gap
 
-Status: mended
+- Status: mended
+- Promises: P92
+- Tests: DisclosureLogTest, storage/crash_hides_disclosures.py
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B84: a needed peer that is down is not named
 
-Status: mended
+- Status: mended
+- Promises: P31, P33
+- Tests: BlameTest
 
 ## How it showed
 

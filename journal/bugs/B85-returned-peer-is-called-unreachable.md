@@ -1,6 +1,11 @@
 # B85: waiting queries call a peer `unreachable` seconds after it is back
 
-Status: open
+- Status: open
+- Promises: P32, P33
+- Tests: overload/peer_comes_back.py
+- Kind: operations
+- Symptom: Queries that wait for a peer count against no limit. If more gather than it can serve when it comes back, they end with `deadline`, and not with 429.
+- Workaround: Ask again.
 
 ## How it showed
 

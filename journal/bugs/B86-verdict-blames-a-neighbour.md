@@ -1,6 +1,8 @@
 # B86: `deadline` and `limit` blame an honest peer that shares the node
 
-Status: mended
+- Status: mended
+- Promises: P33
+- Tests: BlameTest
 
 ## How it showed
 

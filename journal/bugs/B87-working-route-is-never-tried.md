@@ -1,6 +1,8 @@
 # B87: with three of four links cut, the route that works is never tried
 
-Status: mended
+- Status: mended
+- Promises: P34
+- Tests: BlameTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B88: a newcomer stops the writes of the members whose node it shares
 
-Status: mended
+- Status: mended
+- Promises: P93, P100
+- Tests: JoiningTest, NodeTest, operator/place_before_install_cuts_off_the_host.py
 
 ## How it showed
 A running node's request and a newcomer's placement went to one `admit`. Everyone refused that node until it had installed its new certificate, and `cluster status` exited with 0.

@@ -1,6 +1,8 @@
 # B89: a member that rejoined with a new owner's key took other members out of service
 
-Status: mended
+- Status: mended
+- Promises: P93
+- Tests: JoiningTest
 
 ## How it showed
 Its former nodes refused the whole directory, and their other peers could make no new link.

@@ -1,6 +1,8 @@
 # B9: a copy with a damaged manifest has every fact, but can't rebuild its partner
 
-Status: mended
+- Status: mended
+- Promises: P1, P39
+- Tests: LogDamageTest, DamageTest, BadDiskIT, storage/damaged_log_table_of_the_only_copy.py
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B90: small queries end with `limit` on idle nodes
 
-Status: mended
+- Status: mended
+- Promises: P27, P50
+- Tests: SmallQueryTest
 
 ## How it showed
 

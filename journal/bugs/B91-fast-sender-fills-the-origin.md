@@ -1,6 +1,8 @@
 # B91: a million ordered rows end with `limit` if another node sends them
 
-Status: mended
+- Status: mended
+- Promises: P27, P50
+- Tests: SmallQueryTest, transport/fast_sender_fills_origin.py
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B92: a peer on a stale path fails queries that never reach it
 
-Status: mended
+- Status: mended
+- Promises: P22
+- Tests: PathPrivacyTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B93: an `=` that is written before a remote call is run after it
 
-Status: mended
+- Status: mended
+- Promises: P29, P65
+- Tests: BodyOrderTest, PlannerTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B94: a comparison does not always guard later arithmetic
 
-Status: mended
+- Status: mended
+- Promises: P58
+- Tests: BodyOrderTest
 
 ## How it showed
 

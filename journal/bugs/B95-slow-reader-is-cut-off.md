@@ -1,6 +1,8 @@
 # B95: a client that reads steadily but slowly is cut off
 
-Status: mended
+- Status: mended
+- Promises: P56
+- Tests: AnswerStreamTest, transport/steady_slow_reader_is_cut_off.py
 
 ## How it showed
 

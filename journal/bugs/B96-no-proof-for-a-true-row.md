@@ -1,6 +1,8 @@
 # B96: `why` gives 400 for a row of a complete answer
 
-Status: mended
+- Status: mended
+- Promises: P30
+- Tests: StandardRulesIT
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B97: `missing` is cut short, and does not say so
 
-Status: mended
+- Status: mended
+- Promises: P31
+- Tests: BlameTest, LargeValuesTest
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # B98: a peer that is removed or restored in mid-query is misreported
 
-Status: mended
+- Status: mended
+- Promises: P13, P33
+- Tests: BlameTest, WriteTest
 
 ## How it showed
 

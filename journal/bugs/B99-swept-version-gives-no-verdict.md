@@ -1,6 +1,8 @@
 # B99: a query whose own peer's version is swept under it gets no verdict
 
-Status: mended
+- Status: mended
+- Promises: P21, P36
+- Tests: SweptVersionTest
 
 ## How it showed
 

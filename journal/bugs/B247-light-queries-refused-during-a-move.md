@@ -1,0 +1,16 @@
+# B247: light queries are refused during a move
+
+- Status: open
+- Promises: P52
+- Tests: promise-check/move
+- Kind: overload
+- Symptom: While a copy is being moved off a node, that node can refuse light queries with 429.
+- Workaround: Ask at the other copy.
+
+## How it showed
+
+In two of four runs of the promise check's `move`. With seed 8701, two nodes refused 126 queries, each while a copy was being moved off it. These were the run's first two moves, and the six later ones had no refusal.
+
+## Cause
+
+Not known.
