@@ -1,4 +1,4 @@
-# B247: light queries are refused during a move
+# B248: light queries are refused during a move
 
 - Status: open
 - Promises: P52
