@@ -17,7 +17,7 @@ def case(running):
         w.install("n3", True); w.install("n4", True); w.start("n3", "n4")
         if not (token := eventually(lambda: w.cli("owner", "token", w.c / "owners/y", must=False).stdout.strip(), 60)): raise RuntimeError("no token")
         w.peers["y"]["owner_token"] = token
-        began = eventually(lambda: w.http("n3", "y", "PUT", "/rules", RULES.encode(), kind="text/plain")[0] == 200, 60)
+        began = eventually(lambda: w.http("n3", "y", "PUT", "/rules?afresh=true", RULES.encode(), kind="text/plain")[0] == 200, 60)
         print(f"running={running}: rules installed: {began}; n2 dismissed: {(w.dir('n2') / 'dismissed.txt').exists()}; {w.status('n3', 'y').get('reason')}")
         if not began: return "all nodes run, and the peer can't begin afresh"
 conclude(case)

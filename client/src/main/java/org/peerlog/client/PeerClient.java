@@ -175,6 +175,16 @@ public final class PeerClient {
     return version(copies.write(new Call("PUT", path, TEXT, text, BULK_TIMEOUT)));
   }
 
+  /**
+   * Installs a program even at a peer that has lost both its disks, which then goes on with no
+   * facts. Any other install is refused there with 409.
+   */
+  @CanIgnoreReturnValue
+  public long beginAfresh(String program) throws IOException {
+    var text = BodyPublishers.ofString(program);
+    return version(copies.write(new Call("PUT", "/rules?afresh=true", TEXT, text, BULK_TIMEOUT)));
+  }
+
   /** Returns the new version, once the changes are durable on both copies. */
   @CanIgnoreReturnValue
   public long write(Changes changes) throws IOException {

@@ -4,6 +4,7 @@ import java.util.List;
 import org.peerlog.replication.Reconciliation.Phase;
 import org.peerlog.replication.ReplicationMessage.Confirm;
 import org.peerlog.replication.ReplicationMessage.Welcome;
+import org.peerlog.store.ConflictException;
 import org.peerlog.store.Entry;
 import org.peerlog.store.Store;
 import org.peerlog.store.Write;
@@ -156,17 +157,21 @@ final class Primary extends Replicator {
   }
 
   /**
-   * Writes wait out the last steps of a meeting. An emptied peer takes only rules: giving it those,
-   * with no condition, is how its owner begins afresh.
+   * Writes wait out the last steps of a meeting. An emptied peer takes only rules that say to
+   * begin afresh, since it would then give complete answers with none of its facts.
    */
   @Override
   boolean accept(Write write, Receipt receipt) {
     if (hasStopped() || holders.hasFormers()) {
       return false;
     }
-    if (isEmptied && write instanceof Write.Rules && write.ifVersion().isEmpty()) {
-      pipeline.add(write, receipt);
-      restored();
+    if (isEmptied && write instanceof Write.Rules rules) {
+      if (rules.afresh()) {
+        pipeline.add(write, receipt);
+        restored();
+      } else {
+        later(() -> receipt.failed(new ConflictException(BOTH_EMPTY, 0)));
+      }
       return true;
     }
     if (reconciliation == null

@@ -29,10 +29,28 @@ public sealed interface Write {
   /** The only version on top of which it may apply, if there is such a condition. */
   OptionalLong ifVersion();
 
-  /** Replaces the whole program. */
-  record Rules(String source, OptionalLong ifVersion) implements Write {
+  /**
+   * Replaces the whole program.
+   *
+   * @param afresh whether a peer that has lost both its disks is to go on with no facts
+   */
+  record Rules(String source, OptionalLong ifVersion, boolean afresh) implements Write {
+    public Rules {
+      if (afresh && ifVersion.isPresent()) {
+        throw new IllegalArgumentException("a peer that begins afresh has no version to match");
+      }
+    }
+
+    public Rules(String source, OptionalLong ifVersion) {
+      this(source, ifVersion, false);
+    }
+
     public Rules(String source) {
       this(source, OptionalLong.empty());
+    }
+
+    public static Rules afresh(String source) {
+      return new Rules(source, OptionalLong.empty(), true);
     }
   }
 

@@ -501,14 +501,15 @@ class CopiesTest {
     rack.start(3, folder.resolve("n3"));
     Copy primary = rack.copy(2, back);
     await(() -> primary.status().state() == CopyState.CONFLICT);
-    assertThatThrownBy(() -> primary.write(RULES).join()).hasMessageContaining("--former-is-off");
+    Write afresh = Write.Rules.afresh(".decl n(value: int).");
+    assertThatThrownBy(() -> primary.write(afresh).join()).hasMessageContaining("--former-is-off");
 
     rack.reconnect(0);
     // Each hears for itself, and one that has not would name the former copy again when they meet.
     for (int node : List.of(2, 3)) {
       await(() -> !rack.copy(node, back).status().reason().contains("--former-is-off"));
     }
-    assertThat(primary.write(RULES).join()).isOne();
+    assertThat(primary.write(afresh).join()).isOne();
   }
 
   @Test

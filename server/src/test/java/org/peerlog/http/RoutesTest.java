@@ -204,6 +204,14 @@ class RoutesTest {
   }
 
   @Test
+  void rulesBeginAPeerAfreshOnlyIfTheAddressSaysSo() throws Exception {
+    assertThat(api.asOwner("PUT /rules", "").status()).isEqualTo(200);
+    assertThat(api.asOwner("PUT /rules?afresh=true", "").status()).isEqualTo(200);
+    assertThat(api.asOwner("PUT /rules?afresh=true&if_version=7", "").status()).isEqualTo(400);
+    assertThat(api.copy.writes).containsExactly(new Write.Rules(""), Write.Rules.afresh(""));
+  }
+
+  @Test
   void theConditionOnRulesIsNeverLost() throws Exception {
     assertThat(api.asOwner("PUT /rules?if_version=7", "").status()).isEqualTo(200);
     assertThat(api.copy.writes.getLast().ifVersion()).hasValue(7);

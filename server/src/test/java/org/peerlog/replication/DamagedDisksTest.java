@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.replication.SimulatedStore.Image;
+import org.peerlog.store.ConflictException;
 import org.peerlog.store.Write;
 
 /** One damaged disk is made good. Where two have lost the same writes, neither copy serves. */
@@ -116,13 +117,17 @@ class DamagedDisksTest {
   }
 
   @Test
-  void twoEmptiedDisksServeOnlyOnceTheOwnerGivesThemRules() {
+  void twoEmptiedDisksServeOnlyOnceTheOwnerSaysToBeginAfresh() {
     pair.restartBoth(Image.EMPTY, Image.EMPTY);
     assertNeitherServes();
     assertThat(pair.send("a fact")).isCompletedExceptionally();
     assertNeitherServes();
 
-    var outcome = pair.send(new Write.Rules("afresh"));
+    var routine = pair.send(new Write.Rules("as every night"));
+    assertNeitherServes();
+    assertThat(routine.exceptionNow()).isInstanceOf(ConflictException.class);
+
+    var outcome = pair.send(Write.Rules.afresh("afresh"));
     pair.settle();
     assertThat(outcome).isCompletedWithValue(1L);
     assertThat(latest(pair.replica)).containsExactly("afresh");

@@ -130,7 +130,7 @@ final class ForgettingSimulation {
     Image kept = nodes.get(keepsPrimary ? 0 : 1).disk().asBackup();
     pair.restartBoth(keepsPrimary ? kept : Image.EMPTY, keepsPrimary ? Image.EMPTY : kept);
     pair.settle();
-    var outcome = pair.send(new Write.Rules("rules " + ++writes));
+    var outcome = pair.send(Write.Rules.afresh("rules " + ++writes));
     pair.settle();
     acknowledged = outcome.resultNow();
   }

@@ -90,7 +90,7 @@ final class Pair {
   void beginAfresh(String rules) {
     restartBoth(Image.EMPTY, Image.EMPTY);
     settle();
-    var outcome = send(new Write.Rules(rules));
+    var outcome = send(Write.Rules.afresh(rules));
     settle();
     var _ = outcome.resultNow();
   }

@@ -84,29 +84,8 @@ public final class RulesCommand {
       throws IOException {
     Source program = Source.read(file);
     PeerClient peer = target.connect();
-    // New rules are what starts an emptied peer afresh, which no routine job should do.
-    if (!afresh) {
-      requireServing(peer);
-    }
-    long version = program.send(peer::installRules);
+    long version = program.send(afresh ? peer::beginAfresh : peer::installRules);
     Screen.say(
         "Installed %s at %s, now at version %d.".formatted(program.name(), peer.peer(), version));
-  }
-
-  private static void requireServing(PeerClient peer) throws IOException {
-    PeerClient.Status status = peer.status();
-    if (status.state().equals("conflict")) {
-      throw new Failure(
-          Exit.FAILED,
-          peer.peer()
-              + " is in conflict, and may have lost writes; see the runbook. If both its"
-              + " copies are empty, --afresh gives up its facts for good");
-    }
-    if (!status.isServing()) {
-      throw new Failure(
-          Exit.FAILED,
-          "this copy of %s is %s; try again once it is serving"
-              .formatted(peer.peer(), status.state()));
-    }
   }
 }

@@ -28,14 +28,16 @@ public final class WriteRoutes {
   }
 
   public Future<?> putRules(Call call) {
-    OptionalLong ifVersion = condition(call.exchange().request().query());
+    String query = call.exchange().request().query();
+    boolean afresh = "afresh=true".equals(query);
+    OptionalLong ifVersion = afresh ? OptionalLong.empty() : condition(query);
     return bodies.read(
         call.exchange(),
         Utf8::decode,
         rules ->
             call.exchange()
                 .compute(() -> RulesRoutes.parse(rules))
-                .compose(_ -> save(call, new Write.Rules(rules, ifVersion))));
+                .compose(_ -> save(call, new Write.Rules(rules, ifVersion, afresh))));
   }
 
   /** A misspelt condition must not turn into a write with none. */
@@ -44,7 +46,7 @@ public final class WriteRoutes {
       return OptionalLong.empty();
     }
     if (!query.matches("if_version=[0-9]{1,18}")) {
-      throw Refusal.invalid("the only parameter here is a version, as in ?if_version=7");
+      throw Refusal.invalid("give either a version, as in ?if_version=7, or ?afresh=true");
     }
     return OptionalLong.of(Long.parseLong(query.substring(query.indexOf('=') + 1)));
   }

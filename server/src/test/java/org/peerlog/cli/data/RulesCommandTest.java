@@ -11,31 +11,26 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 
 class RulesCommandTest {
-  /** A copy that is still meeting its partner may have found both empty when the rules arrive. */
-  @ParameterizedTest(name = "{0}, afresh: {1}")
-  @CsvSource({
-    "serving, false, true",
-    "conflict, false, false",
-    "waiting_for_partner, false, false",
-    "catching_up, false, false",
-    "conflict, true, true"
-  })
-  void noRoutineInstallBeginsAnEmptiedPeerAfresh(
-      String state, boolean afresh, boolean isSent, @TempDir Path folder) throws IOException {
-    var wasSent = new AtomicBoolean();
+  @ParameterizedTest(name = "afresh: {0}")
+  @CsvSource({"false, /v1/peers/acme/rules", "true, /v1/peers/acme/rules?afresh=true"})
+  void anInstallAsksToBeginAfreshOnlyWithTheFlag(
+      boolean afresh, String address, @TempDir Path folder) throws IOException {
+    var sent = new CopyOnWriteArrayList<String>();
     var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     node.createContext(
         "/",
         exchange -> {
-          wasSent.compareAndSet(false, exchange.getRequestMethod().equals("PUT"));
-          byte[] reply = "{\"state\": \"%s\", \"version\": 0}".formatted(state).getBytes(UTF_8);
+          if (exchange.getRequestMethod().equals("PUT")) {
+sent.add(exchange.getRequestURI().toString());
+}
+byte[] reply = "{\"version\": 1}".getBytes(UTF_8);
           exchange.sendResponseHeaders(200, reply.length);
           try (var body = exchange.getResponseBody()) {
             body.write(reply);
@@ -54,8 +49,8 @@ class RulesCommandTest {
           new CommandLine(new RulesCommand())
               .setExecutionExceptionHandler((_, _, _) -> 1)
               .execute(words.toArray(String[]::new));
-      assertThat(wasSent.get()).isEqualTo(isSent);
-      assertThat(exit).isEqualTo(isSent ? 0 : 1);
+      assertThat(sent).containsExactly(address);
+assertThat(exit).isZero();
     } finally {
       node.stop(0);
     }
