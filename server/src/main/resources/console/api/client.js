@@ -56,7 +56,7 @@ export class Client {
     const request = {
       method,
       signal,
-      redirect: "manual",
+      redirect: "error",
       cache: "no-store",
       headers: { Authorization: `Bearer ${this.#token}` },
     };
@@ -75,9 +75,9 @@ export class Client {
         { cause },
       );
     });
-    if (response.type === "opaqueredirect") {
+    if (response.status === 421) {
       throw new Refusal(response, {
-        code: "redirect",
+        code: "misdirected",
         message:
           "This node holds the replica. Make changes in the primary's console, which Data links to.",
       });

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends calls to the nodes that hold one peer, and chooses among them. */
 final class Copies {
+  /** How a replica refuses a write. */
+  private static final int MISDIRECTED = 421;
+
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(1500);
   private static final Duration LONGEST_SILENCE = Duration.ofSeconds(30);
 
@@ -173,8 +176,9 @@ final class Copies {
         node == null
             ? watch(nodes.getFirst().resolve(prefix + call.path()), call, readOnlyToken)
             : watch(node.resolve(prefix + call.path()), call, token);
-    if (response.statusCode() == 307) {
-      URI named = response.uri().resolve(response.headers().firstValue("Location").orElse(""));
+    if (response.statusCode() == MISDIRECTED
+        && response.headers().firstValue("Location").orElse(null) instanceof String location) {
+      URI named = response.uri().resolve(location);
       if (!Http.isPrivate(named)) {
         throw new IOException("redirected to " + named + ", where the token would be exposed");
       }

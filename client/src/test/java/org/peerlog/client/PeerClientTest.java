@@ -301,7 +301,7 @@ class PeerClientTest {
   @Test
   void aReplicaThatIsGivenAloneIsAskedWhereThePrimaryIs() throws IOException {
     URI primary = copy("primary", 200, "{\"version\":8}");
-    assertThat(owner("", copy("replica", 307, primary + "/rules")).installRules("")).isEqualTo(8);
+    assertThat(owner("", copy("replica", 421, primary + "/rules")).installRules("")).isEqualTo(8);
     assertThat(shownTheWholeToken).containsExactly(primary);
   }
 
@@ -368,7 +368,7 @@ class PeerClientTest {
         exchange -> {
           exchange.getRequestBody().readAllBytes();
           exchange.getResponseHeaders().add("Location", location);
-          reply(exchange, 307, "");
+          reply(exchange, 421, "");
         });
   }
 

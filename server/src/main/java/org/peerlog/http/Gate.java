@@ -139,7 +139,7 @@ final class Gate {
       NodeAddress address = services.directory().get().node(primary);
       throw address == null
           ? call.notServing()
-          : Refusal.redirect(address.url() + call.exchange().pathAndQuery());
+          : Refusal.misdirected(address.url() + call.exchange().pathAndQuery());
     }
     // The replica's host sees read-only tokens, so they must change nothing at the primary.
     boolean changes = route.needs() == ApiRoute.Needs.PRIMARY || route.method().equals(DELETE);

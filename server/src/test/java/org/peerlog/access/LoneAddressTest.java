@@ -127,7 +127,7 @@ class LoneAddressTest {
               boolean redirects =
                   role.equals("replica") && !exchange.getRequestMethod().equals("GET");
               exchange.getResponseHeaders().add("Location", exchange.getRequestURI().getPath());
-              exchange.sendResponseHeaders(redirects ? 307 : 200, 0);
+              exchange.sendResponseHeaders(redirects ? 421 : 200, 0);
               var reply = JsonNodeFactory.instance.objectNode().put("role", role);
               exchange
                   .getResponseBody()

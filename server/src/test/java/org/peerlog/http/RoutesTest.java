@@ -113,7 +113,7 @@ class RoutesTest {
   void theReplicaSendsARequestForATokenToThePrimary() throws Exception {
     String body = "{\"name\": \"eli\"}";
     assertThat(api.call("POST //v1/peers/smelt/tokens", api.tokens.ownerOfSmelt, body).status())
-        .isEqualTo(307);
+        .isEqualTo(421);
   }
 
   @Test

@@ -42,8 +42,9 @@ public final class Refusal extends RuntimeException {
     error.put("code", code).put("message", message);
   }
 
-  public static Refusal redirect(String location) {
-    return new Refusal(307, "redirect", "this is the replica; send writes to " + location)
+  /** Not a redirect: common clients drop the token on the way, or take the reply for success. */
+  public static Refusal misdirected(String location) {
+    return new Refusal(421, "misdirected", "nothing was saved: this is the replica; send writes to " + location)
         .header("Location", location);
   }
 
