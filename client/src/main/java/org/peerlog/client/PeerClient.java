@@ -27,7 +27,7 @@ import java.util.function.Supplier;
  * only the caller can know whether to send them again (see {@link Changes#ifVersion}).
  */
 public final class PeerClient {
-  /** With the value {@code auditor}, it has the node treat any token as an auditor's. */
+  /** With the value {@code auditor}, it has the node treat an owner's token as an auditor's. */
   public static final String ROLE_HEADER = "Peerlog-Role";
 
   /** How a node begins its 404 for a peer that it does not hold, or no longer does. */
@@ -153,6 +153,11 @@ public final class PeerClient {
     return new String(copies.read(Call.get("/rules", CALL_TIMEOUT)), UTF_8);
   }
 
+  /** The stored relations' declarations, as a program. A loader may read these, but no rules. */
+  public String declarations() throws IOException {
+    return new String(copies.read(Call.get("/declarations", CALL_TIMEOUT)), UTF_8);
+  }
+
   /** Refuses a program as {@link #installRules} would, but changes nothing. */
   @CanIgnoreReturnValue
   public JsonNode checkRules(String program) throws IOException {
@@ -213,7 +218,7 @@ public final class PeerClient {
   /**
    * Makes a named token that works at both copies. Its secret, {@code token}, is shown only here.
    *
-   * @param role {@code auditor} or {@code owner}
+   * @param role {@code auditor}, {@code loader} or {@code owner}
    */
   public JsonNode createToken(String name, String role, Duration lifetime) throws IOException {
     var body = json(Map.of("name", name, "role", role, "expires_in_s", lifetime.toSeconds()));

@@ -8,11 +8,9 @@ public enum Role {
   /** May ask questions, and sees only exported relations. */
   AUDITOR,
   /** May do everything. */
-  OWNER;
-
-  public boolean includes(Role other) {
-    return this == OWNER || other == AUDITOR;
-  }
+  OWNER,
+  /** May change facts and read their declarations. It can read no fact and no rule. */
+  LOADER;
 
   /** The name in files and in the HTTP API. */
   @JsonValue

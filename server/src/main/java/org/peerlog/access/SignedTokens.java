@@ -19,6 +19,9 @@ import org.peerlog.value.MalformedException;
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and never changed.
 record SignedTokens(List<Token> tokens, byte[] signer, byte[] signature) {
+  /** A role is saved and sent as its place in this list. */
+  private static final List<Role> ROLES = List.of(Role.AUDITOR, Role.OWNER, Role.LOADER);
+
   /**
    * What a list is signed for: the peer's name, and when its owner last dropped its tokens, so that
    * no list from before then is believed.
@@ -79,7 +82,7 @@ record SignedTokens(List<Token> tokens, byte[] signer, byte[] signature) {
     for (int left = in.getInt(Keyring.MOST_KEPT); left > 0; left--) {
       String sha256 = in.getString();
       String name = in.getName();
-      Role role = in.getInt(1) == 1 ? Role.OWNER : Role.AUDITOR;
+      Role role = ROLES.get(in.getInt(ROLES.size() - 1));
       boolean revoked = in.getInt(1) == 1;
       try {
         tokens.add(new Token(sha256, name, role, in.getLong(), revoked));
@@ -99,7 +102,7 @@ record SignedTokens(List<Token> tokens, byte[] signer, byte[] signature) {
     out.putVarint(tokens.size());
     for (Token token : tokens) {
       out.putString(token.sha256()).putString(token.name());
-      out.putByte(token.role() == Role.OWNER ? 1 : 0).putByte(token.revoked() ? 1 : 0);
+      out.putByte(ROLES.indexOf(token.role())).putByte(token.revoked() ? 1 : 0);
       out.putLong(token.expiresAtMillis());
     }
     return out;

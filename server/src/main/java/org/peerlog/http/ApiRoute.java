@@ -2,12 +2,11 @@ package org.peerlog.http;
 
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpMethod;
-import org.peerlog.access.Role;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Refusal;
 
 /** One operation on a peer, and what it asks of the caller and of the copy. */
-record ApiRoute(HttpMethod method, String path, Role role, Needs needs, Action action) {
+record ApiRoute(HttpMethod method, String path, Audience audience, Needs needs, Action action) {
   /** A POST says all in its body, and a condition in its address must not be passed over. */
   Future<?> serve(Call call) {
     String parameters = call.exchange().request().query();

@@ -127,12 +127,17 @@ final class Gate {
     if (role != null && !role.equals(Role.AUDITOR.code())) {
       throw Refusal.invalid("the header " + PeerClient.ROLE_HEADER + " can only say auditor");
     }
-    return role == null ? caller : new Caller(caller.name(), Role.AUDITOR);
+    return role != null && caller.role() == Role.OWNER
+        ? new Caller(caller.name(), Role.AUDITOR)
+        : caller;
   }
 
   private Call authorise(Call call, ApiRoute route, String secret) {
-    if (!call.caller().role().includes(route.role())) {
-      throw Refusal.forbidden("only the peer's owner may do this; use an owner's token");
+    if (!route.audience().includes(call.caller().role())) {
+      throw Refusal.forbidden(
+          call.caller().role() == Role.LOADER
+              ? "a loader's token may only load, sync and import; use another token"
+              : "only the peer's owner may do this; use an owner's token");
     }
     int primary = call.peer().primary();
     if (route.needs() == ApiRoute.Needs.PRIMARY && primary != services.node().id()) {

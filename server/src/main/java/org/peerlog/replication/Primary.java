@@ -157,8 +157,8 @@ final class Primary extends Replicator {
   }
 
   /**
-   * Writes wait out the last steps of a meeting. An emptied peer takes only rules that say to
-   * begin afresh, since it would then give complete answers with none of its facts.
+   * Writes wait out the last steps of a meeting. An emptied peer takes only rules that say to begin
+   * afresh, since it would then give complete answers with none of its facts.
    */
   @Override
   boolean accept(Write write, Receipt receipt) {

@@ -71,7 +71,12 @@ class RoutesTest {
     assertThat(api.server.routes())
         .map(
             route ->
-                route.method() + " " + Routes.PREFIX + route.path() + " " + route.role().code())
+                route.method()
+                    + " "
+                    + Routes.PREFIX
+                    + route.path()
+                    + " "
+                    + route.audience().name().toLowerCase(Locale.ROOT))
         .containsExactlyInAnyOrderElementsOf(described);
   }
 
@@ -86,13 +91,42 @@ class RoutesTest {
       }
       for (String token : List.of(api.tokens.auditor, jwt)) {
         boolean forbidden = api.call(request, token, "{}").status() == 403;
-        assertThat(forbidden).as(request).isEqualTo(route.role() == Role.OWNER);
+        assertThat(forbidden)
+            .as(request)
+            .isEqualTo(Set.of(Audience.OWNER, Audience.LOADER).contains(route.audience()));
       }
     }
     assertThat(api.copy.writes).isEmpty();
     assertThat(api.call("GET /status", jwt, "").json().at("/caller/name").asText())
         .isEqualTo("jwt:dana");
     assertThat(api.call("GET //v1/peers/smelt/status", jwt, "").status()).isEqualTo(401);
+  }
+
+  @Test
+  void aLoaderMayChangeFactsAndReadNeitherFactsNorRules() throws Exception {
+    String loader = newLoader();
+    Set<String> open = Set.of("/status", "/members", "/placement", "/declarations");
+    for (ApiRoute route : api.server.routes()) {
+      String request = route.method() + " " + route.path().replace(":", "");
+      boolean isAllowed = open.contains(route.path()) || route.path().startsWith("/facts");
+      assertThat(api.call(request, loader, "{}").status() != 403).as(request).isEqualTo(isAllowed);
+    }
+    assertThat(api.call("POST /facts", loader, "{}").status()).isEqualTo(200);
+    assertThatThrownBy(() -> api.client(loader).asAuditor().ask("?- X = 1."))
+        .hasMessageContaining("a loader's token");
+  }
+
+  @Test
+  void theDeclarationsAreAProgramWithNoRuleInIt() throws Exception {
+    String declaration =
+        ".decl e(a: text, t: text = \"6\\\" \\\\\\n\", d: date = 2027-01-02, n: decimal = -0.5).\n";
+    api.copy.programAtItsVersion = Program.parse(declaration + "secret(1). .export e.");
+    assertThat(api.client(newLoader()).declarations()).isEqualTo(declaration);
+  }
+
+  private String newLoader() throws Exception {
+    String body = "{\"name\": \"nightly\", \"role\": \"loader\"}";
+    return api.asOwner("POST /tokens", body).json().get("token").asText();
   }
 
   @Test

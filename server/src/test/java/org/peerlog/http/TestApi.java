@@ -34,6 +34,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.peerlog.access.Issuer;
 import org.peerlog.access.TwoCopies;
+import org.peerlog.client.PeerClient;
 import org.peerlog.copy.Copy;
 import org.peerlog.disclosure.DisclosureLog;
 import org.peerlog.engine.api.Queries;
@@ -130,6 +131,10 @@ final class TestApi implements AutoCloseable {
   Reply call(String request, String token, String body) throws Exception {
     return new Reply(
         CLIENT.send(build(request, token, body), HttpResponse.BodyHandlers.ofString()));
+  }
+
+  PeerClient client(String token) {
+    return new PeerClient(CLIENT, List.of(URI.create("http://127.0.0.1:" + port)), "acme", token);
   }
 
   Reply asOwner(String request, String body) throws Exception {

@@ -32,7 +32,9 @@ public final class TokenCommand {
               names = "--role",
               paramLabel = "ROLE",
               defaultValue = "auditor",
-              description = "auditor (the default) or owner.")
+              description =
+                  "auditor (the default), loader or owner. A loader may only load, sync and"
+                      + " import.")
           Role role,
       @Option(
               names = "--expires",
@@ -49,7 +51,7 @@ public final class TokenCommand {
   public static void show(JsonNode token) {
     Screen.say(token.path("token").asText());
     Screen.note(
-        "That is the %s token of %s until %s. Its id, for revoking it, is %s."
+        "That token has the role %s and the name %s, and lasts until %s. Its id, for revoking it, is %s."
             .formatted(
                 token.path("role").asText(),
                 token.path("name").asText(),

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.peerlog.cli.input.Source;
 import org.peerlog.cli.input.Target;
-import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Screen;
 import org.peerlog.client.PeerClient;

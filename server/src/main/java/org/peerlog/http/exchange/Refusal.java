@@ -44,7 +44,10 @@ public final class Refusal extends RuntimeException {
 
   /** Not a redirect: common clients drop the token on the way, or take the reply for success. */
   public static Refusal misdirected(String location) {
-    return new Refusal(421, "misdirected", "nothing was saved: this is the replica; send writes to " + location)
+    return new Refusal(
+            421,
+            "misdirected",
+            "nothing was saved: this is the replica; send writes to " + location)
         .header("Location", location);
   }
 

@@ -39,8 +39,9 @@ public record TokenRequest(String name, Role role, Duration lifetime) {
   private static Role role(JsonInput in) throws IOException {
     return switch (in.text()) {
       case "auditor" -> Role.AUDITOR;
+      case "loader" -> Role.LOADER;
       case "owner" -> Role.OWNER;
-      default -> throw in.mustBe("auditor or owner");
+      default -> throw in.mustBe("auditor, loader or owner");
     };
   }
 }

@@ -28,9 +28,9 @@ class RulesCommandTest {
         "/",
         exchange -> {
           if (exchange.getRequestMethod().equals("PUT")) {
-sent.add(exchange.getRequestURI().toString());
-}
-byte[] reply = "{\"version\": 1}".getBytes(UTF_8);
+            sent.add(exchange.getRequestURI().toString());
+          }
+          byte[] reply = "{\"version\": 1}".getBytes(UTF_8);
           exchange.sendResponseHeaders(200, reply.length);
           try (var body = exchange.getResponseBody()) {
             body.write(reply);
@@ -50,7 +50,7 @@ byte[] reply = "{\"version\": 1}".getBytes(UTF_8);
               .setExecutionExceptionHandler((_, _, _) -> 1)
               .execute(words.toArray(String[]::new));
       assertThat(sent).containsExactly(address);
-assertThat(exit).isZero();
+      assertThat(exit).isZero();
     } finally {
       node.stop(0);
     }
