@@ -1,11 +1,8 @@
 # B236: a copy of a node's folder, with a new key and old data, passes for its original
 
-- Status: open
+- Status: mended
 - Promises: P4, P7
-- Tests: operator/copied_machine_passes_for_its_original.py
-- Kind: data
-- Symptom: If a node's folder is copied with its data and admitted with a new key, it passes for the original. Beside a partner that has lost its data, the writes since the copying are then lost.
-- Workaround: Give a new machine an empty folder, or stop the original for good before you copy it.
+- Tests: operator/copied_machine_passes_for_its_original.py, operator/copied_machine_leaves_its_original_serving.py
 
 ## How it showed
 
@@ -17,13 +14,12 @@ The copy has all that the original had, so it looks like a machine that has only
 
 ## Fix
 
-None. The attempt in B235 does not reach this form, as the case shows. The two copies see just what they see after an honest change of key beside a restored primary, where the old key can never answer.
-One design is left, and was not built: every change of key beside a copy that is not serving could wait for the owner's signature.
+A copy that has a new key and is not serving counts as a new machine, and waits for its old key (`Holders.doubtNewKey`). Only a process that was serving under the old key answers for it.
 
 ## Test
 
-`operator/copied_machine_passes_for_its_original.py` is expected to fail.
+`operator/copied_machine_passes_for_its_original.py`, and `operator/copied_machine_leaves_its_original_serving.py`, in which no disk is lost or old.
 
 ## Cost
 
-None.
+A node that changes its key while it is stopped needs the owner's `--former-is-off`.

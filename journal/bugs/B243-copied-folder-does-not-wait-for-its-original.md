@@ -1,11 +1,8 @@
 # B243: a copy of a folder, with a new key and no data, does not wait for its original
 
-- Status: open
+- Status: mended
 - Promises: P4, P7
 - Tests: operator/copied_folder_does_not_wait_for_its_original.py
-- Kind: data
-- Symptom: If a node's folder is copied without its data and admitted with a new key, and its partner has lost both `data/` and `copies/`, nobody waits for the original. A restored backup is then served without the later writes.
-- Workaround: Give a new machine an empty folder.
 
 ## How it showed
 
@@ -17,11 +14,11 @@ The copy takes its new key for its first, but does not add the old one to the ma
 
 ## Fix
 
-None was tried, since it was found after the code was frozen. A copy that takes a new first key could add its last key to the machines that it waits for.
+That of [B236](B236-copied-machine-passes-for-its-original.md): the copy itself waits for its old key, so the partner's record is not needed.
 
 ## Test
 
-`operator/copied_folder_does_not_wait_for_its_original.py` is expected to fail.
+`operator/copied_folder_does_not_wait_for_its_original.py`.
 
 ## Cost
 

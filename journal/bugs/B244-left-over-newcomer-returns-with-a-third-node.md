@@ -1,11 +1,8 @@
 # B244: a left-over newcomer is served if its removed peer comes back on it and a new node
 
-- Status: open
+- Status: mended
 - Promises: P4, P7
 - Tests: operator/left_over_newcomer_returns_with_a_third_node.py
-- Kind: data
-- Symptom: If a peer is placed back on a left-over folder, is removed before that has caught up, and comes back on it and a new node, the old folder is served without the later writes.
-- Workaround: Let a move end before you remove the peer. Otherwise bring it back on the same two nodes.
 
 ## How it showed
 
@@ -17,11 +14,11 @@ A directory names one newcomer, which is here the new node. `MoveRules.checkRetu
 
 ## Fix
 
-None was tried, since it was found after the code was frozen. The authority now keeps the removed peer's newcomer, so it could refuse this return as it refuses the move.
+The authority judges a return on one of the last two nodes as it judges a move, and refuses one that rests on a newcomer that was never seen to be filled.
 
 ## Test
 
-`operator/left_over_newcomer_returns_with_a_third_node.py` is expected to fail.
+`operator/left_over_newcomer_returns_with_a_third_node.py`.
 
 ## Cost
 

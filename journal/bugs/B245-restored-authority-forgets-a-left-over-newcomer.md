@@ -1,11 +1,8 @@
 # B245: a restored authority forgets a removed peer's left-over newcomer
 
-- Status: open
+- Status: mended
 - Promises: P4
 - Tests: operator/restored_authority_forgets_a_left_over_newcomer.py
-- Kind: data
-- Symptom: If a peer is placed back on a left-over folder and removed before that has caught up, an authority whose folder is restored to before the removal forgets this. If the peer comes back and its other copy loses its data, the old folder is served.
-- Workaround: Let a move end before you remove the peer, and back the authority's folder up after a removal.
 
 ## How it showed
 
@@ -17,12 +14,12 @@ Only the authority's `removed/` folder remembers the newcomer. The latest direct
 
 ## Fix
 
-None was tried, since it was found after the code was frozen.
+The removal's line in the directory names the newcomer, so a restored authority gets it back with the directory.
 
 ## Test
 
-`operator/restored_authority_forgets_a_left_over_newcomer.py` is expected to fail.
+`operator/restored_authority_forgets_a_left_over_newcomer.py`.
 
 ## Cost
 
-None.
+The line of a removed peer has one more word.
