@@ -21,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.acceptance.harness.Launcher;
 import org.peerlog.acceptance.harness.LocalCluster;
 import org.peerlog.client.Changes;
+import org.peerlog.client.Outcome;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.Proof;
 import org.peerlog.client.Query;
@@ -119,15 +120,15 @@ class StandardRulesIT {
     Launcher.Result audit = form("a", "upstream", "K").expect(0);
     assertThat(rows(audit))
         .containsExactly(
-            "K,a,certified,AS9100,2099-01-01,bill",
-            "bare,b,no certificate,,,raw",
-            "ghost,b,not listed by its maker,AS9100,2099-01-01,",
-            "good,b,certified,AS9100,2027-01-04,raw",
-            "good ,b,not listed by its maker,,,",
-            "lapsed,b,expired on 2027-01-03,AS9100,2027-01-03,raw",
-            "odd,b,standard not accepted: ISO9001,ISO9001,2099-01-01,raw",
-            "renewed,b,certified,AS9100,2027-03-01,raw",
-            "tape,a,bought from non-member 3M,AS9100,2099-01-01,bill");
+            "K,a,certified,AS9100,2099-01-01,bill,pass,",
+            "bare,b,no certificate,,,raw,finding,",
+            "ghost,b,not listed by its maker,AS9100,2099-01-01,,finding,",
+            "good,b,certified,AS9100,2027-01-04,raw,pass,",
+            "good ,b,not listed by its maker,,,,finding,",
+            "lapsed,b,expired on 2027-01-03,AS9100,2027-01-03,raw,finding,",
+            "odd,b,standard not accepted: ISO9001,ISO9001,2099-01-01,raw,finding,",
+            "renewed,b,certified,AS9100,2027-03-01,raw,pass,",
+            "tape,a,bought from non-member 3M,AS9100,2099-01-01,bill,finding,");
     assertThat(audit.err()).contains("Complete", "FINDINGS: 6 rows not certified");
   }
 
@@ -135,15 +136,18 @@ class StandardRulesIT {
   void aMakersWordIsNotEnoughAndEveryFindingHasAProof() throws Exception {
     assertThat(rows(form("a", "upstream", "L").expect(0)))
         .containsExactly(
-            "L,a,not listed by its maker,,,bill",
-            "early,b,not valid before 2027-01-05,AS9100,2099-01-01,raw",
-            "hollow,b,\"no bill of materials, and not listed as raw\",AS9100,2099-01-01,",
-            "own,b,standard not accepted by a: SELF-DECLARED,SELF-DECLARED,2099-01-01,raw",
-            "recalled,b,its maker says: unsafe,AS9100,2099-01-01,raw",
-            "revoked,b,revoked on 2026-06-01,AS9100,2026-05-31,raw");
+            "L,a,not listed by its maker,,,bill,finding,",
+            "early,b,not valid before 2027-01-05,AS9100,2099-01-01,raw,finding,",
+            "hollow,b,\"no bill of materials, and not listed as raw\",AS9100,2099-01-01,,finding,",
+            "own,b,standard not accepted by a: SELF-DECLARED,SELF-DECLARED,2099-01-01,raw,finding,",
+            "recalled,b,its maker says: unsafe,AS9100,2099-01-01,raw,finding,",
+            "revoked,b,revoked on 2026-06-01,AS9100,2026-05-31,raw,finding,");
 
     PeerClient auditor = cluster.auditor("a");
     Query audit = Query.ofForm("upstream").with("part", "L").on(LocalDate.of(2027, 1, 4));
+    assertThat(auditor.ask(audit).outcome())
+        .isInstanceOfSatisfying(
+            Outcome.Complete.class, end -> assertThat(end.verdict().findings()).isEqualTo(6));
     for (List<Object> row : auditor.ask(audit).rows()) {
       assertThat(auditor.why(audit, row).from()).extracting(Proof::relation).contains("evidence");
       var passed = new ArrayList<>(row);
@@ -158,7 +162,8 @@ class StandardRulesIT {
     PeerClient auditor = cluster.auditor("a");
     Query audit = Query.ofForm("upstream").with("part", "TYPO");
     List<Object> row =
-        List.of("good", "bee", "no evidence from its maker (unknown_peer)", "", "", "");
+        List.of(
+            "good", "bee", "no evidence from its maker (unknown_peer)", "", "", "", "finding", "");
     assertThat(auditor.ask(audit).rows()).hasSize(2).contains(row);
     assertThat(auditor.why(audit, row).from())
         .extracting(Proof::relation)
@@ -258,9 +263,10 @@ class StandardRulesIT {
     assertThat(rows(form("a", "expiring", "K", "55").expect(0)))
         .filteredOn(row -> row.contains(",2027-"))
         .containsExactly(
-            "lapsed,b,2027-01-03,-1,expired on 2027-01-03", "good,b,2027-01-04,0,certified");
+            "lapsed,b,2027-01-03,-1,expired on 2027-01-03,finding,",
+            "good,b,2027-01-04,0,certified,pass,");
     assertThat(rows(form("a", "expiring", "K", "56").expect(0)))
-        .contains("renewed,b,2027-03-01,56,certified", "bare,b,,,no certificate");
+        .contains("renewed,b,2027-03-01,56,certified,pass,", "bare,b,,,no certificate,finding,");
   }
 
   @Test
@@ -272,18 +278,18 @@ class StandardRulesIT {
   @Test
   void whereUsedFindsBuyersThatTheMakerDoesNotKnow() throws Exception {
     assertThat(rows(form("b", "where-used", "good", "b").expect(0)))
-        .map(row -> row.replaceFirst("(,[^,]*){3}$", ""))
+        .map(row -> row.replaceFirst("(,[^,]*){5}$", ""))
         .containsExactly(
             "K,a,certified", "board,c,no certificate", "tape,a,bought from non-member 3M");
     assertThat(rows(form("b", "where-used", "tape", "3M").expect(0)))
-        .map(row -> row.replaceFirst("(,[^,]*){4}$", ""))
+        .map(row -> row.replaceFirst("(,[^,]*){6}$", ""))
         .containsExactly("K,a", "board,c");
   }
 
   @Test
   void anImportedBillFromNonMembersCanBeAuditedAndAddedUp() throws Exception {
     assertThat(rows(form("c", "upstream", "board").expect(0)))
-        .contains("chip,c,bought from non-member Chips Inc.,,,");
+        .contains("chip,c,bought from non-member Chips Inc.,,,,finding,");
     assertThat(rows(form("c", "quantities", "board").expect(3)))
         .contains("chip,c,\"no total: at least 4, but ghost from b has no bill and is not raw\"");
     cluster.owner("b").write(new Changes().add("raw", "ghost").add("raw", "good "));

@@ -50,6 +50,16 @@ public record Verdict(
     return json.path("ordered").asBoolean();
   }
 
+  /** How many rows have the {@code Result} "finding". Null unless a form judged the rows. */
+  public @Nullable Long findings() {
+    return json.has("findings") ? json.path("findings").asLong() : null;
+  }
+
+  /** The members whose products a form looked through. Empty for any other answer. */
+  public List<String> covers() {
+    return json.path("covers").valueStream().map(JsonNode::asText).toList();
+  }
+
   static Outcome outcomeOf(JsonNode line) throws IOException {
     Verdict verdict = from(line);
     String status = line.path("status").asText();

@@ -98,6 +98,8 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
   private void deliver(Verdict verdict) {
     List<Missing> missing = new ArrayList<>(verdict.missing());
     long delivered = 0;
+    long findings = 0;
+    int resultColumn = summary instanceof Findings ? summary.columns().indexOf(Result.COLUMN) : -1;
     try {
       if (verdict.isComplete()) {
         confirmed(); // So that the rows can leave while more are made.
@@ -112,7 +114,9 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
         }
         List<Row> batch = new ArrayList<>();
         for (long bytes = 0; bytes < BATCH_BYTES && rows.hasNext(); ) {
-          batch.add(Row.of(rows.next()));
+          Value[] row = rows.next();
+          findings += resultColumn >= 0 && row[resultColumn].equals(Result.FINDING.text()) ? 1 : 0;
+          batch.add(Row.of(row));
           bytes += batch.getLast().length();
         }
         client().rows(batch);
@@ -129,9 +133,12 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
           new Missing(origin, reason, "there is not enough memory to sort or sum up the answer"));
     }
     Verdict.Stats stats = verdict.stats().withRows(delivered);
+    Verdict.Judged judged =
+        summary instanceof Findings form ? new Verdict.Judged(findings, form.covers()) : null;
     client()
         .verdict(
-            new Verdict(missing, verdict.versions(), stats, verdict.work(), summary.isOrdered()));
+            new Verdict(
+                missing, verdict.versions(), stats, verdict.work(), summary.isOrdered(), judged));
   }
 
   @Override

@@ -94,7 +94,7 @@ class FormsModelTest {
       assertThat(expiring.containsKey(part)).as("%s is due", part).isEqualTo(fails >= 0);
       if (fails > 0) {
         assertThat(expiring.get(part))
-            .containsExactly(date(fails - 1), "" + (fails - 1), "certified");
+            .containsExactly(date(fails - 1), "" + (fails - 1), "certified", "pass", "");
       }
     }
 

@@ -25,7 +25,7 @@ class FormsTest {
     var forms = new Forms(BUYER, secretive, assembly("pump", "seal", "c"));
     String finding = "its bill has seal from c, which the audit did not reach";
     assertThat(upstream(forms).of("pump")).startsWith(finding);
-    assertThat(expiring(forms).of("pump")).endsWith(finding);
+    assertThat(expiring(forms).of("pump")).endsWith(finding, "finding", "");
   }
 
   @Test
@@ -166,7 +166,7 @@ class FormsTest {
             certificate(gearbox, "ISO9001", 2030-01-01, 2020-01-01).
             """;
     assertThat(expiring(new Forms(BUYER + "accepted(\"ISO9001\").", maker)).of("gearbox"))
-        .containsExactly("2027-01-10", "6", "certified");
+        .containsExactly("2027-01-10", "6", "certified", "pass", "");
   }
 
   @ParameterizedTest
@@ -191,7 +191,8 @@ class FormsTest {
     var forms = new Forms(BUYER, RULES + raw("gearbox") + rule, regulator);
     Forms.Result due = expiring(forms);
     assertThat(due.missing()).isEmpty();
-    assertThat(due.rows()).containsExactly(List.of("gearbox", "b", "2027-01-09", "5", "certified"));
+    assertThat(due.rows())
+        .containsExactly(List.of("gearbox", "b", "2027-01-09", "5", "certified", "pass", ""));
     assertThat(forms.ask("expiring", "part", "wing", "days", "5").rows()).hasSize(1);
     assertThat(forms.ask("expiring", "part", "wing", "days", "4").rows()).isEmpty();
   }
@@ -205,7 +206,7 @@ class FormsTest {
   void aPartExpiresOnTheDayThatItsEvidenceBeginsToConflict(String head) {
     String maker = RULES + raw("gearbox") + head + " :- today >= 2027-02-01.";
     assertThat(expiring(new Forms(BUYER, maker)).of("gearbox"))
-        .containsExactly("2027-01-31", "27", "certified");
+        .containsExactly("2027-01-31", "27", "certified", "pass", "");
   }
 
   @Test
@@ -214,9 +215,9 @@ class FormsTest {
     String untilFebruary = "accepted(\"AS9100\") :- today < 2027-02-01.";
     String maker = RULES + raw("gearbox");
     assertThat(expiring(new Forms(BUYER, maker.replace(always, untilFebruary))).of("gearbox"))
-        .containsExactly("2027-01-31", "27", "certified");
+        .containsExactly("2027-01-31", "27", "certified", "pass", "");
     assertThat(expiring(new Forms(BUYER.replace(always, untilFebruary), maker)).of("gearbox"))
-        .containsExactly("2027-01-31", "27", "certified");
+        .containsExactly("2027-01-31", "27", "certified", "pass", "");
   }
 
   @Test
@@ -232,7 +233,9 @@ class FormsTest {
                 "b",
                 "2027-01-31",
                 "27",
-                "its bill changes on 2027-02-01, and only today's has been audited"));
+                "its bill changes on 2027-02-01, and only today's has been audited",
+                "finding",
+                ""));
   }
 
   @ParameterizedTest
@@ -248,7 +251,9 @@ class FormsTest {
         .containsExactly(
             "2027-01-31",
             "27",
-            "its bill changes on 2027-02-01, and only today's has been audited");
+            "its bill changes on 2027-02-01, and only today's has been audited",
+            "finding",
+            "");
   }
 
   @Test
@@ -274,7 +279,7 @@ class FormsTest {
             + ".mode unused(+, ?). %s(_P, certified) :- today < 2027-02-01.".formatted(relation);
     assertThat(upstream(new Forms(BUYER, maker)).of("gearbox")).startsWith("certified");
     assertThat(expiring(new Forms(BUYER, maker)).of("gearbox"))
-        .containsExactly("2027-01-31", "27", "certified");
+        .containsExactly("2027-01-31", "27", "certified", "pass", "");
   }
 
   @Test

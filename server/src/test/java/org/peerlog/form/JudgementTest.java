@@ -84,7 +84,8 @@ class JudgementTest {
     String renewal = "1,p,b,certified,raw,2,AS9100,2027-02-01,2029-01-01";
     assertThat(rows(90L, current, renewal)).isEmpty();
     assertThat(rows(90L, current, renewal.replace("02-01", "02-02"), "0,q,b,,,,,,"))
-        .containsExactly("q,b,,,no evidence from its maker", "p,b,2027-01-31,27,certified");
+        .containsExactly(
+            "q,b,,,no evidence from its maker,finding,", "p,b,2027-01-31,27,certified,pass,");
   }
 
   @Test

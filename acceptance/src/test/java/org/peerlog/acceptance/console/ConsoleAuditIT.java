@@ -198,7 +198,8 @@ class ConsoleAuditIT extends ConsoleFixture {
     console.open(asAuditor() + AUDIT_LINK);
     List<String> csv = Files.readAllLines(console.export("CSV", downloads));
     Path record = console.export("audit record", downloads);
-    assertThat(csv.getFirst()).isEqualTo("\uFEFFPart,Maker,Status,Standard,Expires,Basis");
+    assertThat(csv.getFirst())
+        .isEqualTo("\uFEFFPart,Maker,Status,Standard,Expires,Basis,Result,Note");
     assertThat(csv.subList(1, csv.size())).containsExactlyInAnyOrderElementsOf(expected);
 
     Object[] renewal = {"HONEYCOMB", "AS9100", "2999-01-01"};

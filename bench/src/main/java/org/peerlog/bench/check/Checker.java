@@ -128,6 +128,8 @@ public final class Checker {
           part -> {
             auditRow(part, consortium);
             consortium.evidence(part).forEach(digest::text);
+            digest.text(consortium.certified(part) ? "pass" : "finding");
+            digest.text("");
             digest.endRow();
             witnesses.set(Parts.maker(part));
           });

@@ -3,6 +3,7 @@ package org.peerlog.engine.api;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a query ended. It is complete exactly when nothing is missing.
@@ -10,16 +11,18 @@ import java.util.Map;
  * @param versions of every peer that took part
  * @param work what each of them did
  * @param isOrdered whether the rows came in an order that the query asked for
+ * @param judged null unless the rows are those of a form that judges them
  */
 public record Verdict(
     List<Missing> missing,
     Map<String, Long> versions,
     Stats stats,
     Map<String, Work> work,
-    boolean isOrdered) {
+    boolean isOrdered,
+    @Nullable Judged judged) {
   public Verdict(
       List<Missing> missing, Map<String, Long> versions, Stats stats, Map<String, Work> work) {
-    this(missing, versions, stats, work, false);
+    this(missing, versions, stats, work, false, null);
   }
 
   public boolean isComplete() {
@@ -33,7 +36,7 @@ public record Verdict(
       more.add(
           new Missing(origin, Missing.Reason.DEADLINE, "not every row was sent by the deadline"));
     }
-    return new Verdict(more, versions, stats.withRows(rowsSent), work, isOrdered);
+    return new Verdict(more, versions, stats.withRows(rowsSent), work, isOrdered, judged);
   }
 
   /** Whether load ended the query. Such a verdict must reach the client as a refusal. */
@@ -79,6 +82,12 @@ public record Verdict(
           elapsedMillis);
     }
   }
+
+  /**
+   * @param findings how many of the rows are findings
+   * @param covers the members whose products were looked through; empty for an audit of one part
+   */
+  public record Judged(long findings, List<String> covers) {}
 
   public record Work(long factsRead, long tuplesShipped) {}
 }

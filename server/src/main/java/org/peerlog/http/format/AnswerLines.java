@@ -147,6 +147,9 @@ public final class AnswerLines {
       if (verdict.isOrdered()) {
         json.writeBooleanField("ordered", true);
       }
+      if (verdict.judged() instanceof Verdict.Judged judged) {
+        judged(judged);
+      }
       stats(verdict.stats());
       if (withWork) {
         work(verdict.work());
@@ -172,6 +175,14 @@ public final class AnswerLines {
       json.writeEndObject();
     }
     json.writeEndArray();
+  }
+
+  private void judged(Verdict.Judged judged) throws IOException {
+    json.writeNumberField("findings", judged.findings());
+    if (!judged.covers().isEmpty()) {
+      json.writeFieldName("covers");
+      json.writeArray(judged.covers().toArray(String[]::new), 0, judged.covers().size());
+    }
   }
 
   private void versions(Map<String, Long> versions) throws IOException {

@@ -20,8 +20,8 @@ import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
+import org.peerlog.form.Findings;
 import org.peerlog.form.Form;
-import org.peerlog.form.Judgement;
 import org.peerlog.form.Summary;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Exchange;
@@ -81,7 +81,7 @@ final class Prover {
 
   /** Works out the form again, and proves that the row's part is reached and has that evidence. */
   private Future<Value> proveJudged(Question question, Summary summary, Value[] row) {
-    if (!(summary instanceof Judgement judgement)) {
+    if (!(summary instanceof Findings judgement)) {
       throw Refusal.invalid(
           "a total has no proof; add `.query` to the form's name to prove a line");
     }
@@ -101,7 +101,7 @@ final class Prover {
                             pinned.about(grounds, pinned.asOf(), false), Arrays.copyOf(row, 2))));
   }
 
-  private Query grounds(Judgement judgement, Value[] row, Found found) {
+  private Query grounds(Findings judgement, Value[] row, Found found) {
     Verdict verdict = requireNonNull(found.verdict);
     if (judgement.grounds(row, verdict.missing()) instanceof String text) {
       Program program = checked.program();

@@ -1,0 +1,21 @@
+package org.peerlog.form;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.api.Missing;
+import org.peerlog.value.Value;
+
+/** A summary whose rows begin with a part and its maker, and each have a {@link Result}. */
+public interface Findings extends Summary {
+  /**
+   * The rules and body of a query that is true of all that this row rests on, and whose columns are
+   * its part and maker. Null if the form has no such row, or if the row might be otherwise had the
+   * missing peers answered.
+   */
+  @Nullable String grounds(Value[] row, List<Missing> missing);
+
+  /** The members whose products were looked through, in order. */
+  default List<String> covers() {
+    return List.of();
+  }
+}

@@ -1,0 +1,22 @@
+package org.peerlog.form;
+
+import java.util.Locale;
+import org.peerlog.value.Text;
+import org.peerlog.value.Value;
+
+/** What a form makes of one of its rows. */
+@SuppressWarnings("ImmutableEnumChecker") // A text never changes.
+enum Result {
+  PASS,
+  /** A finding that is waived, or a non-member's part for which its buyer vouches. */
+  ACCEPTED,
+  FINDING;
+
+  static final String COLUMN = "Result";
+
+  private final Text text = Value.of(name().toLowerCase(Locale.ROOT));
+
+  Text text() {
+    return text;
+  }
+}
