@@ -1,0 +1,84 @@
+package org.peerlog.feed;
+
+import java.text.Normalizer;
+import java.util.Locale;
+
+/** Says when two different names were probably meant to be one. */
+public final class Spelling {
+  /** Latin, Cyrillic and Greek capitals, each above the letter or digit that it looks like. */
+  private static final String LOOK_ALIKES = "OILАВЕКМНОРСТХУІΑΒΕΖΗΙΚΜΝΟΡΤΥΧ";
+
+  private static final String LOOK_LIKE = "011ABEKMH0PCTXY1ABEZH1KMN0PTYX";
+
+  private Spelling() {}
+
+  /**
+   * What is left of a name without its case, accents, spaces, punctuation, and the zeros that lead
+   * a number or follow its decimal point, and with one character for all that look alike. Two
+   * numbers stay apart, since 1-23 is not 12-3.
+   */
+  public static String skeleton(String name) {
+    String whole = name.endsWith(".0") ? name.substring(0, name.length() - 2) : name;
+    String letters = Normalizer.normalize(whole, Normalizer.Form.NFKD).toUpperCase(Locale.ROOT);
+    var skeleton = new StringBuilder(letters.length());
+    boolean isAfterDigit = false;
+    boolean isInNumber = false;
+    for (int at = 0; at < letters.length(); ) {
+      int point = letters.codePointAt(at);
+      at += Character.charCount(point);
+      boolean isDigit = Character.isDigit(point);
+      boolean isLeadingZero =
+          point == '0' && !isInNumber && at < letters.length() && isDigit(letters, at);
+      if (!Character.isLetterOrDigit(point) || isLeadingZero) {
+        isInNumber &= Character.getType(point) == Character.FORMAT;
+        continue;
+      }
+      if (isDigit && isAfterDigit && !isInNumber) {
+        skeleton.append('-');
+      }
+      int alike = isDigit ? -1 : LOOK_ALIKES.indexOf(point);
+      skeleton.appendCodePoint(alike < 0 ? point : LOOK_LIKE.charAt(alike));
+      isAfterDigit = isDigit;
+      isInNumber = isDigit;
+    }
+    return skeleton.toString();
+  }
+
+  /**
+   * Whether one slip of the hand turns a name into the other: a character added, dropped, changed,
+   * or swapped with its neighbour, or a suffix such as a revision after a separator. A change to
+   * digits alone does not count, since that is how the next part is numbered.
+   */
+  public static boolean isOneSlipApart(String one, String other) {
+    String shorter = one.length() <= other.length() ? one : other;
+    String longer = one.length() <= other.length() ? other : one;
+    int at = 0;
+    while (at < shorter.length() && shorter.charAt(at) == longer.charAt(at)) {
+      at++;
+    }
+    int extra = longer.length() - shorter.length();
+    if (shorter.length() < 3 || at == longer.length()) {
+      return false;
+    }
+    if (extra > 0) {
+      return extra == 1
+          ? !isDigit(longer, at) && longer.startsWith(shorter.substring(at), at + 1)
+          : at == shorter.length() && extra <= " rev. A".length() && isRevision(longer, at);
+    }
+    if (longer.startsWith(shorter.substring(at + 1), at + 1)) {
+      return !isDigit(shorter, at) || !isDigit(longer, at);
+    }
+    return !(isDigit(shorter, at) && isDigit(longer, at))
+        && shorter.charAt(at) == longer.charAt(at + 1)
+        && shorter.charAt(at + 1) == longer.charAt(at)
+        && longer.startsWith(shorter.substring(at + 2), at + 2);
+  }
+
+  private static boolean isDigit(String name, int at) {
+    return Character.isDigit(name.charAt(at));
+  }
+
+  private static boolean isRevision(String name, int from) {
+    return name.substring(from).matches("(?i)[ ./_@-]+(rev\\.? ?|r|v)?[a-z0-9]{1,2}");
+  }
+}
