@@ -5,19 +5,32 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
+import java.io.Writer;
 import java.util.Locale;
 
 /** The standard streams, always in UTF-8, and whether a person is looking at them. */
 public final class Screen {
   /** For results. Buffered, since an answer may have millions of lines. */
-  public static final PrintWriter OUT =
-      new PrintWriter(new FileOutputStream(FileDescriptor.out), false, UTF_8);
+  public static final PrintWriter OUT = new StandardStream(FileDescriptor.out, false);
 
-  public static final PrintWriter ERR =
-      new PrintWriter(new FileOutputStream(FileDescriptor.err), true, UTF_8);
+  public static final PrintWriter ERR = new StandardStream(FileDescriptor.err, true);
 
   /** The launcher lists the streams that are terminals; Java can't tell them apart. */
   private static final String TERMINALS = System.getProperty("peerlog.terminals", "");
+
+  static final class StandardStream extends PrintWriter {
+    StandardStream(FileDescriptor stream, boolean flushesLines) {
+      super(new FileOutputStream(stream), flushesLines, UTF_8);
+    }
+
+    /** Sends what follows elsewhere, for a test to read. Returns where it went until now. */
+    Writer divert(Writer other) {
+      flush();
+      Writer former = out;
+      out = other;
+      return former;
+    }
+  }
 
   private Screen() {}
 
