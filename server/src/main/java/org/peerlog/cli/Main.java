@@ -24,6 +24,7 @@ import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.MemoryAlarm;
 import org.peerlog.cli.output.Screen;
+import org.peerlog.cli.query.AuditCommand;
 import org.peerlog.cli.query.ExplainCommand;
 import org.peerlog.cli.query.QueryCommand;
 import org.peerlog.cli.query.ShellCommand;
@@ -47,6 +48,7 @@ public final class Main {
   private static final List<Class<?>> COMMANDS =
       List.of(
           DemoCommand.class,
+          AuditCommand.class,
           QueryCommand.class,
           WhyCommand.class,
           ExplainCommand.class,

@@ -3,21 +3,18 @@ package org.peerlog.cli.cluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
-import org.peerlog.cli.output.Rows;
 import org.peerlog.cli.output.Screen;
 import org.peerlog.cli.output.Table;
-import org.peerlog.cli.output.Verdicts;
+import org.peerlog.cli.query.AuditResult;
 import org.peerlog.client.Answer;
 import org.peerlog.client.Cluster;
 import org.peerlog.client.Query;
-import org.peerlog.client.Verdict;
 import org.peerlog.keelworks.demo.Demo;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -95,19 +92,13 @@ public final class DemoCommand implements Callable<Integer> {
     Screen.say("\nAirframe K-7731 and every upstream source of it, and whether it is certified:\n");
     Answer answer =
         cluster.auditor(Demo.ORIGIN).ask(Query.ofForm("upstream").with("part", "K-7731"));
-    Verdict verdict = Verdicts.require(answer.outcome());
-    List<List<Object>> rows = Rows.sorted(answer.rows());
-    List<List<Object>> findings =
-        rows.stream().filter(row -> !row.get(2).equals("certified")).toList();
-    List<List<Object>> others =
-        rows.stream().filter(row -> row.get(2).equals("certified")).toList();
-    var shown = new ArrayList<>(findings);
-    shown.addAll(others.subList(0, Math.min(others.size(), 5)));
-    Table.print(Screen.OUT, answer.columns(), shown);
-    Screen.say("... and %d more, all certified.\n".formatted(rows.size() - shown.size()));
-    Screen.say(Verdicts.describe(verdict));
-    Screen.say("FINDINGS: " + Screen.count(findings.size(), "row") + " not certified.");
-    return verdict.isComplete() ? Exit.OK : Exit.INCOMPLETE;
+    AuditResult audit = AuditResult.of("K-7731", answer);
+    List<List<Object>> rows = audit.rows();
+    int shown = (int) Math.min(rows.size(), audit.findings() + audit.accepted() + 5);
+    Table.print(Screen.OUT, audit.columns(), rows.subList(0, shown));
+    Screen.say("... and %d more, all certified.\n".formatted(rows.size() - shown));
+    Screen.say(audit.describe());
+    return audit.verdict().isComplete() ? Exit.OK : Exit.INCOMPLETE;
   }
 
   private void invite(Cluster cluster, boolean stays) {
@@ -120,7 +111,7 @@ public final class DemoCommand implements Callable<Integer> {
 
           %s/#peer=%s&token=%s&ask=upstream&part=K-7731
 
-        Or use a form here:  ./peerlog query --cluster %s --at %s --form expiring K-7731 90
+        Or audit a part here:  ./peerlog audit --cluster %s --at %s CARGO-HOOK
         Or ask your own questions:  ./peerlog shell --cluster %4$s --at %5$s\
         """
             .formatted(

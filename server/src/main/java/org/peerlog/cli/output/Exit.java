@@ -11,5 +11,8 @@ public final class Exit {
   /** Two answers that were compared are not the same. */
   public static final int DIFFERENT = 5;
 
+  /** An audit is complete, and has findings. */
+  public static final int FINDINGS = 6;
+
   private Exit() {}
 }

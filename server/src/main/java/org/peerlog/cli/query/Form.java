@@ -10,6 +10,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Screen;
+import org.peerlog.cli.output.Verdicts;
 import org.peerlog.client.Answer;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.Query;
@@ -63,6 +64,10 @@ record Form(JsonNode saved, Map<String, String> values) {
     int column = answer.columns().indexOf(flag.path("column").asText());
     long flagged =
         column < 0 ? 0 : answer.rows().stream().filter(row -> flags(flag, row.get(column))).count();
+    boolean flagsAll = !flag.has("equals") && !flag.has("except");
+    if (!flagsAll && Verdicts.require(answer.outcome()).findings() instanceof Long judged) {
+      flagged = judged;
+    }
     if (flagged > 0) {
       return "FINDINGS: %s%s %s."
           .formatted(

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.audit.AuditRecord;
 import org.peerlog.cli.input.Source;
@@ -29,7 +30,7 @@ import picocli.CommandLine.Option;
     sortOptions = false,
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
-      "0:The answer is complete.",
+      "0:The answer is complete. It may have findings: only `peerlog audit` fails on those.",
       "3:It is incomplete: its rows are true, but some may be missing.",
       "4:The consortium is busy. Ask again.",
       "2:The query or the arguments are not valid.",
@@ -39,6 +40,9 @@ import picocli.CommandLine.Option;
     footer =
         "  peerlog query --cluster demo-cluster --at acme '?- source(\"K-7731\", Part, Maker).'")
 public final class QueryCommand implements Callable<Integer> {
+  /** A query that asks each part's maker for its status is easily mistaken for the audit. */
+  private static final Pattern MAKERS_STATUS = Pattern.compile("\\bstatus\\s*@\\s*[A-Z_]");
+
   @Mixin QueryOptions options = new QueryOptions();
   @Mixin Target target = new Target();
 
@@ -73,6 +77,11 @@ public final class QueryCommand implements Callable<Integer> {
     if (form != null && form.findings(answer, verdict.isComplete()) instanceof String findings) {
       Screen.note(Screen.harmless(findings));
       return form.hasTotals() && !answer.rows().isEmpty() ? Exit.INCOMPLETE : code;
+    }
+    if (form == null && MAKERS_STATUS.matcher(source.text()).find()) {
+      Screen.note(
+          "This is not an audit: `status` is each maker's own word, and parts may lack a row. Use"
+              + " `peerlog audit PART`, or --form upstream PART.");
     }
     return code;
   }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.LocalDate;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +19,7 @@ import org.peerlog.value.Date;
 import org.peerlog.value.Int;
 import org.peerlog.value.Numeric;
 import org.peerlog.value.Type;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -49,28 +49,7 @@ final class QueryOptions {
               + " MAKER, expiring PART DAYS, and quantities PART.")
   @Nullable List<String> formWords;
 
-  @Option(
-      names = "--deadline",
-      paramLabel = "TIME",
-      order = 11,
-      description = "How long to wait for other peers, such as 10s. Default: 30s.")
-  Duration deadline = Query.DEFAULT_DEADLINE;
-
-  @Option(
-      names = "--as-of",
-      paramLabel = "PEER=VERSION",
-      split = ",",
-      hideParamSyntax = true,
-      order = 12,
-      description = "Read these peers at past versions, such as acme=7,smelt=4.")
-  Map<String, Long> versions = new LinkedHashMap<>();
-
-  @Option(
-      names = "--today",
-      paramLabel = "DATE",
-      order = 13,
-      description = "Ask as if on this day, such as 2027-04-04. Default: the peer's date in UTC.")
-  @Nullable String today;
+  @Mixin TimeOptions time = new TimeOptions();
 
   @Option(
       names = {"-p", "--param"},
@@ -89,9 +68,7 @@ final class QueryOptions {
       throw Failure.badInput(
           "give one query: as an argument, like '?- part(P).', or with --file or --form");
     }
-    if (!versions.isEmpty()) {
-      checkMembers(peer);
-    }
+    time.checkMembers(peer);
     if (formWords != null) {
       form = Form.fill(peer, formWords);
       return new Source(formWords.getFirst(), "");
@@ -99,23 +76,8 @@ final class QueryOptions {
     return file != null ? Source.read(file) : new Source("query", requireNonNull(text));
   }
 
-  /** With a misspelt name, the peer that was meant would be read at its latest version. */
-  private void checkMembers(PeerClient peer) throws IOException {
-    List<String> members = peer.members();
-    for (String name : versions.keySet()) {
-      if (!members.contains(name)) {
-        throw Failure.badInput(
-            "--as-of names '%s', which %s does not know as a member".formatted(name, peer.peer()));
-      }
-    }
-  }
-
   Query query(String text) {
-    Query query =
-        (form == null ? Query.of(text) : form.query())
-            .within(deadline)
-            .asOf(versions)
-            .on(today == null ? null : date(today));
+    Query query = time.applyTo(form == null ? Query.of(text) : form.query());
     for (var parameter : parameters.entrySet()) {
       String[] nameAndKind = parameter.getKey().split(":", 2);
       String kind = nameAndKind.length > 1 ? nameAndKind[1] : "text";
