@@ -1,11 +1,15 @@
 // Which rows need attention. A saved query's `flag` names a `column`, and then either the one value
 // that is bad (`equals`) or the one that is good (`except`). With neither, every row is flagged.
+// Where the node has judged the rows, its `Result` decides in place of that value.
 
 /** Returns a test for rows. It passes none if the answer lacks the flag's column. */
 export function flagTest(flag, columns) {
   const column = columns.indexOf(flag?.column);
   if (column < 0) return () => false;
   if (typeof flag.matches === "function") return (row) => flag.matches(row[column]);
+  const result = columns.indexOf("Result");
+  if (flag.isJudged && result >= 0 && ("equals" in flag || "except" in flag))
+    return (row) => row[result] === "finding";
   return "equals" in flag
     ? (row) => row[column] === flag.equals
     : (row) => row[column] !== flag.except;

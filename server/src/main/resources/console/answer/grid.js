@@ -38,7 +38,6 @@ export class Grid {
       this.#body,
     );
     this.element.classList.toggle("opens", Boolean(open));
-    this.element.style.setProperty("--columns", headers.length);
     this.element.style.setProperty("--row", `${ROW_PIXELS}px`);
     new ResizeObserver(() => this.#draw()).observe(this.element);
   }

@@ -1,6 +1,7 @@
 import { compareValues, isNumber } from "../api/values.js";
 import { button, fill, h } from "../ui/dom.js";
 import { count, number, visible } from "../ui/text.js";
+import { ColumnWidths } from "./column-widths.js";
 import { flagLabel, flagTest } from "./flag.js";
 import { Grid } from "./grid.js";
 import { RowOrder } from "./row-order.js";
@@ -23,6 +24,7 @@ export class Table {
   #order;
   #headers;
   #grid;
+  #widths;
   #isFlagged;
 
   /**
@@ -45,9 +47,7 @@ export class Table {
         )
       : [h("div", { role: "columnheader" }, h("span.unseen", {}, "Result"))];
     this.#grid = new Grid(label, this.#headers, (row) => this.#drawRow(row, flagColumn), open);
-    // The flagged column gives the reason for a finding, which takes more room than a name.
-    const widths = columns.map((_, column) => `minmax(0, ${column === flagColumn ? 2.2 : 1}fr)`);
-    if (flagColumn >= 0) this.#grid.element.style.setProperty("--widths", widths.join(" "));
+    this.#widths = new ColumnWidths(columns);
     this.element = h(
       "section.card.table",
       {},
@@ -126,6 +126,7 @@ export class Table {
       shown.length === this.#rows.length ? all : `${number(shown.length)} of ${all}`,
     );
     this.#invitation.hidden = !shown.length;
+    this.#widths.fit(this.#rows, this.#grid.element);
     this.#grid.show(shown);
   }
 

@@ -6,11 +6,11 @@ import { count, duration, number, sentence, visible, words } from "../ui/text.js
 
 const STATES = {
   running: ["working", "Running"],
-  complete: ["good", "Complete"],
-  // A whole answer is good news only if it has rows, and none of them needs attention.
+  // A whole answer is good news only if the node has judged its rows, and has found nothing.
+  complete: ["plain", "Complete"],
+  passed: ["good", "Complete"],
   findings: ["alert", "Complete, with findings"],
   partly: ["warning", "Complete, but not every part has a total"],
-  empty: ["plain", "Complete"],
   incomplete: ["warning", "Incomplete"],
   busy: ["warning", "Busy"],
   cancelled: ["plain", "Cancelled"],
@@ -91,7 +91,7 @@ export class VerdictBanner {
 
   /**
    * @param finding what stands out among the rows, if anything does
-   * @param outcome for a complete answer that is no pass: `findings`, `partly` or `empty`
+   * @param outcome for a complete answer: `passed`, `findings`, `partly`, or none of those
    */
   show({ finding, outcome } = {}) {
     const { state, verdict } = this.answer;

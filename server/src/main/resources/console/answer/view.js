@@ -101,23 +101,33 @@ export class AnswerView {
   /** "None" is a claim about the whole answer, and of an empty one it would only mislead. */
   #summary() {
     const { flag } = this.#inquiry;
-    const { columns, rows, state, truth } = this.#answer;
+    const { columns, rows, state, truth, verdict } = this.#answer;
     if (!columns.length) return { finding: h("strong", {}, `the query is ${truth}`) };
     const complete = state === "complete";
-    const hasFlag = columns.includes(flag?.column);
     const flagged = this.#table.flagged;
-    if (flagged) {
-      const text = `${complete ? "" : "at least "}${number(flagged)} ${flagLabel(flag)}`;
+    if (flagged || verdict.findings > 0) {
+      const text = `${complete ? "" : "at least "}${number(flagged || verdict.findings)} ${flagLabel(flag)}`;
       return { finding: h("strong.flag", {}, text), outcome: "findings" };
     }
     if (!complete) return {};
-    if (!rows.length && (hasFlag || this.#answer.question.form)) return this.#nothingFound();
-    return hasFlag ? { finding: h("strong", {}, "no findings") } : {};
+    if (!this.#answer.question.form)
+      return { finding: h("strong", {}, "a query lists rows, and passes nothing") };
+    const outcome = verdict.findings === 0 ? "passed" : undefined;
+    // Only a form that says what no rows mean can pass with none. For another, it is a misspelling.
+    if (!rows.length) return { ...this.#nothingFound(), outcome: this.#inquiry.empty && outcome };
+    return outcome ? { finding: h("strong", {}, this.#noFindings()), outcome } : {};
   }
 
   #nothingFound() {
     const text = this.#inquiry.empty ?? "nothing found: check what you typed";
-    return { finding: h("strong", {}, text), outcome: "empty" };
+    return { finding: h("strong", {}, text) };
+  }
+
+  #noFindings() {
+    const { columns, rows } = this.#answer;
+    const result = columns.indexOf("Result");
+    const accepted = rows.filter((row) => row[result] === "accepted").length;
+    return accepted ? `no findings, and ${number(accepted)} accepted` : "no findings";
   }
 
   #restrict(group) {

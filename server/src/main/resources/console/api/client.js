@@ -1,6 +1,7 @@
 // One peer's HTTP API.
 
 import { parse, stringify } from "./json.js";
+import { readOnlyToken } from "./token.js";
 
 /** The node said no. Carries the API's `code`, and `line` and `column` if there is a place. */
 export class Refusal extends Error {
@@ -11,6 +12,7 @@ export class Refusal extends Error {
   }
 }
 
+/** Invariant: the whole token is sent only with a change, and only to the primary. */
 export class Client {
   #token;
   #isAuditor;
@@ -34,9 +36,18 @@ export class Client {
     return (await this.#request("GET", path)).text();
   }
 
-  /** Sends a string as plain text, and anything else as JSON. */
+  /** For a request that changes nothing. Sends a string as plain text, and anything else as JSON. */
   async send(method, path, body, signal) {
     return parse(await (await this.#request(method, path, body, signal)).text());
+  }
+
+  /** The role is read each time, since the copies may have swapped roles while the page was open. */
+  async change(method, path, body) {
+    if ((await this.get("/status")).role !== "primary")
+      throw new Error(
+        "This node holds the replica. Make changes in the primary's console, which Data links to.",
+      );
+    return parse(await (await this.#request(method, path, body, undefined, this.#token)).text());
   }
 
   /** Yields an answer's lines as they arrive. Aborting hangs up, which cancels the query. */
@@ -52,13 +63,13 @@ export class Client {
     }
   }
 
-  async #request(method, path, body, signal) {
+  async #request(method, path, body, signal, wholeToken) {
     const request = {
       method,
       signal,
       redirect: "error",
       cache: "no-store",
-      headers: { Authorization: `Bearer ${this.#token}` },
+      headers: { Authorization: `Bearer ${wholeToken ?? (await readOnlyToken(this.#token))}` },
     };
     if (this.#isAuditor) request.headers["Peerlog-Role"] = "auditor";
     if (body !== undefined) {
@@ -70,18 +81,10 @@ export class Client {
       `/v1/peers/${encodeURIComponent(this.peer)}${path}`,
       request,
     ).catch((cause) => {
-      throw new Error(
-        "The node did not answer. It may be down; auditors can ask the peer's other copy, but an owner's token is only for the primary.",
-        { cause },
-      );
-    });
-    if (response.status === 421) {
-      throw new Refusal(response, {
-        code: "misdirected",
-        message:
-          "This node holds the replica. Make changes in the primary's console, which Data links to.",
+      throw new Error("The node did not answer. It may be down; ask the peer's other copy.", {
+        cause,
       });
-    }
+    });
     if (!response.ok) {
       throw new Refusal(
         response,

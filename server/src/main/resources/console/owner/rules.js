@@ -77,7 +77,7 @@ export function rulesView(client) {
           "Install again to replace theirs, or discard your changes to see them.",
         );
       }
-      const { version } = await client.send("PUT", "/rules", text);
+      const { version } = await client.change("PUT", "/rules", text);
       installed = text;
       return notice("good", "Installed", `on both copies, as version ${version}.`);
     });

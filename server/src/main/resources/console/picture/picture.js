@@ -73,7 +73,7 @@ export class Picture {
       this.#canvas,
       h("div.bar.foot", {}, this.#caption, flag && h("span", {}, `In a box: rows, and ▲ ${label}`)),
     );
-    this.#connected = this.#connect(client, answer, picture.edges);
+    this.#connected = this.#connect(client, answer, picture);
     this.#observer.observe(this.#canvas);
   }
 
@@ -103,7 +103,7 @@ export class Picture {
   }
 
   /** Asks for the links at the answer's own versions, so that picture and rows agree. */
-  async #connect(client, answer, form) {
+  async #connect(client, answer, { edges: form, showsSomeItems }) {
     const groups = count(this.#names.length, "manufacturer");
     if (!form) return fill(this.#caption, groups);
     if (answer.rows.length > MAX_ROWS_TO_LINK)
@@ -111,7 +111,7 @@ export class Picture {
     fill(this.#caption, `${groups}; finding links…`);
     this.#edges = new Answer(client, { ...answer.repetition, form });
     const { state, rows } = await this.#edges.ended;
-    this.#graph.connect(rows);
+    this.#graph.connect(rows, showsSomeItems);
     fill(
       this.#caption,
       state === "complete"

@@ -1,10 +1,8 @@
-const FEW_GROUPS = 30;
-
 /**
  * An answer as a graph of items, and the far smaller graph of the groups that make them.
  *
- * An item's tier is how often its shortest chain from the root changes hands, and a group's is the
- * least of its items'. Among few groups it is the median, as nearly all sell the root something.
+ * A group's tier is the fewest links between it and the root's group. So a direct supplier is in
+ * tier 1, and no link skips a tier on its way out.
  */
 export class SupplyGraph {
   /** By name: `{name, items, flagged, tier, parent}`. */
@@ -27,24 +25,28 @@ export class SupplyGraph {
   }
 
   /**
-   * @param rows (item, its group, next item, its group), pointing away from the root. Those that
-   *     leave the answer are ignored.
+   * @param rows (item, its group, next item, its group), pointing away from the root
+   * @param mayLeaveAnswer whether to follow those that lead to items with no row
    */
-  connect(rows) {
+  connect(rows, mayLeaveAnswer) {
     const inside = new Set(this.#members.map(({ item, group }) => key(item, group)));
     const edges = rows.filter(
-      (row) => inside.has(key(row[0], row[1])) && inside.has(key(row[2], row[3])),
+      (row) =>
+        mayLeaveAnswer || (inside.has(key(row[0], row[1])) && inside.has(key(row[2], row[3]))),
     );
     const weights = new Map();
     for (const [, from, , to] of edges) {
       if (from === to) continue;
+      this.#group(from);
+      this.#group(to);
       const link = weights.get(key(from, to)) ?? { from, to, weight: 0 };
       link.weight++;
       weights.set(key(from, to), link);
     }
     this.links = [...weights.values()].sort((a, b) => b.weight - a.weight);
     if (this.#root) {
-      this.#placeGroups(this.#findPaths(edges));
+      this.#findPaths(edges);
+      this.#placeGroups();
     }
   }
 
@@ -66,35 +68,33 @@ export class SupplyGraph {
     return this.groups.get(name);
   }
 
-  /** Searches breadth first, and returns each item's `{group, tier}`. */
+  /** Searches breadth first. A set's iterator goes on to what is added, so it is also the queue. */
   #findPaths(edges) {
     const leaving = Map.groupBy(edges, ([item, group]) => key(item, group));
-    const reached = new Map([
-      [key(this.#root.item, this.#root.group), { group: this.#root.group, tier: 0 }],
-    ]);
-    // A map's iterator goes on to what is added meanwhile, so this one is also the queue.
-    for (const [from, { group, tier }] of reached) {
+    const reached = new Set([key(this.#root.item, this.#root.group)]);
+    for (const from of reached) {
       for (const edge of leaving.get(from) ?? []) {
         const to = key(edge[2], edge[3]);
         if (!this.#reachedFrom.has(to)) this.#reachedFrom.set(to, edge);
-        if (!reached.has(to))
-          reached.set(to, { group: edge[3], tier: edge[3] === group ? tier : tier + 1 });
+        reached.add(to);
       }
     }
-    return reached.values();
   }
 
-  #placeGroups(items) {
-    for (const [name, own] of Map.groupBy(items, ({ group }) => group)) {
-      const tiers = own.map(({ tier }) => tier).sort((a, b) => a - b);
-      const typical = this.groups.size > FEW_GROUPS ? 0 : (tiers.length - 1) >> 1;
-      if (name !== this.#root.group) this.groups.get(name).tier = tiers[typical];
+  #placeGroups() {
+    const leaving = Map.groupBy(this.links, ({ from }) => from);
+    const reached = new Set([this.groups.get(this.#root.group)]);
+    for (const source of reached) {
+      for (const { to } of leaving.get(source.name) ?? []) {
+        const target = this.groups.get(to);
+        target.tier = Math.min(target.tier, source.tier + 1);
+        reached.add(target);
+      }
     }
-    // Links are heaviest first, so a group's parent is its main partner in the nearest earlier tier.
+    // Links are heaviest first, so a group's parent is its main partner in the tier before.
     for (const { from, to } of this.links) {
-      const [source, target] = [this.groups.get(from), this.groups.get(to)];
-      const nearest = this.groups.get(target.parent)?.tier ?? -1;
-      if (nearest < source.tier && source.tier < target.tier) target.parent = from;
+      const target = this.groups.get(to);
+      if (this.groups.get(from).tier < target.tier) target.parent ??= from;
     }
   }
 }

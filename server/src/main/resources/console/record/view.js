@@ -94,7 +94,7 @@ function describe(record, isLive) {
   const facts = `${count(rows.length, "row")}, asked at ${visible(peer)} on ${moment(asked_at)}.${isLive ? "" : " It matches its digest."}`;
   return [
     status === "complete"
-      ? notice("good", "Complete.", facts)
+      ? completeNotice(record, facts)
       : notice("warning", "Incomplete.", facts, missingList(missing)),
     !asked_at.startsWith(today) &&
       notice("warning", "Asked for another day.", `Its rules took today to be ${visible(today)}.`),
@@ -103,6 +103,15 @@ function describe(record, isLive) {
     h("pre.query", {}, query.split("\n").map(visible).join("\n")),
     values.length > 0 && h("pre.query", {}, values.join("\n")),
   ];
+}
+
+/** Never green: anyone can write a record, and only the peers can confirm that it is a pass. */
+function completeNotice({ form, columns, rows }, facts) {
+  const result = columns.indexOf("Result");
+  const findings = form ? rows.filter((row) => row[result] === "finding").length : 0;
+  return findings
+    ? notice("alert", `Complete, with ${count(findings, "finding")}.`, facts)
+    : notice("plain", "Complete.", facts);
 }
 
 function question({ peer, query, form = "", parameters }) {

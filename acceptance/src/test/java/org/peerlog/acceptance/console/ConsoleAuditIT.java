@@ -101,6 +101,71 @@ class ConsoleAuditIT extends ConsoleFixture {
   }
 
   @Test
+  void aFailingAuditDoesNotTurnGreenWhenEditedAsAQuery() {
+    console.open(asAuditor() + AUDIT_LINK);
+    console.awaitVerdict(FINDINGS);
+
+    console.button("Edit as a query").click();
+    assertThat(console.find(".CodeMirror")).containsText("K-7731");
+    console.button("Ask").click();
+
+    assertThat(console.verdict()).containsText("passes nothing");
+    assertThat(console.verdict()).hasClass("verdict plain");
+  }
+
+  @Test
+  void compareShowsARecordsFindingsAndIsNeverGreen() {
+    console.open(asAuditor() + AUDIT_LINK);
+    console.awaitVerdict(FINDINGS);
+    Path record = console.export("audit record", downloads);
+
+    console.goTo("Compare");
+    console.page().getByLabel("Earlier record").setInputFiles(record);
+
+    assertThat(console.find(".notice.alert")).containsText("Complete, with 11 findings");
+    assertThat(console.find(".notice.good")).hasCount(0);
+  }
+
+  @Test
+  void everyDirectSupplierIsInTheFirstTier() {
+    console.open(asAuditor());
+    // Most of rivet-co's parts come by way of others, and one comes directly.
+    Object tiers =
+        console
+            .page()
+            .evaluate(
+                """
+                async () => {
+                  const { SupplyGraph } = await import("/console/picture/supply-graph.js");
+                  const edges = [["K", "acme", "G", "gearco"], ["K", "acme", "A", "rivet-co"],
+                    ["G", "gearco", "B", "rivet-co"], ["G", "gearco", "C", "rivet-co"],
+                    ["C", "rivet-co", "W", "smelt"]];
+                  const members = edges.map(([, , item, group]) => ({ item, group, flagged: false }));
+                  const graph = new SupplyGraph(members, { item: "K", group: "acme" });
+                  graph.connect(edges);
+                  return [...graph.groups.values()].map(({ name, tier }) => `${name} ${tier}`).join();
+                }\
+                """);
+    assertThat(tiers).isEqualTo("acme 0,gearco 1,rivet-co 1,smelt 2");
+  }
+
+  @Test
+  void noValueIsCutShortWhileARowIsOpen() {
+    console.page().setViewportSize(1366, 768);
+    console.open(asAuditor() + AUDIT_LINK);
+    console.awaitVerdict(FINDINGS);
+    console.rows().first().click();
+    assertThat(console.find(".why")).isVisible();
+
+    Object cut =
+        console
+            .find("[role=gridcell]")
+            .evaluateAll(
+                "cells => cells.filter(c => c.scrollWidth > c.clientWidth).map(c => c.title)");
+    assertThat(cut).isEqualTo(List.of());
+  }
+
+  @Test
   void certificatesThatExpireSoonAreListedWithTheFindings() throws IOException {
     int findings = (int) rowsOf(AUDIT).stream().filter(row -> !row.contains("certified")).count();
     console.open(asAuditor() + "&ask=expiring&part=K-7731&days=90");
@@ -219,13 +284,17 @@ class ConsoleAuditIT extends ConsoleFixture {
                 "AS9100",
                 expiry,
                 "bill",
+                "finding",
+                "",
                 "+ added",
                 "HONEYCOMB",
                 "carbonloom",
                 "certified",
                 "AS9100",
                 "2999-01-01",
-                "bill"
+                "bill",
+                "pass",
+                ""
               });
     } finally {
       cluster.owner("carbonloom").write(new Changes().remove("certificate", renewal));

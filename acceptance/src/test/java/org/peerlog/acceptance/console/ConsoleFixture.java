@@ -81,8 +81,13 @@ abstract class ConsoleFixture {
   @BeforeEach
   void openTab(@TempDir Path folder) {
     downloads = folder;
-    console = new ConsolePage(chromium.newPage(), origin());
-    console.page().setDefaultTimeout(PATIENCE_MILLIS);
+    console = openTabAt(origin());
+  }
+
+  static ConsolePage openTabAt(URI node) {
+    var tab = new ConsolePage(chromium.newPage(), node);
+    tab.page().setDefaultTimeout(PATIENCE_MILLIS);
+    return tab;
   }
 
   @AfterEach

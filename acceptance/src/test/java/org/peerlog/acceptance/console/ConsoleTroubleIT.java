@@ -11,10 +11,12 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.peerlog.client.Changes;
 import org.peerlog.client.Outcome;
+import org.peerlog.client.Tokens;
 import org.peerlog.keelworks.demo.Demo;
 
 /** Mistakes, overload, faults and malice: none may look like a complete answer, or do harm. */
@@ -27,6 +29,27 @@ class ConsoleTroubleIT extends ConsoleFixture {
     console.page().getByLabel("Token").fill(ownerToken());
     console.button("Sign in").click();
     assertThat(console.button("Upstream sources")).isVisible();
+  }
+
+  @Test
+  void theReplicasHostIsNeverSentTheWholeToken() {
+    console.page().close();
+    console = openTabAt(cluster.description().peer(Demo.ORIGIN).replica().url());
+    var sent = new HashSet<String>();
+    console.page().onRequest(request -> sent.add(request.headers().get("authorization")));
+
+    console.open(asOwner() + AUDIT_LINK);
+    console.awaitVerdict(FINDINGS);
+    console.goTo("Data");
+    assertThat(console.find(".notice strong").first()).hasText("The replica is serving");
+    console.goTo("Rules");
+    assertThat(console.find(".CodeMirror")).not().hasText("");
+    console.edit("made(1).");
+    console.button("Install").click();
+
+    assertThat(console.find("[role=alert]")).containsText("This node holds the replica");
+    sent.remove(null);
+    assertThat(sent).containsExactly("Bearer " + Tokens.readOnly(ownerToken()));
   }
 
   @Test

@@ -1,0 +1,46 @@
+/** A longer value is cut, and is shown whole when its row is opened or the mouse rests on it. */
+const MAX_CHARACTERS = 64;
+/** Measuring is slow, so past this many rows only a value with more characters is measured. */
+const MEASURED_ROWS = 2000;
+/** A cell's left padding, and room for the sign of a finding or of a header's sort order. */
+const PADDING_PIXELS = 28;
+
+/** Makes each column of a grid as wide as its widest value. The grid scrolls if they don't fit. */
+export class ColumnWidths {
+  #ruler = /** @type {CanvasRenderingContext2D} */ (
+    document.createElement("canvas").getContext("2d")
+  );
+  /** @type {{characters: number, pixels: number}[]} */
+  #columns;
+  #rowsSeen = 0;
+
+  /** @param {string[]} names */
+  constructor(names) {
+    // Findings and the opened row are bold.
+    const { fontSize, fontFamily } = getComputedStyle(document.body);
+    this.#ruler.font = `bold ${fontSize} ${fontFamily}`;
+    this.#columns = (names.length ? names : ["Result"]).map((name) => ({
+      characters: name.length,
+      pixels: this.#ruler.measureText(name).width,
+    }));
+  }
+
+  /**
+   * @param {unknown[][]} rows an array that only grows
+   * @param {HTMLElement} grid
+   */
+  fit(rows, grid) {
+    for (; this.#rowsSeen < rows.length; this.#rowsSeen++) {
+      rows[this.#rowsSeen].forEach((value, index) => {
+        const text = String(value).slice(0, MAX_CHARACTERS);
+        const column = this.#columns[index];
+        if (this.#rowsSeen >= MEASURED_ROWS && text.length <= column.characters) return;
+        column.characters = Math.max(column.characters, text.length);
+        column.pixels = Math.max(column.pixels, this.#ruler.measureText(text).width);
+      });
+    }
+    const widths = this.#columns.map(({ pixels }) => Math.ceil(pixels) + PADDING_PIXELS);
+    grid.style.setProperty("--widths", widths.map((px) => `minmax(${px}px, ${px}fr)`).join(" "));
+    grid.style.setProperty("--least-width", `${widths.reduce((sum, px) => sum + px)}px`);
+  }
+}
