@@ -20,6 +20,7 @@ const COLUMNS = [
   { title: "Asked at", cell: unlessGap(({ origin }) => visible(origin)) },
   { title: "By", cell: unlessGap(({ asker }) => visible(asker)) },
   { title: "Relation", cell: unlessGap(({ relation }) => h("code", {}, visible(relation))) },
+  { title: "Version", numeric: true, cell: unlessGap(({ version }) => version && number(version)) },
   { title: "Lookups", numeric: true, cell: unlessGap(({ bindings }) => number(bindings)) },
   { title: "Rows given", numeric: true, cell: unlessGap(({ tuples }) => number(tuples)) },
   { title: "Query", cell: unlessGap(({ query }) => h("code.hint", {}, query)) },

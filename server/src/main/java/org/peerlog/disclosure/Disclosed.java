@@ -5,10 +5,15 @@ import org.jspecify.annotations.Nullable;
 
 /** One line of a peer's disclosure log. */
 public sealed interface Disclosed {
-  /** What one query took from one relation, through one peer's calls. */
+  /**
+   * What one query took from one relation, through one peer's calls.
+   *
+   * @param version the one that it read, or 0 if that is not known
+   */
   record Entry(
       long timeMillis,
       long query,
+      long version,
       String caller,
       String origin,
       String asker,

@@ -20,7 +20,10 @@ import org.peerlog.value.ByteWriter;
 final class DisclosureBlock {
   static final int HEADER_BYTES = 1 + 4 + 4 + 8 + 4;
   private static final int CHECKSUM_AT = HEADER_BYTES - 4;
-  private static final byte FORMAT = 2;
+  private static final byte FORMAT = 3;
+
+  /** Its entries have no version. */
+  private static final byte OLDEST_FORMAT = 2;
 
   private final long startMillis;
   private final ByteWriter body = new ByteWriter(256);
@@ -37,6 +40,7 @@ final class DisclosureBlock {
   void add(Disclosures.Disclosure disclosure, long nowMillis) {
     // The time is stored plus one, since zero marks a gap.
     body.putVarint(Math.max(0, nowMillis - startMillis) + 1).putLong(disclosure.query());
+    body.putVarint(disclosure.version());
     putName(disclosure.caller().name());
     putName(disclosure.origin().name());
     putName(disclosure.asker());
@@ -84,6 +88,7 @@ final class DisclosureBlock {
                 : new Disclosed.Entry(
                     startMillis + time - 1,
                     in.getLong(),
+ file[at] == OLDEST_FORMAT ? 0 : in.getVarint(),
                     getName(in, names),
                     getName(in, names),
                     getName(in, names),
@@ -108,7 +113,7 @@ final class DisclosureBlock {
       byte format = in.get();
       var block = new Stored(file, at, in.getInt(), in.getInt(), in.getLong());
       int checksum = in.getInt();
-      if (format != FORMAT
+      if ((format != FORMAT && format != OLDEST_FORMAT)
           || block.bodyBytes() < 0
           || block.bodyBytes() > in.remaining()
           || checksum != checksum(file, at, block.bodyBytes())) {

@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import org.peerlog.language.ast.Export;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Index;
 import org.peerlog.language.ast.Modes;
@@ -126,6 +128,16 @@ public final class Program {
     return own != null || !FormRelations.mayHave(name)
         ? own
         : FormRelations.of(this, name).relation(name);
+  }
+
+  /**
+   * Whether a relation's export passes a test both in these rules and in those of an earlier
+   * version. If that version lacks the relation there is nothing to read, and only these count.
+   */
+  public boolean exportsSince(Program earlier, String name, Predicate<Export> test) {
+    return callable(name) instanceof Relation now
+        && test.test(now.export())
+        && (earlier.equals(this) || !(earlier.callable(name) instanceof Relation then) || test.test(then.export()));
   }
 
   /**

@@ -167,12 +167,12 @@ class DisclosureLogTest {
   private static void record(DisclosureLog log, long first, int count) {
     for (long n = first; n < first + count; n++) {
       log.record(
-          new Disclosures.Disclosure(n, ACME, ACME, SMELT, "auditor" + n % 3, "source", n % 7, n));
+          new Disclosures.Disclosure(n, ACME, n % 5, ACME, SMELT, "auditor" + n % 3, "source", n % 7, n));
     }
   }
 
   private static Disclosed entry(long n) {
-    return new Disclosed.Entry(42, n, "acme", "smelt", "auditor" + n % 3, "source", n % 7, n);
+    return new Disclosed.Entry(42, n, n % 5, "acme", "smelt", "auditor" + n % 3, "source", n % 7, n);
   }
 
   private static List<Disclosed> readAll(DisclosureLog log, int pageSize) throws IOException {

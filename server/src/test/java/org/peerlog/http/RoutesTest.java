@@ -381,7 +381,7 @@ class RoutesTest {
     for (String asker : List.of("dana", "eli")) {
       api.disclosures.record(
           new Disclosures.Disclosure(
-              1, TwoCopies.ACME, TwoCopies.SMELT, TwoCopies.ACME, asker, "e", 2, 3));
+              1, TwoCopies.ACME, 7, TwoCopies.SMELT, TwoCopies.ACME, asker, "e", 2, 3));
     }
     JsonNode first = api.asOwner("GET /disclosures?limit=1", "").json();
     JsonNode second =
@@ -389,6 +389,7 @@ class RoutesTest {
     assertThat(first.findValuesAsText("asker")).containsExactly("eli");
     assertThat(second.findValuesAsText("asker")).containsExactly("dana");
     assertThat(second.findValuesAsText("caller")).containsExactly("smelt");
+    assertThat(second.findValuesAsText("version")).containsExactly("7");
     assertThat(second.has("next")).isFalse();
   }
 

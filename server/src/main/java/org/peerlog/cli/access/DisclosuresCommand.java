@@ -43,7 +43,7 @@ public final class DisclosuresCommand implements Callable<Integer> {
             .reversed());
     Table.print(
         Screen.OUT,
-        List.of("Time", "Caller", "Origin", "Asker", "Relation", "Bindings", "Tuples", "Query"),
+        List.of("Time", "Caller", "Origin", "Asker", "Relation", "Version", "Bindings", "Tuples", "Query"),
         lines.stream().limit(limit).map(DisclosuresCommand::row).toList());
     if (copies.size() == 1) {
       Screen.note(
@@ -60,6 +60,7 @@ public final class DisclosuresCommand implements Callable<Integer> {
         line.path("origin").asText(),
         line.path("asker").asText(),
         line.path("relation").asText(),
+        line.path("version").asText(),
         line.path("bindings").asLong(),
         line.path("tuples").asLong(),
         line.path("query").asText());

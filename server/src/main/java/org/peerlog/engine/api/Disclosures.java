@@ -8,6 +8,7 @@ import org.peerlog.directory.Peer;
  */
 public interface Disclosures {
   /**
+   * @param version the peer's, or 0 if no one version was read
    * @param caller the peer whose rule or query made the calls. Unlike the origin, it is
    *     authenticated.
    * @param bindings how many were asked about
@@ -16,6 +17,7 @@ public interface Disclosures {
   record Disclosure(
       long query,
       Peer peer,
+      long version,
       Peer caller,
       Peer origin,
       String asker,

@@ -2,6 +2,7 @@ package org.peerlog.engine.evaluation;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Missing;
@@ -21,8 +22,9 @@ import org.peerlog.value.Value;
 /**
  * Finds the plan that a call may run at a peer, or says why there is none.
  *
- * <p>Invariant: a call from another peer, or from an auditor's text, gets a plan only if the newest
- * rules export its relation to that caller. A call from another peer or from any query's text must
+ * <p>Invariant: a call from another peer, or from an auditor's text, gets a plan only if both the
+ * newest rules and those of its version export its relation to that caller. Rows that were removed
+ * before a relation was first exported are thus never read. A call from another peer or from any query's text must
  * also fit the newest rules' modes.
  */
 public final class Exports {
@@ -105,8 +107,9 @@ public final class Exports {
           ? peer.missing(Missing.Reason.UNKNOWN_RELATION, lackOf(relation, caller, peer.query))
           : peer.missing(
               Missing.Reason.DENIED,
-              "it does not export %s to a call from %s in a query asked at %s"
-                  .formatted(relation, caller.name(), peer.query.origin.name()));
+              "it does not export %s to a call from %s in a query asked at %s%s"
+                  .formatted(relation, caller.name(), peer.query.origin.name(),
+                  hasCurrentRules(peer) ? "" : ", or did not at that version"));
     }
     return peer.planner.modeRefusal(goal, current) instanceof String why
         ? peer.missing(Missing.Reason.NO_MODE, why)
@@ -138,13 +141,16 @@ public final class Exports {
   }
 
   public static boolean isPublic(PeerContext peer, String relation) {
-    return peer.snapshot.currentProgram().callable(relation) instanceof Relation current
-        && current.export() instanceof Export.Public;
+    return isExported(peer, relation, export -> export instanceof Export.Public);
   }
 
   static boolean isExportedTo(PeerContext peer, String relation, Peer caller) {
-    return peer.snapshot.currentProgram().callable(relation) instanceof Relation current
-        && current.export().admits(peer.query.origin.name(), caller.name());
+    return isExported(
+        peer, relation, export -> export.admits(peer.query.origin.name(), caller.name()));
+  }
+
+  private static boolean isExported(PeerContext peer, String relation, Predicate<Export> test) {
+    return peer.snapshot.currentProgram().exportsSince(peer.snapshot.program(), relation, test);
   }
 
   /** The plan of a call, if it stays at its peer and needs no table. */

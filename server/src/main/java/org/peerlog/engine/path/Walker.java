@@ -311,7 +311,7 @@ public final class Walker {
           (each, visits) ->
               context.record(
                   new Disclosures.Disclosure(
-                      0, each.peer, each.caller, each.caller, ASKER, each.relation, visits, 0)));
+                      0, each.peer, 0, each.caller, each.caller, ASKER, each.relation, visits, 0)));
       unlogged.clear();
       logAt = Long.MAX_VALUE;
     }

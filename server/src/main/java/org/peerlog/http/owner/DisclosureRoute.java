@@ -59,8 +59,8 @@ public final class DisclosureRoute {
     ArrayNode lines = reply.putArray("disclosures");
     for (Disclosed line : page.lines()) {
       switch (line) {
-        case Disclosed.Entry entry ->
-            lines
+        case Disclosed.Entry entry -> {
+            ObjectNode item = lines
                 .addObject()
                 .put("time", time(entry.timeMillis()))
                 .put("query", HexFormat.of().toHexDigits(entry.query()))
@@ -70,6 +70,10 @@ public final class DisclosureRoute {
                 .put("relation", entry.relation())
                 .put("bindings", entry.bindings())
                 .put("tuples", entry.tuples());
+if (entry.version() > 0) {
+item.put("version", entry.version());
+}
+}
         case Disclosed.Gap(long timeMillis, long entries) ->
             lines.addObject().put("time", time(timeMillis)).put("lost", entries);
       }

@@ -40,7 +40,7 @@ public record Explanation(String plan, List<String> warnings) {
       Query query, Program program, Program current, Text peer, boolean isOwner) {
     var writer = new Writer(program, peer, isOwner);
     Planner own = Planner.of(program);
-    Predicate<String> mayRead = Planner.readableAt(peer, current, isOwner);
+    Predicate<String> mayRead = Planner.readableAt(peer, program, current, isOwner);
     Planner text = own.forQuery(query, current, mayRead);
     writer.describe("the query", text.plan(query, Evidence.NONE));
     while (writer.unexplained.poll() instanceof Goal goal) {

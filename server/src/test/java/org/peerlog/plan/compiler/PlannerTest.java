@@ -112,10 +112,12 @@ class PlannerTest {
   }
 
   @Test
-  void anOldVersionIsExplainedUnderTheCurrentExports() {
+  void anOldVersionIsExplainedOnlyAsFarAsItWasAndIsExported() {
     String withdrawn = RULES.replace("source, bom.", "source.");
     assertThat(explain(RULES, RULES, "?- bom(k, X, _).", false).plan()).contains("assembly");
     assertThat(explain(RULES, withdrawn, "?- bom(k, X, _).", false).plan())
+        .doesNotContain("assembly");
+    assertThat(explain(withdrawn, RULES, "?- bom(k, X, _).", false).plan())
         .doesNotContain("assembly");
   }
 
