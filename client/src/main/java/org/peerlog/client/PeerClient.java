@@ -215,6 +215,14 @@ public final class PeerClient {
     return new Loaded(reply.path("version").asLong(), reply.path("rows").asLong());
   }
 
+  /** Makes the versions before this one unreadable at both copies, for good. Harmless to repeat. */
+  public void forget(long before) throws IOException {
+    var call = new Call("POST", "/forget", JSON, json(Map.of("before", before)), CALL_TIMEOUT);
+    if (!parse(copies.write(call)).isObject()) {
+      throw new IOException("the reply was not Peerlog's, so it is no acknowledgement");
+    }
+  }
+
   /**
    * Makes a named token that works at both copies. Its secret, {@code token}, is shown only here.
    *

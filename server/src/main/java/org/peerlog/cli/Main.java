@@ -3,6 +3,7 @@ package org.peerlog.cli;
 import java.time.Duration;
 import java.util.List;
 import org.peerlog.cli.access.DisclosuresCommand;
+import org.peerlog.cli.access.ForgetCommand;
 import org.peerlog.cli.access.TokenCommand;
 import org.peerlog.cli.audit.DiffCommand;
 import org.peerlog.cli.audit.VerifyCommand;
@@ -58,6 +59,7 @@ public final class Main {
           RulesCommand.class,
           LoadCommand.class,
           ImportCommand.class,
+          ForgetCommand.class,
           TokenCommand.class,
           DisclosuresCommand.class,
           BackupCommand.class,

@@ -46,6 +46,12 @@ public interface Copy {
    */
   CompletableFuture<Long> write(Write write);
 
+  /**
+   * Has both copies give up the versions before one that they show. It completes as {@link #write}
+   * does, but makes no version. Never blocks.
+   */
+  CompletableFuture<Long> forget(long before);
+
   /** Never blocks, and takes no lock. */
   Reading open(Pin pin);
 

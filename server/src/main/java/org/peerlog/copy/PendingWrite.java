@@ -12,7 +12,7 @@ import org.peerlog.store.Write;
 
 /** A write's outcome as a future, which ends even if this node's own disk hangs. */
 final class PendingWrite implements Receipt {
-  private static final Duration FACTS_WAIT = Duration.ofMinutes(2);
+  static final Duration FACTS_WAIT = Duration.ofMinutes(2);
 
   /** New rules may ask for an index over every fact. */
   private static final Duration RULES_WAIT = Duration.ofHours(2);
@@ -23,12 +23,15 @@ final class PendingWrite implements Receipt {
   private final Future<?> alarm;
 
   PendingWrite(Write write, ScheduledExecutorService timer, CopyMeters meters) {
+    this(write instanceof Write.Rules ? RULES_WAIT : FACTS_WAIT, timer, meters);
+  }
+
+  PendingWrite(Duration wait, ScheduledExecutorService timer, CopyMeters meters) {
     this.meters = meters;
     Runnable giveUp =
         () ->
             outcome.completeExceptionally(
                 new UnavailableException("the write was not synced in time"));
-    Duration wait = write instanceof Write.Rules ? RULES_WAIT : FACTS_WAIT;
     alarm = timer.schedule(giveUp, wait.toSeconds(), TimeUnit.SECONDS);
   }
 

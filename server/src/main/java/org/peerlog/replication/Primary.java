@@ -6,6 +6,7 @@ import org.peerlog.replication.ReplicationMessage.Confirm;
 import org.peerlog.replication.ReplicationMessage.Welcome;
 import org.peerlog.store.ConflictException;
 import org.peerlog.store.Entry;
+import org.peerlog.store.Forgotten;
 import org.peerlog.store.Store;
 import org.peerlog.store.Write;
 import org.peerlog.value.MalformedException;
@@ -20,6 +21,7 @@ import org.peerlog.value.Text;
  */
 final class Primary extends Replicator {
   private final Pipeline pipeline;
+  private final Forgetting forgetting;
 
   /** Since the partner was last heard, or the last reconciliation ended. */
   private int quietTicks;
@@ -32,6 +34,7 @@ final class Primary extends Replicator {
   Primary(Text peer, Store store, ReplicatorHost host, ReplicationLimits limits) {
     super(peer, CopyRole.PRIMARY, store, host, limits);
     pipeline = new Pipeline(store, limits, this::later, this::addMac);
+    forgetting = new Forgetting(store, host, this::send, this::later);
   }
 
   @Override
@@ -64,6 +67,8 @@ final class Primary extends Replicator {
       case ReplicationMessage.Shown(long version) when current.phase == Phase.OPEN ->
           shown(current, version);
       case Confirm confirm when current.phase == Phase.OPEN -> confirmed(current, confirm.end());
+      case ReplicationMessage.Forget(Forgotten order) when current.phase == Phase.OPENING || current.phase == Phase.OPEN ->
+          forgetting.heard(order, current.phase == Phase.OPENING && !isOwnWork(summary()));
       default -> catchUp(current, message);
     }
   }
@@ -187,6 +192,18 @@ final class Primary extends Replicator {
   }
 
   @Override
+  boolean acceptOrderToForget(long before, Receipt receipt) {
+    if (hasStopped() || holders.hasFormers() || reconciliation == null || before > reconciliation.shown || forgetting.waiting() >= limits.queuedWrites()) {
+      return false;
+    }
+    if (!isWaiting()) {
+      quietTicks = 0;
+    }
+    guard(() -> forgetting.order(before, receipt));
+    return true;
+  }
+
+  @Override
   void sync() {
     Reconciliation current = reconciliation;
     if (current != null && current.phase == Phase.MATCHING) {
@@ -228,6 +245,7 @@ final class Primary extends Replicator {
     epochs.open(current.partnersLog.ends());
     current.phase = Phase.OPENING;
     sendKeptVersions();
+    forgetting.remindReplica();
     send(new ReplicationMessage.Open(Position.endOf(store)));
   }
 
@@ -241,7 +259,7 @@ final class Primary extends Replicator {
 
   @Override
   boolean isWaiting() {
-    return reconciliation == null || !reconciliation.isPaired() || !pipeline.isEmpty();
+    return reconciliation == null || !reconciliation.isPaired() || !pipeline.isEmpty() || forgetting.waiting() > 0;
   }
 
   /** Links report a dead or paused node. Patience is for a live one whose disk hangs. */
@@ -269,6 +287,7 @@ final class Primary extends Replicator {
   @Override
   void parted(Reconciliation ended, String reason) {
     pipeline.abandon(reason);
+    forgetting.abandon(reason);
     quietTicks = 0;
     failedReconciliations++;
   }

@@ -5,6 +5,7 @@ import java.util.Map;
 import org.peerlog.replication.Reconciliation.Phase;
 import org.peerlog.replication.ReplicationMessage.Confirm;
 import org.peerlog.store.Entry;
+import org.peerlog.store.Forgotten;
 import org.peerlog.store.Store;
 import org.peerlog.store.Write;
 import org.peerlog.value.MalformedException;
@@ -64,6 +65,7 @@ final class Replica extends Replicator {
       case ReplicationMessage.Open open when current.phase == Phase.MATCHING -> open(current, open);
       case ReplicationMessage.Show(long version) when current.phase == Phase.OPEN ->
           show(current, version);
+      case ReplicationMessage.Forget(Forgotten order) -> forget(order);
       default -> catchUp(current, message);
     }
   }
@@ -98,7 +100,20 @@ final class Replica extends Replicator {
     current.partnersEnd = open.end();
     secure(open.end().version());
     sendKeptVersions();
+    if (store.forgotten().before() > 0) {
+      send(new ReplicationMessage.Forget(store.forgotten()));
+    }
     send(new ReplicationMessage.Opened());
+  }
+
+  private void forget(Forgotten order) {
+    if (order.before() > store.lastVersion()) {
+      throw new MalformedException("version " + order.before() + " is not here to be kept");
+    }
+    if (order.before() >= store.forgotten().before() && !order.equals(store.forgotten())) {
+      store.forget(order);
+    }
+    send(new ReplicationMessage.Forget(store.forgotten()));
   }
 
   private void show(Reconciliation current, long version) {
@@ -150,6 +165,11 @@ final class Replica extends Replicator {
 
   @Override
   boolean accept(Write write, Receipt receipt) {
+    return false;
+  }
+
+  @Override
+  boolean acceptOrderToForget(long before, Receipt receipt) {
     return false;
   }
 

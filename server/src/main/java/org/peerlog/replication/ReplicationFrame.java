@@ -25,7 +25,9 @@ import org.peerlog.replication.ReplicationMessage.Shown;
 import org.peerlog.replication.ReplicationMessage.Vacate;
 import org.peerlog.replication.ReplicationMessage.Vacated;
 import org.peerlog.replication.ReplicationMessage.Welcome;
+import org.peerlog.replication.ReplicationMessage.Forget;
 import org.peerlog.store.Entry;
+import org.peerlog.store.Forgotten;
 import org.peerlog.store.OpenQuery;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
@@ -59,6 +61,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
   private static final int ADOPT = 19;
   private static final int ADOPTED = 20;
   private static final int DATED_ENTRIES = 21;
+  private static final int FORGET = 30;
 
   private static final int LONGEST_KEY = 128;
 
@@ -91,6 +94,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
           case Vacate(long serial) -> out.putByte(VACATE).putVarint(serial);
           case Vacated(Machine machine, List<Machine> others, Reach reach) ->
               put(put(out.putByte(VACATED), machine, others), reach);
+          case Forget(Forgotten order) -> out.putByte(FORGET).putVarint(order.before()).putLong(order.mac());
           case Conflict _ -> out.putByte(CONFLICT);
           case Fetch(Position end) -> put(out.putByte(FETCH), end);
           case Entries(List<Entry> entries, Map<Long, Long> times) ->
@@ -146,6 +150,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
       case KEPT_VERSIONS -> new KeptVersions(versions(in));
       case VACATE -> new Vacate(number(in));
       case VACATED -> new Vacated(machine(in), machines(in), reach(in));
+      case FORGET -> new Forget(new Forgotten(number(in), in.getLong()));
       case CONFLICT -> new Conflict();
       case FETCH -> new Fetch(position(in));
       case ENTRIES -> new Entries(entries(in));

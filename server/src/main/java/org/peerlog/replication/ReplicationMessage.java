@@ -3,6 +3,7 @@ package org.peerlog.replication;
 import java.util.List;
 import java.util.Map;
 import org.peerlog.store.Entry;
+import org.peerlog.store.Forgotten;
 import org.peerlog.store.OpenQuery;
 
 /**
@@ -97,6 +98,9 @@ sealed interface ReplicationMessage {
   record Show(long version) implements ReplicationMessage {}
 
   record Shown(long version) implements ReplicationMessage {}
+
+  /** The sender has this order on its disk. The replica answers the primary's with its own. */
+  record Forget(Forgotten order) implements ReplicationMessage {}
 
   /** The queries that have read the sender's latest version, and are not over. */
   record Readers(List<OpenQuery> queries) implements ReplicationMessage {}

@@ -73,6 +73,21 @@ class CopiesTest {
   }
 
   @Test
+  void aForgottenVersionStaysGoneAtACopyThatIsRebuilt() {
+    save(add(0, 1));
+    save(add(1, 2));
+    assertThat(rack.copy(0, ACME).forget(3).join()).isEqualTo(3);
+    for (int node = 0; node < 2; node++) {
+      rack.stop(node);
+      rack.start(node, folder.resolve("empty" + node));
+      rack.awaitPaired();
+      Copy copy = rack.copy(node, ACME);
+      assertThat(copy.open(new Pin.AsOf(2))).isInstanceOf(Reading.VersionGone.class);
+      assertThat(facts(copy, new Pin.AsOf(3))).isEqualTo(range(0, 2));
+    }
+  }
+
+  @Test
   void pipelinedWritesGetConsecutiveVersionsAndARefusalTakesNone() {
     Copy primary = rack.copy(0, ACME);
     var refused = primary.write(new Write.Rules("oops("));

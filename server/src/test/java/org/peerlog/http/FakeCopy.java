@@ -28,6 +28,7 @@ final class FakeCopy implements Copy, Snapshot {
   private static final Program PROGRAM = Program.parse(".decl e(n: int, t: text). .export e.");
 
   final List<Write> writes = new CopyOnWriteArrayList<>();
+  volatile long forgottenBefore;
   volatile boolean formersHaveStopped = true;
   volatile Function<Integer, CompletableFuture<Long>> outcome =
       n -> CompletableFuture.completedFuture(VERSION + n);
@@ -76,6 +77,12 @@ final class FakeCopy implements Copy, Snapshot {
   public CompletableFuture<Long> write(Write write) {
     writes.add(write);
     return outcome.apply(writes.size());
+  }
+
+  @Override
+  public CompletableFuture<Long> forget(long before) {
+    forgottenBefore = before;
+    return CompletableFuture.completedFuture(before);
   }
 
   @Override

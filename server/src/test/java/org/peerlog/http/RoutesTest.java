@@ -246,6 +246,16 @@ class RoutesTest {
   }
 
   @Test
+  void anOrderToForgetMustNameAVersionThatExists() throws Exception {
+    for (String body : List.of("{}", "{\"before\": 8}", "{\"before\": -1}", "{\"until\": 3}")) {
+      assertThat(api.asOwner("POST /forget", body).status()).as(body).isEqualTo(400);
+    }
+    assertThat(api.copy.forgottenBefore).isZero();
+    api.client(api.tokens.owner).forget(7);
+    assertThat(api.copy.forgottenBefore).isEqualTo(7);
+  }
+
+  @Test
   void theConditionOnRulesIsNeverLost() throws Exception {
     assertThat(api.asOwner("PUT /rules?if_version=7", "").status()).isEqualTo(200);
     assertThat(api.copy.writes.getLast().ifVersion()).hasValue(7);

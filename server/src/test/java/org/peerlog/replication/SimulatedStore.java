@@ -17,6 +17,7 @@ import org.peerlog.language.ast.Index;
 import org.peerlog.store.Checkpoint;
 import org.peerlog.store.ConflictException;
 import org.peerlog.store.Entry;
+import org.peerlog.store.Forgotten;
 import org.peerlog.store.Generations;
 import org.peerlog.store.Installation;
 import org.peerlog.store.OpenQuery;
@@ -35,8 +36,16 @@ import org.peerlog.value.Value;
 /** A store in memory, whose writes are just names, and which can fail in the middle of any sync. */
 final class SimulatedStore implements Store {
   /** All that survives a crash. */
-  record Image(List<Entry> entries, long firstLogged, byte[] metadata, long lostVersion) {
+  record Image(List<Entry> entries, long firstLogged, byte[] metadata, long lostVersion, Forgotten forgotten) {
     static final Image EMPTY = new Image(List.of(), 1, new byte[0]);
+
+    Image(List<Entry> entries, long firstLogged, byte[] metadata, long lostVersion) {
+      this(entries, firstLogged, metadata, lostVersion, Forgotten.NOTHING);
+    }
+
+    Image with(Forgotten order) {
+      return new Image(entries, firstLogged, metadata, lostVersion, order);
+    }
 
     Image(List<Entry> entries, long firstLogged, byte[] metadata) {
       this(entries, firstLogged, metadata, 0);
@@ -186,7 +195,7 @@ final class SimulatedStore implements Store {
         all,
         Math.max(image.firstLogged, all.size() + 1 - logEntries),
         image.metadata,
-        image.lostVersion);
+        image.lostVersion, image.forgotten);
   }
 
   @Override
@@ -214,12 +223,12 @@ final class SimulatedStore implements Store {
 
   @Override
   public void saveMetadata(byte[] metadata) {
-    sync(new Image(image.entries, image.firstLogged, metadata));
+    sync(new Image(image.entries, image.firstLogged, metadata, 0, image.forgotten));
   }
 
   @Override
   public void saveInterimMetadata(byte[] metadata) {
-    sync(new Image(image.entries, image.firstLogged, metadata, image.lostVersion));
+    sync(new Image(image.entries, image.firstLogged, metadata, image.lostVersion, image.forgotten));
   }
 
   /** Every crash here is a power cut, which loses what was not synced. */
@@ -307,7 +316,20 @@ final class SimulatedStore implements Store {
   @Override
   public Reading snapshot(long version, long newestVersion) {
     check(version <= newestVersion && newestVersion <= lastVersion(), "%d is not here", version);
+    if (version < image.forgotten.before()) {
+      return new Reading.VersionGone("forgotten");
+    }
     return new Reading.Ready(new View(version, image.content().subList(0, (int) version)));
+  }
+
+  @Override
+  public Forgotten forgotten() {
+    return image.forgotten;
+  }
+
+  @Override
+  public void forget(Forgotten order) {
+    sync(image.with(order));
   }
 
   private void sync(Image next) {

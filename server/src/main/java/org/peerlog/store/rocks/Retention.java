@@ -16,6 +16,9 @@ import org.peerlog.store.rocks.database.MetadataKeys;
 import org.peerlog.store.rocks.facts.Events;
 import org.peerlog.store.rocks.facts.FactWriter;
 import org.peerlog.store.rocks.facts.StoredIndex;
+import org.peerlog.store.Forgotten;
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.ByteWriter;
 import org.rocksdb.RocksDBException;
 
 /**
@@ -39,8 +42,6 @@ final class Retention {
   /** In a smaller store, the room that a sweep frees is not worth a rewrite. */
   private static final long WORTH_MERGING_BYTES = 16 << 20;
 
-  private static final long MOST_LAG_MILLIS = 1000;
-
   private final StoreState state;
   private final Database database;
   private final Lock writing;
@@ -49,6 +50,30 @@ final class Retention {
     this.state = state;
     this.database = state.database();
     this.writing = writing;
+  }
+
+  static Forgotten forgotten(Database database) {
+    byte[] saved = database.get(MetadataKeys.FORGOTTEN.prefix());
+    if (saved == null) {
+      return Forgotten.NOTHING;
+    }
+    var in = new ByteReader(saved);
+    return new Forgotten(in.getLong(), in.getLong());
+  }
+
+  /** A mark at the oldest version is what makes the next pass sweep. The caller holds the lock. */
+  void forget(Forgotten order) {
+    boolean isNew = order.before() > state.progress().oldestVersion();
+    long nowMillis = lastPassMillis(database.numbers(MetadataKeys.MARK));
+    byte[] saved = new ByteWriter(16).putLong(order.before()).putLong(order.mac()).toArray();
+    state.retainFrom(
+        order.before(),
+        batch -> {
+          batch.put(MetadataKeys.FORGOTTEN.prefix(), saved);
+          if (isNew) {
+            batch.put(MetadataKeys.MARK.at(order.before()), Database.number(nowMillis));
+          }
+        });
   }
 
   /**
@@ -64,19 +89,9 @@ final class Retention {
     if (servedVersion == 0 || (marks.isEmpty() && !isUnmarked)) {
       return;
     }
-    long ownMillis = lastPassMillis(marks) + elapsedMillis;
-    // Earlier releases read the marks as the wall clock's. A shift of them all changes no age here.
-    long lag = System.currentTimeMillis() - ownMillis;
-    long shift = lag > MOST_LAG_MILLIS ? lag : 0;
-    long nowMillis = ownMillis + shift;
-    marks.replaceAll((_, millis) -> millis + shift);
+    long nowMillis = lastPassMillis(marks) + elapsedMillis;
     database.writeUnsynced(
         batch -> {
-          if (shift > 0) {
-            for (Map.Entry<Long, Long> mark : marks.entrySet()) {
-              batch.put(MetadataKeys.MARK.at(mark.getKey()), Database.number(mark.getValue()));
-            }
-          }
           batch.put(MetadataKeys.CLOCK.prefix(), Database.number(nowMillis));
           if (isUnmarked) {
             batch.put(MetadataKeys.MARK.at(servedVersion), Database.number(nowMillis));
@@ -84,7 +99,8 @@ final class Retention {
         });
     long expiry = nowMillis - retention.toMillis();
     long overdue = expiry - retention.toMillis() / SWEEPS_PER_RETENTION;
-    if (marks.isEmpty() || marks.firstEntry().getValue() > overdue) {
+    boolean isSweepOwed = !marks.isEmpty() && marks.firstKey() <= progress.oldestVersion();
+    if (!isSweepOwed && (marks.isEmpty() || marks.firstEntry().getValue() > overdue)) {
       return;
     }
     long expired = 0;
@@ -95,15 +111,12 @@ final class Retention {
       expired = mark.getKey();
     }
     long oldest = Math.min(expired, servedVersion);
-    if (oldest > progress.oldestVersion() || marks.firstKey() <= progress.oldestVersion()) {
+    if (oldest > progress.oldestVersion() || isSweepOwed) {
       forgetBefore(Math.max(oldest, progress.oldestVersion()));
     }
   }
 
-  /**
-   * Earlier releases saved no clock, and marked versions by the wall clock. So this one goes on
-   * from their last mark, or starts at the wall clock.
-   */
+  /** A store that has saved no clock goes on from its last mark, or starts at the wall clock. */
   private long lastPassMillis(NavigableMap<Long, Long> marks) {
     if (marks.isEmpty()) {
       return System.currentTimeMillis();
@@ -115,7 +128,7 @@ final class Retention {
   private void forgetBefore(long oldest) {
     writing.lock();
     try {
-      state.retainFrom(oldest);
+      state.retainFrom(oldest, _ -> {});
     } finally {
       writing.unlock();
     }

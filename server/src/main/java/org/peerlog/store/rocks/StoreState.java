@@ -368,11 +368,18 @@ final class StoreState {
     database.emptyLog();
   }
 
-  /** Gives up the versions before one. Only after this may their events be dropped. */
-  void retainFrom(long version) {
-    Progress next = progress.retaining(version);
-    database.write(batch -> record(batch, next));
-    oldestVersion = version;
+  /**
+   * Gives up the versions before one. Only after this may their events be dropped.
+   *
+   * @param others saved in the same atomic write
+   */
+  void retainFrom(long version, Database.Changes others) {
+    Progress next = progress.retaining(Math.max(version, oldestVersion));
+    database.write(batch -> {
+      others.writeTo(batch);
+      record(batch, next);
+    });
+    oldestVersion = next.oldestVersion();
     progress = next;
   }
 

@@ -20,7 +20,11 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.peerlog.store.Forgotten;
+import org.peerlog.store.Reading;
 import org.peerlog.store.Store;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import org.peerlog.store.rocks.database.Database;
 import org.peerlog.store.rocks.database.MetadataKeys;
 import org.peerlog.value.Value;
@@ -65,7 +69,6 @@ class RetentionTest {
     assertThat(LongStream.of(3500, 4500).map(store::versionServedBy)).containsExactly(0L, 4L);
   }
 
-  /** An earlier release reads the marks as times of the wall clock. */
   @Test
   void timeThatAStoreWasClosedMakesNoMarkLookOld() {
     sweep(store, 0);
@@ -77,12 +80,33 @@ class RetentionTest {
         });
     reopen();
     write(store, add("e", row("x", "y")));
-    long now = System.currentTimeMillis();
     sweep(store, 0);
 
-    Map<Long, Long> marks = store.database().numbers(MetadataKeys.MARK);
-    assertThat(marks.get(2L)).isGreaterThanOrEqualTo(now);
-    assertThat(marks).containsEntry(1L, marks.getOrDefault(2L, 0L) - 2 * DAY);
+    assertThat(store.database().numbers(MetadataKeys.MARK)).isEqualTo(Map.of(1L, DAY, 2L, 3 * DAY));
+    assertThat(store.oldestVersion()).isZero();
+  }
+
+  @Test
+  void forgottenVersionsAreGoneAtOnceAndSweptAtTheNextPass() {
+    write(store, add("e", row("x", "secret"), row("x", "open")));
+    write(store, remove("e", List.<Value[]>of(row("x", "secret"))));
+    store.forget(new Forgotten(3, 99));
+    assertThat(store.snapshot(2, 3)).isInstanceOf(Reading.VersionGone.class);
+    assertThat(transferred()).contains("secret");
+
+    reopen();
+    assertThat(store.forgotten()).isEqualTo(new Forgotten(3, 99));
+    assertThat(store.snapshot(2, 3)).isInstanceOf(Reading.VersionGone.class);
+    sweep(store, 0);
+    assertThat(transferred()).contains("open").doesNotContain("secret");
+    assertThat(read(latest(store), "e")).hasSize(1);
+  }
+
+  /** All that the store would give a new copy. */
+  private String transferred() {
+    try (var transfer = store.transfer()) {
+      return new String(requireNonNull(transfer.next(1 << 20)), ISO_8859_1);
+    }
   }
 
   @Test

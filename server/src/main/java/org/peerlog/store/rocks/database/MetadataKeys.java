@@ -18,6 +18,8 @@ public enum MetadataKeys {
   MARK('m'),
   /** The one time, on the marks' clock, of the last pass over them. */
   CLOCK('c'),
+  /** The owner's last order to forget versions. */
+  FORGOTTEN('f'),
   /** By a time on the wall clock: a version that both copies were serving by then. */
   SERVED('t'),
   /** By query: the version that is kept for it. */

@@ -1,0 +1,87 @@
+package org.peerlog.replication;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.peerlog.replication.ReplicationMessage.Forget;
+import org.peerlog.store.Forgotten;
+import org.peerlog.store.Store;
+
+/**
+ * The primary's side of an owner's orders to forget old versions. An order makes no version, so it
+ * is not in the log, and each copy shows the other its last one before an epoch opens.
+ *
+ * <p>Invariant: an order is acknowledged only once it is on both disks. The replica's host must not
+ * be able to erase the past, so its order counts only with this node's own code, or while the
+ * primary has to believe its replica anyway.
+ */
+final class Forgetting {
+  private record Waiting(long before, Receipt receipt) {}
+
+  private final Store store;
+  private final ReplicatorHost host;
+  private final Consumer<ReplicationMessage> replica;
+  private final Executor outbox;
+  private final List<Waiting> waiting = new ArrayList<>();
+
+  Forgetting(Store store, ReplicatorHost host, Consumer<ReplicationMessage> replica, Executor outbox) {
+    this.store = store;
+    this.host = host;
+    this.replica = replica;
+    this.outbox = outbox;
+  }
+
+  /**
+   * @param before a version that both copies show
+   */
+  void order(long before, Receipt receipt) {
+    waiting.add(new Waiting(before, receipt));
+    saveAndSend(Math.max(before, store.forgotten().before()));
+  }
+
+  /** Goes once the logs match. A new primary thereby puts its own code on a former one's order. */
+  void remindReplica() {
+    long before = store.forgotten().before();
+    if (before > 0) {
+      saveAndSend(before);
+    }
+  }
+
+  /** The replica has this order on its disk. */
+  void heard(Forgotten theirs, boolean mustBelieve) {
+    if (theirs.before() > store.forgotten().before()
+        && theirs.before() <= store.lastVersion()
+        && (mustBelieve || theirs.equals(signed(theirs.before())))) {
+      saveAndSend(theirs.before());
+    }
+    for (Waiting order : List.copyOf(waiting)) {
+      if (order.before <= theirs.before()) {
+        waiting.remove(order);
+        outbox.execute(() -> order.receipt.acknowledged(order.before));
+      }
+    }
+  }
+
+  int waiting() {
+    return waiting.size();
+  }
+
+  void abandon(String reason) {
+    waiting.forEach(order -> outbox.execute(() -> order.receipt.failed(new UnavailableException(reason))));
+    waiting.clear();
+  }
+
+  private void saveAndSend(long before) {
+    Forgotten order = signed(before);
+    if (!order.equals(store.forgotten())) {
+      store.forget(order);
+    }
+    replica.accept(new Forget(order));
+  }
+
+  /** The epoch ties it to one history. Inverted it is negative, so no entry has this code. */
+  private Forgotten signed(long before) {
+    return new Forgotten(before, host.mac(before, ~store.epochAt(before)));
+  }
+}
