@@ -13,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -44,6 +45,18 @@ class DisclosureLogTest {
                 LongStream.range(0, 1500).mapToObj(DisclosureLogTest::entry).toList().reversed());
       }
       assertThat(log.read(SMELT, Long.MAX_VALUE, 10).lines()).isEmpty();
+    }
+  }
+
+  @Test
+  void aLogInFormatTwoIsReadWithNoVersions() throws IOException {
+    String block = "020000002a00000001000000000000002aef2c5b9f010000000000000000000461636d" + "650005736d656c74000861756469746f72300006736f757263650203";
+    Path peer = Files.createDirectories(folder.resolve("acme"));
+    Files.write(peer.resolve("000000007.log"), HexFormat.of().parseHex(block));
+    try (var log = open(1 << 30)) {
+      record(log, 1, 1);
+      assertThat(readAll(log, 10))
+          .containsExactly(entry(1), new Disclosed.Entry(42, 0, 0, "acme", "smelt", "auditor0", "source", 2, 3));
     }
   }
 

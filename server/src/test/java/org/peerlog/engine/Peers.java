@@ -400,6 +400,10 @@ final class Peers {
     return disclosed.stream().map(one -> one.caller().name() + ": " + describe(one)).toList();
   }
 
+  List<Long> disclosedVersions() {
+    return disclosed.stream().map(Disclosures.Disclosure::version).toList();
+  }
+
   private static String describe(Disclosures.Disclosure one) {
     return "%s %s %d %d".formatted(one.peer().name(), one.relation(), one.bindings(), one.tuples());
   }

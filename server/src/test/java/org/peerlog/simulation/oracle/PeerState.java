@@ -26,15 +26,15 @@ public record PeerState(
   }
 
   public boolean mayAdmit(String name, Text origin, Text caller) {
-    return exports(name).anyMatch(export -> export.admits(origin, caller));
+    return mayPass(name, export -> export.admits(origin, caller));
   }
 
   public boolean mayBePublic(String name) {
-    return exports(name).anyMatch(Export.Public.class::isInstance);
+    return mayPass(name, Export.Public.class::isInstance);
   }
 
   public boolean mayDeny(String name) {
-    return !exports(name).allMatch(Export.Public.class::isInstance);
+    return !exports(name).allMatch(Export.Public.class::isInstance) || !mayBePublic(name);
   }
 
   /**
@@ -48,6 +48,11 @@ public record PeerState(
                 && !relation.modes().equals(Modes.ANY)
                 && !CallPatterns.fits(relation, given.get());
     return refuses.test(program) || (isOutsider && current.stream().allMatch(refuses));
+  }
+
+  private boolean mayPass(String name, Predicate<Export> test) {
+    Relation then = program.relation(name);
+    return exports(name).anyMatch(test) && (then == null || test.test(then.export()));
   }
 
   private Stream<Export> exports(String name) {
