@@ -88,7 +88,7 @@ final class DisclosureBlock {
                 : new Disclosed.Entry(
                     startMillis + time - 1,
                     in.getLong(),
- file[at] == OLDEST_FORMAT ? 0 : in.getVarint(),
+                    file[at] == OLDEST_FORMAT ? 0 : in.getVarint(),
                     getName(in, names),
                     getName(in, names),
                     getName(in, names),

@@ -11,8 +11,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import org.peerlog.language.ast.Export;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.language.ast.Export;
 import org.peerlog.language.ast.Index;
 import org.peerlog.language.ast.Modes;
 import org.peerlog.language.ast.Relation;
@@ -137,7 +137,9 @@ public final class Program {
   public boolean exportsSince(Program earlier, String name, Predicate<Export> test) {
     return callable(name) instanceof Relation now
         && test.test(now.export())
-        && (earlier.equals(this) || !(earlier.callable(name) instanceof Relation then) || test.test(then.export()));
+        && (earlier.equals(this)
+            || !(earlier.callable(name) instanceof Relation then)
+            || test.test(then.export()));
   }
 
   /**

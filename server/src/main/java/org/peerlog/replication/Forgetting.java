@@ -25,7 +25,8 @@ final class Forgetting {
   private final Executor outbox;
   private final List<Waiting> waiting = new ArrayList<>();
 
-  Forgetting(Store store, ReplicatorHost host, Consumer<ReplicationMessage> replica, Executor outbox) {
+  Forgetting(
+      Store store, ReplicatorHost host, Consumer<ReplicationMessage> replica, Executor outbox) {
     this.store = store;
     this.host = host;
     this.replica = replica;
@@ -68,7 +69,8 @@ final class Forgetting {
   }
 
   void abandon(String reason) {
-    waiting.forEach(order -> outbox.execute(() -> order.receipt.failed(new UnavailableException(reason))));
+    waiting.forEach(
+        order -> outbox.execute(() -> order.receipt.failed(new UnavailableException(reason))));
     waiting.clear();
   }
 

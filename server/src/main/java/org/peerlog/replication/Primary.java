@@ -67,7 +67,8 @@ final class Primary extends Replicator {
       case ReplicationMessage.Shown(long version) when current.phase == Phase.OPEN ->
           shown(current, version);
       case Confirm confirm when current.phase == Phase.OPEN -> confirmed(current, confirm.end());
-      case ReplicationMessage.Forget(Forgotten order) when current.phase == Phase.OPENING || current.phase == Phase.OPEN ->
+      case ReplicationMessage.Forget(Forgotten order)
+          when current.phase == Phase.OPENING || current.phase == Phase.OPEN ->
           forgetting.heard(order, current.phase == Phase.OPENING && !isOwnWork(summary()));
       default -> catchUp(current, message);
     }
@@ -193,7 +194,11 @@ final class Primary extends Replicator {
 
   @Override
   boolean acceptOrderToForget(long before, Receipt receipt) {
-    if (hasStopped() || holders.hasFormers() || reconciliation == null || before > reconciliation.shown || forgetting.waiting() >= limits.queuedWrites()) {
+    if (hasStopped()
+        || holders.hasFormers()
+        || reconciliation == null
+        || before > reconciliation.shown
+        || forgetting.waiting() >= limits.queuedWrites()) {
       return false;
     }
     if (!isWaiting()) {
@@ -259,7 +264,10 @@ final class Primary extends Replicator {
 
   @Override
   boolean isWaiting() {
-    return reconciliation == null || !reconciliation.isPaired() || !pipeline.isEmpty() || forgetting.waiting() > 0;
+    return reconciliation == null
+        || !reconciliation.isPaired()
+        || !pipeline.isEmpty()
+        || forgetting.waiting() > 0;
   }
 
   /** Links report a dead or paused node. Patience is for a live one whose disk hangs. */

@@ -10,6 +10,7 @@ import org.peerlog.replication.ReplicationMessage.Confirm;
 import org.peerlog.replication.ReplicationMessage.Conflict;
 import org.peerlog.replication.ReplicationMessage.Entries;
 import org.peerlog.replication.ReplicationMessage.Fetch;
+import org.peerlog.replication.ReplicationMessage.Forget;
 import org.peerlog.replication.ReplicationMessage.Hello;
 import org.peerlog.replication.ReplicationMessage.Install;
 import org.peerlog.replication.ReplicationMessage.Introduction;
@@ -25,7 +26,6 @@ import org.peerlog.replication.ReplicationMessage.Shown;
 import org.peerlog.replication.ReplicationMessage.Vacate;
 import org.peerlog.replication.ReplicationMessage.Vacated;
 import org.peerlog.replication.ReplicationMessage.Welcome;
-import org.peerlog.replication.ReplicationMessage.Forget;
 import org.peerlog.store.Entry;
 import org.peerlog.store.Forgotten;
 import org.peerlog.store.OpenQuery;
@@ -94,7 +94,8 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
           case Vacate(long serial) -> out.putByte(VACATE).putVarint(serial);
           case Vacated(Machine machine, List<Machine> others, Reach reach) ->
               put(put(out.putByte(VACATED), machine, others), reach);
-          case Forget(Forgotten order) -> out.putByte(FORGET).putVarint(order.before()).putLong(order.mac());
+          case Forget(Forgotten order) ->
+              out.putByte(FORGET).putVarint(order.before()).putLong(order.mac());
           case Conflict _ -> out.putByte(CONFLICT);
           case Fetch(Position end) -> put(out.putByte(FETCH), end);
           case Entries(List<Entry> entries, Map<Long, Long> times) ->

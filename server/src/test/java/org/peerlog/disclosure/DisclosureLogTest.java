@@ -50,13 +50,16 @@ class DisclosureLogTest {
 
   @Test
   void aLogInFormatTwoIsReadWithNoVersions() throws IOException {
-    String block = "020000002a00000001000000000000002aef2c5b9f010000000000000000000461636d" + "650005736d656c74000861756469746f72300006736f757263650203";
+    String block =
+        "020000002a00000001000000000000002aef2c5b9f010000000000000000000461636d"
+            + "650005736d656c74000861756469746f72300006736f757263650203";
     Path peer = Files.createDirectories(folder.resolve("acme"));
     Files.write(peer.resolve("000000007.log"), HexFormat.of().parseHex(block));
     try (var log = open(1 << 30)) {
       record(log, 1, 1);
       assertThat(readAll(log, 10))
-          .containsExactly(entry(1), new Disclosed.Entry(42, 0, 0, "acme", "smelt", "auditor0", "source", 2, 3));
+          .containsExactly(
+              entry(1), new Disclosed.Entry(42, 0, 0, "acme", "smelt", "auditor0", "source", 2, 3));
     }
   }
 
@@ -180,12 +183,14 @@ class DisclosureLogTest {
   private static void record(DisclosureLog log, long first, int count) {
     for (long n = first; n < first + count; n++) {
       log.record(
-          new Disclosures.Disclosure(n, ACME, n % 5, ACME, SMELT, "auditor" + n % 3, "source", n % 7, n));
+          new Disclosures.Disclosure(
+              n, ACME, n % 5, ACME, SMELT, "auditor" + n % 3, "source", n % 7, n));
     }
   }
 
   private static Disclosed entry(long n) {
-    return new Disclosed.Entry(42, n, n % 5, "acme", "smelt", "auditor" + n % 3, "source", n % 7, n);
+    return new Disclosed.Entry(
+        42, n, n % 5, "acme", "smelt", "auditor" + n % 3, "source", n % 7, n);
   }
 
   private static List<Disclosed> readAll(DisclosureLog log, int pageSize) throws IOException {

@@ -155,7 +155,7 @@ final class EdgeBenchmark {
                   new Disclosures.Disclosure(
                       i / 100,
                       peers.get(i % 64),
-1,
+                      1,
                       origin,
                       origin,
                       "auditor",

@@ -36,7 +36,12 @@ import org.peerlog.value.Value;
 /** A store in memory, whose writes are just names, and which can fail in the middle of any sync. */
 final class SimulatedStore implements Store {
   /** All that survives a crash. */
-  record Image(List<Entry> entries, long firstLogged, byte[] metadata, long lostVersion, Forgotten forgotten) {
+  record Image(
+      List<Entry> entries,
+      long firstLogged,
+      byte[] metadata,
+      long lostVersion,
+      Forgotten forgotten) {
     static final Image EMPTY = new Image(List.of(), 1, new byte[0]);
 
     Image(List<Entry> entries, long firstLogged, byte[] metadata, long lostVersion) {
@@ -195,7 +200,8 @@ final class SimulatedStore implements Store {
         all,
         Math.max(image.firstLogged, all.size() + 1 - logEntries),
         image.metadata,
-        image.lostVersion, image.forgotten);
+        image.lostVersion,
+        image.forgotten);
   }
 
   @Override

@@ -43,7 +43,16 @@ public final class DisclosuresCommand implements Callable<Integer> {
             .reversed());
     Table.print(
         Screen.OUT,
-        List.of("Time", "Caller", "Origin", "Asker", "Relation", "Version", "Bindings", "Tuples", "Query"),
+        List.of(
+            "Time",
+            "Caller",
+            "Origin",
+            "Asker",
+            "Relation",
+            "Version",
+            "Bindings",
+            "Tuples",
+            "Query"),
         lines.stream().limit(limit).map(DisclosuresCommand::row).toList());
     if (copies.size() == 1) {
       Screen.note(

@@ -33,7 +33,8 @@ public final class ForgetCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     PeerClient peer = target.connect();
     peer.forget(before);
-    Screen.say("Both copies of %s have forgotten the versions before %d.".formatted(peer.peer(), before));
+    Screen.say(
+        "Both copies of %s have forgotten the versions before %d.".formatted(peer.peer(), before));
     return Exit.OK;
   }
 }

@@ -24,8 +24,8 @@ import org.peerlog.value.Value;
  *
  * <p>Invariant: a call from another peer, or from an auditor's text, gets a plan only if both the
  * newest rules and those of its version export its relation to that caller. Rows that were removed
- * before a relation was first exported are thus never read. A call from another peer or from any query's text must
- * also fit the newest rules' modes.
+ * before a relation was first exported are thus never read. A call from another peer or from any
+ * query's text must also fit the newest rules' modes.
  */
 public final class Exports {
   private Exports() {}
@@ -108,8 +108,11 @@ public final class Exports {
           : peer.missing(
               Missing.Reason.DENIED,
               "it does not export %s to a call from %s in a query asked at %s%s"
-                  .formatted(relation, caller.name(), peer.query.origin.name(),
-                  hasCurrentRules(peer) ? "" : ", or did not at that version"));
+                  .formatted(
+                      relation,
+                      caller.name(),
+                      peer.query.origin.name(),
+                      hasCurrentRules(peer) ? "" : ", or did not at that version"));
     }
     return peer.planner.modeRefusal(goal, current) instanceof String why
         ? peer.missing(Missing.Reason.NO_MODE, why)

@@ -60,20 +60,21 @@ public final class DisclosureRoute {
     for (Disclosed line : page.lines()) {
       switch (line) {
         case Disclosed.Entry entry -> {
-            ObjectNode item = lines
-                .addObject()
-                .put("time", time(entry.timeMillis()))
-                .put("query", HexFormat.of().toHexDigits(entry.query()))
-                .put("caller", entry.caller())
-                .put("origin", entry.origin())
-                .put("asker", entry.asker())
-                .put("relation", entry.relation())
-                .put("bindings", entry.bindings())
-                .put("tuples", entry.tuples());
-if (entry.version() > 0) {
-item.put("version", entry.version());
-}
-}
+          ObjectNode item =
+              lines
+                  .addObject()
+                  .put("time", time(entry.timeMillis()))
+                  .put("query", HexFormat.of().toHexDigits(entry.query()))
+                  .put("caller", entry.caller())
+                  .put("origin", entry.origin())
+                  .put("asker", entry.asker())
+                  .put("relation", entry.relation())
+                  .put("bindings", entry.bindings())
+                  .put("tuples", entry.tuples());
+          if (entry.version() > 0) {
+            item.put("version", entry.version());
+          }
+        }
         case Disclosed.Gap(long timeMillis, long entries) ->
             lines.addObject().put("time", time(timeMillis)).put("lost", entries);
       }

@@ -17,7 +17,8 @@ public final class ForgetRoute {
   }
 
   public Future<?> forget(Call call) {
-    return bodies.read(call.exchange(), ForgetRequest::read, request -> forget(call, request.before()));
+    return bodies.read(
+        call.exchange(), ForgetRequest::read, request -> forget(call, request.before()));
   }
 
   private static Future<?> forget(Call call, long before) {

@@ -62,7 +62,8 @@ sealed interface CheckedQuery {
       }
       Planner planner = Planner.of(program);
       Evidence evidence = question.wantsProof() ? Evidence.DIRECT : Evidence.NONE;
-      Predicate<String> mayRead = Planner.readableAt(call.peer().name(), program, current, call.isOwner());
+      Predicate<String> mayRead =
+          Planner.readableAt(call.peer().name(), program, current, call.isOwner());
       call.exchange().onEnd(() -> planner.forget(question.query()));
       return call.exchange()
           .compute(

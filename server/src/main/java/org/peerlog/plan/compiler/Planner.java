@@ -157,8 +157,12 @@ public final class Planner {
   }
 
   /** Which relations the text of a query that is asked at that peer may read there. */
-  public static Predicate<String> readableAt(Text peer, Program program, Program current, boolean isOwner) {
-    return name -> isOwner || (current.relation(name) != null && current.exportsSince(program, name, export -> export.admits(peer, peer)));
+  public static Predicate<String> readableAt(
+      Text peer, Program program, Program current, boolean isOwner) {
+    return name ->
+        isOwner
+            || (current.relation(name) != null
+                && current.exportsSince(program, name, export -> export.admits(peer, peer)));
   }
 
   public void forget(Query query) {

@@ -375,10 +375,11 @@ final class StoreState {
    */
   void retainFrom(long version, Database.Changes others) {
     Progress next = progress.retaining(Math.max(version, oldestVersion));
-    database.write(batch -> {
-      others.writeTo(batch);
-      record(batch, next);
-    });
+    database.write(
+        batch -> {
+          others.writeTo(batch);
+          record(batch, next);
+        });
     oldestVersion = next.oldestVersion();
     progress = next;
   }

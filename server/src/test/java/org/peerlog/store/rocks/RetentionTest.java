@@ -1,5 +1,7 @@
 package org.peerlog.store.rocks;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerlog.store.rocks.Fixtures.add;
 import static org.peerlog.store.rocks.Fixtures.install;
@@ -23,8 +25,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.store.Forgotten;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Store;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.util.Objects.requireNonNull;
 import org.peerlog.store.rocks.database.Database;
 import org.peerlog.store.rocks.database.MetadataKeys;
 import org.peerlog.value.Value;
