@@ -38,7 +38,7 @@ class ReplicationFrameTest {
           new ReplicationMessage.Shown(300),
           new ReplicationMessage.Adopt(new Position(300, 7)),
           new ReplicationMessage.Adopted(),
- new ReplicationMessage.Forget(new Forgotten(7, -3)),
+          new ReplicationMessage.Forget(new Forgotten(7, -3)),
           new ReplicationMessage.KeptVersions(Map.of(new OpenQuery(-7L, 0, 1), 300L)),
           new ReplicationMessage.Readers(
               List.of(new OpenQuery(7, 0, 1), new OpenQuery(Long.MIN_VALUE, 300, 2))),

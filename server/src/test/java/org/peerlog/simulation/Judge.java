@@ -225,6 +225,8 @@ record Judge(
     History history = consortium.history(peer);
     PeerState latest =
         history.at(history.latest(), audit.acknowledged.getOrDefault(missing.peer(), 0L));
+    long asOf = audit.question.asOf().getOrDefault(missing.peer(), history.latest());
+    PeerState named = history.at(Math.min(asOf, history.latest()));
     boolean overdue = scheduler.now() >= audit.deadline();
     boolean hurried = audit.question.timeLeft().toNanos() < TIME_ENOUGH;
     return switch (missing.reason()) {
@@ -246,7 +248,7 @@ record Judge(
       case DENIED ->
           dependencies(audit).calls().stream()
               .filter(call -> latest.program().relation(call.relation()) != null || call.remote())
-              .anyMatch(call -> latest.mayDeny(call.relation()));
+              .anyMatch(call -> latest.mayDeny(call.relation()) || named.mayDeny(call.relation()));
       case NOT_STRATIFIED -> !dependencies(audit).isStratified();
       case EVALUATION_ERROR -> consortium.flaws.hazards();
       case LIMIT, BUSY -> tuning.isShortOfMemory();
