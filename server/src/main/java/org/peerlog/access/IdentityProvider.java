@@ -24,6 +24,12 @@ import com.nimbusds.jwt.JWTParser;
 import com.nimbusds.jwt.proc.BadJWTException;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
+import com.nimbusds.jose.proc.BadJWSException;
+import com.nimbusds.jose.util.Resource;
+import com.nimbusds.jose.util.ResourceRetriever;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Set;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -40,16 +46,29 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A member's own identity provider, whose signed JWTs make their holders auditors at that member's
- * peer. Only public-key signatures count, so nothing that this node holds can forge one.
+ * peer, if they have the claims that the member requires. Only public-key signatures count, so nothing that this node holds can forge one.
  */
 public final class IdentityProvider {
   private static final Logger LOG = LoggerFactory.getLogger(IdentityProvider.class);
+  private static final String OUT_OF_REACH = "the identity provider's keys are out of reach";
   private static final int FETCH_TIMEOUT_MILLIS = 3000;
+
+  /** How far the provider's clock may be ahead. An expiry has no such leeway. */
+  private static final int LEEWAY_SECONDS = 120;
+
+  /** These claims hold several values in one text, with spaces between. */
+  private static final Set<List<String>> SCOPES = Set.of(List.of("scope"), List.of("scp"));
+
   private static final int MAX_KEY_SET_BYTES = 1 << 20;
   private static final int MAX_NAME_BYTES = SizeLimits.NAME_BYTES - "jwt:".length();
 
   private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
   private final String nameClaim;
+  private final Map<List<String>, String> required;
+  private final Aliases aliases = new Aliases();
+
+  /** Whether the last try to fetch the keys failed. */
+  private volatile boolean isOutOfReach;
 
   /**
    * By the JWT's hash. A signature costs as much as a small query, so it is checked once a minute.
@@ -62,22 +81,24 @@ public final class IdentityProvider {
   /**
    * @param keys a JWK set: a file, read now, or a URL, fetched when needed and as keys rotate
    * @param nameClaim the claim that names the auditor
+   * @param required by the path to each claim, a value that it must be or contain
    */
-  public IdentityProvider(String issuer, String audience, URI keys, String nameClaim)
+  public IdentityProvider(String issuer, String audience, URI keys, String nameClaim, Map<List<String>, String> required)
       throws IOException {
     this.nameClaim = nameClaim;
+    this.required = required;
     var algorithms = new HashSet<JWSAlgorithm>(JWSAlgorithm.Family.RSA);
     algorithms.addAll(JWSAlgorithm.Family.EC);
     processor.setJWSKeySelector(new JWSVerificationKeySelector<>(algorithms, source(keys)));
     processor.setJWSTypeVerifier(
         new DefaultJOSEObjectTypeVerifier<>(
-            JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
+            JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), new JOSEObjectType("application/jwt"), new JOSEObjectType("application/at+jwt"), null));
     var claims =
         new DefaultJWTClaimsVerifier<SecurityContext>(
             audience,
             new JWTClaimsSet.Builder().issuer(issuer).build(),
             new HashSet<>(List.of("exp", nameClaim)));
-    claims.setMaxClockSkew(5);
+    claims.setMaxClockSkew(LEEWAY_SECONDS);
     processor.setJWTClaimsSetVerifier(claims);
   }
 
@@ -105,7 +126,7 @@ public final class IdentityProvider {
                   .getExpirationTime()
                   .toInstant()
                   .toEpochMilli()) {
-        throw new UnauthenticatedException("the JWT has expired; sign in again");
+        throw expired();
       }
     } catch (ParseException e) {
       throw forged();
@@ -129,21 +150,68 @@ public final class IdentityProvider {
       if (name.chars().anyMatch(Character::isISOControl)) {
         throw new BadJWTException("its " + nameClaim + " has a control character");
       }
+      if (!expires.toInstant().isAfter(Instant.now())) {
+        throw expired();
+      }
+      checkRequired(claims);
       // The prefix keeps a provider's user apart from a named token, in the disclosure log.
-      var caller = new Caller("jwt:" + name, Role.AUDITOR);
+      var caller = new Caller("jwt:" + name, Role.AUDITOR, aliases.aliasOf("jwt:" + name));
       verified.put(Token.hash(jwt), new Verified(caller, expires.toInstant().toEpochMilli()));
       return caller;
     } catch (BadJWTException e) {
       throw new UnauthenticatedException(
-          "the JWT is refused (" + e.getMessage() + "); sign in again");
+          "the JWT is refused (" + e.getMessage() + "); sign in again. If that does not help, check the clocks and this node's settings");
     } catch (RateLimitReachedException e) {
-      throw forged(); // It names a key that the provider did not have a moment ago.
+      throw unknownKey();
     } catch (KeySourceException e) {
       LOG.warn("can't fetch the identity provider's keys: {}", e.getMessage());
-      throw new IOException("the identity provider's keys are out of reach", e);
-    } catch (ParseException | BadJOSEException | JOSEException e) {
+      throw new IOException(OUT_OF_REACH, e);
+    } catch (ParseException | BadJWSException | JOSEException e) {
       throw forged();
+    } catch (BadJOSEException e) {
+      throw unknownKey();
     }
+  }
+
+  /** The name behind a {@link Caller#alias}, for this peer's own disclosure log. */
+  public String nameOf(String alias) {
+    return aliases.nameOf(alias);
+  }
+
+  private void checkRequired(JWTClaimsSet claims) {
+    required.forEach(
+        (path, wanted) -> {
+          if (!valuesOf(claims, path).contains(wanted)) {
+            throw new UnauthenticatedException(
+                "the JWT is genuine, but its claim `%s` does not make you an auditor here; ask this peer's owner"
+                    .formatted(String.join(".", path)));
+          }
+        });
+  }
+
+  private static List<String> valuesOf(JWTClaimsSet claims, List<String> path) {
+    Object claim = claims.getClaims();
+    for (String name : path) {
+      claim = claim instanceof Map<?, ?> fields ? fields.get(name) : null;
+    }
+    return switch (claim) {
+      case null -> List.of();
+      case List<?> values -> values.stream().map(String::valueOf).toList();
+      case String words when SCOPES.contains(path) -> List.of(words.split(" "));
+      default -> List.of(claim.toString());
+    };
+  }
+
+  /** A key that is not known here shows a forgery only if the provider could be asked for it. */
+  private UnauthenticatedException unknownKey() throws IOException {
+    if (isOutOfReach) {
+      throw new IOException(OUT_OF_REACH);
+    }
+    return forged();
+  }
+
+  private static UnauthenticatedException expired() {
+    return new UnauthenticatedException("the JWT has expired; sign in again");
   }
 
   private static JWT parse(String jwt) throws ParseException {
@@ -159,7 +227,7 @@ public final class IdentityProvider {
         "the JWT is not signed by this peer's identity provider; sign in there");
   }
 
-  private static JWKSource<SecurityContext> source(URI keys) throws IOException {
+  private JWKSource<SecurityContext> source(URI keys) throws IOException {
     if ("file".equals(keys.getScheme())) {
       try {
         return new ImmutableJWKSet<>(JWKSet.load(Path.of(keys).toFile()));
@@ -169,7 +237,19 @@ public final class IdentityProvider {
     }
     var fetcher =
         new DefaultResourceRetriever(FETCH_TIMEOUT_MILLIS, FETCH_TIMEOUT_MILLIS, MAX_KEY_SET_BYTES);
-    return JWKSourceBuilder.<SecurityContext>create(keys.toURL(), fetcher)
+    ResourceRetriever watched =
+        url -> {
+          isOutOfReach = true;
+          Resource fetched = fetcher.retrieveResource(url);
+          try {
+            var _ = JWKSet.parse(fetched.getContent());
+          } catch (ParseException e) {
+            throw new IOException(url + " gave no JWK set", e);
+          }
+          isOutOfReach = false;
+          return fetched;
+        };
+    return JWKSourceBuilder.<SecurityContext>create(keys.toURL(), watched)
         .refreshAheadCache(false)
         .outageTolerant(true)
         .build();

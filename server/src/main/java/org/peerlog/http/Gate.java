@@ -66,7 +66,7 @@ final class Gate {
     return identify(exchange, peer, keyring, secret)
         .map(
             caller -> {
-              exchange.authenticated(peer.id(), caller.name(), tokenCheck);
+              exchange.authenticated(peer.id(), caller.alias(), tokenCheck);
               return authorise(
                   new Call(exchange, asRequested(exchange, caller), copy), route, secret);
             });
@@ -128,7 +128,7 @@ final class Gate {
       throw Refusal.invalid("the header " + PeerClient.ROLE_HEADER + " can only say auditor");
     }
     return role != null && caller.role() == Role.OWNER
-        ? new Caller(caller.name(), Role.AUDITOR)
+        ? new Caller(caller.name(), Role.AUDITOR, caller.alias())
         : caller;
   }
 

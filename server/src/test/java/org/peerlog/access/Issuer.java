@@ -14,10 +14,13 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
+import java.util.Map;
+import com.nimbusds.jose.JOSEObjectType;
 
 /** The signing half of an identity provider. */
 public final class Issuer {
-  private static final String NAME = "https://id.acme.example";
+  static final String NAME = "https://id.acme.example";
 
   private final ECKey key = new ECKeyGenerator(Curve.P_256).keyID("one").generate();
 
@@ -28,7 +31,7 @@ public final class Issuer {
   }
 
   public static IdentityProvider trusting(URI keys) throws IOException {
-    return new IdentityProvider(NAME, "peerlog", keys, "sub");
+    return new IdentityProvider(NAME, "peerlog", keys, "sub", Map.of(List.of("groups"), "auditors"));
   }
 
   public static JWTClaimsSet.Builder goodClaims() {
@@ -37,13 +40,18 @@ public final class Issuer {
         .issuer(NAME)
         .audience("peerlog")
         .subject("dana")
+.claim("groups", List.of("staff", "auditors"))
         .expirationTime(expires);
   }
 
   public String sign(JWTClaimsSet.Builder claims) throws JOSEException {
+    return sign(claims, "one", "JWT");
+  }
+
+  String sign(JWTClaimsSet.Builder claims, String keyId, String type) throws JOSEException {
     var jwt =
         new SignedJWT(
-            new JWSHeader.Builder(JWSAlgorithm.ES256).keyID("one").build(), claims.build());
+            new JWSHeader.Builder(JWSAlgorithm.ES256).keyID(keyId).type(new JOSEObjectType(type)).build(), claims.build());
     jwt.sign(new ECDSASigner(key));
     return jwt.serialize();
   }

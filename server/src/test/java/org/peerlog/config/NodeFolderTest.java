@@ -10,6 +10,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,6 +27,19 @@ class NodeFolderTest {
   void init() {
     new ClusterInit(folder, List.of("acme", "smelt"), ClusterInit.loopback(2), 7400).run();
     home = folder.resolve("nodes/n0");
+  }
+
+  @Test
+  void anIdentityProviderNeedsAClaimToRequire() throws IOException {
+    Path file = home.resolve(NodeFolder.CONFIGURATION);
+    String provider = "access.identity-providers = [{peer = acme, issuer = i, audience = a, keys = k%s}]";
+    for (String none : List.of("", ", require = {}", ", require = {groups = \"\"}", ", require = {groups = []}")) {
+      Files.writeString(file, provider.formatted(none));
+      assertThatThrownBy(() -> NodeFolder.open(home)).hasMessageContaining("require = {groups");
+    }
+    Files.writeString(file, provider.formatted(", require = {realm.roles = a, \"https://x.example\" = b}"));
+    assertThat(NodeFolder.open(home).get(Settings.IDENTITY_PROVIDERS).getFirst().required())
+        .isEqualTo(Map.of(List.of("realm", "roles"), "a", List.of("https://x.example"), "b"));
   }
 
   @Test

@@ -73,7 +73,7 @@ class NodeTest {
     configure(
         0,
         "access.identity-providers = [{peer = acme, audience = peerlog, keys = keys.json, issuer ="
-            + " \"https://id.acme.example\"}]");
+            + " \"https://id.acme.example\", require = {groups = auditors}}]");
     start(0, "data");
     Node replica = start(1, "data");
     awaitServing();
@@ -97,9 +97,15 @@ class NodeTest {
     }
     eventually(
         () ->
-            disclosedBySmelt()
-                .equals(
-                    Set.of("gap at the primary", "acme dana alloy 1", "acme jwt:dana alloy 1")));
+            disclosedBySmelt().stream()
+                .map(entry -> entry.replaceAll("jwt#[0-9a-f]{16}", "ALIAS"))
+                .collect(Collectors.toSet())
+                .equals(Set.of("gap at the primary", "acme dana alloy 1", "acme ALIAS alloy 1")));
+
+    cluster.owner("acme").installRules("own(1). .export own.");
+    at(0, issuer.sign(Issuer.goodClaims())).ask("?- own(X).").requireComplete();
+    PeerClient owner = cluster.owner("acme").eachCopy().getFirst();
+    eventually(() -> owner.get("/disclosures").findValuesAsText("asker").contains("jwt:dana"));
   }
 
   @Test

@@ -26,7 +26,7 @@ public final class TokenCommand {
   void create(
       @Parameters(
               paramLabel = "NAME",
-              description = "Who will hold it, as the disclosure log will show.")
+              description = "Who will hold it. Each member that its queries reach sees this name.")
           String name,
       @Option(
               names = "--role",

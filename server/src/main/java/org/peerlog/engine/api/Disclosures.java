@@ -23,7 +23,11 @@ public interface Disclosures {
       String asker,
       String relation,
       long bindings,
-      long tuples) {}
+      long tuples) {
+    public Disclosure withAsker(String name) {
+      return new Disclosure(query, peer, version, caller, origin, name, relation, bindings, tuples);
+    }
+  }
 
   void record(Disclosure disclosure);
 }

@@ -39,7 +39,7 @@ sealed interface CheckedQuery {
     Question askedIn(Call call) {
       return new Question(
               call.peer(),
-              call.caller().name(),
+              call.caller().alias(),
               call.isOwner(),
               query,
               request.asOf(),
