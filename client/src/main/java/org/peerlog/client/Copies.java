@@ -142,7 +142,7 @@ final class Copies {
       } catch (RefusedException e) {
         // The peer may have moved from this node. Only if all say so is there no such peer.
         boolean mayBeElsewhere = e.isFromNoCopy() && ++notFound < nodes.size();
-        if (!mayBeElsewhere && (e.status() != 503 || !turns.hasNext())) {
+        if (!mayBeElsewhere && (e.status() < 500 || !turns.hasNext())) {
           throw e;
         }
         problems.add(Http.describe(node, e));
@@ -342,8 +342,13 @@ final class Copies {
   private void probe(URI node) throws IOException {
     URI url = node.resolve("/healthz");
     try {
-      http.send(
-          request(url, Call.get("", PROBE_TIMEOUT), readOnlyToken), BodyHandlers.discarding());
+      HttpResponse<byte[]> reply =
+          http.send(request(url, Call.get("", PROBE_TIMEOUT), readOnlyToken), BodyHandlers.ofByteArray());
+      // A node that is stopping refuses in its own words, and may yet finish a write.
+      if (reply.statusCode() >= 500
+          && Http.refusal(reply.statusCode(), reply.headers(), reply.body()).code().isEmpty()) {
+        throw new IOException("a proxy answers for it, with HTTP " + reply.statusCode());
+      }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted");

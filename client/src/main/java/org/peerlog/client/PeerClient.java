@@ -245,7 +245,7 @@ public final class PeerClient {
       return parse(copies.write(call));
     } catch (IOException e) {
       if (copies.nodes().size() == 1
-          || (e instanceof RefusedException refused && refused.status() != 503)) {
+          || (e instanceof RefusedException refused && refused.status() < 500)) {
         throw e;
       }
       if (String.valueOf(e.getMessage()).contains(REVOKED_AT_REPLICA)) {

@@ -326,6 +326,26 @@ class PeerClientTest {
   }
 
   @Test
+  void anyReadMovesOnFromAProxyWhoseNodeIsDown() throws IOException {
+    for (int status : List.of(502, 503, 504)) {
+      URI proxy = node(status, "<html>Bad Gateway</html>");
+      assertThat(client(proxy, node(200, "p(1).")).rules()).isEqualTo("p(1).");
+      try (var backup = client(proxy, node(200, "zip")).backup()) {
+        assertThat(backup).hasContent("zip");
+      }
+    }
+  }
+
+  @Test
+  void aProxysRefusalIsNoSignOfLife() throws IOException {
+    URI proxy = node(502, "<html>Bad Gateway</html>");
+    URI stopping = node(503, "{\"error\":{\"code\":\"unavailable\"}}");
+    var copies = new Copies(Http.standard(), List.of(proxy, stopping), "acme", "secret", false);
+    assertThat(copies.responds(proxy)).isFalse();
+    assertThat(copies.responds(stopping)).isTrue();
+  }
+
+  @Test
   void aRevocationReachesThePrimaryThoughTheRolesHaveBeenSwapped() throws IOException {
     URI replica = copy("replica", 503, "{}");
     URI primary = copy("primary", 200, "{}");

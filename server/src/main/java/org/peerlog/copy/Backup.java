@@ -68,6 +68,31 @@ public final class Backup implements AutoCloseable {
    */
   public void writeTo(OutputStream out) throws IOException {
     checkpoint.verify();
+    zipTo(out);
+  }
+
+  /** How many bytes {@link #writeTo} gives. It reads every file. */
+  public long length() throws IOException {
+    var counter = new ByteCounter();
+    zipTo(counter);
+    return counter.bytes;
+  }
+
+  private static final class ByteCounter extends OutputStream {
+    long bytes;
+
+    @Override
+    public void write(int oneByte) {
+      bytes++;
+    }
+
+    @Override
+    public void write(byte[] some, int offset, int length) {
+      bytes += length;
+    }
+  }
+
+  private void zipTo(OutputStream out) throws IOException {
     var zip = new ZipOutputStream(out);
     zip.setLevel(Deflater.NO_COMPRESSION); // The store's files are compressed already.
     zip.putNextEntry(new ZipEntry(LABEL));

@@ -255,6 +255,12 @@ class RoutesTest {
     assertThat(api.copy.forgottenBefore).isEqualTo(7);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"GET", "HEAD", "OPTIONS"})
+  void aHealthCheckerMayUseAnyOfItsUsualMethods(String method) throws Exception {
+    assertThat(api.call(method + " //healthz", "", "").status()).isEqualTo(200);
+  }
+
   @Test
   void theConditionOnRulesIsNeverLost() throws Exception {
     assertThat(api.asOwner("PUT /rules?if_version=7", "").status()).isEqualTo(200);

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerlog.access.TwoCopies.eventually;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.net.Socket;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -106,6 +108,25 @@ class NodeTest {
     at(0, issuer.sign(Issuer.goodClaims())).ask("?- own(X).").requireComplete();
     PeerClient owner = cluster.owner("acme").eachCopy().getFirst();
     eventually(() -> owner.get("/disclosures").findValuesAsText("asker").contains("jwt:dana"));
+  }
+
+  @Test
+  void aBackupOverHttp10HasItsLength() throws IOException {
+    start(0, "data");
+    start(1, "data");
+    awaitServing();
+    PeerClient acme = cluster.owner("acme");
+    acme.installRules(".decl part(id: text).");
+    String token = acme.createToken("backup", "owner", Duration.ofDays(1)).get("token").asText();
+    URI node = URI.create(acme.get("/copies").at("/copies/0/url").asText());
+
+    try (var socket = new Socket(node.getHost(), node.getPort())) {
+      String request = "GET /v1/peers/acme/backup HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n";
+      socket.getOutputStream().write(request.formatted(token).getBytes(ISO_8859_1));
+      String[] reply = new String(socket.getInputStream().readAllBytes(), ISO_8859_1).split("\r\n\r\n", 2);
+      assertThat(reply[1]).startsWith("PK");
+      assertThat(reply[0].lines()).contains("content-length: " + reply[1].length());
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package org.peerlog.http.owner;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpVersion;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -22,6 +23,7 @@ import org.peerlog.process.OwnThread;
 /** Streams a copy's backup to its owner, no faster than the owner reads it. */
 public final class BackupRoute {
   private static final int CHUNK_BYTES = 256 << 10;
+  private static final long CHUNKED = -1;
 
   /** The backup under way may be one that this very client gave up while the node was paused. */
   private static final Duration PATIENCE = Duration.ofSeconds(5);
@@ -45,7 +47,9 @@ public final class BackupRoute {
     Callable<Exchange> send =
         () -> {
           try (Backup backup = call.copy().backUp()) {
-            backup.writeTo(new BufferedOutputStream(new Download(exchange), CHUNK_BYTES));
+            // HTTP/1.0 has no chunks, so only a length can show that a download was cut short.
+            long length = exchange.request().version() == HttpVersion.HTTP_1_0 ? backup.length() : CHUNKED;
+            backup.writeTo(new BufferedOutputStream(new Download(exchange, length), CHUNK_BYTES));
           } catch (IOException e) {
             throw Refusal.unavailable("the backup broke off: " + e.getMessage());
           } finally {
@@ -61,8 +65,10 @@ public final class BackupRoute {
   /** Blocks until each chunk has left. A client that stops reading is dropped, which ends it. */
   private static final class Download extends OutputStream {
     private final Exchange exchange;
+    private final long totalBytes;
 
-    Download(Exchange exchange) {
+    Download(Exchange exchange, long totalBytes) {
+      this.totalBytes = totalBytes;
       this.exchange = exchange;
     }
 
@@ -89,7 +95,12 @@ public final class BackupRoute {
 
     private Future<Void> send(Buffer chunk) {
       if (!exchange.response().headWritten()) {
-        exchange.response().setChunked(true).putHeader(HttpHeaders.CONTENT_TYPE, "application/zip");
+        exchange.response().putHeader(HttpHeaders.CONTENT_TYPE, "application/zip");
+        if (totalBytes == CHUNKED) {
+          exchange.response().setChunked(true);
+        } else {
+          exchange.response().putHeader(HttpHeaders.CONTENT_LENGTH, Long.toString(totalBytes));
+        }
       }
       exchange.client().awaitProgress();
       return exchange.response().write(chunk);
