@@ -2,6 +2,7 @@ package org.peerlog.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
@@ -41,6 +42,28 @@ class LauncherIT {
     Files.createDirectory(tree.resolve("server/target/lib"));
     assertThat(Launcher.run(version).expect(1).err())
         .contains("Maven was called", "PEERLOG_NO_BUILD");
+  }
+
+  @Test
+  void javaGetsSystemErrorsInEnglishWhateverTheMachinesLanguage(@TempDir Path jdk) throws Exception {
+    Files.writeString(jdk.resolve("release"), "JAVA_VERSION=\"25\"\n");
+    Path java = Files.createDirectory(jdk.resolve("bin")).resolve("java");
+    Files.writeString(java, "#!/bin/sh\necho \"${LC_ALL:-$LC_MESSAGES} ${LANGUAGE:-none}\"\n");
+    assertThat(java.toFile().setExecutable(true)).isTrue();
+    ProcessBuilder version = Launcher.command("--version");
+    version.environment().keySet().removeIf(name -> name.startsWith("LC_"));
+    version.environment().putAll(Map.of("JAVA_HOME", jdk.toString(), "LANG", "C.UTF-8", "LC_ALL", "C.UTF-8", "LANGUAGE", "de"));
+
+    assertThat(Launcher.run(version).expect(0).out()).isEqualTo("C none\n");
+  }
+
+  @Test
+  void numbersHaveLatinDigitsWhateverTheMachinesLanguage(@TempDir Path folder) throws Exception {
+    Path rules = Files.writeString(folder.resolve("rules.dl"), "\np(X).");
+    ProcessBuilder check = Launcher.command("rules", "check", rules.toString());
+    check.environment().put("PEERLOG_JAVA_OPTS", "-Duser.language=ar -Duser.country=SA");
+
+    assertThat(Launcher.run(check).expect(2).err()).contains(":2:").doesNotContain("٢");
   }
 
   @Test

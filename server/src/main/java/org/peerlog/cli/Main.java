@@ -2,6 +2,7 @@ package org.peerlog.cli;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import org.peerlog.cli.access.DisclosuresCommand;
 import org.peerlog.cli.access.ForgetCommand;
 import org.peerlog.cli.access.TokenCommand;
@@ -86,6 +87,8 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    // Or numbers in files and replies would be written in the digits of the machine's language.
+    Locale.setDefault(Locale.ROOT);
     MemoryAlarm.arm();
     int code = run(args);
     if (Screen.OUT.checkError()) {

@@ -6,6 +6,9 @@ import static org.peerlog.copy.Rack.RULES;
 import static org.peerlog.copy.Rack.add;
 import static org.peerlog.copy.Rack.facts;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.zip.ZipOutputStream;
+import java.util.zip.ZipEntry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -68,6 +71,15 @@ class BackupTest {
 
     assertThat(rack.copy(0, ACME).write(add(7, 8)).join()).isEqualTo(3);
     assertThat(facts(rack.copy(0, ACME), new Pin.Latest())).containsExactly(0L, 1L, 7L);
+  }
+
+  @Test
+  void aLabelWithArabicDigitsIsRead() throws IOException {
+    try (var zip = new ZipOutputStream(Files.newOutputStream(file))) {
+      zip.putNextEntry(new ZipEntry("peerlog-backup.txt"));
+      zip.write("peer acme\nversion ١٢\n".getBytes(UTF_8));
+    }
+    assertThat(Backup.inspect(file)).isEqualTo(new Backup.Label("acme", 12));
   }
 
   @Test
