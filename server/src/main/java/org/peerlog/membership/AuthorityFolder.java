@@ -213,6 +213,18 @@ public final class AuthorityFolder {
     return directory().authorities().latest();
   }
 
+  /** What a peer's auditors import into a browser: it vouches only for that peer's two hosts. */
+  public X509Certificate certificateForBrowsers(String peerName) {
+    Register register = directory().register();
+    Peer peer = register.peer(peerName).orElseThrow(() -> new ConfigException("the directory has no peer " + peerName));
+    List<String> hosts =
+        register.nodes().stream()
+            .filter(node -> peer.livesOn(node.address().id()))
+            .map(node -> node.address().host())
+            .toList();
+    return current().limitedTo(hosts, Instant.now());
+  }
+
   public X509Certificate issued(String node) {
     return issued.latest(node);
   }

@@ -10,7 +10,10 @@ import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Date;
+import org.bouncycastle.asn1.x509.GeneralSubtree;
+import org.bouncycastle.asn1.x509.NameConstraints;
 import java.util.List;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -80,6 +83,34 @@ public record Authority(KeyPair keys, X509Certificate certificate) {
       return sign(draft, keys.getPrivate());
     } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
       throw new TrustException("the certificate cannot be issued: " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * This key's certificate, limited to HTTPS at some hosts and their subdomains. A browser trusts
+   * an authority for every site, unless its certificate has such name constraints.
+   */
+  public X509Certificate limitedTo(List<String> hosts, Instant now) {
+    var permitted = new ArrayList<GeneralSubtree>();
+    for (String host : hosts) {
+      String mask = !Endpoint.isIpAddress(host) ? "" : host.contains(":") ? "/128" : "/32";
+      permitted.add(new GeneralSubtree(new GeneralName(nameOf(host).getTagNo(), host + mask)));
+    }
+    // A kind of name that is not listed is not limited, so each kind gets one that nobody has.
+    permitted.add(new GeneralSubtree(new GeneralName(GeneralName.dNSName, "invalid")));
+    permitted.add(new GeneralSubtree(new GeneralName(GeneralName.iPAddress, "0.0.0.0/32")));
+    var name = X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded());
+    Duration left = Duration.between(now, certificate.getNotAfter().toInstant());
+    try {
+      X509v3CertificateBuilder draft =
+          draft(name, name, keys.getPublic(), now, left)
+              .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+              .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign))
+              .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth))
+              .addExtension(Extension.nameConstraints, true, new NameConstraints(permitted.toArray(GeneralSubtree[]::new), null));
+      return sign(draft, keys.getPrivate());
+    } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
+      throw new TrustException("the certificate cannot be made: " + e.getMessage(), e);
     }
   }
 
