@@ -131,7 +131,7 @@ public final class Main {
     if (e.getMessage() != null && e.getMessage().startsWith("Missing required subcommand")) {
       command.usage(Screen.ERR);
     } else {
-      Screen.note("peerlog: " + e.getMessage());
+      Screen.note("peerlog: " + String.valueOf(e.getMessage()).replace("option option", "option"));
       UnmatchedArgumentException.printSuggestions(e, Screen.ERR);
       Screen.note("See `" + command.getCommandSpec().qualifiedName() + " --help`.");
     }

@@ -78,12 +78,24 @@ public final class Pem {
     int from = text.indexOf(begin);
     int to = from < 0 ? -1 : text.indexOf("-----END " + label + "-----", from + begin.length());
     if (to < 0) {
-      throw new TrustException("there is no whole block that starts with " + begin);
+      throw new TrustException(
+          mixUp(label, text) + "there is no whole block that starts with " + begin);
     }
     try {
       return Base64.getMimeDecoder().decode(text.substring(from + begin.length(), to));
     } catch (IllegalArgumentException e) {
       throw new TrustException("the block that starts with " + begin + " is damaged", e);
     }
+  }
+
+  /** A node's request and its certificate both travel as files that end in .pem. */
+  private static String mixUp(String wanted, String text) {
+    if (wanted.equals("CERTIFICATE") && text.contains("-----BEGIN CERTIFICATE REQUEST-----")) {
+      return "this is a node's request, and not the certificate that the administrator sends back: ";
+    }
+    if (wanted.equals("CERTIFICATE REQUEST") && text.contains("-----BEGIN CERTIFICATE-----")) {
+      return "this is a certificate, and not the request.pem that `peerlog member request` writes: ";
+    }
+    return "";
   }
 }

@@ -65,7 +65,7 @@ public final class Preparer {
           "write_too_large",
           null,
           "one write may hold up to %d MiB".formatted(Entry.MAX_PAYLOAD_BYTES >> 20),
-          "split it, or load the facts as CSV");
+          "split it, or use `peerlog load` to add facts and `peerlog sync` to remove them");
     }
     Program after = change instanceof Change.Rules(var next) ? next : program;
     pending.add(new Pending(version + 1, change, after));
@@ -121,7 +121,7 @@ public final class Preparer {
           null,
           "with all its indexes, this write needs %d MiB of memory, and one write may have %d"
               .formatted(bytes >> 20, Write.MOST_BYTES_TO_SAVE >> 20),
-          "split it, or load the facts as CSV");
+          "split it, or use `peerlog load` to add facts and `peerlog sync` to remove them");
     }
   }
 
