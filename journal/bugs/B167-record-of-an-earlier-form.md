@@ -1,11 +1,8 @@
 # B167: `verify` calls an honest record of 534a749 different
 
-- Status: open
+- Status: mended
 - Promises: P20
 - Tests: AuditRecordTest
-- Kind: operations
-- Symptom: `verify` exits with 5 for an honest record of an earlier build, if the form now judges its parts more strictly.
-- Workaround: Read the rows that it marks, and make the record again.
 
 ## How it showed
 A tester of the operator's tools found it. A record of `quantities` was made at 534a749, for a product with a part that has no bill and is not raw. After the upgrade, `verify` exits with 5, as for a forged record.
@@ -23,3 +20,7 @@ A new format that names the form's revision would not help, since a forger would
 
 ## Cost
 None so far.
+
+## Closed
+
+534a749 was never released, so its records are not supported. The hint in `verify` and the test that was expected to fail are deleted. Exit code 5 says truly that the peers do not give the record's rows, and the changelog says to make such a record again.

@@ -1,11 +1,8 @@
 # B77: the command line gives the whole owner's token to a replica that is listed first
 
-- Status: open
+- Status: mended
 - Promises: P89
 - Tests: LoneAddressTest
-- Kind: security
-- Symptom: A replica's host that lies gets the whole of a token that an earlier build made, if a change is sent with its address and without the primary's. We know no fix that keeps such tokens working.
-- Workaround: Make a new owner's token and revoke the old one. Until then give both addresses, or only the primary's.
 
 ## How it showed
 
@@ -55,3 +52,7 @@ That is mended: with a token that names its owner, only its maker or the signed 
 So a change to a node that did not make the token goes to the placement's address, whatever addresses were given.
 
 A tester who did not write that repair reran the case, which passed. The lying host then showed an earlier placement, an altered one, one with a line added, and another peer's. Each was tried with its address alone, beside the replica's, and beside another name for the primary. It never got the whole token.
+
+## Closed
+
+The client now has one rule for every token: the whole token goes to its maker, or to the primary of its owner's signed placement. A token that names no owner, as those of 534a749 did, can still read, but changes nothing through our clients. `peerlog owner token` makes a new one. `LoneAddressTest.aLoneAddressIsNotShownATokenThatNamesNoOwner`, which was expected to fail, passes.

@@ -182,7 +182,7 @@ final class Copies {
       if (!Http.isPrivate(named)) {
         throw new IOException("redirected to " + named + ", where the token would be exposed");
       }
-      if (node == null && Tokens.isMarked(token) && !Tokens.wasMadeAt(token, named)) {
+      if (node == null && !Tokens.wasMadeAt(token, named)) {
         named = signedPrimary(nodes, "the replica names " + named).resolve(prefix + call.path());
       }
       primary = null;
@@ -194,8 +194,7 @@ final class Copies {
   /**
    * Asks the copies for their roles, with the read-only form. A replica's host may lie, so a node's
    * word that it is the primary counts only if it made the token. Otherwise the owner's signature
-   * decides. A token from an earlier release names no owner, so with it a claim that no other
-   * address opposes has to be believed.
+   * decides.
    *
    * @return null if the only address is the replica's
    */
@@ -221,12 +220,6 @@ final class Copies {
         failures.add(e);
       }
     }
-    boolean isUnopposed = claimants.size() == 1 && failures.isEmpty();
-    if (isUnopposed
-        && !Tokens.namesOwner(token)
-        && (addresses.size() > 1 || !Tokens.isMarked(token))) {
-      return claimants.getFirst();
-    }
     if (claimants.isEmpty() && !failures.isEmpty()) {
       throw failures.getFirst();
     }
@@ -237,7 +230,7 @@ final class Copies {
         failures.isEmpty()
             ? claimants.size() + " of " + addresses.size() + " claim to be"
             : String.valueOf(failures.getFirst().getMessage());
-    if (Tokens.isMarked(token) && !claimants.isEmpty()) {
+    if (!claimants.isEmpty()) {
       return signedPrimary(
           addresses.stream()
               .sorted(Comparator.comparing(node -> !claimants.contains(node)))
@@ -245,9 +238,7 @@ final class Copies {
           doubt);
     }
     throw new IOException(
-        ("nothing was sent, since the copies do not agree on which is the primary, and a replica's"
-                + " host must not see the whole token (%s). Give the primary's address alone")
-            .formatted(doubt));
+        "nothing was sent, since no address is the primary's. Give that one, or the replica's alone");
   }
 
   /** Where the owner has signed that the primary is, by a placement that one of these shows. */

@@ -39,8 +39,7 @@ public final class Http {
       var trust = TrustManagerFactory.getInstance("PKIX");
       trust.init(new CertPathTrustManagerParameters(TrustFile.read(authorities)));
       SSLContext tls = SSLContext.getInstance("TLS");
-      var standard = (X509ExtendedTrustManager) trust.getTrustManagers()[0];
-      tls.init(null, new TrustManager[] {new NamedHostsOnly(standard)}, null);
+      tls.init(null, trust.getTrustManagers(), null);
       return builder().sslContext(tls).build();
     } catch (GeneralSecurityException e) {
       throw new IOException(authorities + " is not a certificate in PEM form", e);

@@ -60,8 +60,7 @@ public final class PeerClient {
 
   /**
    * @param nodes the addresses of the peer's copies, in the order to try them. Only the primary is
-   *     shown the whole token (see {@link Tokens}). An address that is given alone is believed if
-   *     it says that it is the primary, or where that is.
+   *     shown the whole token (see {@link Tokens}).
    */
   public PeerClient(HttpClient http, List<URI> nodes, String peer, String token) {
     this.peer = peer;

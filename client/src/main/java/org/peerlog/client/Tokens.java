@@ -23,7 +23,7 @@ public final class Tokens {
   private static final String READ_ONLY_PREFIX = "plr_";
   private static final int MARK_BYTES = 8;
   private static final Pattern MARKS =
-      Pattern.compile("(_(?<owner>[0-9a-f]{32})_(?<millis>\\d{1,18}))?_[0-9a-f]{16}$");
+      Pattern.compile("_(?<owner>[0-9a-f]{32})_(?<millis>\\d{1,18})_[0-9a-f]{16}$");
 
   /** Finding the algorithm costs twice as much as hashing a secret. */
   private static final ThreadLocal<MessageDigest> DIGEST =
@@ -47,16 +47,6 @@ public final class Tokens {
   /** What stands before that ending: the owner's key, and the time of the placement in force. */
   public static String markOf(String ownerKey, long signedAtMillis) {
     return "_" + hashOf(ownerKey) + "_" + signedAtMillis;
-  }
-
-  /** False for a token from an earlier release, which has only its secret. */
-  static boolean isMarked(String token) {
-    return token.startsWith(PREFIX) && MARKS.matcher(token).find();
-  }
-
-  static boolean namesOwner(String token) {
-    Matcher marks = MARKS.matcher(token);
-    return marks.find() && marks.group("owner") != null;
   }
 
   /** Whether the token names that owner's key, and was made under no later placement than this. */

@@ -276,10 +276,12 @@ class PeerClientTest {
   void theWholeTokenGoesOnlyToThePrimaryWhicheverIsListedFirst() throws IOException {
     URI primary = copy("primary", 200, "{\"version\":8}");
     URI replica = copy("replica", 200, "{}");
-    for (String mark : List.of("", Tokens.markOf(primary), Tokens.markOf(replica))) {
-      assertThat(owner(mark, replica, primary).installRules("")).isEqualTo(8);
+    assertThat(owner(Tokens.markOf(primary), replica, primary).installRules("")).isEqualTo(8);
+    assertThat(owner(Tokens.markOf(primary), primary, replica).installRules("")).isEqualTo(8);
+    for (String unproven : List.of("", Tokens.markOf(replica))) {
+      assertThatThrownBy(() -> owner(unproven, replica, primary).installRules("")).hasMessageContaining("nothing was sent");
     }
-    assertThat(shownTheWholeToken).containsExactly(primary, primary, primary);
+    assertThat(shownTheWholeToken).containsExactly(primary, primary);
   }
 
   @Test
@@ -301,7 +303,7 @@ class PeerClientTest {
   @Test
   void aReplicaThatIsGivenAloneIsAskedWhereThePrimaryIs() throws IOException {
     URI primary = copy("primary", 200, "{\"version\":8}");
-    assertThat(owner("", copy("replica", 421, primary + "/rules")).installRules("")).isEqualTo(8);
+    assertThat(owner(Tokens.markOf(primary), copy("replica", 421, primary + "/rules")).installRules("")).isEqualTo(8);
     assertThat(shownTheWholeToken).containsExactly(primary);
   }
 
@@ -343,14 +345,6 @@ class PeerClientTest {
     var copies = new Copies(Http.standard(), List.of(proxy, stopping), "acme", "secret", false);
     assertThat(copies.responds(proxy)).isFalse();
     assertThat(copies.responds(stopping)).isTrue();
-  }
-
-  @Test
-  void aRevocationReachesThePrimaryThoughTheRolesHaveBeenSwapped() throws IOException {
-    URI replica = copy("replica", 503, "{}");
-    URI primary = copy("primary", 200, "{}");
-    owner(Tokens.markOf(replica), replica, primary).revokeToken("43c0");
-    assertThat(shownTheWholeToken).containsExactly(primary);
   }
 
   private static PeerClient owner(String mark, URI... nodes) {

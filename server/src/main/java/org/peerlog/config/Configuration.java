@@ -38,12 +38,6 @@ public final class Configuration {
     List<String> known = Settings.all().stream().map(Setting::key).toList();
     for (var entry : written.entrySet()) {
       String key = entry.getKey();
-      if (key.equals("query.delegate")) {
-        throw new ConfigException(
-            ("%s:%d: the setting %s has been removed, since a query is now always coordinated by"
-                    + " the copy at which it was asked. Delete this line.")
-                .formatted(file, entry.getValue().origin().lineNumber(), key));
-      }
       if (!known.contains(key)) {
         String nearest =
             known.stream().max(Comparator.comparingLong(k -> likeness(k, key))).orElseThrow();

@@ -57,13 +57,6 @@ record DirectoryRules(IssuedCertificates issued, RemovedPeers removed) {
   }
 
   private Register checkMoves(Register before, Register after) {
-    List<X509Certificate> ofEarlierRelease = issued.byEarlierRelease();
-    for (Peer peer : after.peers()) {
-      String name = peer.name().toString();
-      if (before.peer(name).isEmpty() && removed.lastPlacement(name).isEmpty()) {
-        MoveRules.checkUnrecordedHolders(after.placement(name), ofEarlierRelease);
-      }
-    }
     return MoveRules.check(before, after, removed);
   }
 

@@ -104,13 +104,6 @@ record IssuedCertificates(Path folder) {
         });
   }
 
-  /** Only an earlier release gave a node's certificate a common name. */
-  List<X509Certificate> byEarlierRelease() {
-    return all().stream()
-        .filter(issued -> issued.getSubjectX500Principal().getName().startsWith("CN="))
-        .toList();
-  }
-
   private static boolean isBorneOut(X509Certificate issued, Register register) {
     return register
         .node(Claims.of(issued).node())

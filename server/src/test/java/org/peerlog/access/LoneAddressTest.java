@@ -19,7 +19,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.peerlog.KnownBug;
 import org.peerlog.client.Http;
 import org.peerlog.client.PeerClient;
 import org.peerlog.trust.History;
@@ -77,6 +76,17 @@ class LoneAddressTest {
   }
 
   @Test
+  void aRevocationReachesThePrimaryThoughTheRolesHaveBeenSwapped() throws IOException {
+    var maker = new FakeNode("replica");
+    var primary = new FakeNode("primary");
+    String made = Token.mint("owner", Role.OWNER, null, placement(owner, "acme", 100, maker.url)).secret();
+    nodes.forEach(node -> node.placement = placement(owner, "acme", 200, primary.url).text());
+    client(made, maker.url, primary.url).revokeToken("43c0");
+    assertThat(maker.seen).noneMatch(header -> header.contains(made));
+    assertThat(primary.seen).anyMatch(header -> header.contains(made));
+  }
+
+  @Test
   void aTrueReplicasWordDoesNotMakeTheOtherAddressThePrimary() throws IOException {
     var primary = new FakeNode("primary");
     var replica = new FakeNode("replica");
@@ -88,12 +98,11 @@ class LoneAddressTest {
   }
 
   @Test
-  @KnownBug(id = "B77", cause = "A token from 534a749 has nothing to check a node's word against.")
-  void norIsItShownATokenFromAnEarlierRelease() throws IOException {
-    String earlier = Token.mint("owner", Role.OWNER, null).secret();
+  void aLoneAddressIsNotShownATokenThatNamesNoOwner() throws IOException {
+    String unmarked = Token.mint("owner", Role.OWNER, null).secret();
     var liar = new FakeNode("primary");
-    var _ = catchIOException(() -> client(earlier, liar.url).revokeToken("43c0"));
-    assertThat(liar.seen).isNotEmpty().noneMatch(header -> header.contains(earlier));
+    var _ = catchIOException(() -> client(unmarked, liar.url).revokeToken("43c0"));
+    assertThat(liar.seen).isNotEmpty().noneMatch(header -> header.contains(unmarked));
   }
 
   private static PeerClient client(String token, URI... addresses) {

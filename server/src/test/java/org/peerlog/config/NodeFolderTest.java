@@ -57,7 +57,7 @@ class NodeFolderTest {
       textBlock =
           """
           links.patiense = 1s   | :2: there is no setting links.patiense. Did you mean links.patience?
-          query.delegate = true | :2: the setting query.delegate has been removed
+          query.delegate = true | :2: there is no setting query.delegate
           links.patience = soon | :2: links.patience must be a time above zero
           store.retention = 365 | :2: store.retention must be a time above zero with its unit
           store.retention = "9" | :2: store.retention must be a time above zero with its unit

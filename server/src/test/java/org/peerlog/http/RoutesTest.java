@@ -251,7 +251,7 @@ class RoutesTest {
       assertThat(api.asOwner("POST /forget", body).status()).as(body).isEqualTo(400);
     }
     assertThat(api.copy.forgottenBefore).isZero();
-    api.client(api.tokens.owner).forget(7);
+    assertThat(api.asOwner("POST /forget", "{\"before\": 7}").json()).hasToString("{}");
     assertThat(api.copy.forgottenBefore).isEqualTo(7);
   }
 

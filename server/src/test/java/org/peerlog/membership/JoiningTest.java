@@ -385,50 +385,6 @@ class JoiningTest {
   }
 
   @Test
-  void aPeerThatAnEarlierReleaseRemovedDoesNotComeBackForgettingItsNodes() throws Exception {
-    X509Certificate issued = admin.issued("a1");
-    var asThatReleaseIssuedIt =
-        new JcaX509v3CertificateBuilder(
-                admin.certificate(),
-                issued.getSerialNumber(),
-                issued.getNotBefore(),
-                issued.getNotAfter(),
-                new X500Name("CN=a1"),
-                issued.getPublicKey())
-            .copyAndAddExtension(Extension.subjectAlternativeName, false, issued)
-            .build(
-                new JcaContentSignerBuilder("SHA256withECDSA")
-                    .build(admin.current().keys().getPrivate()));
-    Files.writeString(
-        admin.issuedFile("a1"),
-        Pem.of(new JcaX509CertificateConverter().getCertificate(asThatReleaseIssuedIt)));
-    admin.removePeer("acme");
-    Files.delete(folder.resolve("admin/removed/acme.txt")); // That release kept no such record.
-    Register now = admin.directory().register();
-    var withoutRemovals =
-        new Register(
-            now.serial(),
-            now.nextNode(),
-            now.nextPeer(),
-            now.nodes(),
-            now.peers(),
-            now.placements(),
-            now.moves(),
-            now.dismissals(),
-            List.of());
-    Files.writeString(
-        admin.directoryFile(),
-        admin.current().publish(withoutRemovals, admin.directory().authorities()).text());
-    JoinRequest b1 = request("b1", "b1", "acme");
-    JoinRequest b2 = request("b2", "b2", "acme");
-    admit(false, b1, b2, request("spare", "spare", "acme"));
-    var owner = new OwnerFolder(folder.resolve("other"));
-    Placement forgetful = owner.place("acme", b1, b2, true);
-    assertRefused(() -> admin.place(forgetful, false), "held at node a1");
-    admin.place(owner.place("acme", b1, b2, new OwnerChoices(false, true, List.of())), false);
-  }
-
-  @Test
   void aNodeThatLeftWithItsPeerStopsServingItWhenThePeerComesBack() {
     install(admin.directoryFile());
     NodeFolder left = NodeFolder.open(folder.resolve("a1"));

@@ -84,12 +84,7 @@ record Finding(int exitCode, String message, Difference difference) {
     if (!difference.isEmpty()) {
       return new Finding(
           Exit.DIFFERENT,
-          "DIFFERENT: rows marked - are only in the record, and + only in the peers' answer."
-              + (record.form() == null
-                  ? ""
-                  : "\n"
-                      + "An honest record can differ too, if an earlier release worked its form"
-                      + " out in another way; see the changelog."),
+          "DIFFERENT: rows marked - are only in the record, and + only in the peers' answer.",
           difference);
     }
     var unpinned = new TreeSet<>(verdict.versions().keySet());

@@ -71,33 +71,6 @@ class AuditRecordTest {
   }
 
   @Test
-  @KnownBug(id = "B167", cause = "A record does not say which revision of its form made it.")
-  void aRecordOfAnEarlierFormIsNotTakenForAFalseOne() {
-    var record =
-        new AuditRecord(
-            "a",
-            "",
-            "quantities",
-            Map.of("product", "WING"),
-            RECORD.askedAt(),
-            RECORD.today(),
-            "complete",
-            List.of(),
-            RECORD.versions(),
-            Map.of(),
-            List.of("Part", "Total"),
-            List.of(List.of("BOLT", 4L)));
-    var stats = new Verdict.Stats(1, 1, 0, 0, 0, 0, 0, 1, 0);
-    var verdict = new Verdict(List.of(), record.versions(), stats, MissingNode.getInstance());
-    var again =
-        new Answer(
-            record.columns(),
-            List.of(List.of("BOLT", "no total: at least 4")),
-            new Outcome.Complete(verdict));
-    assertThat(Finding.of(record, again).exitCode()).isNotEqualTo(Exit.DIFFERENT);
-  }
-
-  @Test
   void theQuestionIsShownWithItsParameters() {
     assertThat(DATED.question()).contains("$n", "n=3");
   }
