@@ -2,9 +2,9 @@ package org.peerlog.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Map;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,14 +45,26 @@ class LauncherIT {
   }
 
   @Test
-  void javaGetsSystemErrorsInEnglishWhateverTheMachinesLanguage(@TempDir Path jdk) throws Exception {
+  void javaGetsSystemErrorsInEnglishWhateverTheMachinesLanguage(@TempDir Path jdk)
+      throws Exception {
     Files.writeString(jdk.resolve("release"), "JAVA_VERSION=\"25\"\n");
     Path java = Files.createDirectory(jdk.resolve("bin")).resolve("java");
     Files.writeString(java, "#!/bin/sh\necho \"${LC_ALL:-$LC_MESSAGES} ${LANGUAGE:-none}\"\n");
     assertThat(java.toFile().setExecutable(true)).isTrue();
     ProcessBuilder version = Launcher.command("--version");
     version.environment().keySet().removeIf(name -> name.startsWith("LC_"));
-    version.environment().putAll(Map.of("JAVA_HOME", jdk.toString(), "LANG", "C.UTF-8", "LC_ALL", "C.UTF-8", "LANGUAGE", "de"));
+    version
+        .environment()
+        .putAll(
+            Map.of(
+                "JAVA_HOME",
+                jdk.toString(),
+                "LANG",
+                "C.UTF-8",
+                "LC_ALL",
+                "C.UTF-8",
+                "LANGUAGE",
+                "de"));
 
     assertThat(Launcher.run(version).expect(0).out()).isEqualTo("C none\n");
   }

@@ -238,7 +238,8 @@ final class Copies {
           doubt);
     }
     throw new IOException(
-        "nothing was sent, since no address is the primary's. Give that one, or the replica's alone");
+        "nothing was sent, since no address is the primary's. Give that one, or the replica's"
+            + " alone");
   }
 
   /** Where the owner has signed that the primary is, by a placement that one of these shows. */
@@ -334,7 +335,8 @@ final class Copies {
     URI url = node.resolve("/healthz");
     try {
       HttpResponse<byte[]> reply =
-          http.send(request(url, Call.get("", PROBE_TIMEOUT), readOnlyToken), BodyHandlers.ofByteArray());
+          http.send(
+              request(url, Call.get("", PROBE_TIMEOUT), readOnlyToken), BodyHandlers.ofByteArray());
       // A node that is stopping refuses in its own words, and may yet finish a write.
       if (reply.statusCode() >= 500
           && Http.refusal(reply.statusCode(), reply.headers(), reply.body()).code().isEmpty()) {

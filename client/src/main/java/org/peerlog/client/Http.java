@@ -15,9 +15,7 @@ import java.time.Duration;
 import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
-import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
-import javax.net.ssl.X509ExtendedTrustManager;
 
 /** HTTP clients set up for Peerlog. One can be shared by any number of {@link PeerClient}s. */
 public final class Http {

@@ -279,7 +279,8 @@ class PeerClientTest {
     assertThat(owner(Tokens.markOf(primary), replica, primary).installRules("")).isEqualTo(8);
     assertThat(owner(Tokens.markOf(primary), primary, replica).installRules("")).isEqualTo(8);
     for (String unproven : List.of("", Tokens.markOf(replica))) {
-      assertThatThrownBy(() -> owner(unproven, replica, primary).installRules("")).hasMessageContaining("nothing was sent");
+      assertThatThrownBy(() -> owner(unproven, replica, primary).installRules(""))
+          .hasMessageContaining("nothing was sent");
     }
     assertThat(shownTheWholeToken).containsExactly(primary, primary);
   }
@@ -303,7 +304,10 @@ class PeerClientTest {
   @Test
   void aReplicaThatIsGivenAloneIsAskedWhereThePrimaryIs() throws IOException {
     URI primary = copy("primary", 200, "{\"version\":8}");
-    assertThat(owner(Tokens.markOf(primary), copy("replica", 421, primary + "/rules")).installRules("")).isEqualTo(8);
+    assertThat(
+            owner(Tokens.markOf(primary), copy("replica", 421, primary + "/rules"))
+                .installRules(""))
+        .isEqualTo(8);
     assertThat(shownTheWholeToken).containsExactly(primary);
   }
 

@@ -14,30 +14,30 @@ import com.nimbusds.jose.jwk.source.JWKSource;
 import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
 import com.nimbusds.jose.jwk.source.RateLimitReachedException;
 import com.nimbusds.jose.proc.BadJOSEException;
+import com.nimbusds.jose.proc.BadJWSException;
 import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
+import com.nimbusds.jose.util.Resource;
+import com.nimbusds.jose.util.ResourceRetriever;
 import com.nimbusds.jwt.JWT;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.JWTParser;
 import com.nimbusds.jwt.proc.BadJWTException;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
-import com.nimbusds.jose.proc.BadJWSException;
-import com.nimbusds.jose.util.Resource;
-import com.nimbusds.jose.util.ResourceRetriever;
-import java.time.Instant;
-import java.util.Map;
-import java.util.Set;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.text.ParseException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Date;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.client.Tokens;
 import org.peerlog.value.SizeLimits;
@@ -46,7 +46,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A member's own identity provider, whose signed JWTs make their holders auditors at that member's
- * peer, if they have the claims that the member requires. Only public-key signatures count, so nothing that this node holds can forge one.
+ * peer, if they have the claims that the member requires. Only public-key signatures count, so
+ * nothing that this node holds can forge one.
  */
 public final class IdentityProvider {
   private static final Logger LOG = LoggerFactory.getLogger(IdentityProvider.class);
@@ -83,7 +84,12 @@ public final class IdentityProvider {
    * @param nameClaim the claim that names the auditor
    * @param required by the path to each claim, a value that it must be or contain
    */
-  public IdentityProvider(String issuer, String audience, URI keys, String nameClaim, Map<List<String>, String> required)
+  public IdentityProvider(
+      String issuer,
+      String audience,
+      URI keys,
+      String nameClaim,
+      Map<List<String>, String> required)
       throws IOException {
     this.nameClaim = nameClaim;
     this.required = required;
@@ -92,7 +98,11 @@ public final class IdentityProvider {
     processor.setJWSKeySelector(new JWSVerificationKeySelector<>(algorithms, source(keys)));
     processor.setJWSTypeVerifier(
         new DefaultJOSEObjectTypeVerifier<>(
-            JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), new JOSEObjectType("application/jwt"), new JOSEObjectType("application/at+jwt"), null));
+            JOSEObjectType.JWT,
+            new JOSEObjectType("at+jwt"),
+            new JOSEObjectType("application/jwt"),
+            new JOSEObjectType("application/at+jwt"),
+            null));
     var claims =
         new DefaultJWTClaimsVerifier<SecurityContext>(
             audience,
@@ -160,7 +170,10 @@ public final class IdentityProvider {
       return caller;
     } catch (BadJWTException e) {
       throw new UnauthenticatedException(
-          "the JWT is refused (" + e.getMessage() + "); sign in again. If that does not help, check the clocks and this node's settings");
+          "the JWT is refused ("
+              + e.getMessage()
+              + "); sign in again. If that does not help, check the clocks and this node's"
+              + " settings");
     } catch (RateLimitReachedException e) {
       throw unknownKey();
     } catch (KeySourceException e) {

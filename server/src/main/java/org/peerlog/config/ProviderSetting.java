@@ -14,7 +14,12 @@ import java.util.Set;
  * @param required by the path to each claim, the value that it must have; never empty
  */
 public record ProviderSetting(
-    String peer, String issuer, String audience, String keys, String nameClaim, Map<List<String>, String> required) {
+    String peer,
+    String issuer,
+    String audience,
+    String keys,
+    String nameClaim,
+    Map<List<String>, String> required) {
   private static final Set<String> FIELDS =
       Set.of("peer", "issuer", "audience", "keys", "name-claim", "require");
 

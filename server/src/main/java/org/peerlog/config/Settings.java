@@ -262,9 +262,11 @@ public final class Settings {
               "[]",
               "Whose JWTs make an auditor, at most one for each peer: [{peer = acme, issuer ="
                   + " \"https://id.acme.example\", audience = peerlog, keys ="
-                  + " \"https://id.acme.example/jwks\", name-claim = email, require = {groups = auditors}}]. The keys may also be"
-                  + " a file in this folder.",
-              "a list of {peer, issuer, audience, keys, name-claim, require}, with keys an https URL or a file, and with a claim that only your auditors have, as in require = {groups = auditors}",
+                  + " \"https://id.acme.example/jwks\", name-claim = email, require = {groups ="
+                  + " auditors}}]. The keys may also be a file in this folder.",
+              "a list of {peer, issuer, audience, keys, name-claim, require}, with keys an https"
+                  + " URL or a file, and with a claim that only your auditors have, as in require ="
+                  + " {groups = auditors}",
               ProviderSetting::readAll,
               _ -> true));
 

@@ -41,6 +41,7 @@ public final class Backup implements AutoCloseable {
   /** There are labels with the digits of their node's language, such as Arabic. */
   private static final Pattern LABEL_TEXT =
       Pattern.compile("peer ([a-z][a-z0-9_-]{0,62})\nversion (\\p{Nd}{1,18})\n");
+
   private static final int LONGEST_LABEL = 200;
   private static final int BUFFER_BYTES = 1 << 20;
 

@@ -216,7 +216,10 @@ public final class AuthorityFolder {
   /** What a peer's auditors import into a browser: it vouches only for that peer's two hosts. */
   public X509Certificate certificateForBrowsers(String peerName) {
     Register register = directory().register();
-    Peer peer = register.peer(peerName).orElseThrow(() -> new ConfigException("the directory has no peer " + peerName));
+    Peer peer =
+        register
+            .peer(peerName)
+            .orElseThrow(() -> new ConfigException("the directory has no peer " + peerName));
     List<String> hosts =
         register.nodes().stream()
             .filter(node -> peer.livesOn(node.address().id()))

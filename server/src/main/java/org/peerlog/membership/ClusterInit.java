@@ -205,7 +205,8 @@ public record ClusterInit(Path folder, List<String> peers, List<String> hosts, i
   private ObjectNode mintTokens(Peer peer, Register register) {
     Token.Minted owner =
         Token.mint("owner", Role.OWNER, null, register.placement(peer.name().toString()));
-    Token.Minted auditor = Token.mint("auditor", Role.AUDITOR, null, register.placement(peer.name().toString()));
+    Token.Minted auditor =
+        Token.mint("auditor", Role.AUDITOR, null, register.placement(peer.name().toString()));
     for (Path home : Stream.of(peer.primary(), peer.replica()).map(n -> home(name(n))).toList()) {
       try {
         TokenFile.of(home, peer.name().toString()).write(List.of(owner.token(), auditor.token()));

@@ -1,11 +1,9 @@
 package org.peerlog.membership;
 
-import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Set;
 import org.peerlog.config.ConfigException;
 import org.peerlog.directory.NodeAddress;
-import org.peerlog.directory.Peer;
 import org.peerlog.trust.Claims;
 import org.peerlog.trust.Endpoint;
 import org.peerlog.trust.JoinRequest;

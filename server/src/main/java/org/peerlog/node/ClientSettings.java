@@ -68,7 +68,12 @@ final class ClientSettings {
                 : folder.root().resolve(setting.keys()).toUri();
         providers.put(
             setting.peer(),
-            new IdentityProvider(setting.issuer(), setting.audience(), keys, setting.nameClaim(), setting.required()));
+            new IdentityProvider(
+                setting.issuer(),
+                setting.audience(),
+                keys,
+                setting.nameClaim(),
+                setting.required()));
       } catch (IOException | IllegalArgumentException e) {
         throw new ConfigException(
             "%s has no usable keys (%s). Give the URL or file of its JWK set."

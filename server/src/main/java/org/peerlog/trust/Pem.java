@@ -91,10 +91,12 @@ public final class Pem {
   /** A node's request and its certificate both travel as files that end in .pem. */
   private static String mixUp(String wanted, String text) {
     if (wanted.equals("CERTIFICATE") && text.contains("-----BEGIN CERTIFICATE REQUEST-----")) {
-      return "this is a node's request, and not the certificate that the administrator sends back: ";
+      return "this is a node's request, and not the certificate that the administrator sends back:"
+          + " ";
     }
     if (wanted.equals("CERTIFICATE REQUEST") && text.contains("-----BEGIN CERTIFICATE-----")) {
-      return "this is a certificate, and not the request.pem that `peerlog member request` writes: ";
+      return "this is a certificate, and not the request.pem that `peerlog member request` writes:"
+          + " ";
     }
     return "";
   }

@@ -8,6 +8,7 @@ import static org.peerlog.access.Issuer.goodClaims;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
 import com.sun.net.httpserver.HttpServer;
@@ -23,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
-import com.nimbusds.jwt.JWTClaimsSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -34,7 +34,7 @@ class IdentityProviderTest {
     var provider =
         Issuer.trusting(Files.writeString(folder.resolve("keys"), issuer.publicKeys()).toUri());
     Caller dana = provider.verify(issuer.sign(goodClaims()));
-assertThat(dana).isEqualTo(new Caller("jwt:dana", Role.AUDITOR, dana.alias()));
+    assertThat(dana).isEqualTo(new Caller("jwt:dana", Role.AUDITOR, dana.alias()));
 
     var signedWithThePublicKey =
         new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), goodClaims().build());
@@ -73,10 +73,23 @@ assertThat(dana).isEqualTo(new Caller("jwt:dana", Role.AUDITOR, dana.alias()));
     var issuer = new Issuer();
     URI keys = Files.writeString(folder.resolve("keys"), issuer.publicKeys()).toUri();
     Map<List<String>, String> required =
-        Map.of(List.of("scope"), "audit", List.of("realm", "roles"), "auditor", List.of("team"), "quality", List.of("email_verified"), "true");
+        Map.of(
+            List.of("scope"),
+            "audit",
+            List.of("realm", "roles"),
+            "auditor",
+            List.of("team"),
+            "quality",
+            List.of("email_verified"),
+            "true");
     var provider = new IdentityProvider(Issuer.NAME, "peerlog", keys, "sub", required);
     Supplier<JWTClaimsSet.Builder> auditor =
-        () -> goodClaims().claim("scope", "openid audit").claim("realm", Map.of("roles", List.of("staff", "auditor"))).claim("team", "quality").claim("email_verified", true);
+        () ->
+            goodClaims()
+                .claim("scope", "openid audit")
+                .claim("realm", Map.of("roles", List.of("staff", "auditor")))
+                .claim("team", "quality")
+                .claim("email_verified", true);
 
     assertThat(provider.verify(issuer.sign(auditor.get())).role()).isEqualTo(Role.AUDITOR);
     for (JWTClaimsSet.Builder outsider :
@@ -99,7 +112,8 @@ assertThat(dana).isEqualTo(new Caller("jwt:dana", Role.AUDITOR, dana.alias()));
     var provider =
         Issuer.trusting(Files.writeString(folder.resolve("keys"), issuer.publicKeys()).toUri());
     var early = goodClaims().notBeforeTime(Date.from(Instant.now().plusSeconds(30)));
-    for (String jwt : List.of(issuer.sign(early), issuer.sign(goodClaims(), "one", "application/at+jwt"))) {
+    for (String jwt :
+        List.of(issuer.sign(early), issuer.sign(goodClaims(), "one", "application/at+jwt"))) {
       assertThat(provider.verify(jwt).name()).isEqualTo("jwt:dana");
     }
   }
@@ -125,8 +139,10 @@ assertThat(dana).isEqualTo(new Caller("jwt:dana", Role.AUDITOR, dana.alias()));
       var _ = running.verify(issuer.sign(goodClaims()));
       isUp.set(false);
       for (int tries = 0; tries < 4; tries++) {
-        assertThatThrownBy(() -> restarted.verify(issuer.sign(goodClaims()))).isInstanceOf(IOException.class);
-        assertThatThrownBy(() -> running.verify(issuer.sign(goodClaims(), "new", "JWT"))).isInstanceOf(IOException.class);
+        assertThatThrownBy(() -> restarted.verify(issuer.sign(goodClaims())))
+            .isInstanceOf(IOException.class);
+        assertThatThrownBy(() -> running.verify(issuer.sign(goodClaims(), "new", "JWT")))
+            .isInstanceOf(IOException.class);
       }
       assertThat(running.verify(issuer.sign(goodClaims())).name()).isEqualTo("jwt:dana");
     } finally {
@@ -152,7 +168,7 @@ assertThat(dana).isEqualTo(new Caller("jwt:dana", Role.AUDITOR, dana.alias()));
       var provider = Issuer.trusting(root.resolve("/keys"));
       String jwt = issuer.sign(goodClaims());
       Caller dana = provider.verify(jwt);
-assertThat(dana.name()).isEqualTo("jwt:dana");
+      assertThat(dana.name()).isEqualTo("jwt:dana");
       assertThat(provider.recognise(jwt, Instant.now().toEpochMilli())).isEqualTo(dana);
       assertThat(provider.recognise(jwt, Instant.now().plusSeconds(601).toEpochMilli())).isNull();
       assertThatThrownBy(() -> Issuer.trusting(root.resolve("/gone")).verify(jwt))

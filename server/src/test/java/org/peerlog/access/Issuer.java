@@ -1,6 +1,7 @@
 package org.peerlog.access;
 
 import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.ECDSASigner;
@@ -16,7 +17,6 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
-import com.nimbusds.jose.JOSEObjectType;
 
 /** The signing half of an identity provider. */
 public final class Issuer {
@@ -31,7 +31,8 @@ public final class Issuer {
   }
 
   public static IdentityProvider trusting(URI keys) throws IOException {
-    return new IdentityProvider(NAME, "peerlog", keys, "sub", Map.of(List.of("groups"), "auditors"));
+    return new IdentityProvider(
+        NAME, "peerlog", keys, "sub", Map.of(List.of("groups"), "auditors"));
   }
 
   public static JWTClaimsSet.Builder goodClaims() {
@@ -40,7 +41,7 @@ public final class Issuer {
         .issuer(NAME)
         .audience("peerlog")
         .subject("dana")
-.claim("groups", List.of("staff", "auditors"))
+        .claim("groups", List.of("staff", "auditors"))
         .expirationTime(expires);
   }
 
@@ -51,7 +52,11 @@ public final class Issuer {
   String sign(JWTClaimsSet.Builder claims, String keyId, String type) throws JOSEException {
     var jwt =
         new SignedJWT(
-            new JWSHeader.Builder(JWSAlgorithm.ES256).keyID(keyId).type(new JOSEObjectType(type)).build(), claims.build());
+            new JWSHeader.Builder(JWSAlgorithm.ES256)
+                .keyID(keyId)
+                .type(new JOSEObjectType(type))
+                .build(),
+            claims.build());
     jwt.sign(new ECDSASigner(key));
     return jwt.serialize();
   }

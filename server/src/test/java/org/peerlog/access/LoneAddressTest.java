@@ -79,7 +79,8 @@ class LoneAddressTest {
   void aRevocationReachesThePrimaryThoughTheRolesHaveBeenSwapped() throws IOException {
     var maker = new FakeNode("replica");
     var primary = new FakeNode("primary");
-    String made = Token.mint("owner", Role.OWNER, null, placement(owner, "acme", 100, maker.url)).secret();
+    String made =
+        Token.mint("owner", Role.OWNER, null, placement(owner, "acme", 100, maker.url)).secret();
     nodes.forEach(node -> node.placement = placement(owner, "acme", 200, primary.url).text());
     client(made, maker.url, primary.url).revokeToken("43c0");
     assertThat(maker.seen).noneMatch(header -> header.contains(made));

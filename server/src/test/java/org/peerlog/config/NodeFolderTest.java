@@ -32,12 +32,15 @@ class NodeFolderTest {
   @Test
   void anIdentityProviderNeedsAClaimToRequire() throws IOException {
     Path file = home.resolve(NodeFolder.CONFIGURATION);
-    String provider = "access.identity-providers = [{peer = acme, issuer = i, audience = a, keys = k%s}]";
-    for (String none : List.of("", ", require = {}", ", require = {groups = \"\"}", ", require = {groups = []}")) {
+    String provider =
+        "access.identity-providers = [{peer = acme, issuer = i, audience = a, keys = k%s}]";
+    for (String none :
+        List.of("", ", require = {}", ", require = {groups = \"\"}", ", require = {groups = []}")) {
       Files.writeString(file, provider.formatted(none));
       assertThatThrownBy(() -> NodeFolder.open(home)).hasMessageContaining("require = {groups");
     }
-    Files.writeString(file, provider.formatted(", require = {realm.roles = a, \"https://x.example\" = b}"));
+    Files.writeString(
+        file, provider.formatted(", require = {realm.roles = a, \"https://x.example\" = b}"));
     assertThat(NodeFolder.open(home).get(Settings.IDENTITY_PROVIDERS).getFirst().required())
         .isEqualTo(Map.of(List.of("realm", "roles"), "a", List.of("https://x.example"), "b"));
   }

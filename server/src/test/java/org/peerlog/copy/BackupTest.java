@@ -1,14 +1,12 @@
 package org.peerlog.copy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerlog.copy.Rack.RULES;
 import static org.peerlog.copy.Rack.add;
 import static org.peerlog.copy.Rack.facts;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.zip.ZipOutputStream;
-import java.util.zip.ZipEntry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -21,6 +19,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -3,9 +3,7 @@ package org.peerlog.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import javax.net.ssl.SSLHandshakeException;
 import java.io.IOException;
-import java.math.BigInteger;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -19,11 +17,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
-import org.bouncycastle.asn1.x500.X500Name;
-import org.bouncycastle.asn1.x509.Extension;
-import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
-import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import javax.net.ssl.SSLHandshakeException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,8 +121,7 @@ class HttpsTest {
   }
 
   @Test
-  void aNodesNameDoesNotPassForAHosts(@TempDir Path folder)
-      throws Exception {
+  void aNodesNameDoesNotPassForAHosts(@TempDir Path folder) throws Exception {
     int port = TestMesh.freePorts(1);
     Instant now = Instant.now();
     var authority = Authority.create(now);

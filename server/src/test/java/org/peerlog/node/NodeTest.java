@@ -1,17 +1,17 @@
 package org.peerlog.node;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerlog.access.TwoCopies.eventually;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.net.Socket;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -99,15 +99,14 @@ class NodeTest {
     }
     eventually(
         () ->
-            disclosedBySmelt().stream()
+            disclosedBy("smelt").stream()
                 .map(entry -> entry.replaceAll("jwt#[0-9a-f]{16}", "ALIAS"))
                 .collect(Collectors.toSet())
                 .equals(Set.of("gap at the primary", "acme dana alloy 1", "acme ALIAS alloy 1")));
 
     cluster.owner("acme").installRules("own(1). .export own.");
     at(0, issuer.sign(Issuer.goodClaims())).ask("?- own(X).").requireComplete();
-    PeerClient owner = cluster.owner("acme").eachCopy().getFirst();
-    eventually(() -> owner.get("/disclosures").findValuesAsText("asker").contains("jwt:dana"));
+    eventually(() -> disclosedBy("acme").contains("acme jwt:dana own 1"));
   }
 
   @Test
@@ -121,9 +120,11 @@ class NodeTest {
     URI node = URI.create(acme.get("/copies").at("/copies/0/url").asText());
 
     try (var socket = new Socket(node.getHost(), node.getPort())) {
-      String request = "GET /v1/peers/acme/backup HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n";
-      socket.getOutputStream().write(request.formatted(token).getBytes(ISO_8859_1));
-      String[] reply = new String(socket.getInputStream().readAllBytes(), ISO_8859_1).split("\r\n\r\n", 2);
+      String request =
+          "GET /v1/peers/acme/backup HTTP/1.0\r\nAuthorization: Bearer " + token + "\r\n\r\n";
+      socket.getOutputStream().write(request.getBytes(ISO_8859_1));
+      String[] reply =
+          new String(socket.getInputStream().readAllBytes(), ISO_8859_1).split("\r\n\r\n", 2);
       assertThat(reply[1]).startsWith("PK");
       assertThat(reply[0].lines()).contains("content-length: " + reply[1].length());
     }
@@ -278,10 +279,10 @@ class NodeTest {
     assertThatThrownBy(start::run).isInstanceOf(ConfigException.class).hasMessageContaining(reason);
   }
 
-  private Set<String> disclosedBySmelt() {
+  private Set<String> disclosedBy(String peer) {
     var lines = new HashSet<String>();
     try {
-      for (PeerClient copy : cluster.owner("smelt").eachCopy()) {
+      for (PeerClient copy : cluster.owner(peer).eachCopy()) {
         for (JsonNode line : copy.get("/disclosures").get("disclosures")) {
           lines.add(
               line.has("lost")

@@ -34,10 +34,15 @@ class BrowserCertificateTest {
       throws GeneralSecurityException {
     Instant now = Instant.now();
     var authority = Authority.create(now);
-    var request = new JoinRequest(Claims.of("n0", List.of("acme")), new Endpoint(host, 1, 2), Keys.generate().getPublic());
+    var request =
+        new JoinRequest(
+            Claims.of("n0", List.of("acme")),
+            new Endpoint(host, 1, 2),
+            Keys.generate().getPublic());
     X509Certificate node = authority.issue(request, now, Duration.ofDays(1));
 
-    assertThat(isValid(node, authority.limitedTo(List.of(limit), now), authority)).isEqualTo(isTrusted);
+    assertThat(isValid(node, authority.limitedTo(List.of(limit), now), authority))
+        .isEqualTo(isTrusted);
   }
 
   /** Java applies no constraints of a trust anchor, so the limited certificate goes in the path. */
@@ -47,7 +52,9 @@ class BrowserCertificateTest {
     parameters.setRevocationEnabled(false);
     var path = CertificateFactory.getInstance("X.509").generateCertPath(List.of(node, limited));
     try {
-      var _ = CertPathValidator.getInstance("PKIX", new BouncyCastleProvider()).validate(path, parameters);
+      var _ =
+          CertPathValidator.getInstance("PKIX", new BouncyCastleProvider())
+              .validate(path, parameters);
       return true;
     } catch (CertPathValidatorException _) {
       return false;

@@ -9,7 +9,8 @@ class PemTest {
   @Test
   void aRequestAndACertificateThatAreMixedUpAreNamed() {
     String certificate = Pem.of(Authority.create(Instant.now()).certificate());
-    assertThatThrownBy(() -> JoinRequest.read(certificate)).hasMessageContaining("this is a certificate");
+    assertThatThrownBy(() -> JoinRequest.read(certificate))
+        .hasMessageContaining("this is a certificate");
     assertThatThrownBy(() -> Pem.certificate(Pem.encode("CERTIFICATE REQUEST", new byte[8])))
         .hasMessageContaining("this is a node's request");
   }

@@ -109,7 +109,8 @@ public final class VerifyCommand implements Callable<Integer> {
   }
 
   /**
-   * A record that was true at its date may be so no longer. And a peer may not know when it served a version.
+   * A record that was true at its date may be so no longer. And a peer may not know when it served
+   * a version.
    */
   private static void warnIfOutdated(PeerClient peer, Query query, AuditRecord record) {
     String doubt = "the peers' latest versions can't be read in full now";

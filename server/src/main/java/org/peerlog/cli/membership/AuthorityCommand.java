@@ -41,10 +41,13 @@ public final class AuthorityCommand {
 
   @Command(
       name = "browser-ca",
-      description = "Print a certificate for a peer's auditors to import into their browsers. Unlike ca.pem, it vouches for that peer's two hosts and for no other site.")
+      description =
+          "Print a certificate for a peer's auditors to import into their browsers. Unlike ca.pem,"
+              + " it vouches for that peer's two hosts and for no other site.")
   void browserCa(
       @Parameters(index = "0", paramLabel = "FOLDER", description = FOLDER) Path folder,
-      @Parameters(index = "1", paramLabel = "PEER", description = "Whose console they use.") String peer) {
+      @Parameters(index = "1", paramLabel = "PEER", description = "Whose console they use.")
+          String peer) {
     Screen.OUT.print(Pem.of(AuthorityFolder.open(folder).certificateForBrowsers(peer)));
   }
 

@@ -61,7 +61,11 @@ public final class MemberCommand {
     var endpoint =
         new Endpoint(or(host, now.map(was -> was.endpoint().host()), "--host"), first, first + 1);
     Path request = member.request(claims, endpoint, newKey);
-    Screen.say("Send " + request + " to the administrator. If the node, its address, its key or its peers are new, send it to each peer's owner first, for `peerlog owner place`. It holds no secret.");
+    Screen.say(
+        "Send "
+            + request
+            + " to the administrator. If the node, its address, its key or its peers are new, send"
+            + " it to each peer's owner first, for `peerlog owner place`. It holds no secret.");
     Screen.say(
         "Its key, for the administrator to compare: "
             + Keys.fingerprint(TextFiles.parse(request, JoinRequest::read).key()));

@@ -69,7 +69,10 @@ public final class Refusal extends RuntimeException {
 
   static Refusal tooLarge(int limitBytes) {
     return tooLarge(
-        "the body is over " + limitBytes + " bytes; split it. `peerlog load` adds any number of facts, and `peerlog sync` removes any number");
+        "the body is over "
+            + limitBytes
+            + " bytes; split it. `peerlog load` adds any number of facts, and `peerlog sync`"
+            + " removes any number");
   }
 
   public static Refusal tooLarge(@Nullable String message) {

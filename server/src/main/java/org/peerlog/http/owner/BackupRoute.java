@@ -48,7 +48,8 @@ public final class BackupRoute {
         () -> {
           try (Backup backup = call.copy().backUp()) {
             // HTTP/1.0 has no chunks, so only a length can show that a download was cut short.
-            long length = exchange.request().version() == HttpVersion.HTTP_1_0 ? backup.length() : CHUNKED;
+            long length =
+                exchange.request().version() == HttpVersion.HTTP_1_0 ? backup.length() : CHUNKED;
             backup.writeTo(new BufferedOutputStream(new Download(exchange, length), CHUNK_BYTES));
           } catch (IOException e) {
             throw Refusal.unavailable("the backup broke off: " + e.getMessage());

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.node.MissingNode;
 import java.math.BigDecimal;
 import java.security.MessageDigest;
 import java.time.LocalDate;
@@ -14,11 +13,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.peerlog.KnownBug;
-import org.peerlog.cli.output.Exit;
-import org.peerlog.client.Answer;
-import org.peerlog.client.Outcome;
-import org.peerlog.client.Verdict;
 
 class AuditRecordTest {
   private static final AuditRecord RECORD =
