@@ -131,10 +131,10 @@ def traitor(how, plan):
     elif how == "mangled":
         for _ in repeatedly(0.2):
             for _ in range(20 * bool(connect())):
-                frame = bytearray(mal.attempt().work(mal.call(plan["callee"], member.goal("source", "bff"), ("a0",)), millis=2000))
+                frame = bytearray(sound := mal.attempt().work(mal.call(plan["callee"], member.goal("source", "bff"), ("a0",)), millis=2000))
                 for _ in range(rng.randrange(3)):
                     frame[rng.randrange(len(frame))] = rng.choice([0, 0x7F, 0x80, 0xFF, rng.randrange(256)])
-                mal.send(victim, bytes(frame))
+                mal.send(victim, bytes(frame), spoilt_from=sound)
                 sent += 1
     else:
         honest = [line.split() for line in (mal.folder / "directory.txt").read_text().splitlines() if line.startswith("peer ")]
@@ -146,6 +146,7 @@ def traitor(how, plan):
                 sent += 1
     time.sleep(0.5)
     mal.hang_up()
+    member.require_understood()
     return sent
 
 

@@ -285,5 +285,7 @@ if __name__ == "__main__":
 
     traitor = Traitor(json.loads(sys.argv[1]))
     for name, *arguments in map(json.loads, sys.stdin):
-        print(json.dumps(getattr(traitor, name)(*arguments)), flush=True)
+        reply = getattr(traitor, name)(*arguments)
+        member.require_understood()
+        print(json.dumps(reply), flush=True)
     traitor.mal.hang_up()

@@ -18,12 +18,17 @@ from dataclasses import dataclass
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+import frames  # noqa: E402
 from cluster import Refused, alive, running  # noqa: E402,F401
 
 HELLO, REFUSAL, DIRECTORY, SERIAL, OFFER, ACCEPT, PING, PONG, READING, DATA = range(10)
-WORK, RELEASE, REPORT, FAULT, CHECK, FINISH, POLL, SERVING, BUNDLE, PINS, START, WALK, DELEGATE, RESULTS = range(1, 15)
-FINISH_ATTEMPT = 15  # No node sends or takes DELEGATE and RESULTS since wire version 13.
+WORK, RELEASE, REPORT, FAULT, CHECK, FINISH, POLL, SERVING, BUNDLE, PINS, START, WALK = range(1, 13)
+FINISH_ATTEMPT = 15
 RENEW, LEASE_DUE = 20, 10  # An origin's reply to a fault with that cause.
+# What each frame that an attack sends is called in Java: Frame.Kind, and the classes of Message.
+KINDS = {DIRECTORY: "DIRECTORY", SERIAL: "SERIAL", DATA: "DATA"}
+MESSAGES = {WORK: "Work", RELEASE: "Release", REPORT: "Report", FAULT: "Fault", CHECK: "Check", FINISH: "Finish", FINISH_ATTEMPT: "Finish", POLL: "Poll",
+            SERVING: "Serving", BUNDLE: "Bundle", PINS: "VersionPins", START: "Start", WALK: "Walk", RENEW: "Renew"}
 CALL, FORWARD = 0, 1
 BOUND, IGNORED = 0xFF, 0xFD
 MASK = (1 << 64) - 1
@@ -37,6 +42,8 @@ def main(case):
     """`case` returns the bug's description, or None."""
     try:
         finding = case()
+        if not finding:
+            require_understood()
     except Exception as failure:
         traceback.print_exc()
         print(f"COULD NOT SET UP: {failure}")
@@ -48,6 +55,12 @@ def main(case):
 def require(condition, what):
     if not condition:
         raise NotSetUp(what)
+
+
+def require_understood():
+    """An attack that was withstood shows nothing unless the server can decode each frame that it sent."""
+    problems = frames.problems()
+    require(not problems, f"the member's frames are not understood: {problems}")
 
 
 def outcome(cluster, peer, text, **options):
@@ -248,7 +261,7 @@ class Member:
     def __init__(self, cluster, peer, copy="primary"):
         name = cluster.peers[peer][copy]
         self.folder, self.inbox, self.links = cluster.node_folder(name), queue.Queue(), {}
-        self.on_message, self.is_gone = self.inbox.put, False
+        self.on_message, self.is_gone, self.lanes = self.inbox.put, False, {}
         self.renewals = 0  # It renews the lease of every site that asks, since an attacker would.
         lines = [line.split() for line in (self.folder / "directory.txt").read_text().splitlines()]
         self.serial = next(int(words[1]) for words in lines if words[0] == "serial")
@@ -304,7 +317,7 @@ class Member:
         else:
             require(receive()[0] == OFFER, "no offer came")
             send(ACCEPT)
-        self.links[node] = queue.Queue()
+        self.links[node], self.lanes[node] = queue.Queue(), lane
         threading.Thread(target=self._pump, args=(node, link, self.links[node]), daemon=True).start()
         return self
 
@@ -344,7 +357,10 @@ class Member:
     def hang_up(self):
         self.is_gone = True
 
-    def send(self, node, frame, kind=DATA):
+    def send(self, node, frame, kind=DATA, spoilt_from=None):
+        """If the frame is malformed on purpose, `spoilt_from` is one of the same layout that is not."""
+        lane, sound = self.lanes[node], spoilt_from or frame
+        frames.keep(lane, KINDS[kind], kind, MESSAGES[sound[23]] if (lane, kind) == ("QUERY", DATA) else "", sound)
         self.links[node].put(struct.pack(">I", kind << 28 | len(frame)) + frame)
 
     def messages(self, seconds):

@@ -3,6 +3,7 @@ package org.peerlog.access;
 import java.security.KeyPair;
 import java.util.List;
 import java.util.stream.Stream;
+import org.peerlog.trust.Keys;
 import org.peerlog.value.Text;
 
 /** Frames for the fuzzer's hostile member. It is in this package because their classes are. */
@@ -25,5 +26,17 @@ public final class HostileKeyringFrames {
             .toList();
     SignedTokens list = SignedTokens.sign(peer.toString(), tokens, keys);
     return new KeyringMessage(peer, true, true, 1, list).encode();
+  }
+
+  /** Decodes a frame as a node does. A list in it must be signed by the key that it names. */
+  public static boolean isWellSigned(byte[] frame) {
+    if (Revocations.isIn(frame)) {
+      Revocations.decode(frame);
+      return true;
+    }
+    KeyringMessage message = KeyringMessage.decode(frame);
+    SignedTokens list = message.list();
+    return list == null
+        || list.isSignedByOneOf(List.of(Keys.sha256(list.signer())), message.peer().toString());
   }
 }

@@ -32,4 +32,9 @@ public final class HostileReplicationFrames {
     return new ReplicationFrame(peer, reconciliation, new ReplicationMessage.Leave(false, reason))
         .encode();
   }
+
+  /** Decodes a frame as a node does. */
+  public static void decode(byte[] frame) {
+    ReplicationFrame.decode(frame);
+  }
 }

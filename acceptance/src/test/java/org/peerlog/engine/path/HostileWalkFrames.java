@@ -3,6 +3,7 @@ package org.peerlog.engine.path;
 import java.util.List;
 import java.util.Random;
 import org.peerlog.engine.wire.Message;
+import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Date;
 
@@ -19,5 +20,13 @@ public final class HostileWalkFrames {
           .writeTo(out);
     }
     return new Message.Walk(out.toArray());
+  }
+
+  /** Decodes every step, as a node does. */
+  public static void decode(Message.Walk walk) {
+    var in = new ByteReader(walk.steps());
+    while (in.remaining() > 0) {
+      WalkStep.readFrom(in);
+    }
   }
 }
