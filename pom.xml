@@ -25,8 +25,11 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <!-- Tests tagged "long" run with -Pfull. -->
+    <!-- `mvn verify` takes ten minutes on two cores. -Pfull adds the tests tagged "long", and all other *IT classes. -->
     <excludedGroups>long</excludedGroups>
+    <failsafe.includes>**/FirstAuditIT.java,**/StandardRulesIT.java,**/ValuesIT.java</failsafe.includes>
+    <!-- More JVMs than cores, since many tests wait for timers. -->
+    <test.forks>3</test.forks>
     <!-- The short tests are over before the optimising compiler has paid for itself. -->
     <test.jvm>-XX:TieredStopAtLevel=1 -XX:+UseParallelGC</test.jvm>
     <jdk.versions>[25,26)</jdk.versions>
@@ -136,6 +139,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
+            <forkCount>${test.forks}</forkCount>
             <argLine>${test.jvm} --add-exports=java.base/sun.nio.ch=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           </configuration>
         </plugin>
@@ -294,6 +298,8 @@
       <id>full</id>
       <properties>
         <excludedGroups>nothing</excludedGroups>
+        <failsafe.includes>**/*IT.java</failsafe.includes>
+        <test.forks>1</test.forks>
         <test.jvm/>
       </properties>
     </profile>

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -87,6 +88,7 @@ class ValuesTest {
   }
 
   @Test
+  @Tag("long")
   void containsAgreesWithTheJdkOnEveryShortTextOfTwoLetters() {
     List<String> texts =
         IntStream.range(1, 256).mapToObj(n -> Integer.toBinaryString(n).substring(1)).toList();

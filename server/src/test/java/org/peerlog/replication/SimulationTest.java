@@ -95,6 +95,7 @@ class SimulationTest {
     "VOUCHES_IF_SERVING, NONE",
     "VOUCHES_BLINDLY, NONE"
   })
+  @Tag("long")
   void norIfAReplacedKeyLies(Owner owner, Trouble trouble) {
     assertThat(
             runEach(1000, seed -> new MovesSimulation(seed, owner, trouble).withStolenKeys().run()))

@@ -23,6 +23,7 @@ import org.peerlog.simulation.LoadedCluster.Conditions;
  * shared out among the cases, and {@code -Dload.seeds=31,32} runs every case on the seeds that it
  * names.
  */
+@Tag("long")
 class LoadTest {
   private static final Setting INTERNET = new Setting(40, 100, Conditions.LOSSY, 111, 112);
   private static final Setting CONSORTIUM = new Setting(400, 200, Conditions.LOSSY, 113, 114);

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.peerlog.directory.Peer;
@@ -64,6 +65,7 @@ class RunawayWalkTest {
 
   @ParameterizedTest
   @CsvSource({"1, 16", "2, 16", "3, 16", "1, 128", "2, 128", "3, 128"})
+  @Tag("long")
   void walksOfAnEndlessRecursionComeToRest(long seed, long mebibytes) {
     var dice = new Dice(seed);
     var scheduler = new Scheduler(false);

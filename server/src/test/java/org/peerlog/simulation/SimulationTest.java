@@ -32,6 +32,7 @@ class SimulationTest {
   }
 
   @Test
+  @Tag("long")
   void noCallGetsRoundAModeAndNoneThatFitsOneIsDenied() {
     Coverage coverage =
         LongStream.range(0, 200)
@@ -68,6 +69,7 @@ class SimulationTest {
   }
 
   @Test
+  @Tag("long")
   void aVerdictAtTheDeadlineNamesThoseWhoOweAnAnswerAndNoOthers() {
     Coverage coverage =
         LongStream.range(0, 100)
@@ -81,6 +83,7 @@ class SimulationTest {
 
   /** A third of the seeds have a liar, and a sixth have more modes. */
   @Test
+  @Tag("long")
   void noHintChangesAnAnswerOrBlamesAPeerThatIsNotNeeded() {
     Coverage coverage =
         LongStream.range(0, 120)

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.language.Program;
@@ -28,6 +29,7 @@ import org.peerlog.value.MalformedException;
 import org.peerlog.value.Value;
 
 /** Entries that another node has logged, which may have a larger heap or be hostile. */
+@Tag("long")
 class LargeEntriesTest {
   private static final String RULES =
       ".decl f(a: text, b: text, c: text, d: text). .index f(b). .index f(c). .index f(d).";

@@ -61,6 +61,7 @@ class ModelTest {
   /** Slices of a few rows, so that most writes reach a bucket several times. */
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
+  @Tag("long")
   void soItDoesWhenWritesAreAppliedInSlices(long seed, @TempDir Path folder) throws IOException {
     var settings = new StoreSettings(32 << 20, seed % 3 != 0, Fixtures.RETENTION, 64 << 10);
     try (var stores = new RocksStores(settings, new AppendBudget(1 << 20, 500L << seed % 6))) {
