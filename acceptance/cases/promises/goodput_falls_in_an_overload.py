@@ -15,7 +15,7 @@ CHECK = Path(__file__).resolve().parents[2] / "promise-check" / "check.py"
 
 def main():
     with tempfile.TemporaryDirectory() as folder:
-        done = subprocess.run([sys.executable, "-B", CHECK, "overload", "--seed", "5125", "--keep", folder], stdout=subprocess.PIPE, text=True)
+        done = subprocess.run([sys.executable, "-B", CHECK, "overload", "--seed", "5125", "--tuned", "--keep", folder], stdout=subprocess.PIPE, text=True)
     print(done.stdout.strip())
     verdict = (done.stdout.splitlines() or [""])[-1]
     if not verdict.startswith(("PASS", "FAIL")) or "vacuous" in verdict or "stuck" in verdict:

@@ -15,7 +15,7 @@ CHECK = Path(__file__).resolve().parents[2] / "promise-check" / "check.py"
 
 def main():
     with tempfile.TemporaryDirectory() as folder:
-        done = subprocess.run([sys.executable, "-B", CHECK, "crash", "--seed", "6101", "--seconds", "0", "--keep", folder], stdout=subprocess.PIPE, text=True)
+        done = subprocess.run([sys.executable, "-B", CHECK, "crash", "--seed", "6101", "--tuned", "--seconds", "0", "--keep", folder], stdout=subprocess.PIPE, text=True)
     print(done.stdout.strip())
     verdict = (done.stdout.splitlines() or [""])[-1]
     if "P48/recovery" in verdict:  # It was seen, even if the cores were too busy for the scenario's other aims.
