@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -25,6 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.peerlog.acceptance.harness.Launcher;
 import org.peerlog.acceptance.harness.LocalCluster;
 import org.peerlog.acceptance.harness.LocalNode;
+import org.peerlog.acceptance.harness.Shim;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.RefusedException;
 
@@ -207,15 +207,7 @@ class BadDiskIT {
 
   private Path compileShim() throws IOException, InterruptedException {
     assumeTrue(isInstalled("cc") && Files.isDirectory(Path.of("/proc/self/fd")));
-    Path source = scratch.resolve("bad-disk.c");
-    try (InputStream in = Objects.requireNonNull(getClass().getResourceAsStream("bad-disk.c"))) {
-      Files.copy(in, source);
-    }
-    Path library = scratch.resolve("bad-disk.so");
-    Launcher.run(
-            new ProcessBuilder("cc", "-shared", "-fPIC", "-o", "" + library, "" + source, "-ldl"))
-        .expect(0);
-    return library;
+    return Shim.compile("disk/bad-disk.c", scratch);
   }
 
   private static boolean isInstalled(String program) {

@@ -1,0 +1,2 @@
+/** Holds the cost of the main operations to recorded counts. Start with {@code CostIT}. */
+package org.peerlog.acceptance.cost;
