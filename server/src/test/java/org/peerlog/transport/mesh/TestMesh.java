@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -28,6 +29,8 @@ import org.peerlog.transport.Links;
 
 /** Real meshes on loopback, in this process. Peer pK lives on nodes K and K + 1. */
 public final class TestMesh implements AutoCloseable {
+  private static final AtomicInteger PORTS_TAKEN =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(900));
   private static final long WAIT_SECONDS = 60;
 
   sealed interface Event {}
@@ -157,10 +160,14 @@ public final class TestMesh implements AutoCloseable {
     }
   }
 
-  /** The first of so many that are free now, below the ephemeral range. */
+  /**
+   * The first of so many that are free now, below the ephemeral range. Each of Maven's test JVMs
+   * has a range of its own, or another could take a port while its node restarts.
+   */
   public static int freePorts(int count) {
+    int first = 10_000 + Integer.getInteger("test.fork", 0) % 10 * 1000;
     while (true) {
-      int base = ThreadLocalRandom.current().nextInt(20_000, 32_000 - count);
+      int base = first + PORTS_TAKEN.getAndAdd(count) % 900;
       if (IntStream.range(base, base + count).allMatch(TestMesh::isFree)) {
         return base;
       }
