@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P72, P99
-- Tests: MisreadDocumentTest, operator/import_takes_a_bought_part_for_its_own.py
+- Tests: MisreadDocumentTest, ReimportTest
 
 ## How it showed
 

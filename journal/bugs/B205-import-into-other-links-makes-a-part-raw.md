@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P72, P99
-- Tests: operator/import_into_other_links_makes_a_part_raw.py
+- Tests: ReimportTest
 
 ## How it showed
 

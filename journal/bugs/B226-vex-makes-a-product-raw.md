@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P72, P99
-- Tests: AmbiguousBillTest, operator/vex_makes_a_product_raw.py
+- Tests: AmbiguousBillTest, ReimportTest
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P72, P99
-- Tests: operator/import_changes_a_dropped_product.py
+- Tests: ReimportTest
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P72, P75, P99
-- Tests: MisreadDocumentTest, operator/excluded_part_stays_in_the_bill.py, operator/excluded_part_stays_deeper.py, operator/other_file_brings_the_excluded_part.py, operator/namesake_hides_an_exclusion.py
+- Tests: MisreadDocumentTest, ReimportTest
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P72, P99
-- Tests: operator/bought_part_replaces_an_own_bill.py, operator/equal_bill_is_adopted.py
+- Tests: ReimportTest
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P72, P99
-- Tests: operator/dropped_bill_stays_behind.py
+- Tests: ReimportTest
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P72, P99
-- Tests: operator/bill_that_no_line_buys.py, operator/left_out_part_blocks_an_import.py
+- Tests: ReimportTest
 
 ## How it showed
 

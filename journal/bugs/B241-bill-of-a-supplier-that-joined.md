@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P72, P99
-- Tests: operator/bill_of_a_supplier_that_joined.py, operator/joined_supplier_borrows_a_bill.py
+- Tests: ReimportTest
 
 ## How it showed
 

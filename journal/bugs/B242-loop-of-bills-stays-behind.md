@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P99
-- Tests: operator/loop_of_bills_stays_behind.py
+- Tests: ReimportTest
 
 ## How it showed
 

@@ -222,6 +222,13 @@ public final class PeerClient {
     }
   }
 
+  /** Saves bills of materials as one version. The request and reply are those of POST /import. */
+  public JsonNode importBills(Map<String, ?> request) throws IOException {
+    byte[] reply = copies.write(new Call("POST", "/import", JSON, json(request), BULK_TIMEOUT));
+    var _ = version(reply); // Without one, it is no acknowledgement.
+    return parse(reply);
+  }
+
   /**
    * Makes a named token that works at both copies. Its secret, {@code token}, is shown only here.
    *

@@ -105,7 +105,7 @@ class RoutesTest {
   @Test
   void aLoaderMayChangeFactsAndReadNeitherFactsNorRules() throws Exception {
     String loader = newLoader();
-    Set<String> open = Set.of("/status", "/members", "/placement", "/declarations");
+    Set<String> open = Set.of("/status", "/members", "/placement", "/declarations", "/import");
     for (ApiRoute route : api.server.routes()) {
       String request = route.method() + " " + route.path().replace(":", "");
       boolean isAllowed = open.contains(route.path()) || route.path().startsWith("/facts");

@@ -13,14 +13,14 @@ import org.peerlog.client.StandardRules;
 import org.peerlog.language.Program;
 
 /** Gives a new member the standard rules along with its first facts, so it need write no rules. */
-final class NewPeer {
+public final class NewPeer {
   private NewPeer() {}
 
   /**
    * Installs them if the peer has never been written to, and they declare all these relations. At
    * such a peer the facts would otherwise be refused.
    */
-  static void prepare(PeerClient peer, Collection<String> relations) throws IOException {
+  public static void prepare(PeerClient peer, Collection<String> relations) throws IOException {
     if (!StandardRules.RELATIONS.containsAll(relations) || !isNew(peer)) {
       return;
     }
@@ -43,8 +43,8 @@ final class NewPeer {
   }
 
   /** The peer's rules, or those that {@link #prepare} would install. */
-  static Program rules(PeerClient peer) throws IOException {
-    return Program.parse(isNew(peer) ? StandardRules.text() : peer.rules());
+  public static Program rules(PeerClient peer) throws IOException {
+    return Program.parse(isNew(peer) ? StandardRules.text() : peer.declarations());
   }
 
   /** A copy that is not serving may have lost its disk, and then its version means nothing. */

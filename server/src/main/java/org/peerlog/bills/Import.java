@@ -1,0 +1,22 @@
+package org.peerlog.bills;
+
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What some documents say about a peer's products, whatever their format was. */
+public record Import(List<Product> products, Tables tables, boolean force, boolean dryRun) {
+  /**
+   * One document. It is known by its product, so a later one for that product takes its place.
+   *
+   * @param name the product's name without the group and version that {@code id} may have
+   * @param parts the product, and the peer's own and non-members' parts in it at any depth
+   * @param excluded the numbers that the document says are not in the product
+   */
+  public record Product(String id, String name, List<Part> parts, Set<String> excluded) {}
+
+  /**
+   * @param bill null if the document does not say what is in the part, and empty if nothing is
+   */
+  public record Part(String id, String maker, @Nullable List<Line> bill) {}
+}

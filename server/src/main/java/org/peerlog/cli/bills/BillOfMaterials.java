@@ -1,0 +1,178 @@
+package org.peerlog.cli.bills;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.bills.Import.Part;
+import org.peerlog.bills.Import.Product;
+import org.peerlog.bills.Line;
+import org.peerlog.bills.Remarks;
+import org.peerlog.cli.bills.Document.Completeness;
+import org.peerlog.cli.output.Failure;
+import org.peerlog.feed.Identifiers;
+
+/**
+ * Some documents as one peer's facts: the parts that it makes, and what goes into them.
+ *
+ * <p>What goes into another company's part is for that company to say, so such links are left out.
+ * A company that is not a member can't be asked, so its links are kept.
+ */
+final class BillOfMaterials {
+  private final Naming naming;
+  private final List<Product> products = new ArrayList<>();
+  private final Set<String> partial = new LinkedHashSet<>();
+  private final Remarks remarks = new Remarks();
+  private final Descriptions own = new Descriptions();
+  private final Descriptions ofNonMembers = new Descriptions();
+
+  /** Members answer for their own bills, but two of their parts must not get one number either. */
+  private final Descriptions ofMembers = new Descriptions();
+
+  BillOfMaterials(Naming naming) {
+    this.naming = naming;
+  }
+
+  void add(Document document) {
+    var graph = new PartGraph(document, naming);
+    Item root = graph.root();
+    Completeness completeness = document.completeness();
+    // A doubt whose subject can't be found may be about anything in the document.
+    Set<Item> doubted =
+        graph.hasAll(completeness.doubted()) && !completeness.hasGeneralDoubt()
+            ? graph.items(completeness.doubted())
+            : graph.kept();
+    Set<List<String>> doubtedParts =
+        doubted.stream().map(item -> List.of(item.id(), item.maker())).collect(toSet());
+    Set<Item> statedEmpty = graph.items(document.statedEmpty());
+    statedEmpty.removeAll(doubted);
+    Set<Item> complete = graph.items(completeness.complete());
+    boolean mayBeAnExcerpt = completeness.mayBeAnExcerpt() && !complete.contains(root);
+    Set<Part> parts = new LinkedHashSet<>();
+    for (Item item : graph.kept()) {
+      if (!naming.keepsBillOf(item)) {
+        ofMembers.add(document.name(), item, null);
+        continue;
+      }
+      List<Line> bill = billOf(document, graph, item, statedEmpty.contains(item));
+      (item.maker().equals(naming.owner()) ? own : ofNonMembers).add(document.name(), item, bill);
+      parts.add(new Part(item.id(), item.maker(), bill));
+      boolean isAssembly = item.equals(root) || !graph.contentsOf(item).isEmpty();
+      if ((isAssembly && doubtedParts.contains(List.of(item.id(), item.maker())))
+          || (mayBeAnExcerpt && bill != null && !complete.contains(item))) {
+        partial.add(item.id());
+      }
+    }
+    products.add(
+        new Product(
+            root.id(),
+            document.product().name(),
+            List.copyOf(parts),
+            document.excluded().stream()
+                .filter(each -> !each.name().isEmpty())
+                .map(naming::number)
+                .collect(toSet())));
+    remarkOn(graph);
+  }
+
+  /** Refuses documents that are ambiguous when they are taken together. Call it after the last. */
+  void finish() {
+    own.checkNoneBorrowsABill();
+    ofNonMembers.checkNoneBorrowsABill();
+    remarks.object(
+        "The document calls these bills incomplete, or reports vulnerabilities and does not call"
+            + " them complete. An audit would take them for whole: %s. Complete the bills.",
+        partial);
+  }
+
+  List<Product> products() {
+    return products;
+  }
+
+  /**
+   * The assemblies whose bills a document gives, and calls incomplete or unknown, or gives only in
+   * a report of vulnerabilities.
+   */
+  Set<String> partial() {
+    return partial;
+  }
+
+  Remarks remarks() {
+    return remarks;
+  }
+
+  /**
+   * Components of one assembly that name the same part add up.
+   *
+   * @return null if the document does not say what is in it
+   */
+  private static @Nullable List<Line> billOf(
+      Document document, PartGraph graph, Item assembly, boolean isStatedEmpty) {
+    if (graph.contentsOf(assembly).isEmpty()) {
+      return isStatedEmpty ? List.of() : null;
+    }
+    Map<List<String>, BigDecimal> sums = new LinkedHashMap<>();
+    graph
+        .contentsOf(assembly)
+        .forEach(
+            (part, quantity) -> {
+              if (part.equals(assembly) || !part.hasNumberAndMakerOf(assembly)) {
+                sums.merge(List.of(part.id(), part.maker()), quantity, BigDecimal::add);
+              } else if (!assembly.equals(graph.root()) || !part.isSamePart(assembly)) {
+                throw Failure.badInput(
+                    "%s: %s holds %s, and both would be '%s', which would seem to contain itself. %s"
+                        .formatted(
+                            document.name(),
+                            assembly.label(),
+                            part.label(),
+                            assembly.id(),
+                            part.adviceToTellFrom(assembly)));
+              }
+            });
+    List<Line> bill = new ArrayList<>();
+    sums.forEach(
+        (part, sum) -> bill.add(new Line(assembly.id(), part.getFirst(), part.getLast(), sum)));
+    return bill.isEmpty() ? null : bill;
+  }
+
+  private void remarkOn(PartGraph graph) {
+    remarks.object(
+        "Some names are damaged: %s.",
+        graph.kept().stream()
+            .flatMap(item -> Stream.of(item.id(), item.maker()))
+            .distinct()
+            .flatMap(name -> Stream.ofNullable(Identifiers.problem(name)))
+            .toList());
+    remarks.object(
+        "These name no maker, and only other members' parts lead to them, so an audit would miss"
+            + " them if they are yours: %s. Name their makers.",
+        numbers(graph.ofUnknownMaker()));
+    remarks.note(
+        "Left out these, which are inside members' parts, since those members answer for them: %s.",
+        numbers(graph.leftOut()));
+    remarks.note(
+        "Only other members' parts lead to these, and those members may not list them, so they go"
+            + " directly into the product: %s. If a member lists one too, it is counted twice.",
+        numbers(graph.lifted()));
+    remarks.note(
+        "These are counted once, where the document lists them, and their other links have the"
+            + " quantity 0: %s.",
+        numbers(graph.countedOnce()));
+    remarks.note(
+        "These are counted again for each one of the components that depend on them, so their"
+            + " totals may be too high: %s.",
+        numbers(graph.countedForEachUser()));
+  }
+
+  private static List<String> numbers(Collection<Item> items) {
+    return items.stream().map(Item::id).distinct().toList();
+  }
+}

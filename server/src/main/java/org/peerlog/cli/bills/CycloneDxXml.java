@@ -1,0 +1,175 @@
+package org.peerlog.cli.bills;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import javax.xml.parsers.DocumentBuilder;
+import javax.xml.parsers.DocumentBuilderFactory;
+import javax.xml.parsers.ParserConfigurationException;
+import org.w3c.dom.Element;
+import org.w3c.dom.NamedNodeMap;
+import org.w3c.dom.Node;
+import org.xml.sax.SAXException;
+import org.xml.sax.helpers.DefaultHandler;
+
+/**
+ * Gives a CycloneDX document in XML the shape that it has in JSON, as far as a bill needs it.
+ * Elements of other namespaces are extensions, and are left out.
+ */
+final class CycloneDxXml {
+  private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
+  private static final int MOST_DEPTH = 1000;
+  private static final Set<String> OBJECTS =
+      Set.of("metadata", "component", "supplier", "manufacturer", "manufacture");
+  private static final Set<String> TEXTS =
+      Set.of(
+          "name",
+          "group",
+          "version",
+          "aggregate",
+          "scope",
+          "isExternal",
+          "publisher",
+          "author",
+          "email",
+          "purl");
+
+  private static final Set<String> MAY_HAVE_ANY_ATTRIBUTE = Set.of("bom", "component");
+
+  /** Each list, and the name of its elements. */
+  private static final Map<String, String> LISTS =
+      Map.of(
+          "components", "component",
+          "services", "service",
+          "dependencies", "dependency",
+          "compositions", "composition",
+          "assemblies", "assembly",
+          "properties", "property",
+          "authors", "author",
+          "externalReferences", "reference",
+          "vulnerabilities", "vulnerability");
+
+  private CycloneDxXml() {}
+
+  static JsonNode read(InputStream xml) throws IOException, SAXException {
+    Element root = parser().parse(xml).getDocumentElement();
+    if (!root.getLocalName().equals("bom")) {
+      throw new SAXException("it begins with <%s>, not with <bom>".formatted(root.getTagName()));
+    }
+    return object(root);
+  }
+
+  private static DocumentBuilder parser() {
+    try {
+      var factory = DocumentBuilderFactory.newDefaultNSInstance();
+      factory.setFeature("http://apache.org/xml/features/disallow-doctype-decl", true);
+      factory.setAttribute("jdk.xml.maxElementDepth", MOST_DEPTH);
+      // With no DOCTYPE, the only entities are escapes such as &amp;.
+      factory.setAttribute("jdk.xml.maxGeneralEntitySizeLimit", 0);
+      factory.setAttribute("jdk.xml.totalEntitySizeLimit", 0);
+      DocumentBuilder parser = factory.newDocumentBuilder();
+      parser.setErrorHandler(new DefaultHandler()); // The usual one also prints each error.
+      return parser;
+    } catch (ParserConfigurationException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static ObjectNode object(Element element) throws SAXException {
+    ObjectNode object = JSON.objectNode();
+    for (Element child : children(element)) {
+      String name = child.getLocalName();
+      if (name.equals("dependency") && element.getLocalName().equals(name)) {
+        object.withArrayProperty("dependsOn").add(object(child));
+      } else if (name.equals("dependsOn")) {
+        throw new SAXException("XML has <dependency> where JSON has dependsOn");
+      } else if (!isRead(name)) {
+        object.putNull(name); // It is not read, but it may be a misspelling of one that is.
+      } else if (object.replace(name, value(child)) != null) {
+        throw new SAXException("one <%s> has <%s> twice".formatted(element.getLocalName(), name));
+      }
+    }
+    return withAttributes(element, object);
+  }
+
+  private static boolean isRead(String name) {
+    return OBJECTS.contains(name) || TEXTS.contains(name) || LISTS.containsKey(name);
+  }
+
+  private static JsonNode value(Element element) throws SAXException {
+    String name = element.getLocalName();
+    if (OBJECTS.contains(name)) {
+      return object(element);
+    }
+    if (TEXTS.contains(name)) {
+      return JSON.textNode(textOf(element));
+    }
+    ArrayNode list = JSON.arrayNode();
+    for (Element each : children(element)) {
+      if (!each.getLocalName().equals(LISTS.get(name))) {
+        throw new SAXException("<%s> holds <%s>".formatted(name, each.getLocalName()));
+      }
+      list.add(
+          name.equals("properties")
+              ? withAttributes(each, JSON.objectNode().put("value", textOf(each)))
+              : object(each));
+    }
+    return list;
+  }
+
+  /** An attribute counts as a field, unless an element has its name. */
+  private static ObjectNode withAttributes(Element element, ObjectNode object) {
+    boolean allowsAny = MAY_HAVE_ANY_ATTRIBUTE.contains(element.getLocalName());
+    NamedNodeMap attributes = element.getAttributes();
+    for (int i = 0; i < attributes.getLength(); i++) {
+      Node attribute = attributes.item(i);
+      String name = attribute.getNodeName();
+      if (attribute.getNamespaceURI() == null
+          && (!allowsAny
+              || isRead(name)
+              || name.equals("bom-ref")
+              || name.equals("serialNumber"))) {
+        object.putIfAbsent(name, JSON.textNode(attribute.getNodeValue()));
+      }
+    }
+    return object;
+  }
+
+  private static String textOf(Element element) {
+    var text = new StringBuilder();
+    for (Node node = element.getFirstChild(); node != null; node = node.getNextSibling()) {
+      if (node instanceof org.w3c.dom.Text part) {
+        text.append(part.getData());
+      }
+    }
+    return text.toString();
+  }
+
+  /** Early versions of CycloneDX had a namespace of its own for each of several parts. */
+  private static List<Element> children(Element element) throws SAXException {
+    if (!textOf(element).isBlank()) {
+      throw new SAXException(
+          "<%s> holds text, and needs elements".formatted(element.getLocalName()));
+    }
+    String own = element.getOwnerDocument().getDocumentElement().getNamespaceURI();
+    List<Element> children = new ArrayList<>();
+    for (Node node = element.getFirstChild(); node != null; node = node.getNextSibling()) {
+      String namespace = node.getNamespaceURI();
+      if (node instanceof Element child
+          && (namespace == null
+              || Objects.equals(namespace, own)
+              || namespace.startsWith("http://cyclonedx.org/schema/"))) {
+        children.add(child);
+      }
+    }
+    return children;
+  }
+}

@@ -1,0 +1,65 @@
+package org.peerlog.cli.bills;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one file says about a product's bill, in any format. Components are named by references.
+ *
+ * @param publishers who wrote the document, or supplied its product. Each may be the maker, or not.
+ * @param components those at the top level
+ * @param dependencies between parts only
+ * @param excluded components that are said not to be in the product
+ * @param statedEmpty components that contain nothing, if no link says otherwise
+ */
+record Document(
+    String name,
+    Component product,
+    List<String> publishers,
+    List<Component> components,
+    List<Dependency> dependencies,
+    List<Component> excluded,
+    Set<String> statedEmpty,
+    Completeness completeness) {
+
+  /**
+   * A group, version or package URL that the document does not give is empty.
+   *
+   * @param company its manufacturer, or else its supplier
+   * @param publisher its publisher, or else its authors
+   * @param quantity as it is written
+   */
+  record Component(
+      String name,
+      String group,
+      String version,
+      String purl,
+      @Nullable String reference,
+      @Nullable String company,
+      @Nullable String publisher,
+      @Nullable String quantity,
+      List<Component> components) {
+    Component withoutPublisher() {
+      return new Component(
+          name, group, version, purl, reference, company, null, quantity, components);
+    }
+  }
+
+  record Dependency(String user, String used) {}
+
+  /**
+   * @param doubted components whose contents are called incomplete or unknown
+   * @param hasGeneralDoubt whether it calls something incomplete without saying what
+   * @param mayBeAnExcerpt as a report of vulnerabilities may be, which looks just like a bill
+   */
+  record Completeness(
+      Set<String> complete, Set<String> doubted, boolean hasGeneralDoubt, boolean mayBeAnExcerpt) {}
+
+  /** A name without the white space that a formatter or an editor has put around or into it. */
+  static String tidy(@Nullable String text) {
+    return text == null ? "" : text.strip().lines().map(String::strip).collect(joining(" "));
+  }
+}

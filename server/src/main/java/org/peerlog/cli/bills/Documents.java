@@ -1,0 +1,84 @@
+package org.peerlog.cli.bills;
+
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import org.peerlog.cli.output.Failure;
+import org.xml.sax.SAXException;
+import org.xml.sax.SAXParseException;
+
+/** Hands a file's bytes to the parser for its format. The parsers decode them. */
+final class Documents {
+  private static final JsonMapper EXACT_JSON =
+      JsonMapper.builder()
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+          .build();
+
+  private Documents() {}
+
+  static Document read(String name, byte[] bytes) {
+    int start = 0;
+    while (start < bytes.length && (bytes[start] <= ' ')) {
+      start++; // White space, or a byte that is no ASCII character.
+    }
+    int first = start < bytes.length ? bytes[start] : 0;
+    if (first == '<') {
+      return CycloneDxDocument.read(name, xml(name, bytes));
+    }
+    if (first != '{') {
+      throw Failure.badInput(
+          name
+              + " is not CycloneDX (JSON or XML) or SPDX 2 (JSON). Export it in one of those forms,"
+              + " or use `peerlog load` for CSV");
+    }
+    JsonNode json = json(name, bytes);
+    return CycloneDxDocument.read(name, json);
+  }
+
+  private static JsonNode json(String name, byte[] bytes) {
+    try {
+      return EXACT_JSON.readTree(bytes);
+    } catch (JsonProcessingException e) {
+      String problem = e.getOriginalMessage().replaceFirst("(?s)\\s*(\\(start marker|\\n).*", "");
+      throw Failure.badInput(
+          "%s: this is not valid JSON: %s"
+              .formatted(
+                  e.getLocation() instanceof JsonLocation at
+                      ? place(name, at.getLineNr(), at.getColumnNr())
+                      : name,
+                  problem));
+    } catch (IOException e) {
+      throw Failure.badInput("%s: this is not valid JSON: %s".formatted(name, e.getMessage()));
+    }
+  }
+
+  private static JsonNode xml(String name, byte[] bytes) {
+    try {
+      return CycloneDxXml.read(new ByteArrayInputStream(bytes));
+    } catch (SAXParseException e) {
+      throw Failure.badInput(
+          "%s: this is not valid XML: %s%s"
+              .formatted(
+                  place(name, e.getLineNumber(), e.getColumnNumber()),
+                  e.getMessage(),
+                  e.getLineNumber() == 1
+                      ? " Check that the file is saved in the encoding that it declares."
+                      : ""));
+    } catch (SAXException | IOException e) {
+      throw Failure.badInput("%s is not CycloneDX: %s".formatted(name, e.getMessage()));
+    }
+  }
+
+  private static String place(String name, int line, int column) {
+    return "%s, line %d, column %d".formatted(name, line, column);
+  }
+}

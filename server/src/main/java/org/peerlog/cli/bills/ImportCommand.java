@@ -1,0 +1,215 @@
+package org.peerlog.cli.bills;
+
+import static java.net.HttpURLConnection.HTTP_CONFLICT;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.peerlog.bills.Import.Part;
+import org.peerlog.bills.Import.Product;
+import org.peerlog.bills.Line;
+import org.peerlog.bills.Tables;
+import org.peerlog.cli.data.NewPeer;
+import org.peerlog.cli.input.Target;
+import org.peerlog.cli.output.Exit;
+import org.peerlog.cli.output.Failure;
+import org.peerlog.cli.output.Screen;
+import org.peerlog.cli.output.Table;
+import org.peerlog.client.PeerClient;
+import org.peerlog.client.RefusedException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "import",
+    description = {
+      "Save CycloneDX bills of materials, in place of the peer's earlier ones for those products.",
+      "The peer's own components become part(id), and what goes into them bom(assembly, part,"
+          + " supplier, quantity). Under the standard rules, suppliers that are not members are"
+          + " added to outside(supplier). All files are saved together, or none."
+    },
+    abbreviateSynopsis = true,
+    sortOptions = false)
+public final class ImportCommand implements Callable<Integer> {
+  private static final List<String> LINK_COLUMNS =
+      List.of("assembly", "part", "supplier", "quantity");
+  private static final int MOST_ATTEMPTS = 20;
+
+  @Parameters(paramLabel = "FILE", arity = "1..*", description = "CycloneDX, as JSON or XML.")
+  List<Path> files = List.of();
+
+  @Option(
+      names = "--supplier",
+      paramLabel = "NAME=PEER",
+      order = 1,
+      description = "Which peer a company is. By default, 'Rivet Co.' is rivet-co.")
+  Map<String, String> peersBySupplier = new LinkedHashMap<>();
+
+  // It keeps two versions of a component apart. It is off because a part's number must be the one
+  // that its maker uses. Use it if the makers' numbers include the version, or an import is refused
+  // for merging two. Its gain was not measured. See journal/bugs/B33-import-merges-components.md.
+  @Option(
+      names = "--with-versions",
+      order = 2,
+      description = "Name parts NAME@VERSION, not just NAME.")
+  boolean withVersions;
+
+  // It keeps components of one name in different groups apart. It is off, and is to be used, for
+  // the same reasons as --with-versions. Its gain was not measured. See
+  // journal/bugs/B33-import-merges-components.md.
+  @Option(names = "--with-groups", order = 2, description = "Name parts GROUP/NAME, not just NAME.")
+  boolean withGroups;
+
+  @Option(
+      names = "--parts",
+      paramLabel = "RELATION",
+      order = 3,
+      description = "Use this instead of part.")
+  String partRelation = "part";
+
+  @Option(
+      names = "--links",
+      paramLabel = "RELATION",
+      order = 4,
+      description = "Use this instead of bom.")
+  String linkRelation = "bom";
+
+  @Option(
+      names = "--dry-run",
+      order = 5,
+      description = "Show the links and what would change, and save nothing.")
+  boolean dryRun;
+
+  // It saves a document that would be refused. It is off because an audit could then pass on a
+  // partial bill, or another product could change. Use it after checking what the refusal names.
+  // Its gain was not measured. See journal/bugs/B34-import-changes-another-product.md and
+  // journal/bugs/B35-import-takes-an-incomplete-bill.md.
+  @Option(
+      names = "--force",
+      order = 6,
+      description =
+          "Save a bill that may be incomplete, or that overrules other sources or products.")
+  boolean force;
+
+  @Mixin Target target = new Target();
+
+  @Override
+  public Integer call() throws IOException {
+    PeerClient peer = target.connect();
+    boolean isStandard = new Tables(partRelation, linkRelation).areStandardIn(NewPeer.rules(peer));
+    var bill =
+        new BillOfMaterials(
+            new Naming(
+                peer.peer(),
+                Set.copyOf(peer.members()),
+                isStandard,
+                peersBySupplier,
+                withVersions,
+                withGroups));
+    for (Path file : files) {
+      boolean isInput = file.toString().equals("-");
+      bill.add(
+          isInput
+              ? Documents.read("input", System.in.readAllBytes())
+              : Documents.read(file.toString(), bytesOf(file)));
+    }
+    bill.finish();
+    bill.remarks().objections().forEach(Screen::note);
+    if (!bill.remarks().objections().isEmpty() && !force) {
+      // The user should hear of all that --force would override, so the peer is asked as well.
+      var _ = send(peer, bill.products(), /* onlyChecks= */ true);
+      throw Failure.badInput("nothing was imported. To import it as it is, use --force.");
+    }
+    if (!dryRun) {
+      NewPeer.prepare(peer, List.of(partRelation, linkRelation));
+    }
+    JsonNode reply = send(peer, bill.products(), dryRun);
+    report(peer, reply, isStandard ? 4 : 3);
+    reply.path("notes").forEach(note -> Screen.note(note.asText()));
+    bill.remarks().notes().forEach(Screen::note);
+    return Exit.OK;
+  }
+
+  private static byte[] bytesOf(Path file) throws IOException {
+    if (Files.isDirectory(file)) {
+      throw Failure.badInput(file + " is a folder; name the files in it");
+    }
+    return Files.readAllBytes(file);
+  }
+
+  private JsonNode send(PeerClient peer, List<Product> products, boolean onlyChecks)
+      throws IOException {
+    Map<String, ?> request =
+        Map.of(
+            "products", products.stream().map(ImportCommand::json).toList(),
+            "part_relation", partRelation,
+            "link_relation", linkRelation,
+            "force", force,
+            "dry_run", onlyChecks);
+    for (int attempt = 1; attempt <= MOST_ATTEMPTS; attempt++) {
+      try {
+        return peer.importBills(request);
+      } catch (RefusedException e) {
+        if (e.status() != HTTP_CONFLICT) {
+          throw e;
+        }
+      }
+    }
+    throw new Failure(Exit.FAILED, "other writes kept coming in between; import it again");
+  }
+
+  private static Map<String, ?> json(Product product) {
+    return Map.of(
+        "id", product.id(),
+        "name", product.name(),
+        "parts", product.parts().stream().map(ImportCommand::json).toList(),
+        "excluded", product.excluded());
+  }
+
+  private static Map<String, ?> json(Part part) {
+    var json = new HashMap<String, Object>(Map.of("id", part.id(), "maker", part.maker()));
+    if (part.bill() instanceof List<Line> bill) {
+      json.put(
+          "bill",
+          bill.stream()
+              .map(line -> List.of(line.part(), line.supplier(), line.quantity()))
+              .toList());
+    }
+    return json;
+  }
+
+  private void report(PeerClient peer, JsonNode reply, int columns) {
+    if (dryRun) {
+      Table.print(
+          Screen.OUT,
+          LINK_COLUMNS.subList(0, columns),
+          reply
+              .path("rows")
+              .valueStream()
+              .map(row -> row.valueStream().limit(columns).map(JsonNode::asText).toList())
+              .toList());
+      Screen.note(
+          "Nothing was saved. This would add %s and remove %s."
+              .formatted(
+                  Screen.count(reply.path("added").asLong(), "line"),
+                  Screen.count(reply.path("removed").asLong(), "line")));
+    } else {
+      Screen.say(
+          "Imported %s and %s at %s, now at version %d."
+              .formatted(
+                  Screen.count(reply.path("parts").asLong(), "part"),
+                  Screen.count(reply.path("lines").asLong(), "link"),
+                  peer.peer(),
+                  reply.path("version").asLong()));
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package org.peerlog.cli.bills;
+
+import java.math.BigDecimal;
+import org.peerlog.cli.bills.Document.Component;
+
+/**
+ * One component of a document, as a part. Two may name the same part, each with a quantity of its
+ * own, so an item is equal only to itself.
+ */
+final class Item {
+  private final String id;
+  private final String maker;
+  private final BigDecimal quantity;
+  private final Component component;
+
+  Item(String id, String maker, BigDecimal quantity, Component component) {
+    this.id = id;
+    this.maker = maker;
+    this.quantity = quantity;
+    this.component = component;
+  }
+
+  /** The part's number at the peer. */
+  String id() {
+    return id;
+  }
+
+  String maker() {
+    return maker;
+  }
+
+  BigDecimal quantity() {
+    return quantity;
+  }
+
+  String group() {
+    return component.group();
+  }
+
+  String version() {
+    return component.version();
+  }
+
+  boolean hasQuantity() {
+    return component.quantity() != null;
+  }
+
+  boolean namesItsMaker() {
+    return component.company() != null || component.publisher() != null;
+  }
+
+  /** How a person finds it in its document. */
+  String label() {
+    return component.reference() instanceof String reference
+        ? "'" + reference + "'"
+        : component.purl().isEmpty() ? ("'" + id + "' " + version()).strip() : component.purl();
+  }
+
+  boolean hasNumberAndMakerOf(Item other) {
+    return id.equals(other.id) && maker.equals(other.maker);
+  }
+
+  /** Whether nothing says that the two are different parts. */
+  boolean isSamePart(Item other) {
+    return hasNumberAndMakerOf(other)
+        && group().equals(other.group())
+        && (version().isEmpty() || other.version().isEmpty() || version().equals(other.version()));
+  }
+
+  /** How to give two items of one number different numbers. An option is named only if it helps. */
+  String adviceToTellFrom(Item other) {
+    if (!group().equals(other.group())) {
+      return "Give them different names, or use --with-groups";
+    }
+    return version().equals(other.version())
+        ? "Give them different names, or leave one out"
+        : "Give them different names, or use --with-versions";
+  }
+}
