@@ -27,6 +27,7 @@ final class NodeCounters implements AutoCloseable {
   private final List<JMXConnector> connections = new ArrayList<>();
   private final List<ThreadMXBean> threads = new ArrayList<>();
 
+  @SuppressWarnings("BanJNDI") // The address is that of a node which this test has started.
   NodeCounters(LocalCluster cluster, Path scratch)
       throws IOException, InterruptedException, AttachNotSupportedException {
     this.cluster = cluster;
