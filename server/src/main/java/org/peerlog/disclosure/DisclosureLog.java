@@ -114,6 +114,13 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
     }
   }
 
+  /** For a peer that has been on other nodes, which keep what they logged. A new log says so. */
+  public void noteEarlierLogs(Text peer) {
+    if (!books.containsKey(peer) && !Files.exists(folder.resolve(peer.toString()))) {
+      books.computeIfAbsent(peer, Book::new).addGap(clock.millis());
+    }
+  }
+
   @Override
   public void record(Disclosure disclosure) {
     book(disclosure.peer()).add(disclosure, clock.millis());

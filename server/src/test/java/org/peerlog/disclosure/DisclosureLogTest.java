@@ -64,6 +64,20 @@ class DisclosureLogTest {
   }
 
   @Test
+  void theLogOfAPeerThatHasBeenOnOtherNodesBeginsWithOneGap() throws IOException {
+    for (long life = 0; life < 2; life++) {
+      try (var log = open(1 << 30)) {
+        log.noteEarlierLogs(ACME.name());
+        log.noteEarlierLogs(ACME.name());
+        record(log, life, 1);
+      }
+    }
+    try (var log = open(1 << 30)) {
+      assertThat(readAll(log, 10)).containsExactly(entry(1), entry(0), new Disclosed.Gap(42, 0));
+    }
+  }
+
+  @Test
   void theOldestEntriesGoWhenTheBudgetIsSpent() throws IOException {
     try (var log = open(40_000)) {
       for (long batch = 0; batch < 10; batch++) {

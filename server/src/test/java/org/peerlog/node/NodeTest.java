@@ -172,6 +172,15 @@ class NodeTest {
   }
 
   @Test
+  void aNewNodeHasTheMetricsToAlertOn() throws IOException {
+    try (var metrics = URI.create(start(0, "data").url() + "/metrics").toURL().openStream()) {
+      assertThat(new String(metrics.readAllBytes(), UTF_8))
+          .contains("peerlog_http_refusals_total{status=\"500\"} 0.0")
+          .containsPattern("peerlog_disk_free_bytes [1-9]");
+    }
+  }
+
+  @Test
   void aDataFolderThatWasThereAlreadyIsClosedToOtherUsers() throws IOException {
     Path data = Files.createDirectory(home(0).resolve("data"));
     Files.setPosixFilePermissions(data, PosixFilePermissions.fromString("rwxr-xr-x"));
