@@ -32,3 +32,8 @@ A peer that has never forgotten sends no new frame.
 Reading stops at once, by the `oldestVersion` that retention already had. A mark at that version makes the next pass sweep, and a crash in between repeats it. `retainFrom` had to become monotonic, or a sweep under way would have lowered the floor again.
 
 It is not erasure. The replication log, and backups, keep the rows. The replica's host has read them anyway.
+
+## Under faults
+
+Two real nodes took 4,408 writes, 132 orders and about 40,000 `as_of` reads from three clients. Each node in turn was killed, emptied, and put on an older disk, and the replica was then moved to a third node.
+No read gave a row of a version whose order had been acknowledged, and every complete answer had exactly its version's row. That was one run, by the author's script, which is not in the project.
