@@ -80,6 +80,11 @@ final class Copies {
     return new Copies(http, List.of(node), peer, token, asAuditor);
   }
 
+  /** The node that is taking a write now, if that is known. */
+  @Nullable URI primary() {
+    return primary;
+  }
+
   Copies asAuditor() {
     return new Copies(http, nodes, peer, token, true);
   }

@@ -210,8 +210,20 @@ public final class PeerClient {
 
   private Loaded load(String relation, BodyPublisher csv) throws IOException {
     String path = "/facts/" + URLEncoder.encode(relation, UTF_8);
-    JsonNode reply = parse(copies.write(new Call("POST", path, "text/csv", csv, BULK_TIMEOUT)));
-    return new Loaded(reply.path("version").asLong(), reply.path("rows").asLong());
+    byte[] reply = copies.write(new Call("POST", path, "text/csv", csv, BULK_TIMEOUT));
+    return new Loaded(version(reply), parse(reply).path("rows").asLong());
+  }
+
+  /**
+   * Streams changes of any size to several relations, which become one version or change nothing.
+   * What the load's {@link Load.Rows} throw is thrown here, and then nothing has changed.
+   */
+  @CanIgnoreReturnValue
+  public LoadReport load(Load load) throws IOException {
+    try (var call = new LoadCall(copies, load)) {
+      byte[] reply = call.send(BULK_TIMEOUT);
+      return LoadReport.of(version(reply), parse(reply));
+    }
   }
 
   /** Makes the versions before this one unreadable at both copies, for good. Harmless to repeat. */

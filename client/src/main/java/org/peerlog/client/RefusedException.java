@@ -3,6 +3,7 @@ package org.peerlog.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 
 /** A node answered with an error. After a 503, a write may still take effect. */
@@ -42,6 +43,29 @@ public final class RefusedException extends IOException {
   /** How many rows of a CSV file were saved before the error. */
   public OptionalLong rowsSaved() {
     return number("rows");
+  }
+
+  /** The {@link Section#source} of the row that was refused, or empty. */
+  public String source() {
+    return error.path("source").asText();
+  }
+
+  /** The first few things that a load's checks refused. */
+  public List<LoadReport.Note> problems() {
+    return LoadReport.notes(error.path("problems"));
+  }
+
+  public long moreProblems() {
+    return error.path("more_problems").asLong();
+  }
+
+  public List<LoadReport.Note> warnings() {
+    return LoadReport.notes(error.path("warnings"));
+  }
+
+  /** The parameter that would let a load pass, such as {@code allow_removals}, or empty. */
+  public String needs() {
+    return error.path("needs").asText();
   }
 
   public Duration retryAfter() {

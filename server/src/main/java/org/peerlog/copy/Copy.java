@@ -1,6 +1,8 @@
 package org.peerlog.copy;
 
+import java.nio.file.Path;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.peerlog.directory.Peer;
 import org.peerlog.replication.Status;
@@ -35,8 +37,8 @@ public interface Copy {
   }
 
   /**
-   * Saves a write on both copies. Never blocks. Writes are applied in the order of these calls, so
-   * a loader may keep a few under way; one that is refused does not hold back those after it.
+   * Saves a write on both copies. Never blocks. Unless one is {@linkplain #holdWrites held}, writes
+   * are applied in the order of these calls; one that is refused does not hold back those after it.
    *
    * @return its version, once it is synced on both disks. Or else a {@link
    *     org.peerlog.language.error.InvalidException} or a {@link
@@ -51,6 +53,19 @@ public interface Copy {
    * does, but makes no version. Never blocks.
    */
   CompletableFuture<Long> forget(long before);
+
+  /**
+   * Keeps other writes to some relations waiting, until the hold is closed. It returns once those
+   * under way have ended. There is one hold at a time, so it may wait for another.
+   */
+  WriteHold holdWrites(Set<String> relations) throws InterruptedException;
+
+  /**
+   * See {@link org.peerlog.store.Store#scratchFolder}.
+   *
+   * @throws org.peerlog.replication.UnavailableException if the store is not open
+   */
+  Path scratchFolder();
 
   /** Never blocks, and takes no lock. */
   Reading open(Pin pin);

@@ -14,8 +14,8 @@ import org.peerlog.store.Write;
 final class PendingWrite implements Receipt {
   static final Duration FACTS_WAIT = Duration.ofMinutes(2);
 
-  /** New rules may ask for an index over every fact. */
-  private static final Duration RULES_WAIT = Duration.ofHours(2);
+  /** New rules may ask for an index over every fact, and a load may have any number of them. */
+  private static final Duration BULK_WAIT = Duration.ofHours(2);
 
   private final CompletableFuture<Long> outcome = new CompletableFuture<>();
   private final long startNanos = System.nanoTime();
@@ -23,7 +23,7 @@ final class PendingWrite implements Receipt {
   private final Future<?> alarm;
 
   PendingWrite(Write write, ScheduledExecutorService timer, CopyMeters meters) {
-    this(write instanceof Write.Rules ? RULES_WAIT : FACTS_WAIT, timer, meters);
+    this(isBulk(write) ? BULK_WAIT : FACTS_WAIT, timer, meters);
   }
 
   PendingWrite(Duration wait, ScheduledExecutorService timer, CopyMeters meters) {
@@ -33,6 +33,11 @@ final class PendingWrite implements Receipt {
             outcome.completeExceptionally(
                 new UnavailableException("the write was not synced in time"));
     alarm = timer.schedule(giveUp, wait.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  private static boolean isBulk(Write write) {
+    return write instanceof Write.Rules
+        || (write instanceof Write.Difference load && load.parts().hasNext());
   }
 
   CompletableFuture<Long> outcome() {

@@ -2,16 +2,23 @@ package org.peerlog.http;
 
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpMethod;
+import java.util.Set;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Refusal;
 
 /** One operation on a peer, and what it asks of the caller and of the copy. */
 record ApiRoute(HttpMethod method, String path, Audience audience, Needs needs, Action action) {
-  /** A POST says all in its body, and a condition in its address must not be passed over. */
+  /** Their bodies are files, so they take parameters, and check them themselves. */
+  private static final Set<String> UPLOADS = Set.of("/load", "/facts/:relation");
+
+  /**
+   * Any other POST says all in its body, and a condition in its address must not be passed over.
+   */
   Future<?> serve(Call call) {
     String parameters = call.exchange().request().query();
     if (parameters != null
         && !parameters.isEmpty()
+        && !UPLOADS.contains(path)
         && (method.equals(HttpMethod.POST) || method.equals(HttpMethod.DELETE))) {
       throw Refusal.invalid("this request takes no parameters in its address");
     }

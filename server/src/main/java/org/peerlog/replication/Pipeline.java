@@ -5,17 +5,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.error.InvalidException;
 import org.peerlog.store.ConflictException;
 import org.peerlog.store.Entry;
+import org.peerlog.store.Part;
+import org.peerlog.store.StaleException;
 import org.peerlog.store.Store;
 import org.peerlog.store.Write;
+import org.peerlog.value.MalformedException;
 
 /**
  * The primary's writes, from arrival to outcome. Those that queue up during one sync share the
- * next, and several groups may be on their way to the replica at once.
+ * next, and several groups may be on their way to the replica at once. A {@link LargeWrite} goes
+ * alone.
  *
  * <p>Invariant: an outcome is told only when the version that it rests on is on both disks. That
  * goes for a refusal too: a client takes a conflict to mean that its earlier attempt was saved.
@@ -46,6 +51,9 @@ final class Pipeline {
   private final Queue<Decided> decided = new ArrayDeque<>();
   private long unconfirmedBytes;
 
+  /** One that has been prepared, and whose entry has not been logged yet. */
+  private @Nullable LargeWrite large;
+
   Pipeline(Store store, ReplicationLimits limits, Executor outbox, UnaryOperator<Entry> addMac) {
     this.addMac = addMac;
     this.store = store;
@@ -70,33 +78,71 @@ final class Pipeline {
     return decided.stream().anyMatch(Decided::isRules);
   }
 
-  boolean canCommit() {
-    return !queued.isEmpty() && unconfirmedBytes < limits.unconfirmedBytes();
+  boolean isAmidParts() {
+    return large != null;
   }
 
-  /** Logs one frame's worth of writes with one sync, and returns their entries. */
-  List<Entry> commitGroup(long epoch) {
-    List<Entry> group = prepareGroup(epoch);
+  boolean canCommit() {
+    if (large != null) {
+      return large.canGoOn();
+    }
+    return isNextReady() && unconfirmedBytes < limits.unconfirmedBytes();
+  }
+
+  /** A large write empties the log, so the replica must first have all that is in it. */
+  private boolean isNextReady() {
+    return !queued.isEmpty() && (decided.isEmpty() || !hasParts(queued.element().write));
+  }
+
+  private static boolean hasParts(Write write) {
+    return write instanceof Write.Difference difference && difference.parts().hasNext();
+  }
+
+  /** Logs one frame's worth of writes with one sync, or applies one part, and sends that on. */
+  void commitNext(long epoch, Consumer<ReplicationMessage> replica) {
+    List<Entry> group;
+    if (large == null) {
+      group = prepareGroup(epoch);
+    } else if (large.hasMoreParts()) {
+      Part part = large.nextPart();
+      store.appendPart(part);
+      replica.accept(new ReplicationMessage.NextPart(part));
+      return;
+    } else {
+      group = List.of(large.entry());
+      large = null;
+    }
     if (!group.isEmpty()) {
       store.append(group);
+      replica.accept(new ReplicationMessage.Entries(group));
     }
-    return group;
+  }
+
+  void partTaken(long index) {
+    if (large == null) {
+      throw new MalformedException("the replica took a part that was not sent");
+    }
+    large.taken(index);
   }
 
   private List<Entry> prepareGroup(long epoch) {
     var group = new ArrayList<Entry>();
     long version = store.lastVersion();
     long limit = unconfirmedBytes + limits.frameBytes();
-    while (!queued.isEmpty() && unconfirmedBytes < limit) {
+    while (large == null && isNextReady() && unconfirmedBytes < limit) {
       Queued next = queued.element();
       try {
         Entry entry = addMac.apply(store.prepare(next.write, epoch));
-        group.add(entry);
+        if (next.write instanceof Write.Difference difference && hasParts(difference)) {
+          large = new LargeWrite(entry, difference.parts(), limits.catchUpFrames());
+        } else {
+          group.add(entry);
+        }
         version = entry.version();
         unconfirmedBytes += entry.payload().length;
         boolean isRules = next.write instanceof Write.Rules;
         decided.add(new Decided(version, entry.payload().length, isRules, next.receipt, null));
-      } catch (InvalidException | ConflictException refusal) {
+      } catch (InvalidException | ConflictException | StaleException refusal) {
         decided.add(new Decided(version, 0, false, next.receipt, refusal));
       }
       queued.remove();
@@ -120,6 +166,7 @@ final class Pipeline {
     decided.clear();
     queued.clear();
     unconfirmedBytes = 0;
+    large = null;
   }
 
   private void fail(Receipt receipt, String reason) {

@@ -1,6 +1,5 @@
 package org.peerlog.replication;
 
-import java.util.List;
 import org.peerlog.replication.Reconciliation.Phase;
 import org.peerlog.replication.ReplicationMessage.Confirm;
 import org.peerlog.replication.ReplicationMessage.Welcome;
@@ -66,6 +65,8 @@ final class Primary extends Replicator {
       }
       case ReplicationMessage.Shown(long version) when current.phase == Phase.OPEN ->
           shown(current, version);
+      case ReplicationMessage.PartTaken(long index) when current.phase == Phase.OPEN ->
+          pipeline.partTaken(index);
       case Confirm confirm when current.phase == Phase.OPEN -> confirmed(current, confirm.end());
       case ReplicationMessage.Forget(Forgotten order)
           when current.phase == Phase.OPENING || current.phase == Phase.OPEN ->
@@ -215,13 +216,12 @@ final class Primary extends Replicator {
       openIfMatched(current);
     } else if (current != null && hasBacklog()) {
       keepReadersVersions();
-      List<Entry> group = pipeline.commitGroup(current.id);
-      if (!group.isEmpty()) {
-        send(new ReplicationMessage.Entries(group));
-      }
+      pipeline.commitNext(current.id, this::send);
       pipeline.settle(current.shown);
     }
-    if (holders.hasFormers() && !pipeline.isEmpty()) {
+    if (holders.hasFormers() && pipeline.isAmidParts()) {
+      leave("a former copy may still be serving"); // Only then do both copies drop the parts.
+    } else if (holders.hasFormers() && !pipeline.isEmpty()) {
       pipeline.abandon("a former copy may still be serving"); // The partner has just named it.
     }
   }

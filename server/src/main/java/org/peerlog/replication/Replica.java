@@ -6,6 +6,7 @@ import org.peerlog.replication.Reconciliation.Phase;
 import org.peerlog.replication.ReplicationMessage.Confirm;
 import org.peerlog.store.Entry;
 import org.peerlog.store.Forgotten;
+import org.peerlog.store.Part;
 import org.peerlog.store.Store;
 import org.peerlog.store.Write;
 import org.peerlog.value.MalformedException;
@@ -51,6 +52,13 @@ final class Replica extends Replicator {
           }
         }
         current.catchUpReceiver.take(entries, Map.of());
+      }
+      case ReplicationMessage.NextPart(Part part) when current.phase == Phase.OPEN -> {
+        if (part.epoch() != current.id || current.catchUpReceiver.hasEntries()) {
+          throw new MalformedException("a part of a write came out of turn");
+        }
+        store.appendPart(part);
+        send(new ReplicationMessage.PartTaken(part.index()));
       }
       case ReplicationMessage.Fetch(Position end) when current.isReceiving() -> {
         current.partnersEnd = end;

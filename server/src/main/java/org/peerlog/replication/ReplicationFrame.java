@@ -17,8 +17,10 @@ import org.peerlog.replication.ReplicationMessage.Introduction;
 import org.peerlog.replication.ReplicationMessage.KeptVersions;
 import org.peerlog.replication.ReplicationMessage.Knock;
 import org.peerlog.replication.ReplicationMessage.Leave;
+import org.peerlog.replication.ReplicationMessage.NextPart;
 import org.peerlog.replication.ReplicationMessage.Open;
 import org.peerlog.replication.ReplicationMessage.Opened;
+import org.peerlog.replication.ReplicationMessage.PartTaken;
 import org.peerlog.replication.ReplicationMessage.Piece;
 import org.peerlog.replication.ReplicationMessage.Readers;
 import org.peerlog.replication.ReplicationMessage.Show;
@@ -29,6 +31,7 @@ import org.peerlog.replication.ReplicationMessage.Welcome;
 import org.peerlog.store.Entry;
 import org.peerlog.store.Forgotten;
 import org.peerlog.store.OpenQuery;
+import org.peerlog.store.Part;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.MalformedException;
@@ -62,6 +65,8 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
   private static final int ADOPTED = 20;
   private static final int DATED_ENTRIES = 21;
   private static final int FORGET = 30;
+  private static final int NEXT_PART = 32;
+  private static final int PART_TAKEN = 33;
 
   private static final int LONGEST_KEY = 128;
 
@@ -104,6 +109,13 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
                   : putTimes(put(out.putByte(DATED_ENTRIES), entries), entries, times);
           case Piece(long index, byte[] bytes) ->
               out.putByte(PIECE).putVarint(index).putBytes(bytes);
+          case NextPart(Part(long version, long epoch, long index, byte[] payload)) ->
+              out.putByte(NEXT_PART)
+                  .putVarint(version)
+                  .putVarint(epoch)
+                  .putVarint(index)
+                  .putBytes(payload);
+          case PartTaken(long index) -> out.putByte(PART_TAKEN).putVarint(index);
           case Install(long pieces) -> out.putByte(INSTALL).putVarint(pieces);
           case Confirm(long taken, Position end) -> put(out.putByte(CONFIRM).putVarint(taken), end);
           case Adopt(Position end) -> put(out.putByte(ADOPT), end);
@@ -157,6 +169,8 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
       case ENTRIES -> new Entries(entries(in));
       case DATED_ENTRIES -> withTimes(entries(in), in);
       case PIECE -> new Piece(number(in), in.getBytes());
+      case NEXT_PART -> new NextPart(new Part(number(in), number(in), number(in), in.getBytes()));
+      case PART_TAKEN -> new PartTaken(number(in));
       case INSTALL -> new Install(number(in));
       case CONFIRM -> new Confirm(number(in), position(in));
       case ADOPT -> new Adopt(position(in));

@@ -4,7 +4,7 @@ package org.peerlog.replication;
  * The bounds on one copy's queues and waits.
  *
  * @param frameBytes a frame closes once it holds this much
- * @param catchUpFrames how many frames of a catch-up may be unconfirmed
+ * @param catchUpFrames how many frames of a catch-up, or parts of a write, may be unconfirmed
  * @param unconfirmedBytes past this, writes wait for the replica before they are logged
  * @param queuedWrites past this many waiting, writes are refused
  * @param retryTicks the first pause after a reconciliation fails; it doubles

@@ -5,6 +5,7 @@ import java.util.Map;
 import org.peerlog.store.Entry;
 import org.peerlog.store.Forgotten;
 import org.peerlog.store.OpenQuery;
+import org.peerlog.store.Part;
 
 /**
  * What two copies say to each other. Each message belongs to a reconciliation, and one from any
@@ -24,6 +25,8 @@ import org.peerlog.store.OpenQuery;
  *           &lt;-- Opened                 the primary serves
  *   Show -->                           the replica serves
  *           &lt;-- Shown
+ *  (NextPart -->)                      only for a large write, a few at a time
+ *          (&lt;-- PartTaken)
  *   Entries -->                        writes, for as long as the reconciliation lasts
  *           &lt;-- Confirm                the primary shows them to queries
  *   Show -->                           the replica does too
@@ -68,6 +71,12 @@ sealed interface ReplicationMessage {
       this(entries, Map.of());
     }
   }
+
+  /** It is not synced at the sender, and counts only if its entry follows in this epoch. */
+  record NextPart(Part part) implements ReplicationMessage {}
+
+  /** The part with this index has been applied, though not synced. */
+  record PartTaken(long index) implements ReplicationMessage {}
 
   /** The next bytes of a checkpoint; {@code index} counts from 0, so that a gap shows. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared, and never changed.

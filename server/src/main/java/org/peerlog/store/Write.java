@@ -1,5 +1,6 @@
 package org.peerlog.store;
 
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -55,22 +56,30 @@ public sealed interface Write {
   }
 
   /**
-   * Rows by relation. Removals come first.
+   * What a load changes, worked out from an earlier version. It is refused with a {@link
+   * StaleException} if one of its relations may have been written since.
    *
-   * @param readAs for rows that were given by the names of their columns, the declaration by which
-   *     they were put in order. The write is refused unless the relation still has those columns.
+   * @param basis that earlier version
+   * @param readAs each relation that was compared, and its declaration then
+   * @param entry the payload of its {@link Entry}
+   * @param parts those of the {@link Part parts} that go before the entry; none unless it is large.
+   *     {@code hasNext} never reads the disk, and {@code next} may throw an {@link
+   *     java.io.UncheckedIOException}
    */
-  record Facts(
-      Map<String, List<Value[]>> remove,
-      Map<String, List<Value[]>> add,
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Difference(
+      long basis,
+      long basisEpoch,
+      Map<String, Declaration> readAs,
       OptionalLong ifVersion,
-      Map<String, Declaration> readAs)
-      implements Write {
-    public Facts(
-        Map<String, List<Value[]>> remove, Map<String, List<Value[]>> add, OptionalLong ifVersion) {
-      this(remove, add, ifVersion, Map.of());
-    }
+      byte[] entry,
+      Iterator<byte[]> parts)
+      implements Write {}
 
+  /** Rows by relation. Removals come first. */
+  record Facts(
+      Map<String, List<Value[]>> remove, Map<String, List<Value[]>> add, OptionalLong ifVersion)
+      implements Write {
     /** See {@link Write#bytesToSave(long, long, int)}. */
     public long bytesToSave(Program program) {
       return bytesToSave(remove, program) + bytesToSave(add, program);

@@ -133,7 +133,7 @@ final class EdgeBenchmark {
         ROWS,
         () -> {
           var rows = new CsvRows(new ByteArrayInputStream(file), columns);
-          while (!rows.nextChunk().isEmpty()) {}
+          while (rows.nextRow() != null) {}
         });
   }
 

@@ -1,12 +1,16 @@
 package org.peerlog.http;
 
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.copy.Backup;
 import org.peerlog.copy.Copy;
+import org.peerlog.copy.WriteHold;
 import org.peerlog.directory.Peer;
 import org.peerlog.language.Program;
 import org.peerlog.language.ast.Index;
@@ -19,7 +23,9 @@ import org.peerlog.store.Page;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Snapshot;
+import org.peerlog.store.SortedPage;
 import org.peerlog.store.Write;
+import org.peerlog.store.rocks.facts.SortKeys;
 import org.peerlog.value.Value;
 
 /** A copy at version 7 with one stored fact, which notes its writes and ends them as it is told. */
@@ -29,6 +35,8 @@ final class FakeCopy implements Copy, Snapshot {
 
   final List<Write> writes = new CopyOnWriteArrayList<>();
   volatile long forgottenBefore;
+  final List<Set<String>> holds = new CopyOnWriteArrayList<>();
+  private final Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
   volatile boolean formersHaveStopped = true;
   volatile Function<Integer, CompletableFuture<Long>> outcome =
       n -> CompletableFuture.completedFuture(VERSION + n);
@@ -83,6 +91,32 @@ final class FakeCopy implements Copy, Snapshot {
   public CompletableFuture<Long> forget(long before) {
     forgottenBefore = before;
     return CompletableFuture.completedFuture(before);
+  }
+
+  @Override
+  public WriteHold holdWrites(Set<String> relations) {
+    holds.add(Set.copyOf(relations));
+    return new WriteHold() {
+      @Override
+      public CompletableFuture<Long> write(Write write) {
+        return FakeCopy.this.write(write);
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  @Override
+  public Path scratchFolder() {
+    return scratch;
+  }
+
+  @Override
+  public SortedPage readSorted(String relation, byte @Nullable [] from, int mostFacts) {
+    byte[] fact = SortKeys.of(new Value[] {Value.of(1), Value.of("one")}, 0);
+    boolean isPast = from != null && SortKeys.compareRows(fact, from) < 0;
+    return new SortedPage(isPast ? List.of() : List.of(fact), null);
   }
 
   @Override

@@ -105,7 +105,8 @@ class RoutesTest {
   @Test
   void aLoaderMayChangeFactsAndReadNeitherFactsNorRules() throws Exception {
     String loader = newLoader();
-    Set<String> open = Set.of("/status", "/members", "/placement", "/declarations", "/import");
+    Set<String> open =
+        Set.of("/status", "/members", "/placement", "/declarations", "/import", "/load");
     for (ApiRoute route : api.server.routes()) {
       String request = route.method() + " " + route.path().replace(":", "");
       boolean isAllowed = open.contains(route.path()) || route.path().startsWith("/facts");
@@ -273,21 +274,20 @@ class RoutesTest {
   }
 
   @Test
-  void aCsvErrorCountsOnlyThePrefixThatWasSaved() throws Exception {
+  void aCsvUploadIsOneWriteAndItsErrorsCountNoRows() throws Exception {
     String csv = "n,t\n" + "1,x\n".repeat(300_000);
     assertThat(api.asOwner("POST /facts/e", csv).json().get("rows").asInt()).isEqualTo(300_000);
-    int chunkRows =
-        ((Write.Facts) api.copy.writes.getFirst()).add().values().iterator().next().size();
+    assertThat(api.copy.writes).hasSize(1);
 
-    api.copy.writes.clear();
-    api.copy.outcome =
-        n ->
-            n == 3
-                ? CompletableFuture.failedFuture(new UnavailableException("alone"))
-                : CompletableFuture.completedFuture(1L);
+    TestApi.Reply bad = api.asOwner("POST /facts/e", csv + "x,x\n");
+    assertThat(bad.json().at("/error/line").asInt()).isEqualTo(300_002);
+    assertThat(bad.json().at("/error/rows").toString()).isEqualTo("0");
+    assertThat(api.copy.writes).hasSize(1);
+
+    api.copy.outcome = _ -> CompletableFuture.failedFuture(new UnavailableException("alone"));
     TestApi.Reply reply = api.asOwner("POST /facts/e", csv);
     assertThat(reply.status()).isEqualTo(503);
-    assertThat(reply.json().at("/error/rows").asInt()).isEqualTo(2 * chunkRows);
+    assertThat(reply.json().at("/error/rows").toString()).isEqualTo("0");
   }
 
   /** The node reads the header by the rules that it shows, and others are installed meanwhile. */
@@ -296,26 +296,31 @@ class RoutesTest {
       throws Exception {
     api.copy.programAtItsVersion = Program.parse(".decl e(a: text, b: text, n: int = 1).");
     assertThat(api.asOwner("POST /facts/e", "a,b\nwing,rivet\n").status()).isEqualTo(200);
-    Write chunk = api.copy.writes.getFirst();
+    Write upload = api.copy.writes.getFirst();
 
     try (var stores = new RocksStores(new StoreSettings(16 << 20, true, Duration.ofDays(1), 1))) {
       Store store = stores.open(folder);
       for (String columns :
-          List.of("b: text, a: text, n: int = 1", "a: text, b: text, n: int = 2")) {
+          List.of(
+              "b: text, a: text, n: int = 1",
+              "a: text, b: text, n: int = 2",
+              "a: text, b: text, n: int = 1, m: int = 0")) {
         var _ = store.prepare(new Write.Rules(".decl e(" + columns + ")."), 1);
-        assertThatThrownBy(() -> store.prepare(chunk, 1))
+        assertThatThrownBy(() -> store.prepare(upload, 1))
             .hasMessageContaining("the columns of e were changed");
       }
-      var _ =
-          store.prepare(new Write.Rules(".decl e(a: text, b: text, n: int = 1, m: int = 0)."), 1);
-      assertThat(store.prepare(chunk, 1).version()).isEqualTo(4);
     }
   }
 
   @Test
   void aConditionInTheAddressIsNeverIgnored() throws Exception {
     assertThat(api.asOwner("POST /facts?if_version=0", "{}").status()).isEqualTo(400);
-    assertThat(api.asOwner("POST /facts/e?dry_run=true", "a,b\n1,x\n").status()).isEqualTo(400);
+    for (String parameters :
+        List.of("dryrun=true", "dry_run", "dry_run=1", "dry_run=true&dry_run=false")) {
+      assertThat(api.asOwner("POST /facts/e?" + parameters, "n,t\n1,x\n").status()).isEqualTo(400);
+    }
+    assertThat(api.asOwner("POST /facts/e?dry_run=true", "n,t\n1,x\n").status()).isEqualTo(200);
+    assertThat(api.asOwner("PUT /facts/e?if_version=6", "n,t\n1,x\n").status()).isEqualTo(409);
     assertThat(api.asOwner("POST /query?as_of=1", "{\"query\": \"?- e(A, B).\"}").status())
         .isEqualTo(400);
     assertThat(api.copy.writes).isEmpty();

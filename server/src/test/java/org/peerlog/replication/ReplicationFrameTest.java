@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.peerlog.store.Entry;
 import org.peerlog.store.Forgotten;
 import org.peerlog.store.OpenQuery;
+import org.peerlog.store.Part;
 import org.peerlog.value.MalformedException;
 
 class ReplicationFrameTest {
@@ -50,6 +51,8 @@ class ReplicationFrameTest {
           new ReplicationMessage.Entries(List.of(new Entry(301, 8L << 24, new byte[] {1, 2}, -5))),
           new ReplicationMessage.Piece(3, new byte[] {9}),
           new ReplicationMessage.Install(4),
+          new ReplicationMessage.NextPart(new Part(7, 8, 9, new byte[] {1, 2})),
+          new ReplicationMessage.PartTaken(9),
           new ReplicationMessage.Confirm(2, END),
           new ReplicationMessage.Open(END),
           new ReplicationMessage.Opened(),

@@ -4,6 +4,7 @@ import static org.peerlog.value.Invariants.check;
 
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.Program;
 import org.peerlog.language.ast.Index;
@@ -22,6 +24,7 @@ import org.peerlog.store.Generations;
 import org.peerlog.store.Installation;
 import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Page;
+import org.peerlog.store.Part;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Reception;
 import org.peerlog.store.Snapshot;
@@ -31,6 +34,7 @@ import org.peerlog.store.Transfer;
 import org.peerlog.store.Write;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
+import org.peerlog.value.MalformedException;
 import org.peerlog.value.Value;
 
 /** A store in memory, whose writes are just names, and which can fail in the middle of any sync. */
@@ -119,6 +123,7 @@ final class SimulatedStore implements Store {
   private final Runnable hazard;
   private Image image;
   private long logKeptAfter = Long.MAX_VALUE;
+  private final List<Part> parts = new ArrayList<>();
   private int prepared;
   private int openFiles;
 
@@ -138,6 +143,73 @@ final class SimulatedStore implements Store {
   /** A write that applies only on top of a version. */
   static Write write(String name, long ifVersion) {
     return new Write.Facts(Map.of(), Map.of(name, List.of()), OptionalLong.of(ifVersion));
+  }
+
+  /** A write that has parts. Its name, in a log, is followed by a slash and their number. */
+  static Write largeWrite(String name, int parts, OptionalLong ifVersion) {
+    return new Write.Difference(
+        0,
+        0,
+        Map.of(),
+        ifVersion,
+        bytes(name + "/" + parts),
+        partsOf(name, parts).stream().map(SimulatedStore::bytes).iterator());
+  }
+
+  private static List<String> partsOf(String name, int count) {
+    return IntStream.range(0, count).mapToObj(index -> name + "#" + index).toList();
+  }
+
+  private static byte[] bytes(String text) {
+    return text.getBytes(StandardCharsets.UTF_8);
+  }
+
+  private static String text(byte[] bytes) {
+    return new String(bytes, StandardCharsets.UTF_8);
+  }
+
+  boolean hasParts() {
+    return !parts.isEmpty();
+  }
+
+  @Override
+  public void appendPart(Part part) {
+    if (part.index() == 0) {
+      parts.clear();
+    }
+    if (part.version() != lastVersion() + 1 || part.index() != parts.size()) {
+      throw new MalformedException("a part is out of place");
+    }
+    hazard.run();
+    parts.add(part);
+  }
+
+  @Override
+  public void dropParts() {
+    parts.clear();
+  }
+
+  /** A real store can't tell whether it has all of an entry's parts, so the protocol must. */
+  private boolean finishesParts(Entry entry) {
+    String[] nameAndCount = text(entry.payload()).split("/", -1);
+    if (nameAndCount.length == 1) {
+      return false;
+    }
+    List<String> held = parts.stream().map(part -> text(part.payload())).toList();
+    check(
+        held.equals(partsOf(nameAndCount[0], Integer.parseInt(nameAndCount[1])))
+            && parts.stream()
+                .allMatch(
+                    part -> part.version() == entry.version() && part.epoch() == entry.epoch()),
+        "%s was appended after the parts %s",
+        nameAndCount[0],
+        held);
+    return true;
+  }
+
+  @Override
+  public Path scratchFolder() {
+    throw new UnsupportedOperationException();
   }
 
   Image image() {
@@ -167,13 +239,14 @@ final class SimulatedStore implements Store {
   @Override
   public Entry prepare(Write write, long epoch) {
     long newest = lastVersion() + prepared;
-    if (write instanceof Write.Facts facts && facts.ifVersion().orElse(newest) != newest) {
-      throw new ConflictException(facts.ifVersion().getAsLong(), newest);
+    if (!(write instanceof Write.Rules) && write.ifVersion().orElse(newest) != newest) {
+      throw new ConflictException(write.ifVersion().getAsLong(), newest);
     }
     String name =
         switch (write) {
           case Write.Rules rules -> rules.source();
           case Write.Facts facts -> facts.add().keySet().iterator().next();
+          case Write.Difference difference -> text(difference.entry());
         };
     prepared++;
     return new Entry(newest + 1, epoch, name.getBytes(StandardCharsets.UTF_8));
@@ -192,13 +265,16 @@ final class SimulatedStore implements Store {
 
   private Image with(List<Entry> entries) {
     var all = new ArrayList<>(image.entries);
+    long firstLogged = image.firstLogged;
     for (Entry entry : entries) {
       check(entry.version() == all.size() + 1, "version %d is out of order", entry.version());
+      firstLogged = finishesParts(entry) ? entry.version() + 1 : firstLogged;
+      parts.clear();
       all.add(entry);
     }
     return new Image(
         all,
-        Math.max(image.firstLogged, all.size() + 1 - logEntries),
+        Math.max(firstLogged, all.size() + 1 - logEntries),
         image.metadata,
         image.lostVersion,
         image.forgotten);

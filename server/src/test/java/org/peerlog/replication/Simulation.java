@@ -50,6 +50,7 @@ final class Simulation {
   private boolean hasOperator = true;
   private boolean rolesWereSwapped;
   private boolean metadataWasLost;
+  private boolean hasLargeWrites;
   private int thinning = 1;
   private int extraTurns;
   private int writes;
@@ -98,6 +99,12 @@ final class Simulation {
             new Action(oneOf(0, 0, 1), fault(() -> primaryInDirectory = any())));
   }
 
+  /** From now on a third of the writes have parts, and only those count as acknowledged. */
+  Simulation withLargeWrites() {
+    hasLargeWrites = true;
+    return this;
+  }
+
   /**
    * The copies must recover from wherever a full storm leaves them, with no later fault to help.
    */
@@ -133,6 +140,11 @@ final class Simulation {
   /** A meeting whose logs end in an unconfirmed write takes two more turns to get as far. */
   int runEpisodesPastAnAdoption() {
     extraTurns = 4;
+    return runEpisodes();
+  }
+
+  int runEpisodesLongerBy(int turns) {
+    extraTurns = turns;
     return runEpisodes();
   }
 
@@ -350,7 +362,13 @@ final class Simulation {
         random.nextInt(4) == 0
             ? SimulatedStore.write(name, witness.newestSeen())
             : SimulatedStore.write(name);
-    node.event(copy -> copy.write(write, new Client(name, node)));
+    if (hasLargeWrites && random.nextInt(3) == 0) {
+      int parts = oneOf(1, 2, 5);
+      Write large = SimulatedStore.largeWrite(name, parts, write.ifVersion());
+      node.event(copy -> copy.write(large, new Client(name + "/" + parts, node)));
+    } else {
+      node.event(copy -> copy.write(write, new Client(name, node)));
+    }
   }
 
   private void query(SimulatedNode node) {
@@ -420,7 +438,7 @@ final class Simulation {
     @Override
     public void acknowledged(long version) {
       tell();
-      acknowledgements++;
+      acknowledgements += !hasLargeWrites || write.contains("/") ? 1 : 0;
       witness.acknowledged(version, write, primary.disk().content());
       nodes.forEach(Simulation.this::query);
     }

@@ -40,6 +40,24 @@ class SimulationTest {
   }
 
   @Test
+  void aWriteInPartsIsOnEachDiskWholeOrNotAtAll() {
+    assertThat(runEach(2000, seed -> new Simulation(seed).withLargeWrites().run()))
+        .as("writes in parts acknowledged")
+        .isGreaterThan(2 * 2000);
+  }
+
+  @Test
+  void aWriteInPartsSurvivesFaultsAimedAtItsLastMessages() {
+    for (int turns : new int[] {4, 8}) {
+      assertThat(
+              runEach(
+                  1000, seed -> new Simulation(seed).withLargeWrites().runEpisodesLongerBy(turns)))
+          .as("writes in parts acknowledged")
+          .isGreaterThan(1000);
+    }
+  }
+
+  @Test
   void twoHistoriesAreNeverSettledByLosingAWrite() {
     int seeds = 2000;
     long conflicts = runEach(seeds, seed -> new LostDisksSimulation(seed).run());

@@ -33,8 +33,8 @@ import org.peerlog.client.Query;
 import org.peerlog.client.RefusedException;
 
 /**
- * Each file is struck while it is on its way, with some chunks saved and a reader at each copy. Its
- * bytes stop inside a row's last number, so that half a row would pass for a whole one.
+ * Each file is struck while it is on its way, with some rows received and a reader at each copy.
+ * Its bytes stop inside a row's last number, so that half a row would pass for a whole one.
  */
 @Tag("long")
 class UploadFaultsIT {
@@ -52,7 +52,7 @@ class UploadFaultsIT {
   private volatile boolean isOver;
 
   @Test
-  void anInterruptedUploadKeepsWholeRowsAndCanBeSentAgain(
+  void anInterruptedUploadSavesAllOrNothingAndCanBeSentAgain(
       @TempDir(cleanup = ON_SUCCESS) Path scratch) throws Exception {
     try (var cluster = LocalCluster.start(scratch, List.of(PEER), 2);
         var threads = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -92,11 +92,12 @@ class UploadFaultsIT {
       throws Exception {
     int file = currentFile;
     PeerClient owner = cluster.owner(PEER);
-    long before = owner.status().version();
     var struck = new CompletableFuture<Boolean>();
     Future<Long> upload = threads.submit(() -> rowsAcknowledged(owner, file, struck));
     try {
-      Patience.until("a chunk is saved", () -> owner.status().version() > before);
+      PeerClient primary = owner.eachCopy().getFirst();
+      Patience.until(
+          "half has arrived", () -> primary.get("/load").at("/loads/0/done").asInt() > ROWS / 2);
       fault.inject();
     } finally {
       struck.complete(true);
@@ -158,7 +159,7 @@ class UploadFaultsIT {
     return answers;
   }
 
-  /** The answer must be the file's first so many rows, each whole and once. Says how many. */
+  /** The answer must be none of the file's rows, or all of them, each once. Says how many. */
   private int check(int file, Answer answer) throws IOException {
     long version = answer.requireComplete().versions().getOrDefault(PEER, -1L);
     var numbers = new BitSet();
@@ -170,6 +171,7 @@ class UploadFaultsIT {
       numbers.set(n);
     }
     int count = answer.rows().size();
+    assertThat(count).isIn(0, ROWS);
     assertThat(numbers.nextClearBit(0)).as("rows without a gap or a repeat").isEqualTo(count);
     assertThat(seen.computeIfAbsent(new Sight(file, version), _ -> count))
         .as("the rows of file %d at version %d", file, version)

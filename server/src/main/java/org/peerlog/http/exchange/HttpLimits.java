@@ -5,9 +5,9 @@ import java.time.Duration;
 /**
  * What clients may take of a node.
  *
- * @param bodyBytes for one body that is not CSV
+ * @param bodyBytes for one body that is not an upload
  * @param threads event loops; as many more threads parse and plan large requests
- * @param uploads CSV uploads under way at once; others wait their turn
+ * @param uploads long uploads under way at once; others wait their turn
  * @param patience with a client that should be sending or reading, and is not
  */
 public record HttpLimits(

@@ -160,6 +160,11 @@ public final class Refusal extends RuntimeException {
     return this;
   }
 
+  public Refusal with(ObjectNode fields) {
+    error.setAll(fields);
+    return this;
+  }
+
   public int status() {
     return status;
   }

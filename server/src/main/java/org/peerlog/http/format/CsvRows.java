@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -25,23 +24,18 @@ import org.peerlog.value.Type;
 import org.peerlog.value.Value;
 
 /**
- * One relation's rows from a CSV stream of any length, in chunks of bounded size.
+ * One relation's rows from a CSV stream of any length.
  *
  * <p>Invariant: a row is given out only if it is exactly what RFC 4180 and UTF-8 say that the bytes
  * mean. Readers that guess turn a cut or garbled file into facts that nobody asserted.
  */
 public final class CsvRows {
-  private static final int CHUNK_ROWS = 32_768;
-  private static final int CHUNK_BYTES = 2 << 20;
-
   private final CsvScanner scanner;
   private final List<Declaration.Column> columns;
-  private final int chunkDivisor;
 
   /** Which columns the header has left out. Each has a default. */
   private final BitSet absent = new BitSet();
 
-  private long defaultBytes;
   private boolean isPastHeader;
 
   /** A blank line is a row only where one can look like that: no columns, or a lone text. */
@@ -49,37 +43,15 @@ public final class CsvRows {
 
   /** Reads nothing yet, and never closes the stream. */
   public CsvRows(InputStream in, List<Declaration.Column> columns) {
-    this(in, columns, 1);
-  }
-
-  /**
-   * @param indexes the relation's number of them. A row is saved once in each, so more make the
-   *     chunks smaller.
-   */
-  public CsvRows(InputStream in, List<Declaration.Column> columns, int indexes) {
-    this.chunkDivisor = Math.ceilDiv(indexes, 2);
     this.scanner = new CsvScanner(in);
     this.columns = columns;
   }
 
   /**
-   * The next rows; none at the end.
+   * The next row; null at the end.
    *
    * @throws InvalidException with the line on which the bad row starts
    */
-  public List<Value[]> nextChunk() throws IOException {
-    var chunk = new ArrayList<Value[]>();
-    long bytes = 0;
-    while (chunk.size() < CHUNK_ROWS / chunkDivisor
-        && bytes < CHUNK_BYTES / chunkDivisor
-        && nextRow() instanceof Value[] row) {
-      chunk.add(row);
-      bytes += scanner.rowBytes() + defaultBytes + 8L * columns.size();
-    }
-    return chunk;
-  }
-
-  /** Like {@link #nextChunk}, but one row; null at the end. */
   public Value @Nullable [] nextRow() throws IOException {
     if (!isPastHeader) {
       readHeader();
@@ -116,7 +88,6 @@ public final class CsvRows {
         name = null;
       } else if (column.byDefault() != null) {
         absent.set(i);
-        defaultBytes += column.byDefault() instanceof Text text ? text.utf8().length : 0;
       } else if (name == null) {
         throw wrongHeader("the header lacks " + column.name());
       } else {

@@ -5,9 +5,15 @@ import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.error.Diagnostic;
@@ -39,6 +45,16 @@ final class JsonInput {
           .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
           .build();
 
+  /** A stream has no limit on its length, so each string needs one. */
+  private static final JsonFactory STREAMS =
+      JSON.rebuild()
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxStringLength(SizeLimits.ROW_TEXT_BYTES)
+                  .maxNameLength(SizeLimits.TEXT_BYTES)
+                  .build())
+          .build();
+
   private final JsonParser parser;
   private final String example;
 
@@ -65,13 +81,41 @@ final class JsonInput {
       }
       return result;
     } catch (JsonProcessingException e) {
-      JsonLocation at = e.getLocation();
-      String where = at == null ? "" : " at " + at.getLineNr() + ":" + at.getColumnNr();
-      String why = e.getOriginalMessage().split("[:(\n]", 2)[0].strip();
-      throw invalid("the body is not JSON" + where + " (" + brief(why) + ")", example);
+      throw notJson(e, example);
     } catch (IOException e) {
       throw new UncheckedIOException("a string can always be read", e);
     }
+  }
+
+  /** For a body that is a sequence of values. Read it in {@link #explaining}. */
+  static JsonInput ofStream(InputStream body, String example) throws IOException {
+    var text = new InputStreamReader(body, StandardCharsets.UTF_8.newDecoder());
+    return new JsonInput(STREAMS.createParser(text), example);
+  }
+
+  /** Reads some of a stream, and turns the parser's complaints into the API's. */
+  <T> T explaining(Shape<T> shape) throws IOException {
+    try {
+      return shape.read(this);
+    } catch (StreamConstraintsException _) {
+      throw tooLong(SizeLimits.LONG_TEXT);
+    } catch (JsonProcessingException e) {
+      throw notJson(e, example);
+    } catch (CharacterCodingException _) {
+      throw invalid("the body is not UTF-8");
+    }
+  }
+
+  /** Moves to a stream's next value; gives null at the end. */
+  @Nullable JsonToken nextInStream() throws IOException {
+    return parser.nextToken();
+  }
+
+  private static InvalidException notJson(JsonProcessingException e, String example) {
+    JsonLocation at = e.getLocation();
+    String where = at == null ? "" : " at " + at.getLineNr() + ":" + at.getColumnNr();
+    String why = e.getOriginalMessage().split("[:(\n]", 2)[0].strip();
+    return invalid("the body is not JSON" + where + " (" + brief(why) + ")", example);
   }
 
   /** Moves to the value of the object's next field that is not null; gives null at the end. */
@@ -152,10 +196,17 @@ final class JsonInput {
   }
 
   Value[] row() throws IOException {
+    return row(Integer.MAX_VALUE);
+  }
+
+  Value[] row(int mostValues) throws IOException {
     expect(JsonToken.START_ARRAY, "a row, which is an array of values");
     Fuel.spend(1, JsonValues.ROW_BYTES);
     var row = new ArrayList<Value>(4);
     while (nextElement()) {
+      if (row.size() == mostValues) {
+        throw invalid("the row has over %d values".formatted(mostValues));
+      }
       Fuel.spend(1, JsonValues.VALUE_BYTES);
       row.add(value());
     }

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import org.peerlog.value.Value;
 
 /** How the API writes a value. A date is an object, so that it can't be mistaken for text. */
-final class JsonValues {
+public final class JsonValues {
   /** The memory of a row that has been read, and of each of its values apart from any text. */
   static final int ROW_BYTES = 24;
 
@@ -12,7 +12,7 @@ final class JsonValues {
 
   private JsonValues() {}
 
-  static String of(Value value) {
+  public static String of(Value value) {
     return switch (value.kind()) {
       case NUMBER -> value.toString();
       case DATE -> "{\"date\":\"" + value + "\"}";

@@ -7,24 +7,18 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.http.exchange.Bodies;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Exchange;
-import org.peerlog.http.exchange.FairSemaphore;
-import org.peerlog.http.exchange.HttpLimits;
 import org.peerlog.http.exchange.Json;
 import org.peerlog.http.exchange.Refusal;
 import org.peerlog.http.format.FactsRequest;
 import org.peerlog.http.format.Utf8;
-import org.peerlog.language.ast.Declaration;
-import org.peerlog.language.ast.Relation;
 import org.peerlog.store.Write;
 
 /** An owner's changes of rules and facts. Each is answered once it is on both disks. */
 public final class WriteRoutes {
   private final Bodies bodies;
-  private final FairSemaphore uploads;
 
-  public WriteRoutes(Bodies bodies, HttpLimits limits) {
+  public WriteRoutes(Bodies bodies) {
     this.bodies = bodies;
-    this.uploads = new FairSemaphore(limits.uploads());
   }
 
   public Future<?> putRules(Call call) {
@@ -59,20 +53,6 @@ public final class WriteRoutes {
           return facts;
         };
     return bodies.read(call.exchange(), read, facts -> save(call, facts));
-  }
-
-  public Future<?> loadCsv(Call call) {
-    Exchange exchange = call.exchange();
-    String name = exchange.pathParameter("relation");
-    Relation relation = call.latest().program().relation(name);
-    Declaration declaration = relation == null ? null : relation.declaration();
-    if (declaration == null) {
-      throw Refusal.notFound(
-              name + " is not a stored relation; declare it in the rules, with .decl")
-          .with("rows", 0);
-    }
-    var load = new CsvLoad(call, name, declaration, uploads.permitFor(exchange.asker()));
-    return exchange.interruptibly(load::run).compose(exchange::reply);
   }
 
   private static Future<?> save(Call call, Write write) {

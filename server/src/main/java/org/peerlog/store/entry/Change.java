@@ -15,8 +15,12 @@ import org.peerlog.value.SizeLimits;
 public sealed interface Change {
   int FACTS = 2;
   int RULES = 3;
+  int PARTS = 4;
 
   record Rules(Program program) implements Change {}
+
+  /** The facts that went before it as {@link org.peerlog.store.Part parts} now count. */
+  record Parts() implements Change {}
 
   /** Removals come before additions. */
   record Facts(List<FactRows> parts) implements Change {
@@ -35,6 +39,7 @@ public sealed interface Change {
     return switch (this) {
       case Rules(var program) ->
           new ByteWriter(64).putByte(RULES).putString(program.source()).toArray();
+      case Parts _ -> new byte[] {PARTS};
       case Facts(var parts) -> {
         int bytes = 0;
         for (FactRows part : parts) {
@@ -57,6 +62,7 @@ public sealed interface Change {
     Change change =
         switch (in.getByte()) {
           case RULES -> decodeRules(in);
+          case PARTS -> new Parts();
           case FACTS -> decodeFacts(payload, in, program);
           default -> throw new MalformedException("a log entry is of no known kind");
         };

@@ -3,13 +3,16 @@ package org.peerlog.store.entry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.Program;
 import org.peerlog.language.ast.Declaration;
@@ -21,10 +24,10 @@ import org.peerlog.store.ConflictException;
 import org.peerlog.store.Entry;
 import org.peerlog.store.Page;
 import org.peerlog.store.Snapshot;
+import org.peerlog.store.StaleException;
 import org.peerlog.store.Write;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
-import org.peerlog.value.Row;
 import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Value;
 
@@ -43,11 +46,19 @@ public final class Preparer {
 
   private final Deque<Pending> pending = new ArrayDeque<>();
 
+  /** By stored relation, the last entry that wrote to it, of those after {@link #watchedSince}. */
+  private final Map<String, Long> lastWritten = new HashMap<>();
+
+  /** Every entry after this version was prepared here. Negative until one is asked for. */
+  private long watchedSince = -1;
+
   /**
    * @param synced the newest version on disk, which never goes back until {@link #abandon}
+   * @param epochAt of the versions up to that one
    */
-  public Entry prepare(Write write, long epoch, Snapshot synced) {
+  public Entry prepare(Write write, long epoch, Snapshot synced, LongUnaryOperator epochAt) {
     forgetThrough(synced.version());
+    watchedSince = watchedSince < 0 ? synced.version() : watchedSince;
     Pending last = pending.peekLast();
     long version = last == null ? synced.version() : last.version();
     Program program = last == null ? synced.program() : last.program();
@@ -58,6 +69,10 @@ public final class Preparer {
         switch (write) {
           case Write.Rules rules -> checkRules(Programs.parse(rules.source()), program, synced);
           case Write.Facts facts -> checkFacts(facts, program);
+          case Write.Difference difference -> {
+            checkBasis(difference, program, synced.version(), epochAt);
+            yield Change.decode(difference.entry(), program);
+          }
         };
     byte[] payload = change.encode();
     if (payload.length > Entry.MAX_PAYLOAD_BYTES) {
@@ -69,6 +84,9 @@ public final class Preparer {
     }
     Program after = change instanceof Change.Rules(var next) ? next : program;
     pending.add(new Pending(version + 1, change, after));
+    for (String relation : writtenBy(write, change)) {
+      lastWritten.put(relation, version + 1);
+    }
     return new Entry(version + 1, epoch, payload);
   }
 
@@ -89,10 +107,33 @@ public final class Preparer {
 
   public void abandon() {
     pending.clear();
+    lastWritten.clear();
+    watchedSince = -1;
+  }
+
+  private static Collection<String> writtenBy(Write write, Change change) {
+    if (change instanceof Change.Facts(var parts)) {
+      return parts.stream().map(FactRows::relation).toList();
+    }
+    return write instanceof Write.Difference large ? large.readAs().keySet() : List.of();
+  }
+
+  private void checkBasis(
+      Write.Difference write, Program program, long synced, LongUnaryOperator epochAt) {
+    write.readAs().forEach((name, then) -> new RowCheck(name, then).requireSameColumns(program));
+    long basis = write.basis();
+    boolean isWatched =
+        watchedSince <= basis
+            && basis <= synced
+            && epochAt.applyAsLong(basis) == write.basisEpoch();
+    Set<String> stale = new TreeSet<>(write.readAs().keySet());
+    stale.removeIf(name -> isWatched && lastWritten.getOrDefault(name, 0L) <= basis);
+    if (!stale.isEmpty()) {
+      throw new StaleException(stale);
+    }
   }
 
   private static Change checkFacts(Write.Facts facts, Program program) {
-    facts.readAs().forEach((name, earlier) -> checkColumns(program, name, earlier));
     // An estimate first, since defaults can make a small request into a huge entry.
     checkBytesToSave(facts.bytesToSave(program));
     List<FactRows> parts = new ArrayList<>();
@@ -101,17 +142,6 @@ public final class Preparer {
     var change = new Change.Facts(parts);
     checkBytesToSave(change.bytesToSave(program));
     return change;
-  }
-
-  private static void checkColumns(Program program, String name, Declaration earlier) {
-    if (FactRows.declaration(program, name) instanceof Declaration now
-        && !now.hasColumnsOf(earlier)) {
-      throw invalid(
-          "columns_changed",
-          null,
-          "the columns of %s were changed during the upload".formatted(name),
-          "send a file that fits " + signature(name, now));
-    }
   }
 
   private static void checkBytesToSave(long bytes) {
@@ -127,52 +157,13 @@ public final class Preparer {
 
   private static FactRows checkRows(
       Program program, String name, boolean added, List<Value[]> rows) {
-    Declaration declaration = FactRows.declaration(program, name);
-    if (declaration == null) {
-      throw invalid(
-          "undeclared_relation",
-          null,
-          program.relation(name) == null
-              ? "there is no relation called " + name
-              : name + " is defined by rules alone, and stores no facts",
-          "declare it with .decl in the rules first");
-    }
-    List<Declaration.Column> columns = declaration.columns();
+    var check = RowCheck.of(program, name);
+    List<Declaration.Column> columns = check.declaration().columns();
     var cells = new ByteWriter(16 + 8 * Math.min(rows.size() * columns.size(), 1 << 20));
     int number = 0;
     for (Value[] given : rows) {
-      number++;
-      Value[] row = declaration.withDefaults(given);
-      int start = cells.size();
-      if (row.length != columns.size()) {
-        throw invalid(
-            "wrong_arity",
-            null,
-            "row %d of %s has %d values, not %d"
-                .formatted(number, name, row.length, columns.size()),
-            "give one for each column of %s that has no default"
-                .formatted(signature(name, declaration)));
-      }
-      for (int i = 0; i < row.length; i++) {
-        Declaration.Column column = columns.get(i);
-        Value value = column.type().convert(row[i]);
-        if (value == null) {
-          throw invalid(
-              "wrong_type",
-              null,
-              "in row %d of %s, %s is not of type %s"
-                  .formatted(number, name, column.name(), column.type()),
-              "give %s, so that the row fits %s"
-                  .formatted(column.type().description(), signature(name, declaration)));
-        }
+      for (Value value : check.fit(given, ++number)) {
         cells.putValue(value);
-      }
-      if (!SizeLimits.fits(new Row(cells.array(), start, cells.size()))) {
-        throw invalid(
-            "too_large",
-            null,
-            "row %d of %s is too long".formatted(number, name),
-            SizeLimits.LONG_ROW);
       }
     }
     return FactRows.of(name, added, columns.isEmpty() ? Math.min(1, number) : number, cells);
@@ -188,7 +179,8 @@ public final class Preparer {
             "relation_has_facts",
             replacement == null ? null : replacement.span(),
             "%s still has facts, so it can't %s".formatted(relation.name(), conflict),
-            "keep .decl %s, or remove its facts first".formatted(signature(relation.name(), old)));
+            "keep .decl %s, or remove its facts first"
+                .formatted(new RowCheck(relation.name(), old).signature()));
       }
     }
     for (Relation relation : next.relations()) {
@@ -289,12 +281,6 @@ public final class Preparer {
       }
       page = page.rest().get();
     }
-  }
-
-  private static String signature(String name, Declaration declaration) {
-    return declaration.columns().stream()
-        .map(Declaration.Column::toString)
-        .collect(Collectors.joining(", ", name + "(", ")"));
   }
 
   private static InvalidException invalid(

@@ -79,6 +79,7 @@ final class IncomingCheckpoint implements Installation {
     boolean isPlausible =
         Files.exists(list) && Files.size(list) <= files.length() + LAST_LINE_BYTES;
     String contents = isPlausible ? new String(Files.readAllBytes(list), UTF_8) : "";
+    contents = contents.replaceFirst("^" + StoreFolder.PREVIOUS_FORMAT, StoreFolder.FORMAT);
     if (!contents.startsWith(files + "version ")) {
       throw new MalformedException("the checkpoint is incomplete, or of another disk format");
     }

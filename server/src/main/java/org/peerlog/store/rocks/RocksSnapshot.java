@@ -9,9 +9,11 @@ import org.peerlog.process.Heartbeat;
 import org.peerlog.store.KeyHashes;
 import org.peerlog.store.Page;
 import org.peerlog.store.Snapshot;
+import org.peerlog.store.SortedPage;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.rocks.facts.Events;
 import org.peerlog.store.rocks.facts.Scan;
+import org.peerlog.store.rocks.facts.SortKeys;
 import org.peerlog.store.rocks.facts.StoredIndex;
 import org.peerlog.store.rocks.read.HashIndex;
 import org.peerlog.store.rocks.read.ScanCache;
@@ -90,6 +92,18 @@ final class RocksSnapshot implements Snapshot {
   @Override
   public Page readDistinct(Index index, Value[] key) {
     return read(index, key, /* distinct= */ true);
+  }
+
+  @Override
+  public SortedPage readSorted(String relation, byte @Nullable [] from, int mostFacts) {
+    try {
+      StoredIndex index = schema.indexes(relation).getFirst();
+      SortedPage page = SortKeys.read(state.database(), index, from, mostFacts, version);
+      state.checkReadable(version);
+      return page;
+    } catch (StoreFailedException e) {
+      throw e.asUnreadable();
+    }
   }
 
   private Page read(Index index, Value[] key, boolean distinct) {

@@ -10,8 +10,10 @@ import java.util.function.Consumer;
 import org.peerlog.language.Program;
 import org.peerlog.language.error.InvalidException;
 import org.peerlog.store.Entry;
+import org.peerlog.store.Part;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.UnreadableException;
+import org.peerlog.store.Write;
 import org.peerlog.store.entry.Change;
 import org.peerlog.store.entry.FactRows;
 import org.peerlog.store.rocks.database.AtomicWrite;
@@ -34,7 +36,8 @@ import org.slf4j.LoggerFactory;
  * store's state by another. One thread at a time changes it, while any may read.
  *
  * <p>Invariant: an entry, its effects and the new {@link Progress} reach the disk in one atomic
- * write, and its version is shown only once the entry is durable and the change feed has it.
+ * write, and its version is shown only once the entry is durable and the change feed has it. Only
+ * the effects of an {@link UnfinishedWrite} go ahead of their entry.
  */
 final class StoreState {
   private static final Logger LOG = LoggerFactory.getLogger(StoreState.class);
@@ -53,6 +56,7 @@ final class StoreState {
   private final Log log;
   private final ServedTimes servedTimes;
   private final Catalog catalog;
+  private final UnfinishedWrite unfinished;
   private final ChangeFeed feed;
   private final HashIndexes hashIndexes;
   private final ScanCache scans;
@@ -80,6 +84,7 @@ final class StoreState {
     this.log = new Log(database);
     this.servedTimes = new ServedTimes(database, log);
     this.catalog = new Catalog(database);
+    this.unfinished = new UnfinishedWrite(database);
     this.progress = Progress.read(database);
     this.oldestVersion = progress.oldestVersion();
     this.feed = new ChangeFeed(node::feedBytes);
@@ -210,7 +215,13 @@ final class StoreState {
   }
 
   void append(List<Entry> entries) {
+    if (!entries.isEmpty() && unfinished.isFinishedBy(entries.getFirst())) {
+      finishParts(entries.getFirst());
+      append(entries.subList(1, entries.size()));
+      return;
+    }
     long[] weights = weigh(entries);
+    dropParts();
     for (int from = 0, to = 1; from < entries.size(); from = to++) {
       Entry first = entries.get(from);
       long bytes = weights[from];
@@ -251,6 +262,7 @@ final class StoreState {
           weights[i] = RULES;
         }
         case Change.Facts facts -> weights[i] = facts.bytesToSave(program);
+        case Change.Parts _ -> throw new MalformedException("an entry came without its parts");
       }
       if (weights[i] > budget.heaviestEntryBytes()) {
         throw new MalformedException(
@@ -293,17 +305,60 @@ final class StoreState {
     Progress next =
         commit(
             List.of(entry),
-            batch -> {
-              var writer =
-                  new SlicedWriter(
-                      database, batch, oldestVersion, entry.version(), budget.sliceBytes());
-              for (FactRows rows : facts.parts()) {
-                schema.indexes(rows.relation()).forEach(index -> writer.add(index, rows));
-              }
-              writer.flush();
-            });
+            batch -> writeInSlices(batch, facts, entry.version(), budget.sliceBytes(), 0));
     feed.addAnyKeyOf(indexesOf(facts, schema), entry.version());
     progress = next;
+  }
+
+  private void writeInSlices(
+      AtomicWrite batch, Change.Facts facts, long version, long sliceBytes, long part) {
+    long seed = version + (part << Integer.SIZE);
+    var writer = new SlicedWriter(database, batch, oldestVersion, version, sliceBytes, seed);
+    for (FactRows rows : facts.parts()) {
+      catalog.newest().indexes(rows.relation()).forEach(index -> writer.add(index, rows));
+    }
+    writer.flush();
+  }
+
+  void appendPart(Part part) {
+    Schema schema = catalog.newest();
+    if (part.version() != progress.lastVersion() + 1
+        || (part.index() != 0 && !unfinished.isContinuedBy(part))
+        || !(Change.decode(part.payload(), schema.program()) instanceof Change.Facts facts)
+        || facts.bytesToSave(schema.program()) > Write.MOST_BYTES_TO_SAVE) {
+      throw new MalformedException(
+          "part %d of version %d is out of place".formatted(part.index(), part.version()));
+    }
+    if (part.index() == 0) {
+      dropParts();
+    }
+    budget.run(
+        facts.bytesToSave(schema.program()),
+        () ->
+            database.writeUnsynced(
+                batch -> {
+                  unfinished.add(batch, part, indexesOf(facts, schema));
+                  writeInSlices(batch, facts, part.version(), budget.unslicedBytes(), part.index());
+                }));
+  }
+
+  /** The entry says nothing without its parts, so the log can't go on through it. */
+  private void finishParts(Entry entry) {
+    Schema schema = catalog.newest();
+    List<StoredIndex> written = schema.indexes().stream().filter(unfinished::hasWritten).toList();
+    List<Entry> entries = List.of(entry);
+    Progress next = progress.appended(entries, 0, logBudgetBytes, logKeptAfter).withEmptyLog();
+    write(entries, unfinished::finish, next);
+    feed.addAnyKeyOf(written, entry.version());
+    progress = next;
+  }
+
+  boolean hasParts() {
+    return !unfinished.isEmpty();
+  }
+
+  void dropParts() {
+    unfinished.erase(progress.lastVersion(), budget);
   }
 
   private Progress commit(List<Entry> entries, Database.Changes effects) {
@@ -312,6 +367,11 @@ final class StoreState {
       bytes += ENTRY_OVERHEAD + entry.payload().length;
     }
     Progress next = progress.appended(entries, bytes, logBudgetBytes, logKeptAfter);
+    write(entries, effects, next);
+    return next;
+  }
+
+  private void write(List<Entry> entries, Database.Changes effects, Progress next) {
     database.write(
         batch -> {
           effects.writeTo(batch);
@@ -321,7 +381,6 @@ final class StoreState {
           servedTimes.writeTo(batch);
           record(batch, next);
         });
-    return next;
   }
 
   void close() {

@@ -128,8 +128,8 @@ class CsvRowsTest {
   static List<List<Value>> read(byte[] csv, List<Declaration.Column> columns) throws IOException {
     var reader = new CsvRows(new ByteArrayInputStream(csv), columns);
     var rows = new ArrayList<List<Value>>();
-    for (var chunk = reader.nextChunk(); !chunk.isEmpty(); chunk = reader.nextChunk()) {
-      chunk.forEach(row -> rows.add(List.of(row)));
+    while (reader.nextRow() instanceof Value[] row) {
+      rows.add(List.of(row));
     }
     return rows;
   }

@@ -26,6 +26,8 @@ public enum MetadataKeys {
   READER('r'),
   /** The one list of hash index files. */
   HASH_INDEXES('h'),
+  /** The one list of the indexes that an {@code UnfinishedWrite} has reached. */
+  UNFINISHED('u'),
   /** By version and MAC: an entry. These alone are in the log's column family. */
   ENTRY('l');
 

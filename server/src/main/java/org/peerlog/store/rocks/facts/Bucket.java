@@ -54,6 +54,22 @@ final class Bucket {
     return new Survey(seen & ~mixed & ~bucket.spilled, mixed & ~bucket.spilled, bucket.spilled);
   }
 
+  /** A bucket without its runs of later versions. */
+  static byte[] through(byte[] value, long version) {
+    var kept = new ByteWriter(value.length);
+    var bucket = new Bucket(value);
+    while (bucket.nextRun()) {
+      if (Events.version(bucket.stamp) <= version) {
+        kept.putByte(bucket.slot).putVarint(bucket.stamp).putVarint(bucket.count);
+        kept.putVarint(bucket.length).putRaw(value, bucket.offset(), bucket.length);
+      }
+    }
+    for (int spilled = bucket.spilled; spilled != 0; spilled &= spilled - 1) {
+      putSpillMark(kept, Integer.numberOfTrailingZeros(spilled));
+    }
+    return kept.toArray();
+  }
+
   static void putSpillMark(ByteWriter out, int slot) {
     out.putByte(SPILL_MARK | slot);
   }

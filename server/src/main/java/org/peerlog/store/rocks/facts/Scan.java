@@ -79,6 +79,19 @@ public record Scan(
         });
   }
 
+  /** Part of a whole index at one version, whose blocks will not be wanted again soon. */
+  static Scan uncached(
+      Database database, StoredIndex index, byte[] from, long version, int mostFacts) {
+    var empty = new Scan(version, version, List.of(), null, false);
+    return database.scanOnce(
+        index.id(),
+        cursor -> {
+          var events = new EventCursor(cursor, index, MetadataKeys.space(index.id()), from);
+          return requireNonNull(
+              empty.fill(new HistorySkipper(events, version, version)::next, mostFacts));
+        });
+  }
+
   /**
    * The same range, for later versions, or null as for {@link #ofVersions}.
    *

@@ -30,13 +30,18 @@ public final class SlicedWriter {
   private long bytes;
 
   public SlicedWriter(
-      Database database, AtomicWrite batch, long oldestVersion, long version, long sliceBytes) {
+      Database database,
+      AtomicWrite batch,
+      long oldestVersion,
+      long version,
+      long sliceBytes,
+      long seed) {
     this.database = database;
     this.batch = batch;
     this.oldestVersion = oldestVersion;
     this.version = version;
     this.sliceBytes = sliceBytes;
-    this.random = new SplittableRandom(version);
+    this.random = new SplittableRandom(seed);
     this.multiplier = random.nextLong() | 1;
     this.slice = new FactWriter(database, oldestVersion, random.nextLong());
   }

@@ -1,0 +1,83 @@
+package org.peerlog.client;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.io.IOException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One streamed write of any size, for {@link PeerClient#load(Load)}. */
+public final class Load {
+  /** Runs on a thread of its own, and once more if the first node is not the primary. */
+  public interface Rows {
+    void writeTo(LoadWriter out) throws IOException;
+  }
+
+  /**
+   * @param phase {@code receiving}, {@code comparing}, {@code checking} or {@code saving}
+   * @param total the rows of that phase; 0 if that is not known
+   */
+  public record Progress(String phase, long done, long total) {}
+
+  private final Rows rows;
+  private boolean isDryRun;
+  private boolean allowsRemovals;
+  private boolean isForced;
+  private @Nullable Long ifVersion;
+  private @Nullable Consumer<Progress> onProgress;
+
+  private Load(Rows rows) {
+    this.rows = rows;
+  }
+
+  public static Load of(Rows rows) {
+    return new Load(rows);
+  }
+
+  /** Changes nothing, but is reported or refused as the real load would be. */
+  @CanIgnoreReturnValue
+  public Load dryRun(boolean isOn) {
+    isDryRun = isOn;
+    return this;
+  }
+
+  /** Lets it drop over a tenth of a relation. */
+  @CanIgnoreReturnValue
+  public Load allowRemovals(boolean isOn) {
+    allowsRemovals = isOn;
+    return this;
+  }
+
+  /** Lets rows pass that the node's checks take for mistakes. */
+  @CanIgnoreReturnValue
+  public Load force(boolean isOn) {
+    isForced = isOn;
+    return this;
+  }
+
+  /** Applies only on top of this version. */
+  @CanIgnoreReturnValue
+  public Load ifVersion(long version) {
+    ifVersion = version;
+    return this;
+  }
+
+  /** It is told about once a second, on another thread, and never after the load has returned. */
+  @CanIgnoreReturnValue
+  public Load onProgress(Consumer<Progress> listener) {
+    onProgress = listener;
+    return this;
+  }
+
+  Rows rows() {
+    return rows;
+  }
+
+  @Nullable Consumer<Progress> listener() {
+    return onProgress;
+  }
+
+  String parameters() {
+    return "dry_run=%s&allow_removals=%s&force=%s".formatted(isDryRun, allowsRemovals, isForced)
+        + (ifVersion == null ? "" : "&if_version=" + ifVersion);
+  }
+}

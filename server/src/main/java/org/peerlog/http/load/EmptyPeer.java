@@ -1,0 +1,48 @@
+package org.peerlog.http.load;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.language.Program;
+import org.peerlog.language.ast.Index;
+import org.peerlog.store.Page;
+import org.peerlog.store.Snapshot;
+import org.peerlog.store.SortedPage;
+import org.peerlog.value.Value;
+
+/** A peer at version 0, as it would be with some rules. A first load is checked against this. */
+record EmptyPeer(Program program) implements Snapshot {
+  @Override
+  public long version() {
+    return 0;
+  }
+
+  @Override
+  public long epoch() {
+    return 0;
+  }
+
+  @Override
+  public Program currentProgram() {
+    return program;
+  }
+
+  @Override
+  public Page read(Index index, Value[] key) {
+    return Page.EMPTY;
+  }
+
+  @Override
+  public SortedPage readSorted(String relation, byte @Nullable [] from, int mostFacts) {
+    return new SortedPage(List.of(), null);
+  }
+
+  @Override
+  public boolean isUnchanged(int keyHash, long otherVersion) {
+    return false;
+  }
+
+  @Override
+  public long generation() {
+    return 0;
+  }
+}

@@ -1,0 +1,10 @@
+package org.peerlog.http.load;
+
+import java.util.List;
+
+/** The checks that every load must pass, in order. */
+final class LoadChecks {
+  static final List<LoadCheck> ALL = List.of(new RemovalGuard());
+
+  private LoadChecks() {}
+}

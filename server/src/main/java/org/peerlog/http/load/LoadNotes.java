@@ -1,0 +1,103 @@
+package org.peerlog.http.load;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.http.exchange.Refusal;
+import org.peerlog.store.load.Origin;
+import org.peerlog.store.load.RowCursor;
+import org.peerlog.store.load.Section;
+
+/** What the checks have found in a load: the first few of each kind, and how many more. */
+public final class LoadNotes {
+  private static final int MOST_KEPT = 20;
+  private static final int LONGEST_MESSAGE = 2000;
+
+  /**
+   * @param line 0 if it is about no one line
+   */
+  private record Note(String source, long line, String message) {}
+
+  private final class Notes {
+    final List<Note> kept = new ArrayList<>();
+    long more;
+
+    void add(@Nullable Origin origin, String message) {
+      if (kept.size() == MOST_KEPT) {
+        more++;
+        return;
+      }
+      kept.add(
+          new Note(
+              origin == null ? "" : sections.get(origin.section()).source(),
+              origin == null ? 0 : origin.line(),
+              message.substring(0, Math.min(message.length(), LONGEST_MESSAGE))));
+    }
+
+    void putIn(ObjectNode reply, String name) {
+      ArrayNode list = reply.putArray(name);
+      kept.forEach(note -> putPlace(list.addObject(), note).put("message", note.message));
+      reply.put("more_" + name, more);
+    }
+  }
+
+  private final List<Section> sections;
+  private final Notes problems = new Notes();
+  private final Notes warnings = new Notes();
+  private @Nullable String needs;
+
+  LoadNotes(List<Section> sections) {
+    this.sections = sections;
+  }
+
+  /** Refuses the load. An origin with line 0 names only its section's source. */
+  public void problem(@Nullable Origin origin, String message) {
+    problems.add(origin, message);
+  }
+
+  public void problem(RowCursor at, String message) {
+    problem(at.origin(), message);
+  }
+
+  public void warning(@Nullable Origin origin, String message) {
+    warnings.add(origin, message);
+  }
+
+  public void warning(RowCursor at, String message) {
+    warning(at.origin(), message);
+  }
+
+  /** Names the parameter that would let a problem pass. */
+  public void needs(String parameter) {
+    needs = parameter;
+  }
+
+  /**
+   * Adds the warnings to a report.
+   *
+   * @throws Refusal with the report, if there is a problem
+   */
+  void conclude(ObjectNode report) {
+    warnings.putIn(report, "warnings");
+    if (problems.kept.isEmpty()) {
+      return;
+    }
+    Note first = problems.kept.getFirst();
+    ObjectNode details = putPlace(report.objectNode(), first);
+    problems.putIn(details, "problems");
+    details.setAll(report.retain("relations", "warnings", "more_warnings"));
+    if (needs != null) {
+      details.put("needs", needs);
+    }
+    throw Refusal.invalid(first.message).with(details);
+  }
+
+  private static ObjectNode putPlace(ObjectNode json, Note note) {
+    if (!note.source.isEmpty()) {
+      json.put("source", note.source);
+    }
+    return note.line == 0 ? json : json.put("line", note.line);
+  }
+}

@@ -1,0 +1,62 @@
+package org.peerlog.http.load;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import org.peerlog.http.exchange.Json;
+import org.peerlog.http.format.JsonValues;
+import org.peerlog.store.load.Comparison;
+import org.peerlog.store.load.RowCursor;
+import org.peerlog.value.SizeLimits;
+import org.peerlog.value.Value;
+
+/** The counts of a load's reply, with a sample of the rows that change. */
+final class LoadReport {
+  private static final int SAMPLE_ROWS = 10;
+
+  /** For all of a reply's samples together. */
+  private static final int SAMPLE_BYTES = 128 << 10;
+
+  private static final int VALUE_BYTES = 24;
+
+  private final ObjectNode json = Json.object();
+  private long sampleBytes;
+
+  private LoadReport() {}
+
+  static ObjectNode of(Comparison staged) {
+    return new LoadReport().describe(staged);
+  }
+
+  private ObjectNode describe(Comparison staged) {
+    json.put("version", staged.before().version()).put("rows", 0).put("added", 0).put("removed", 0);
+    ObjectNode relations = json.putObject("relations");
+    for (String name : staged.relations()) {
+      Comparison.Counts counts = staged.counts(name);
+      ObjectNode relation = relations.putObject(name);
+      count(relation, "rows", counts.rows());
+      count(relation, "added", counts.added());
+      count(relation, "removed", counts.removed());
+      counts.stored().ifPresent(stored -> relation.put("stored", stored));
+      sample(relation.putArray("sample_added"), staged.added(name));
+      sample(relation.putArray("sample_removed"), staged.removed(name));
+    }
+    return json;
+  }
+
+  private void count(ObjectNode relation, String field, long count) {
+    relation.put(field, count);
+    json.put(field, json.path(field).asLong() + count);
+  }
+
+  private void sample(ArrayNode sample, RowCursor rows) {
+    while (sample.size() < SAMPLE_ROWS && sampleBytes < SAMPLE_BYTES && rows.next()) {
+      Value[] row = rows.row();
+      sampleBytes += (long) VALUE_BYTES * row.length + SizeLimits.textBytes(row, row.length);
+      ArrayNode cells = sample.addArray();
+      for (Value value : row) {
+        cells.addRawValue(new RawValue(JsonValues.of(value)));
+      }
+    }
+  }
+}

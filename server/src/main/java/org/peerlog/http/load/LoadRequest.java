@@ -1,0 +1,26 @@
+package org.peerlog.http.load;
+
+import java.util.List;
+import org.peerlog.directory.Directory;
+import org.peerlog.http.exchange.Call;
+import org.peerlog.store.load.Section;
+
+/**
+ * What a {@link LoadCheck} knows of a load besides its rows.
+ *
+ * @param sections an {@link org.peerlog.store.load.Origin} names one by its place here
+ */
+public record LoadRequest(
+    Call call, Directory directory, LoadOptions options, List<Section> sections) {
+  public boolean isForced() {
+    return options.isForced();
+  }
+
+  public boolean isDryRun() {
+    return options.isDryRun();
+  }
+
+  public boolean allowsRemovals() {
+    return options.allowsRemovals();
+  }
+}

@@ -1,0 +1,159 @@
+package org.peerlog.http.load;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.vertx.core.Future;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.peerlog.client.StandardRules;
+import org.peerlog.directory.Directory;
+import org.peerlog.http.exchange.BodyStream;
+import org.peerlog.http.exchange.Call;
+import org.peerlog.http.exchange.Exchange;
+import org.peerlog.http.exchange.FairSemaphore;
+import org.peerlog.http.exchange.HttpLimits;
+import org.peerlog.http.exchange.Json;
+import org.peerlog.http.exchange.Refusal;
+import org.peerlog.http.format.CsvRows;
+import org.peerlog.http.format.LoadLines;
+import org.peerlog.language.Program;
+import org.peerlog.language.ast.Declaration;
+import org.peerlog.language.error.InvalidException;
+import org.peerlog.store.Snapshot;
+import org.peerlog.store.entry.FactRows;
+import org.peerlog.store.load.LoadLimits;
+import org.peerlog.store.load.Section;
+import org.peerlog.store.load.Staging;
+import org.peerlog.value.Value;
+
+/** The routes that upload facts, and the one that says how far they have got. */
+public final class LoadRoutes {
+  private interface BodyReader {
+    void read(InputStream body, Staging staging, LongConsumer onProgress) throws IOException;
+  }
+
+  private final Supplier<Directory> directory;
+  private final FairSemaphore uploads;
+  private final Set<LoadProgress> underWay = ConcurrentHashMap.newKeySet();
+
+  public LoadRoutes(Supplier<Directory> directory, HttpLimits limits) {
+    this.directory = directory;
+    this.uploads = new FairSemaphore(limits.uploads());
+  }
+
+  /** A peer that has never been written is taken to have the standard rules. */
+  public Future<?> load(Call call) {
+    Snapshot latest = call.latest();
+    Supplier<Program> rules =
+        () -> latest.version() == 0 ? Program.parse(StandardRules.text()) : latest.program();
+    return start(call, optionsOf(call), rules, LoadRoutes::readLines);
+  }
+
+  public Future<?> addCsv(Call call) {
+    return csv(call, Section.Mode.ADD);
+  }
+
+  public Future<?> replaceWithCsv(Call call) {
+    return csv(call, Section.Mode.REPLACE);
+  }
+
+  public Future<?> progress(Call call) {
+    ObjectNode reply = Json.object();
+    ArrayNode loads = reply.putArray("loads");
+    underWay.stream()
+        .filter(load -> load.peer() == call.peer().id())
+        .forEach(load -> loads.add(load.toJson()));
+    return call.exchange().reply(reply);
+  }
+
+  private static LoadOptions optionsOf(Call call) {
+    return LoadOptions.of(call.exchange().request().query());
+  }
+
+  private Future<?> csv(Call call, Section.Mode mode) {
+    String name = call.exchange().pathParameter("relation");
+    Program rules = call.latest().program();
+    Declaration declaration = FactRows.declaration(rules, name);
+    if (declaration == null) {
+      throw Refusal.notFound(
+              name + " is not a stored relation; declare it in the rules, with .decl")
+          .with("rows", 0);
+    }
+    BodyReader reader =
+        (body, staging, onProgress) -> {
+          staging.begin(new Section(name, mode));
+          var csv = new CsvRows(body, declaration.columns());
+          while (csv.nextRow() instanceof Value[] row) {
+            staging.add(row, csv.line());
+            onProgress.accept(staging.rows());
+          }
+        };
+    return start(call, optionsOf(call).allowingRemovals(), () -> rules, reader);
+  }
+
+  private static void readLines(InputStream body, Staging staging, LongConsumer onProgress)
+      throws IOException {
+    var lines = new LoadLines(body, staging);
+    try {
+      while (lines.readNext()) {
+        onProgress.accept(staging.rows());
+      }
+    } catch (InvalidException e) {
+      throw Refusal.of(e).with(lines.place());
+    }
+  }
+
+  private Future<?> start(
+      Call call, LoadOptions options, Supplier<Program> rules, BodyReader reader) {
+    Exchange exchange = call.exchange();
+    var turn = new LoadTurn(exchange, uploads);
+    var body = new BodyStream(exchange, turn::waitedForClient);
+    var progress = new LoadProgress(call.peer().id(), options.id());
+    return exchange
+        .interruptibly(
+            () -> {
+              underWay.add(progress);
+              try (turn;
+                  var staging = stage(call, options, rules.get(), turn)) {
+                LongConsumer onRows = progress::reached;
+                reader.read(body, staging, onRows.andThen(turn::received));
+                var request = new LoadRequest(call, directory.get(), options, staging.sections());
+                return new Load(request, staging, progress, turn).run();
+              } catch (IOException | RuntimeException e) {
+                throw refusal(e, exchange).with("rows", 0);
+              } finally {
+                underWay.remove(progress);
+              }
+            })
+        .compose(exchange::reply);
+  }
+
+  /** What is bound to be refused is refused before the rows are sent. */
+  private static Staging stage(Call call, LoadOptions options, Program rules, LoadTurn turn) {
+    Load.requireVersion(options.ifVersion(), call.latest());
+    return new Staging(
+        rules,
+        call.copy().scratchFolder(),
+        call.exchange().memory(),
+        LoadLimits.DEFAULTS,
+        turn::pause);
+  }
+
+  private static Refusal refusal(Exception failure, Exchange exchange) {
+    return switch (failure) {
+      case IOException _ -> Refusal.invalid("the upload was cut short; send it again");
+      case UncheckedIOException _ when Thread.interrupted() -> exchange.whyInterrupted();
+      case UncheckedIOException e ->
+          Refusal.unavailable(
+              "the load was not saved: " + requireNonNull(e.getCause()).getMessage());
+      default -> Refusal.of(failure);
+    };
+  }
+}

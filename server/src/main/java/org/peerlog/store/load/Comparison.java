@@ -1,0 +1,185 @@
+package org.peerlog.store.load;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.language.ast.Declaration;
+import org.peerlog.store.KeyHashes;
+import org.peerlog.store.Snapshot;
+import org.peerlog.store.Write;
+import org.peerlog.store.entry.Change;
+import org.peerlog.store.entry.RowCheck;
+
+/** What a load would do to one version. Its cursors last until its {@link Staging} is closed. */
+public final class Comparison {
+  /** The entry is encoded a few times on its way to the log and the link. */
+  private static final int COPIES_OF_AN_ENTRY = 4;
+
+  /**
+   * @param rows how many the relation's sections had
+   * @param dropped the removed rows that no section named, and that were only left out
+   * @param stored how many rows it had before; known only if a section replaces some
+   */
+  public record Counts(long rows, long added, long removed, long dropped, OptionalLong stored) {}
+
+  private final Staging staging;
+  private final SortSpace space;
+  private final Snapshot before;
+  private final Map<String, RelationDifference> differences = new LinkedHashMap<>();
+
+  /**
+   * @param known the differences that are the same at this version as at an earlier one
+   */
+  Comparison(
+      Staging staging,
+      Snapshot before,
+      Map<String, RelationDifference> known,
+      LongConsumer onProgress) {
+    this.staging = staging;
+    this.space = staging.space();
+    this.before = before;
+    long rowsDone = 0;
+    for (String name : staging.relations()) {
+      StagedRelation staged = staging.relation(name);
+      staged.shape.requireSameColumns(before.program());
+      long earlier = rowsDone;
+      LongConsumer report = rows -> onProgress.accept(earlier + rows);
+      differences.put(
+          name,
+          known.get(name) instanceof RelationDifference same
+              ? same
+              : new RelationDifference(staged, before, space, report));
+      rowsDone += staged.rows;
+    }
+  }
+
+  /**
+   * The same load against a later version. Only the relations that may differ are compared again.
+   */
+  public Comparison repeatAt(Snapshot later, LongConsumer onProgress) {
+    Map<String, RelationDifference> known = new HashMap<>(differences);
+    known.keySet().removeIf(name -> !isUnchanged(name, later));
+    return new Comparison(staging, later, known, onProgress);
+  }
+
+  private boolean isUnchanged(String relation, Snapshot later) {
+    return later.generation() == before.generation()
+        && later.isUnchanged(KeyHashes.ofRelation(relation), before.version());
+  }
+
+  public Snapshot before() {
+    return before;
+  }
+
+  /** Those that the load has a section for. */
+  public Set<String> relations() {
+    return staging.relations();
+  }
+
+  public Counts counts(String relation) {
+    RelationDifference difference = requireNonNull(differences.get(relation), relation);
+    StagedRelation staged = staging.relation(relation);
+    return new Counts(
+        staged.rows,
+        difference.added.count(),
+        difference.removed.count(),
+        difference.dropped,
+        staged.replacesAny() ? OptionalLong.of(difference.stored) : OptionalLong.empty());
+  }
+
+  /** The rows that the load says are to hold, with any repeats; none if it has no such section. */
+  public RowCursor given(String relation) {
+    return differences.containsKey(relation) ? staging.given(relation) : newSorter().sorted();
+  }
+
+  /** The rows that were not stored before, each once, with its first origin. */
+  public RowCursor added(String relation) {
+    return new RowCursor(addedKeys(relation), width(relation));
+  }
+
+  public RowCursor removed(String relation) {
+    return new RowCursor(removedKeys(relation), width(relation));
+  }
+
+  /** Any stored relation, whole, as the load would leave it. Only added rows have origins. */
+  public RowCursor after(String relation) {
+    int width = width(relation);
+    var stored = new StoredKeys(before, relation, space::pause);
+    SortedKeys removed = removedKeys(relation);
+    var kept =
+        new SortedKeys() {
+          @Override
+          public byte @Nullable [] peek() {
+            while (stored.peek() instanceof byte[] key && removed.skipTo(key)) {
+              stored.advance();
+            }
+            return stored.peek();
+          }
+
+          @Override
+          public void advance() {
+            stored.advance();
+          }
+        };
+    return new RowCursor(MergedKeys.of(List.of(kept, addedKeys(relation))), width);
+  }
+
+  public RowSorter newSorter() {
+    return staging.newSorter();
+  }
+
+  private int width(String relation) {
+    return RowCheck.of(before.program(), relation).declaration().columns().size();
+  }
+
+  private SortedKeys addedKeys(String relation) {
+    return differences.get(relation) instanceof RelationDifference difference
+        ? difference.added.read(space::pause)
+        : MergedKeys.of(List.of());
+  }
+
+  private SortedKeys removedKeys(String relation) {
+    return differences.get(relation) instanceof RelationDifference difference
+        ? difference.removed.read(space::pause)
+        : MergedKeys.of(List.of());
+  }
+
+  /**
+   * The write that makes these changes. It can be saved once.
+   *
+   * @param onProgress hears, on any thread, how many of the changed rows have gone to the store
+   */
+  public Write.Difference toWrite(OptionalLong ifVersion, LongConsumer onProgress) {
+    Map<String, Declaration> readAs = new LinkedHashMap<>();
+    var parts = new PartEncoder(space.limits().partBytes(), onProgress);
+    differences.forEach(
+        (name, difference) -> {
+          RowCheck shape = RowCheck.of(before.program(), name);
+          readAs.put(name, shape.declaration());
+          parts.add(shape, /* added= */ false, difference.removed);
+          parts.add(shape, /* added= */ true, difference.added);
+        });
+    boolean isLarge = parts.bytesToSave() > space.limits().entryBytes();
+    if (isLarge) {
+      space.file().requireRoom(parts.indexBytes());
+    }
+    // The bytes of some rows are at most an eighth of what it takes to save them.
+    long heldBytes = (isLarge ? space.limits().partBytes() : parts.bytesToSave()) / 8;
+    space.holdForWrite(COPIES_OF_AN_ENTRY * heldBytes);
+    return new Write.Difference(
+        before.version(),
+        before.epoch(),
+        readAs,
+        ifVersion,
+        isLarge ? new Change.Parts().encode() : parts.take(Long.MAX_VALUE),
+        isLarge ? parts : Collections.emptyIterator());
+  }
+}

@@ -1,0 +1,46 @@
+package org.peerlog.store.load;
+
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+import org.peerlog.store.rocks.facts.SortKeys;
+import org.peerlog.value.Value;
+
+/**
+ * Rows in the one order that all of a load's cursors share, so that a join is a merge. Rows with
+ * the same leading columns are adjacent, and equal rows are in the order of their origins. It
+ * starts before the first row.
+ */
+public final class RowCursor {
+  private final SortedKeys keys;
+  private final int width;
+  private byte @Nullable [] key;
+
+  RowCursor(SortedKeys keys, int width) {
+    this.keys = keys;
+    this.width = width;
+  }
+
+  /** Moves to the next row, if there is one. */
+  public boolean next() {
+    key = keys.peek();
+    if (key != null) {
+      keys.advance();
+    }
+    return key != null;
+  }
+
+  public Value[] row() {
+    return SortKeys.row(requireNonNull(key), width);
+  }
+
+  /** Null for a row that is stored already. */
+  public @Nullable Origin origin() {
+    return Origin.ofTag(SortKeys.tag(requireNonNull(key)));
+  }
+
+  /** Stands for the row's first columns, at least one. These rise by unsigned comparison. */
+  public byte[] sortKey(int columns) {
+    return SortKeys.leading(requireNonNull(key), columns);
+  }
+}

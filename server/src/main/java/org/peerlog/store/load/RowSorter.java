@@ -1,0 +1,78 @@
+package org.peerlog.store.load;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.store.rocks.facts.SortKeys;
+import org.peerlog.value.Value;
+
+/** An external sort of rows of one width. It keeps repeats. */
+public final class RowSorter {
+  private final SortSpace space;
+  private final List<Run> runs = new ArrayList<>();
+  private List<byte[]> unsorted = new ArrayList<>();
+  private int width;
+  private long count;
+  private long readerBytes;
+
+  RowSorter(SortSpace space) {
+    this.space = space;
+  }
+
+  public void add(Value[] row, @Nullable Origin origin) {
+    if (count++ > 0 && row.length != width) {
+      throw new IllegalArgumentException(
+          "a row of %d among rows of %d".formatted(row.length, width));
+    }
+    width = row.length;
+    if (unsorted.isEmpty()) {
+      space.beganToFill(this);
+    }
+    byte[] key = SortKeys.of(row, Origin.tag(origin));
+    unsorted.add(key);
+    space.took(key);
+  }
+
+  /** The rows so far. It may be called again, for another pass. */
+  public RowCursor sorted() {
+    return new RowCursor(keys(), width);
+  }
+
+  long count() {
+    return count;
+  }
+
+  SortedKeys keys() {
+    space.spill();
+    int most = space.limits().mergedRuns();
+    // Twice, since a check may read it beside the comparison's other cursors.
+    long needed = 2L * Run.BLOCK_BYTES * Math.min(Math.max(0, runs.size() - 1), most);
+    space.memory().resize(readerBytes, needed);
+    readerBytes = needed;
+    while (runs.size() > most) {
+      List<Run> oldest = runs.subList(0, Math.min(most, runs.size() - most + 1));
+      Run merged = space.newRun();
+      for (SortedKeys keys = read(oldest); keys.peek() instanceof byte[] key; keys.advance()) {
+        merged.add(key);
+      }
+      merged.finish();
+      oldest.clear();
+      runs.add(merged);
+    }
+    return read(runs);
+  }
+
+  private SortedKeys read(List<Run> some) {
+    return MergedKeys.of(some.stream().map(run -> run.read(space::pause)).toList());
+  }
+
+  void spill() {
+    Run run = space.newRun();
+    for (byte[] key : SortKeys.sorted(unsorted)) {
+      run.add(key);
+    }
+    run.finish();
+    runs.add(run);
+    unsorted = new ArrayList<>();
+  }
+}

@@ -1,0 +1,97 @@
+package org.peerlog.store.load;
+
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+import org.peerlog.value.ByteWriter;
+
+/**
+ * One load's temporary file, of blocks with checksums. One thread appends, and any may read. Every
+ * failure is an {@link UncheckedIOException}.
+ */
+final class ScratchFile implements AutoCloseable {
+  /** A load gives up before it fills the disk, which would stop every store on it. */
+  private static final long LEAST_FREE_BYTES = 128 << 20;
+
+  private static final long BYTES_BETWEEN_CHECKS = 8 << 20;
+
+  record Block(long offset, int length, int checksum) {}
+
+  private final Path folder;
+  private final FileChannel channel;
+  private long size;
+  private long checkedSize;
+
+  ScratchFile(Path folder) {
+    this.folder = folder;
+    try {
+      Path file = Files.createTempFile(Files.createDirectories(folder), "load", null);
+      this.channel = FileChannel.open(file, READ, WRITE, DELETE_ON_CLOSE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  Block append(ByteWriter bytes) {
+    var block = new Block(size, bytes.size(), checksum(bytes.array(), bytes.size()));
+    try {
+      if (size - checkedSize > BYTES_BETWEEN_CHECKS) {
+        checkedSize = size;
+        requireRoom(0);
+      }
+      for (var rest = ByteBuffer.wrap(bytes.array(), 0, bytes.size()); rest.hasRemaining(); ) {
+        size += channel.write(rest, size);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return block;
+  }
+
+  void requireRoom(long bytes) {
+    if (folder.toFile().getUsableSpace() < LEAST_FREE_BYTES + bytes) {
+      throw new UncheckedIOException(new IOException("the disk is too full for it"));
+    }
+  }
+
+  byte[] read(Block block) {
+    var bytes = ByteBuffer.allocate(block.length);
+    try {
+      while (bytes.hasRemaining()) {
+        if (channel.read(bytes, block.offset + bytes.position()) < 0) {
+          throw new EOFException("its temporary file ends too soon");
+        }
+      }
+      if (checksum(bytes.array(), block.length) != block.checksum) {
+        throw new IOException("its temporary file has a bad checksum");
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.array();
+  }
+
+  private static int checksum(byte[] bytes, int length) {
+    var checksum = new CRC32C();
+    checksum.update(bytes, 0, length);
+    return (int) checksum.getValue();
+  }
+
+  @Override
+  public void close() {
+    try {
+      channel.close();
+    } catch (IOException _) {
+      // Nothing in it is wanted, and the store's next start clears the folder.
+    }
+  }
+}
