@@ -23,6 +23,7 @@ class OldExportsTest {
           ''                  | ?- not price@b(nut, _).
           ''                  | ?- form__on_day__price@b(bolt, P, today).
           .export price to c. | ?- price@b(K, P).
+          .export price to c. | ?- form__on_day__price@b(bolt, P, today).
           .export price to a. | ?- via@c(P).
           """)
   void aRelationThatWasNotExportedToTheCallerThenIsDenied(String exports, String query) {
