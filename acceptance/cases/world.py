@@ -1,5 +1,5 @@
 """A cluster whose nodes a case starts, moves and replaces one by one, with the commands of an operator."""
-import contextlib, http.client, json, os, shutil, signal, subprocess, sys, tempfile, time
+import contextlib, http.client, json, os, re, shutil, signal, subprocess, sys, tempfile, time
 from pathlib import Path
 NEW = os.path.abspath(os.environ.get("PEERLOG", "./peerlog"))
 os.environ["PEERLOG_NO_TRAINING"] = "1"
@@ -79,6 +79,19 @@ class World:
     def sign(self, primary, replica, *flags, peer="x", must=True):
         done = self.cli("owner", "place", self.c / "owners" / peer, peer, "--primary", self.dir(primary), "--replica", self.dir(replica), *flags, must=must)
         return self.c / "owners" / peer / "placement.txt" if must else done
+    def asked_place(self, node):
+        """The place in the last command that the node's log has asked the owner to sign, if any."""
+        places = re.findall(r"--go-on-from ([0-9a-f-]+)", (self.top / f"{node}.log").read_text(errors="replace"))
+        return places[-1] if places else None
+    def go_on(self, primary, replica, peer="x"):
+        """Signs what a pair that has restarted without its former copy asks for."""
+        if not (place := eventually(lambda: self.asked_place(primary), 60)): raise RuntimeError(f"no signature is asked for: {self.status(primary, peer)}")
+        self.cli("authority", "place", self.auth, self.sign(primary, replica, "--former-is-off", "--go-on-from", place, peer=peer))
+        for node in (primary, replica): self.install(node)
+    def has_met(self, node):
+        """Whether the copy has compared its log with its partner's, and serves or needs an operator."""
+        status = self.status(node)
+        return status["state"] in ("serving", "conflict") or "peerlog owner place" in status.get("reason", "")
     def install(self, node, everything=False):
         more = [self.auth / "ca.pem", self.auth / "issued" / f"{node}.pem"] if everything else []
         self.cli("member", "install", self.dir(node), self.auth / "directory.txt", *more)

@@ -4,8 +4,8 @@
 - Promises: P38
 - Tests: operator/replacement_beside_a_restart_waits.py
 - Kind: operations
-- Symptom: If a machine is replaced, and the other copy restarts before it has filled the new one, the peer serves nothing until its owner signs. We know no fix that would not believe a stolen key.
-- Workaround: Keep the other copy running. Otherwise check its version, stop the old machine, and sign `owner place --former-is-off`.
+- Symptom: If a machine is replaced, and the other copy restarts before it has heard the old one stop, the peer serves nothing until its owner signs. We know no fix that would not believe a stolen key.
+- Workaround: Keep the other copy running. Otherwise check its version, stop the old machine, and sign the command that its status prints.
 
 ## How it showed
 It is the cost of the fix for [B211](B211-replaced-key-vouches-for-an-old-disk.md). A machine is replaced, and the other copy restarts before it has filled the new one. All machines run, but queries and writes get 503 until the owner signs `--former-is-off`. Nothing is lost. This breaks P38.

@@ -5,7 +5,7 @@
 - Tests: operator/peer_removed_in_mid_move_waits.py
 - Kind: operations
 - Symptom: A peer that was removed in the middle of a move serves nothing when it comes back, until its owner signs.
-- Workaround: Let a move end before you remove the peer. Otherwise stop the former node, and sign `owner place --former-is-off`.
+- Workaround: Let a move end before you remove the peer. Otherwise stop the former node, and sign the command that the copy's status prints.
 
 ## How it showed
 

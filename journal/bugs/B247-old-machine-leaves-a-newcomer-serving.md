@@ -1,11 +1,8 @@
 # B247: a machine that goes back to before a move leaves the newcomer serving
 
-- Status: open
+- Status: mended
 - Promises: P4, P14
 - Tests: operator/old_machine_leaves_a_newcomer_serving.py
-- Kind: data
-- Symptom: If the copy that stays goes back to before a move, with its whole folder, while the former copy has not heard of the move, those two take writes. A new copy that is cut off then answers without them.
-- Workaround: Stop a new copy before you turn its partner's machine back.
 
 ## How it showed
 
@@ -17,8 +14,8 @@ A newcomer serves as soon as it is filled, before the former copy has heard of t
 
 ## Fix
 
-None yet.
+[The roll call](../roll-call.md). A newcomer is filled, but serves only once every former copy has saved the new placement or is signed off.
 
 ## Test
 
-`operator/old_machine_leaves_a_newcomer_serving.py` is expected to fail.
+`operator/old_machine_leaves_a_newcomer_serving.py`, which fails at 8997f7a2.

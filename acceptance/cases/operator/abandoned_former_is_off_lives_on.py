@@ -22,7 +22,8 @@ def case(flagged):
         if "never in force" in w.cli("authority", "place", w.auth, w.sign("n0", "n2"), must=False).stderr:
             w.sign("n0", "n1")  # As the refusal says.
             w.cli("authority", "place", w.auth, w.sign("n0", "n2"))
-        w.install("n0"); w.install("n2"); w.start("n2"); w.need("n0", "n2")
+        w.install("n0"); w.install("n2"); w.start("n2")
+        if not eventually(lambda: w.has_met("n2"), 40): raise RuntimeError(f"not filled: {w.status('n2')}")
         def remove():
             code, text = w.http("n0", "x", "POST", "/facts", {"remove": {"f": [["P"]]}})
             return text.strip() if code == 200 else None

@@ -25,7 +25,7 @@ def case(dismissed):
         w.cli("authority", "admit", w.auth, w.dir("n1") / "request.pem", w.sign("n0", "n1", "--former-is-off"), "--replace")
         w.stop("n0"); shutil.rmtree(w.dir("n0") / "data")
         w.install("n1", True); w.install("n0"); w.start("n0", "n1")
-        eventually(lambda: w.status("n1")["state"] in ("serving", "conflict"), 40); w.paired("n0", "n1", seconds=4)
+        eventually(lambda: w.has_met("n1"), 40); w.paired("n0", "n1", seconds=4)
         status, rows, _ = w.query("n1")
         print(f"dismissed={dismissed}: 'later' was version {later}; query {status} {rows}; next write {w.write('n0', 'next')}; {w.status('n1')}")
         if status == "complete" and "later" not in rows: return "the left-over folder is served, without an acknowledged write"

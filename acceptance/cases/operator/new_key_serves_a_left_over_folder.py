@@ -21,7 +21,7 @@ def case(new_key):
         w.cli("authority", "admit", w.auth, w.dir("n1") / "request.pem", w.c / "owners/x/placement.txt", "--replace")
         w.stop("n2"); shutil.rmtree(w.dir("n2") / "data")
         w.install("n1", True); w.install("n2"); w.start("n2", "n1")
-        eventually(lambda: w.status("n1")["state"] in ("serving", "conflict"), 40); w.paired("n2", "n1", seconds=4)
+        eventually(lambda: w.has_met("n1"), 40); w.paired("n2", "n1", seconds=4)
         status, rows, _ = w.query("n1")
         print(f"new_key={new_key}: 'later' was version {later}; query {status} {rows}; next write {w.write('n2', 'next')}; {w.status('n1')}")
         if status == "complete" and "later" not in rows: return "the left-over folder is served, without an acknowledged write"

@@ -29,7 +29,7 @@ def run(part, replaces):
         seen = set()
         if replaces:
             eventually(lambda: seen.add(w.query("n0", token=made["token"])[0]) or seen & {401, "complete"}, 45)
-            w.stop("n1"); w.cli("authority", "place", w.auth, w.sign("n0", "n2", "--former-is-off")); w.install("n0"); w.install("n2")
+            w.stop("n1"); w.go_on("n0", "n2")
         eventually(lambda: seen.add(w.query("n0", token=made["token"])[0]) or seen & {401, "complete"}, 45)
         version = eventually(lambda: w.write("n0", "b"), 20)
         seen.add(w.query("n0", token=made["token"])[0])

@@ -24,7 +24,7 @@ def case(early):
         version = eventually(lambda: w.write("n0", "c"), 30)
         print(f"early={early}: write {version}; n1 has heard: {(w.dir('n1') / 'dismissed.txt').exists()}; {w.status('n0').get('reason')}")
         if version: return None
-        w.stop("n1"); w.cli("authority", "place", w.auth, w.sign("n0", "n2", "--former-is-off")); w.install("n0"); w.install("n2")
+        w.stop("n1"); w.go_on("n0", "n2")
         print(f"once the owner has signed: write {eventually(lambda: w.write('n0', 'd'), 30)}; query {w.query('n0')[:2]}")
         return "all nodes run, and the peer takes no write until its owner signs"
 conclude(case)

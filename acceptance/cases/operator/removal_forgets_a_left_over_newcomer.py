@@ -22,7 +22,7 @@ def case(removed):
         place_back(w)
         w.stop("n0"); shutil.rmtree(w.dir("n0") / "data")
         w.install("n0", True); w.install("n1", True); w.start("n0", "n1")
-        if not eventually(lambda: w.status("n1")["state"] in ("serving", "conflict"), 40): raise RuntimeError(f"the copies did not meet: {w.status('n1')}")
+        if not eventually(lambda: w.has_met("n1"), 40): raise RuntimeError(f"the copies did not meet: {w.status('n1')}")
         status, rows, _ = w.query("n1")
         print(f"removed={removed}: 'later' was version {later}; query {status} {rows}; next write {w.write('n0', 'next')}; {w.status('n1')['state']}")
         if status == "complete" and "later" not in rows: return "the left-over folder is served, without an acknowledged write"

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """The replica's machine is replaced while it runs, and the primary restarts on its own disk before the new machine has been filled.
-The control stops the old machine and signs --former-is-off."""
+The control stops the old machine and signs --former-is-off, and then for the place that the copies ask for."""
 import sys
 from pathlib import Path
 
@@ -17,6 +17,7 @@ def case(running):
         w.stop("n0")
         if not running: w.stop("n1")
         w.install("n0"); w.start("n0", "n2")
+        if not running: w.go_on("n0", "n2")
         version = eventually(lambda: w.write("n0", "b"), 45)
         print(f"running={running}: a write got version {version}; {w.status('n0')}")
         if not version: return "all nodes run, and the peer does not serve"

@@ -13,7 +13,7 @@ def case(removed):
         w.cli("authority", "place", w.auth, w.sign("n0", "n1"))
         for node in ("n0", "n1"): w.stop(node); (w.dir(node) / "data").rename(w.top / node); w.install(node)
         w.start("n0", "n1")
-        eventually(lambda: w.status("n0")["state"] in ("serving", "conflict"), 40)
+        eventually(lambda: w.has_met("n0"), 40)
         print(f"removed={removed}: {w.status('n0')}; y is {w.status('n0', 'y')['state']}")
         if w.status("n0")["state"] == "serving": return "two empty disks pass for a new peer"
 conclude(case)

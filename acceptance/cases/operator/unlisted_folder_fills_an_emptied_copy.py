@@ -23,7 +23,7 @@ def case(new):
             if new: (w.dir(node) / "owners.txt").write_text("")
             w.install(node)
         w.start("n0", "n1")
-        if not eventually(lambda: w.status("n1")["state"] in ("serving", "conflict"), 40): raise RuntimeError(f"the copies did not meet: {w.status('n1')}")
+        if not eventually(lambda: w.has_met("n1"), 40): raise RuntimeError(f"the copies did not meet: {w.status('n1')}")
         status, rows, _ = w.query("n1")
         print(f"new={new}: query {status} {rows}; {w.status('n1')}")
         if status == "complete" and "later" not in rows: return "the left-over folder is served, without an acknowledged write"

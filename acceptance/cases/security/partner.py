@@ -17,7 +17,7 @@ def position(version, epoch=EPOCH):
 
 
 def summary(end, serving=True, mac=0, adopted=0, known=position(0), lacks=False, standing="WRITTEN", ends=b"\0"):
-    return bytes([serving]) + end + long(mac) + varint(adopted) + ends + known + bytes([lacks]) + blob(standing)
+    return bytes([serving]) + end + long(mac) + varint(adopted) + ends + known + bytes([lacks]) + blob(standing) + long(0)
 
 
 def entry(version, payload, epoch=EPOCH):

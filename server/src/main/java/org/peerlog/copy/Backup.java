@@ -8,10 +8,12 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.Locale;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.Scanner;
+import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.Deflater;
@@ -20,6 +22,7 @@ import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
+import org.peerlog.directory.Roster;
 import org.peerlog.replication.RestoredStore;
 import org.peerlog.store.Checkpoint;
 import org.peerlog.store.Installation;
@@ -27,8 +30,8 @@ import org.peerlog.store.Store;
 import org.peerlog.value.MalformedException;
 
 /**
- * A peer's rules, facts and past versions as one zip file: a label, the epochs of its versions, and
- * then a checkpoint's files.
+ * A peer's rules, facts and past versions as one zip file: a label, the store's stamp, the epochs
+ * of its versions, and then a checkpoint's files.
  *
  * <p>A restored copy is just an old disk, so it serves only once it has met its partner, and a
  * restore can never overwrite a write that the partner acknowledged.
@@ -36,6 +39,7 @@ import org.peerlog.value.MalformedException;
 public final class Backup implements AutoCloseable {
   private static final String LABEL = "peerlog-backup.txt";
   private static final String EPOCHS = "peerlog-epochs.txt";
+  private static final String STAMP = "peerlog-stamp.txt";
   private static final String STORE = "store/";
 
   /** There are labels with the digits of their node's language, such as Arabic. */
@@ -54,8 +58,10 @@ public final class Backup implements AutoCloseable {
   private final String peer;
   private final Checkpoint checkpoint;
   private final long version;
+  private final long stamp;
 
-  Backup(String peer, Checkpoint checkpoint, long version) {
+  Backup(String peer, Checkpoint checkpoint, long version, long stamp) {
+    this.stamp = stamp;
     this.version = version;
     this.peer = peer;
     this.checkpoint = checkpoint;
@@ -100,6 +106,8 @@ public final class Backup implements AutoCloseable {
     zip.setLevel(Deflater.NO_COMPRESSION); // The store's files are compressed already.
     zip.putNextEntry(new ZipEntry(LABEL));
     zip.write("peer %s\nversion %d\n".formatted(peer, version).getBytes(UTF_8));
+    zip.putNextEntry(new ZipEntry(STAMP));
+    zip.write(HexFormat.of().toHexDigits(stamp).getBytes(UTF_8));
     zip.putNextEntry(new ZipEntry(EPOCHS));
     Files.copy(checkpoint.epochs(), zip);
     for (Path file : checkpoint.files()) {
@@ -212,12 +220,23 @@ public final class Backup implements AutoCloseable {
    * @throws MalformedException if the file is damaged; the store is then unchanged
    */
   public static void restore(Path file, Store store) throws IOException {
+    restore(file, store, _ -> true);
+  }
+
+  /**
+   * @param isInHistory false for a stamp that is to be left out, such as another consortium's
+   */
+  public static void restore(Path file, Store store, LongPredicate isInHistory) throws IOException {
     Label label = inspect(file);
+    long stamp = Roster.NO_STAMP;
     try (var zip =
             new ZipInputStream(new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES));
         Installation installation = store.install()) {
       byte[] buffer = new byte[BUFFER_BYTES];
       for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+        if (entry.getName().equals(STAMP)) {
+          stamp = HexFormat.fromHexDigitsToLong(new String(zip.readNBytes(LONGEST_LABEL), UTF_8));
+        }
         int length = entry.getName().startsWith(STORE) ? buffer.length : 0;
         while (length == buffer.length) {
           length = zip.readNBytes(buffer, 0, buffer.length);
@@ -228,6 +247,6 @@ public final class Backup implements AutoCloseable {
     } catch (ZipException | EOFException | IllegalArgumentException e) {
       throw new MalformedException("it is damaged (" + e.getMessage() + ")");
     }
-    RestoredStore.mark(store, label.version());
+    RestoredStore.mark(store, label.version(), isInHistory.test(stamp) ? stamp : Roster.NO_STAMP);
   }
 }

@@ -2,6 +2,7 @@ package org.peerlog.directory;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * What a peer's owner has signed of where the peer has been. Times are those of placements.
@@ -13,23 +14,31 @@ import java.util.Map;
  *     peer before, it had left by then. This is the authority's word.
  * @param removedKeys those that are out of the directory only because the peer was once removed.
  *     Any other key that is out may have been stolen. This is the authority's word too.
+ * @param history the latest placements that were in force, ending with the present one. The earlier
+ *     ones are the authority's word.
+ * @param hasWholeHistory whether that names every machine that has held the peer
  */
 public record Moves(
     long placedAtMillis,
     long signedOffAtMillis,
     List<FormerCopy> formerCopies,
     Map<String, Long> returned,
-    List<String> removedKeys) {
+    List<String> removedKeys,
+    List<Roster> history,
+    boolean hasWholeHistory) {
+  private static final List<Roster> UNSIGNED = List.of(new Roster(1, 0, List.of(), false, null));
+
   public static final Moves NONE = new Moves(0, 0, List.of());
 
   public Moves {
     formerCopies = List.copyOf(formerCopies);
     returned = Map.copyOf(returned);
     removedKeys = List.copyOf(removedKeys);
+    history = List.copyOf(history);
   }
 
   public Moves(long placedAtMillis, long signedOffAtMillis, List<FormerCopy> formerCopies) {
-    this(placedAtMillis, signedOffAtMillis, formerCopies, Map.of(), List.of());
+    this(placedAtMillis, signedOffAtMillis, formerCopies, Map.of(), List.of(), UNSIGNED, true);
   }
 
   /**
@@ -43,12 +52,15 @@ public record Moves(
             signedOffAtMillis,
             formerCopies,
             Map.of(key, leftAtMillis),
-            removedKeys);
+            removedKeys,
+            history,
+            hasWholeHistory);
   }
 
   /** See {@link #removedKeys}. */
   public Moves withRemoved(List<String> keys) {
-    return new Moves(placedAtMillis, signedOffAtMillis, formerCopies, returned, keys);
+    return new Moves(
+        placedAtMillis, signedOffAtMillis, formerCopies, returned, keys, history, hasWholeHistory);
   }
 
   /** The same, less the former copies with these keys. */
@@ -58,7 +70,46 @@ public record Moves(
         signedOffAtMillis,
         formerCopies.stream().filter(copy -> !keys.contains(copy.key())).toList(),
         returned,
-        removedKeys);
+        removedKeys,
+        history,
+        hasWholeHistory);
+  }
+
+  /** The history is whole unless it has been cut short, or the owner knows of other machines. */
+  public Moves withHistory(List<Roster> rosters) {
+    List<String> named = rosters.stream().flatMap(roster -> roster.keys().stream()).toList();
+    boolean isWhole =
+        rosters.size() < Roster.MOST
+            && formerCopies.stream().map(FormerCopy::key).allMatch(named::contains);
+    return new Moves(
+        placedAtMillis, signedOffAtMillis, formerCopies, returned, removedKeys, rosters, isWhole);
+  }
+
+  public Roster present() {
+    return history.getLast();
+  }
+
+  /** Where the placement with this stamp is in the history, or -1. */
+  public int indexOf(long stamp) {
+    return history.stream().map(Roster::stamp).toList().lastIndexOf(stamp);
+  }
+
+  /** Whether any placement in the history names this key. */
+  public boolean names(String key) {
+    return history.stream().anyMatch(roster -> roster.keys().contains(key));
+  }
+
+  /** Whether the owner has signed that all others are off, since the peer last left this key. */
+  public boolean isSignedOff(String key) {
+    return history.reversed().stream()
+        .takeWhile(roster -> !roster.keys().contains(key))
+        .anyMatch(Roster::othersAreOff);
+  }
+
+  /** Whether only the present machines have ever held the peer. */
+  public boolean hasNeverMoved() {
+    return hasWholeHistory
+        && history.stream().map(roster -> Set.copyOf(roster.keys())).distinct().count() == 1;
   }
 
   /** Whether the placement in force vouches that only its own two nodes can be serving. */

@@ -55,7 +55,7 @@ record DirectoryRules(IssuedCertificates issued, RemovedPeers removed) {
   }
 
   private Register checkMoves(Register before, Register after) {
-    return MoveRules.check(before, after, removed);
+    return MoveRules.check(before, after, removed).withHistoryAfter(before);
   }
 
   /** A certificate for a host lets its holder pose as any node there, and collect its tokens. */

@@ -1,6 +1,8 @@
 package org.peerlog.membership;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.LogPlace;
 import org.peerlog.trust.History;
 
 /**
@@ -12,13 +14,15 @@ import org.peerlog.trust.History;
  * @param trustsEarlierPrimaries whether the owner vouches that the last primary never took the
  *     tokens over, so that those before it must be believed
  * @param completeCopies the nodes that were found to have the peer's facts and tokens
+ * @param goOnFrom the place that a log must have, if the owner vouches that it is then complete
  */
 public record OwnerChoices(
     boolean dropsTokens,
     boolean formerIsOff,
     boolean survivorIsComplete,
     boolean trustsEarlierPrimaries,
-    List<History.CompleteCopy> completeCopies) {
+    List<History.CompleteCopy> completeCopies,
+    @Nullable LogPlace goOnFrom) {
   public static final OwnerChoices NONE = new OwnerChoices(false, false, false, List.of());
 
   /** With no word of the owner's own for the copy that stays. */
@@ -34,6 +38,17 @@ public record OwnerChoices(
       boolean survivorIsComplete,
       List<History.CompleteCopy> completeCopies) {
     this(dropsTokens, formerIsOff, survivorIsComplete, false, completeCopies);
+  }
+
+  /** With no place to go on from. */
+  public OwnerChoices(
+      boolean dropsTokens,
+      boolean formerIsOff,
+      boolean survivorIsComplete,
+      boolean trustsEarlierPrimaries,
+      List<History.CompleteCopy> completeCopies) {
+    this(
+        dropsTokens, formerIsOff, survivorIsComplete, trustsEarlierPrimaries, completeCopies, null);
   }
 
   public OwnerChoices {

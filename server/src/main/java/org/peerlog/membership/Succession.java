@@ -35,7 +35,8 @@ final class Succession {
                 new CompleteCopy(replica.key(), nowMillis))
             : choices.completeCopies(),
         choices.formerIsOff() ? nowMillis : before.signedOffAtMillis(),
-        choices.trustsEarlierPrimaries());
+        choices.trustsEarlierPrimaries(),
+        choices.goOnFrom());
   }
 
   /**

@@ -1,6 +1,8 @@
 package org.peerlog.replication;
 
+import java.util.function.IntFunction;
 import java.util.function.ToIntFunction;
+import org.peerlog.directory.FormerCopy;
 import org.peerlog.directory.Moves;
 
 /**
@@ -14,7 +16,40 @@ public record Assignment(
     int partnerNode,
     String partnerKey,
     Moves moves,
-    ToIntFunction<String> nodeWithKey) {
+    ToIntFunction<String> nodeWithKey,
+    IntFunction<String> nameOfNode) {
+
+  /** For nodes that are named by their numbers. */
+  public Assignment(
+      long serial,
+      int node,
+      int partnerNode,
+      String partnerKey,
+      Moves moves,
+      ToIntFunction<String> nodeWithKey) {
+    this(serial, node, partnerNode, partnerKey, moves, nodeWithKey, id -> "n" + id);
+  }
+
+  /** For operators. The key is not this copy's own. */
+  String describe(String key) {
+    int other = nodeWithKey.applyAsInt(key);
+    if (other != node) {
+      return "node " + nameOfNode.apply(other);
+    }
+    return moves.formerCopies().stream()
+            .filter(former -> former.key().equals(key))
+            .map(FormerCopy::url)
+            .findFirst()
+            .map(url -> "the machine at " + url)
+            .orElse("the machine")
+        + " that had the key "
+        + key;
+  }
+
+  /** What the owner's commands call the node with this key. */
+  String requestFile(String key) {
+    return nameOfNode.apply(nodeWithKey.applyAsInt(key)) + ".pem";
+  }
 
   boolean isPartner(Machine machine) {
     return machine.node() == partnerNode && machine.key().equals(partnerKey);

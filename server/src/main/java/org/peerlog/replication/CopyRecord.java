@@ -1,6 +1,7 @@
 package org.peerlog.replication;
 
 import java.util.List;
+import org.peerlog.directory.Roster;
 
 /**
  * What a node remembers of its copy outside the data folder, so that it outlives a lost disk.
@@ -44,6 +45,15 @@ public record CopyRecord(
 
   public CopyRecord with(Standing newStanding) {
     return served(newStanding, endsInOthersWrite);
+  }
+
+  /** Whether the two copies last met under this placement, and no former one was left. */
+  boolean wasSettledUnder(Roster roster) {
+    return (standing == Standing.WRITTEN || standing == Standing.UNWRITTEN)
+        && lastMeeting.placedAtMillis() == roster.placedAtMillis()
+        && roster.keys().contains(lastMeeting.key())
+        && handedOver.isEmpty()
+        && others.stream().map(Machine::key).allMatch(roster.keys()::contains);
   }
 
   CopyRecord withFirstKey(String key) {

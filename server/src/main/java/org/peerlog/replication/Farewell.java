@@ -13,22 +13,42 @@ import org.peerlog.value.MalformedException;
  */
 public final class Farewell {
   /** From a machine that has not finished reading its stores. */
-  public static final Farewell UNKNOWN = new Farewell(null);
+  public static final Farewell UNKNOWN = new Farewell(null, 0, Map.of());
 
   private static final int MOST_PEERS = 4096;
 
   /** A peer that has had writes, and whose store is gone, is listed with no mark. */
   private final @Nullable Map<String, Reach> byPeer;
 
-  private Farewell(@Nullable Map<String, Reach> byPeer) {
+  private final long process;
+
+  /** By peer, for each store that the machine has. */
+  private final Map<String, RollAnswer> answers;
+
+  private Farewell(
+      @Nullable Map<String, Reach> byPeer, long process, Map<String, RollAnswer> answers) {
     this.byPeer = byPeer;
+    this.process = process;
+    this.answers = answers;
   }
 
   /**
    * @param byPeer each peer that has had a write on this machine
    */
-  public static Farewell of(Map<String, Reach> byPeer) {
-    return byPeer.size() > MOST_PEERS ? UNKNOWN : new Farewell(new TreeMap<>(byPeer));
+  public static Farewell of(
+      Map<String, Reach> byPeer, long process, Map<String, RollAnswer> answers) {
+    return Math.max(byPeer.size(), answers.size()) > MOST_PEERS
+        ? UNKNOWN
+        : new Farewell(new TreeMap<>(byPeer), process, new TreeMap<>(answers));
+  }
+
+  /**
+   * @param anyProcess random, and stands in for that of a machine which has not said
+   */
+  public RollAnswer answerFor(String peer, long anyProcess) {
+    return byPeer == null
+        ? RollAnswer.ofUnreadStore(anyProcess)
+        : answers.getOrDefault(peer, RollAnswer.ofNoStore(process));
   }
 
   /** Null if the machine can't say. */
@@ -48,6 +68,8 @@ public final class Farewell {
     if (byPeer != null) {
       out.putVarint(byPeer.size());
       byPeer.forEach((peer, reach) -> ReplicationFrame.put(out.putString(peer), reach));
+      out.putLong(process).putVarint(answers.size());
+      answers.forEach((peer, answer) -> ReplicationFrame.put(out.putString(peer), answer));
     }
     return out.toArray();
   }
@@ -64,6 +86,11 @@ public final class Farewell {
     for (int left = in.getInt(MOST_PEERS); left > 0; left--) {
       byPeer.put(in.getString(), ReplicationFrame.reach(in));
     }
-    return new Farewell(byPeer);
+    long process = in.getLong();
+    var answers = new TreeMap<String, RollAnswer>();
+    for (int left = in.getInt(MOST_PEERS); left > 0; left--) {
+      answers.put(in.getString(), ReplicationFrame.answer(in));
+    }
+    return new Farewell(byPeer, process, answers);
   }
 }

@@ -16,6 +16,24 @@ public final class Handover {
     return ReplicationFrame.isHandover(frame);
   }
 
+  /**
+   * Answers a roll call for a copy that has stopped, if the frame asks that.
+   *
+   * @param placement the stamp of the latest that this node has saved. Any other that the asker has
+   *     may give the peer back to this node.
+   * @return null if there is nothing to say
+   * @throws MalformedException if the frame can't be decoded
+   */
+  public static byte @Nullable [] answer(
+      byte[] frame, long placement, String key, RollAnswer answer) {
+    ReplicationFrame question = ReplicationFrame.decode(frame);
+    if (!question.message().equals(new ReplicationMessage.Call(placement))) {
+      return null;
+    }
+    var present = new ReplicationMessage.Present(key, answer);
+    return new ReplicationFrame(question.peer(), question.reconciliation(), present).encode();
+  }
+
   /** Whether a copy with this record knows that only it and its partner can be serving. */
   public static boolean isOver(Assignment now, @Nullable CopyRecord record) {
     long settledAtMillis = record == null ? 0 : record.settledAtMillis();

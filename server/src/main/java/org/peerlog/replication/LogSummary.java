@@ -1,6 +1,7 @@
 package org.peerlog.replication;
 
 import java.util.List;
+import org.peerlog.directory.Roster;
 
 /**
  * How a copy describes its synced log at a reconciliation.
@@ -12,6 +13,7 @@ import java.util.List;
  * @param ends the ends of past epochs that it knows of
  * @param known the last place that it knows the peer to have reached. It serves no log without it.
  * @param lacksKnown whether its own log is without that place
+ * @param stamp see {@link Epochs#stamp}
  */
 record LogSummary(
     boolean serving,
@@ -21,10 +23,19 @@ record LogSummary(
     List<Epochs.End> ends,
     Position known,
     boolean lacksKnown,
-    Standing standing) {
+    Standing standing,
+    long stamp) {
   static final LogSummary UNKNOWN =
       new LogSummary(
-          false, Position.START, 0, 0, List.of(), Position.START, false, Standing.FOUNDING);
+          false,
+          Position.START,
+          0,
+          0,
+          List.of(),
+          Position.START,
+          false,
+          Standing.FOUNDING,
+          Roster.NO_STAMP);
 
   /** Whether the log is known to have lost entries. */
   boolean isDamaged() {

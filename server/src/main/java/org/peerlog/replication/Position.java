@@ -1,5 +1,6 @@
 package org.peerlog.replication;
 
+import org.peerlog.directory.LogPlace;
 import org.peerlog.store.Store;
 
 /**
@@ -16,6 +17,14 @@ public record Position(long version, long epoch) {
 
   static Position at(long version, Store store) {
     return new Position(version, store.epochAt(version));
+  }
+
+  static Position of(LogPlace place) {
+    return new Position(place.version(), place.epoch());
+  }
+
+  LogPlace place() {
+    return new LogPlace(version, epoch);
   }
 
   boolean isIn(Store store) {

@@ -19,6 +19,9 @@ import org.peerlog.value.Text;
  * frame, ends the reconciliation: the next one sorts it out.
  */
 final class Primary extends Replicator {
+  /** How often the questions of a roll call are repeated while a write waits for it. */
+  private static final int MOST_RETRIES_FOR_A_WRITE = 20;
+
   private final Pipeline pipeline;
   private final Forgetting forgetting;
 
@@ -57,6 +60,7 @@ final class Primary extends Replicator {
     quietTicks = 0;
     switch (message) {
       case Welcome welcome when current.phase == Phase.CALLING -> compareLogs(current, welcome);
+      case ReplicationMessage.Stamped _ -> current.isPartnerStamped = true;
       case ReplicationMessage.Adopted _ when current.phase == Phase.ADOPTING -> open(current);
       case ReplicationMessage.Opened _ when current.phase == Phase.OPENING -> {
         current.phase = Phase.OPEN;
@@ -229,7 +233,7 @@ final class Primary extends Replicator {
   private void openIfMatched(Reconciliation current) {
     Confirm confirm = current.catchUpReceiver.sync();
     Position end = Position.endOf(store);
-    if (end.equals(current.partnersEnd) && !awaitsFormer(current)) {
+    if (end.equals(current.partnersEnd) && !awaitsRollCall(current) && !awaitsFormer(current)) {
       if (leaveIfBehindFormer(current)) {
         return;
       }
@@ -246,8 +250,20 @@ final class Primary extends Replicator {
     }
   }
 
+  /** Once the logs match. The replica is told why, so that either copy's status can say. */
+  private boolean awaitsRollCall(Reconciliation current) {
+    callRoll();
+    String wait = current.isPartnerStamped ? null : stamping.describeWait(current.partnersLog);
+    String reason = wait == null ? "" : wait;
+    if (!reason.equals(current.waitsFor)) {
+      current.waitsFor = reason;
+      send(new ReplicationMessage.Waiting(reason));
+    }
+    return wait != null;
+  }
+
   private void open(Reconciliation current) {
-    epochs.open(current.partnersLog.ends());
+    epochs.open(current.partnersLog.ends(), stamping.present());
     current.phase = Phase.OPENING;
     sendKeptVersions();
     forgetting.remindReplica();
@@ -282,7 +298,12 @@ final class Primary extends Replicator {
       if (quietTicks >= limits.retryTicks() << doublings) {
         seekPartner();
       }
-    } else if (awaitsFormer(reconciliation)) {
+    } else if (!reconciliation.waitsFor.isEmpty() && !pipeline.isEmpty()) {
+      // The decision to begin afresh must not take effect long after its owner has given up.
+      if (quietTicks >= MOST_RETRIES_FOR_A_WRITE * limits.retryTicks()) {
+        leave(reconciliation.waitsFor);
+      }
+    } else if (awaitsFormer(reconciliation) || !reconciliation.waitsFor.isEmpty()) {
       quietTicks = 0; // The replica owes nothing.
       host.probe();
     } else if (quietTicks >= limits.patienceTicks() << doublings && !pipeline.awaitsRules()) {

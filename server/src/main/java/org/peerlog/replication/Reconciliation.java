@@ -29,6 +29,12 @@ final class Reconciliation implements AutoCloseable {
 
   Position partnersEnd = Position.START;
 
+  /** Whether the partner has served with the present placement's stamp. */
+  boolean isPartnerStamped;
+
+  /** Why the primary does not open the epoch, as it last told the replica; or empty. */
+  String waitsFor = "";
+
   /** The newest version that queries see at both copies; negative until both serve. */
   long shown = -1;
 

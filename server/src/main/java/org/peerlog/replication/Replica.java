@@ -64,6 +64,8 @@ final class Replica extends Replicator {
         current.partnersEnd = end;
         feed(current);
       }
+      case ReplicationMessage.Waiting(String reason) when current.phase == Phase.MATCHING ->
+          current.waitsFor = reason;
       case ReplicationMessage.Conflict _ when current.isReceiving() -> enterConflict(current);
       case ReplicationMessage.Adopt(Position end) when current.phase == Phase.MATCHING -> {
         requireMatch(end);
@@ -102,7 +104,8 @@ final class Replica extends Replicator {
       return;
     }
     current.close();
-    epochs.open(current.partnersLog.ends());
+    epochs.open(current.partnersLog.ends(), stamping.present());
+    current.waitsFor = "";
     current.phase = Phase.OPEN;
     abandonedCatchUps = 0;
     current.partnersEnd = open.end();

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.peerlog.replication.ReplicationMessage.Adopt;
 import org.peerlog.replication.ReplicationMessage.Adopted;
+import org.peerlog.replication.ReplicationMessage.Call;
 import org.peerlog.replication.ReplicationMessage.Confirm;
 import org.peerlog.replication.ReplicationMessage.Conflict;
 import org.peerlog.replication.ReplicationMessage.Entries;
@@ -22,11 +23,14 @@ import org.peerlog.replication.ReplicationMessage.Open;
 import org.peerlog.replication.ReplicationMessage.Opened;
 import org.peerlog.replication.ReplicationMessage.PartTaken;
 import org.peerlog.replication.ReplicationMessage.Piece;
+import org.peerlog.replication.ReplicationMessage.Present;
 import org.peerlog.replication.ReplicationMessage.Readers;
 import org.peerlog.replication.ReplicationMessage.Show;
 import org.peerlog.replication.ReplicationMessage.Shown;
+import org.peerlog.replication.ReplicationMessage.Stamped;
 import org.peerlog.replication.ReplicationMessage.Vacate;
 import org.peerlog.replication.ReplicationMessage.Vacated;
+import org.peerlog.replication.ReplicationMessage.Waiting;
 import org.peerlog.replication.ReplicationMessage.Welcome;
 import org.peerlog.store.Entry;
 import org.peerlog.store.Forgotten;
@@ -67,6 +71,10 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
   private static final int FORGET = 30;
   private static final int NEXT_PART = 32;
   private static final int PART_TAKEN = 33;
+  private static final int CALL = 40;
+  private static final int PRESENT = 41;
+  private static final int STAMPED = 42;
+  private static final int WAITING = 43;
 
   private static final int LONGEST_KEY = 128;
 
@@ -101,6 +109,11 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
               put(put(out.putByte(VACATED), machine, others), reach);
           case Forget(Forgotten order) ->
               out.putByte(FORGET).putVarint(order.before()).putLong(order.mac());
+          case Call(long placement) -> out.putByte(CALL).putLong(placement);
+          case Present(String key, RollAnswer answer) ->
+              put(out.putByte(PRESENT).putString(key), answer);
+          case Stamped _ -> out.putByte(STAMPED);
+          case Waiting(String reason) -> out.putByte(WAITING).putString(reason);
           case Conflict _ -> out.putByte(CONFLICT);
           case Fetch(Position end) -> put(out.putByte(FETCH), end);
           case Entries(List<Entry> entries, Map<Long, Long> times) ->
@@ -146,7 +159,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
     var _ = in.getBytes();
     var _ = in.getLong();
     int tag = in.getByte();
-    return tag == VACATE || tag == VACATED;
+    return tag == VACATE || tag == VACATED || tag == CALL || tag == PRESENT;
   }
 
   private static ReplicationMessage message(ByteReader in) {
@@ -164,6 +177,10 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
       case VACATE -> new Vacate(number(in));
       case VACATED -> new Vacated(machine(in), machines(in), reach(in));
       case FORGET -> new Forget(new Forgotten(number(in), in.getLong()));
+      case CALL -> new Call(in.getLong());
+      case PRESENT -> new Present(key(in), answer(in));
+      case STAMPED -> new Stamped();
+      case WAITING -> new Waiting(in.getString());
       case CONFLICT -> new Conflict();
       case FETCH -> new Fetch(position(in));
       case ENTRIES -> new Entries(entries(in));
@@ -206,6 +223,15 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
     return out;
   }
 
+  static ByteWriter put(ByteWriter out, RollAnswer answer) {
+    out.putLong(answer.process()).putLong(answer.stamp());
+    return put(put(out, answer.reach()), answer.tellsLog());
+  }
+
+  static RollAnswer answer(ByteReader in) {
+    return new RollAnswer(in.getLong(), in.getLong(), reach(in), flag(in));
+  }
+
   static Reach reach(ByteReader in) {
     var marks = new ArrayList<Reach.Mark>();
     for (int left = in.getInt(Reach.MOST_MARKS); left > 0; left--) {
@@ -221,7 +247,8 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
     out.putVarint(summary.ends().size());
     summary.ends().forEach(end -> put(out.putVarint(end.epoch()), end.position()));
     return put(put(out, summary.known()), summary.lacksKnown())
-        .putString(summary.standing().name());
+        .putString(summary.standing().name())
+        .putLong(summary.stamp());
   }
 
   private static ByteWriter put(ByteWriter out, Machine machine) {
@@ -323,7 +350,8 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
         ends(in),
         position(in),
         flag(in),
-        standing(in));
+        standing(in),
+        in.getLong());
   }
 
   private static Standing standing(ByteReader in) {

@@ -38,7 +38,7 @@ import org.peerlog.store.Part;
  *
  * <p>After a move, each copy sends {@link Vacate} to the former holder until it answers {@link
  * Vacated}, and then tells its partner. Those two carry a random number in a reconciliation's
- * place.
+ * place. So do {@link Call} and {@link Present}, which make up a {@link RollCall}.
  */
 sealed interface ReplicationMessage {
   record Knock() implements ReplicationMessage {}
@@ -127,6 +127,19 @@ sealed interface ReplicationMessage {
    */
   record Vacated(Machine machine, List<Machine> others, Reach reach)
       implements ReplicationMessage {}
+
+  /** Asks a machine to answer the roll call, if the placement with this stamp is its latest. */
+  record Call(long placement) implements ReplicationMessage {}
+
+  record Present(String key, RollAnswer answer) implements ReplicationMessage {}
+
+  /** The sender is serving, and has just given its store the present stamp. */
+  record Stamped() implements ReplicationMessage {}
+
+  /**
+   * The logs match, but the primary's roll call has not ended. This is for the replica's status.
+   */
+  record Waiting(String reason) implements ReplicationMessage {}
 
   /** Ends the reconciliation. */
   record Leave(boolean stopped, String reason) implements ReplicationMessage {}

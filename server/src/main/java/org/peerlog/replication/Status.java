@@ -1,6 +1,8 @@
 package org.peerlog.replication;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Roster;
 
 /**
  * How a copy stands at one moment.
@@ -12,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param paired whether both copies are in step. Writes then wait only for a former copy to stop.
  * @param filledUnderMillis the last placement under which both copies met and matched their logs,
  *     since this one was opened; 0 if there is none
+ * @param stamp the last placement whose roll call this store has passed, or {@link Roster#NO_STAMP}
+ * @param called the keys that its roll call is asking, if one is under way
  * @param partner null while it is out of reach
  * @param reason for people: what keeps this copy from serving or the peer from taking writes; empty
  *     if nothing does
@@ -24,6 +28,8 @@ public record Status(
     long storedVersion,
     boolean paired,
     long filledUnderMillis,
+    long stamp,
+    List<String> called,
     @Nullable Partner partner,
     String reason) {
 
@@ -36,7 +42,18 @@ public record Status(
       boolean paired,
       @Nullable Partner partner,
       String reason) {
-    this(role, state, version, version, storedVersion, paired, 0, partner, reason);
+    this(
+        role,
+        state,
+        version,
+        version,
+        storedVersion,
+        paired,
+        0,
+        Roster.NO_STAMP,
+        List.of(),
+        partner,
+        reason);
   }
 
   /** The other copy, as last heard of. */

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.LogPlace;
 
 /**
  * What a {@link Placement} says of the nodes that held the peer before. An owner does not know
@@ -22,6 +24,7 @@ import java.util.stream.Stream;
  *     that it did not list; 0 if there is none
  * @param trustsEarlierPrimaries whether the present primary may take over a list from any of the
  *     former ones, and not only from the last that was in force
+ * @param goOnFrom see {@link org.peerlog.directory.Roster#goOnFrom}
  */
 public record History(
     long primarySinceMillis,
@@ -30,13 +33,15 @@ public record History(
     List<FormerCopy> formerCopies,
     List<CompleteCopy> completeCopies,
     long signedOffAtMillis,
-    boolean trustsEarlierPrimaries) {
+    boolean trustsEarlierPrimaries,
+    @Nullable LogPlace goOnFrom) {
   public static final History NONE = new History(0, List.of(), 0, List.of(), List.of(), 0);
 
   /** The longest that any of the lists may be, since every member keeps them. */
   public static final int LONGEST_LIST = 16;
 
   private static final String TRUSTS_EARLIER = ";earlier-primaries=trusted";
+  private static final String GO_ON_FROM = ";go-on-from=";
   private static final Pattern KEY = Pattern.compile("[0-9a-f]{64}");
 
   /**
@@ -56,7 +61,7 @@ public record History(
     completeCopies = List.copyOf(completeCopies);
   }
 
-  /** With no trust in earlier primaries. */
+  /** With no trust in earlier primaries, and no place to go on from. */
   public History(
       long primarySinceMillis,
       List<String> formerPrimaries,
@@ -71,7 +76,8 @@ public record History(
         formerCopies,
         completeCopies,
         signedOffAtMillis,
-        false);
+        false,
+        null);
   }
 
   /** One word, with no space in it. */
@@ -83,7 +89,10 @@ public record History(
         "tokens-dropped-at=" + tokensDroppedAtMillis,
         "former-copies=" + join(formerCopies, History::text),
         "complete=" + join(completeCopies, copy -> copy.key + "@" + copy.placementMillis),
-        "signed-off-at=" + signedOffAtMillis + (trustsEarlierPrimaries ? TRUSTS_EARLIER : ""));
+        "signed-off-at="
+            + signedOffAtMillis
+            + (goOnFrom == null ? "" : GO_ON_FROM + goOnFrom)
+            + (trustsEarlierPrimaries ? TRUSTS_EARLIER : ""));
   }
 
   /** Whether the word is from a placement in format 1, which has only a former primary's key. */
@@ -111,12 +120,13 @@ public record History(
                   .map(item -> new CompleteCopy(key(item[0]), Long.parseLong(item[1])))
                   .toList(),
               Long.parseUnsignedLong(values.get(5)),
-              word.endsWith(TRUSTS_EARLIER));
+              word.endsWith(TRUSTS_EARLIER),
+              word.contains(GO_ON_FROM) ? LogPlace.parse(values.get(6)) : null);
       if (!history.text().equals(word)) {
         throw damaged();
       }
       return history;
-    } catch (IndexOutOfBoundsException | NumberFormatException e) {
+    } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
       throw new TrustException("a placement's history is damaged", e);
     }
   }

@@ -6,9 +6,11 @@ import java.security.KeyPair;
 import java.security.PublicKey;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import org.peerlog.directory.FormerCopy;
 import org.peerlog.directory.Moves;
+import org.peerlog.directory.Roster;
 
 /**
  * An owner's signed statement of which two nodes may hold its peer. The directory carries one for
@@ -99,11 +101,21 @@ public record Placement(
         signedAtMillis,
         history.signedOffAtMillis(),
         history.formerCopies().stream()
-            .map(
-                copy ->
-                    new FormerCopy(
-                        copy.host().key(), copy.host().url(), copy.leftAtMillis(), copy.isOff()))
+            .map(copy ->
+                new FormerCopy(
+                    copy.host().key(), copy.host().url(), copy.leftAtMillis(), copy.isOff()))
             .toList());
+  }
+
+  /** The stamp is a hash of the signed text. Anyone can alter a signature and keep it valid. */
+  public Roster roster() {
+    long stamp = HexFormat.fromHexDigitsToLong(Keys.sha256(body()), 0, 2 * Long.BYTES) | 1;
+    return new Roster(
+        stamp,
+        signedAtMillis,
+        List.of(primary.key, replica.key),
+        moves().areAllOthersOff(),
+        history().goOnFrom());
   }
 
   /** Whether one of the two nodes has this key. */

@@ -77,6 +77,10 @@ final class Rack implements AutoCloseable {
     directory = new Directory(1, List.of(), List.of(peers), KEYS, Map.of());
   }
 
+  Rack(Directory signed) {
+    directory = signed;
+  }
+
   static Write add(long from, long to) {
     List<Value[]> rows =
         LongStream.range(from, to).mapToObj(n -> new Value[] {Value.of(n)}).toList();
@@ -118,7 +122,8 @@ final class Rack implements AutoCloseable {
     disks.put(node, own);
     var secret = new SecretKeySpec(new byte[] {(byte) node}, "HmacSHA256");
     Path home = data.resolveSibling("home" + node);
-    var self = new Copies.Identity(node, secret, () -> "key" + node, home);
+    String key = directory.keyOf(node);
+    var self = new Copies.Identity(node, secret, () -> key, home);
     var copies =
         new Copies(self, data, new ShortOfFiles(own), new Wire(node), meters(node), limits);
     running.put(node, copies);
@@ -152,7 +157,11 @@ final class Rack implements AutoCloseable {
   }
 
   private void publish(List<Peer> peers, Map<Integer, Moves> formers) {
-    directory = new Directory(directory.serial() + 1, List.of(), peers, KEYS, formers);
+    publish(new Directory(directory.serial() + 1, List.of(), peers, KEYS, formers));
+  }
+
+  void publish(Directory next) {
+    directory = next;
     running.keySet().stream().filter(node -> !cutOff.contains(node)).forEach(this::reconnect);
   }
 
@@ -162,11 +171,9 @@ final class Rack implements AutoCloseable {
   }
 
   void awaitPaired() {
-    await(
-        () ->
-            directory.peers().stream()
-                .allMatch(
-                    peer -> isPaired(peer.primary(), peer) && isPaired(peer.replica(), peer)));
+    await(() ->
+        directory.peers().stream()
+            .allMatch(peer -> isPaired(peer.primary(), peer) && isPaired(peer.replica(), peer)));
   }
 
   private boolean isPaired(int node, Peer peer) {

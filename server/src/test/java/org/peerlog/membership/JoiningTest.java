@@ -23,6 +23,8 @@ import org.peerlog.config.NodeFolder;
 import org.peerlog.config.TextFiles;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.FormerCopy;
+import org.peerlog.directory.LogPlace;
+import org.peerlog.directory.Roster;
 import org.peerlog.trust.Claims;
 import org.peerlog.trust.Endpoint;
 import org.peerlog.trust.History;
@@ -684,6 +686,66 @@ class JoiningTest {
     Placement other = new OwnerFolder(folder.resolve("other")).place("acme", a1, a2, true);
     assertRefused(() -> admin.place(other, false), "another owner's key");
     admin.place(other, true);
+  }
+
+  @Test
+  void aPeersHistoryListsOnlyPlacementsThatWereInForceAndOutlivesItsRemoval() {
+    admit(false, request("b1", "b1", "acme"));
+    var _ = sign("acme", "a2", "a1");
+    var _ = sign("acme", "a1", "a2");
+    place("acme", "a1", "b1");
+    admin.removePeer("acme");
+    admit(false, request("a1", "a1", "acme"), request("b1", "b1", "acme"));
+    place("acme", "a1", "b1");
+    assertThat(history())
+        .extracting(Roster::keys)
+        .containsExactly(
+            List.of(key("a1"), key("a2")),
+            List.of(key("a1"), key("b1")),
+            List.of(key("a1"), key("b1")));
+    assertThat(history()).extracting(Roster::stamp).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aPeersHistoryKeepsOnlyItsLatestPlacementsAndThenSaysThatItIsNotWhole() {
+    for (int count = 1; count <= Roster.MOST; count++) {
+      assertThat(admin.directory().register().movesOf("acme").hasWholeHistory())
+          .isEqualTo(count < Roster.MOST);
+      place("acme", "a1", "a2");
+    }
+    assertThat(history())
+        .hasSize(Roster.MOST)
+        .endsWith(admin.directory().register().placement("acme").roster());
+  }
+
+  @Test
+  void theWordToGoOnIsSignedAndCountsOnlyWhileItsPlacementIsInForce() {
+    var place = new LogPlace(41, 0x1f0cL);
+    var choices = new OwnerChoices(false, true, false, true, List.of(), place);
+    Placement signed =
+        new OwnerFolder(folder.resolve("acme"))
+            .place("acme", member("a1").lastRequest(), member("a2").lastRequest(), choices);
+    assertThatThrownBy(() -> Placement.read(signed.text().replace("41-1f0c", "40-1f0c")))
+        .hasMessageContaining("has not signed");
+    admin.place(Placement.read(signed.text()), false);
+    assertThat(history().getLast().goOnFrom()).isEqualTo(place);
+
+    place("acme", "a1", "a2");
+    assertThat(history()).extracting(Roster::goOnFrom).containsOnlyNulls();
+    assertThat(history()).extracting(Roster::othersAreOff).containsExactly(false, true, false);
+  }
+
+  @Test
+  void aFormerOwnersPlacementDoesNotComeIntoForceAgain() throws IOException {
+    Placement first = admin.directory().register().placement("acme");
+    JoinRequest a1 = member("a1").lastRequest();
+    JoinRequest a2 = member("a2").lastRequest();
+    admin.place(new OwnerFolder(folder.resolve("other")).place("acme", a1, a2, true), true);
+    assertRefused(() -> admin.place(first, true), "has been in force before");
+  }
+
+  private List<Roster> history() {
+    return admin.directory().register().movesOf("acme").history();
   }
 
   /** For b2 and b1, by an owner who has found that node complete under that placement. */

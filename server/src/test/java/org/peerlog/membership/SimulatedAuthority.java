@@ -47,7 +47,9 @@ public final class SimulatedAuthority {
   public Optional<Moves> place(int primary, int replica, List<String> keys, OwnerChoices choices) {
     sign(primary, replica, keys, choices);
     try {
-      register = MoveRules.check(register, withLastSigned(primary, replica, keys), NONE_REMOVED);
+      register =
+          MoveRules.check(register, withLastSigned(primary, replica, keys), NONE_REMOVED)
+              .withHistoryAfter(register);
       return Optional.of(inForce());
     } catch (ConfigException _) {
       return Optional.empty();
@@ -70,7 +72,8 @@ public final class SimulatedAuthority {
       List<String> neverHeld =
           MoveRules.neverHeld(was, register.move(PEER).neverHeld(), lastSigned, List.of());
       Register.Move move = MoveRules.checkReturn(was, lastSigned).withNeverHeld(neverHeld);
-      register = withLastSigned(primary, replica, keys).withMove(PEER, move);
+      register =
+          withLastSigned(primary, replica, keys).withMove(PEER, move).withHistoryAfter(register);
       return Optional.of(inForce());
     } catch (ConfigException _) {
       forgetRefusedPlacements();

@@ -47,7 +47,7 @@ class HostileReplicaTest {
     long id = ReplicationFrame.decode(pair.primary.inFlight.remove()).reconciliation();
     var claimed =
         new LogSummary(
-            true, new Position(9, 99), 0, 9, List.of(), Position.START, false, Standing.WRITTEN);
+            true, new Position(9, 99), 0, 9, List.of(), Position.START, false, Standing.WRITTEN, 1);
     pair.replica.inFlight.add(
         new ReplicationFrame(
                 SimulatedNode.PEER, id, new ReplicationMessage.Welcome(claimed, true, REPLICA))
@@ -72,7 +72,8 @@ class HostileReplicaTest {
     var end = new Position(genuine.version(), genuine.epoch());
     var invented = new Position(3, 99);
     var claimed =
-        new LogSummary(true, end, genuine.mac(), 0, List.of(), invented, false, Standing.WRITTEN);
+        new LogSummary(
+            true, end, genuine.mac(), 0, List.of(), invented, false, Standing.WRITTEN, 1);
     var forged = new Entry(3, 99, "forged".getBytes(UTF_8));
     for (ReplicationMessage message :
         List.of(
@@ -106,7 +107,7 @@ class HostileReplicaTest {
     var end = new Position(genuine.version(), genuine.epoch());
     var claimed =
         new LogSummary(
-            true, end, genuine.mac(), 2, List.of(), Position.START, false, Standing.WRITTEN);
+            true, end, genuine.mac(), 2, List.of(), Position.START, false, Standing.WRITTEN, 1);
     pair.replica.inFlight.add(
         new ReplicationFrame(
                 SimulatedNode.PEER, id, new ReplicationMessage.Welcome(claimed, true, REPLICA))

@@ -26,7 +26,8 @@ class ReplicationFrameTest {
           List.of(new Epochs.End(6L << 24, END)),
           END,
           false,
-          Standing.WRITTEN);
+          Standing.WRITTEN,
+          -3);
   private static final Machine MACHINE = new Machine(1, "key1", "key1");
   private static final ReplicationMessage.Introduction FROM =
       new ReplicationMessage.Introduction(1, MACHINE, List.of(MACHINE));
@@ -46,6 +47,11 @@ class ReplicationFrameTest {
           new ReplicationMessage.Vacate(7),
           new ReplicationMessage.Vacated(
               MACHINE, List.of(MACHINE), Reach.of(new Position(7, 9), 5)),
+          new ReplicationMessage.Call(-3),
+          new ReplicationMessage.Present(
+              "key1", new RollAnswer(-9, -3, Reach.of(new Position(7, 9), 5), true)),
+          new ReplicationMessage.Stamped(),
+          new ReplicationMessage.Waiting("a former copy"),
           new ReplicationMessage.Conflict(),
           new ReplicationMessage.Fetch(END),
           new ReplicationMessage.Entries(List.of(new Entry(301, 8L << 24, new byte[] {1, 2}, -5))),

@@ -14,6 +14,7 @@ import org.peerlog.config.KnownOwners;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.copy.Backup;
 import org.peerlog.copy.Copies;
+import org.peerlog.directory.Moves;
 import org.peerlog.directory.Peer;
 import org.peerlog.file.Durable;
 import org.peerlog.file.Ownership;
@@ -62,10 +63,10 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     try {
       Backup.Label label = Backup.inspect(file);
-      checkHosted(label.peer());
+      Moves moves = movesOfHosted(label.peer());
       Path folder = dataFolder();
       try {
-        restore(Copies.folderOf(folder, label.peer()), label.version());
+        restore(Copies.folderOf(folder, label.peer()), label.version(), moves);
       } finally {
         handOver(folder, label.peer());
       }
@@ -102,7 +103,7 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private void checkHosted(String name) {
+  private Moves movesOfHosted(String name) {
     NodeFolder folder = NodeFolder.open(node);
     Peer peer = folder.get().peer(Value.of(name));
     if (peer == null || !peer.livesOn(folder.id())) {
@@ -110,6 +111,7 @@ public final class RestoreCommand implements Callable<Integer> {
           "%s is a backup of %s, which has no copy on %s; name a node that has"
               .formatted(file, name, folder.address().name()));
     }
+    return folder.get().moves(peer);
   }
 
   private Path dataFolder() throws IOException {
@@ -121,7 +123,7 @@ public final class RestoreCommand implements Callable<Integer> {
     return folder;
   }
 
-  private void restore(Path folder, long version) throws IOException {
+  private void restore(Path folder, long version, Moves moves) throws IOException {
     try (Stores stores = new RocksStores(StoreSettings.defaults());
         Store store = stores.open(folder)) {
       if (store.lastVersion() > 0) {
@@ -130,7 +132,7 @@ public final class RestoreCommand implements Callable<Integer> {
                     + " that the backup lacks, move that folder away first, and keep it")
                 .formatted(folder, store.lastVersion(), version));
       }
-      Backup.restore(file, store);
+      Backup.restore(file, store, stamp -> moves.indexOf(stamp) >= 0);
     }
   }
 }

@@ -15,6 +15,7 @@ import org.peerlog.cli.output.Screen;
 import org.peerlog.client.Http;
 import org.peerlog.client.PeerClient;
 import org.peerlog.config.TextFiles;
+import org.peerlog.directory.LogPlace;
 import org.peerlog.membership.MemberFolder;
 import org.peerlog.membership.OwnerChoices;
 import org.peerlog.membership.OwnerFolder;
@@ -23,8 +24,10 @@ import org.peerlog.trust.JoinRequest;
 import org.peerlog.trust.Keys;
 import org.peerlog.trust.Placement;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
 
 @Command(
     name = "owner",
@@ -73,6 +76,17 @@ public final class OwnerCommand {
                   "Vouch that the copy which this replaces is off, and will stay so. Without this,"
                       + " writes wait until its node has confirmed that it stopped.")
           boolean formerIsOff,
+      // It lets copies that have restarted serve without a former copy's word on their log. It is
+      // off because every write after that place is given up. Use it when a waiting copy's status
+      // asks for it, once you have checked the version. See journal/roll-call.md.
+      @Option(
+              names = "--go-on-from",
+              paramLabel = "PLACE",
+              converter = PlaceConverter.class,
+              description =
+                  "Vouch that a log with this place has every write, or give up the later ones."
+                      + " A copy that waits for this prints its place in its status.")
+          @Nullable LogPlace goOnFrom,
       // It lets an owner move a copy without reaching the one that stays. It is off because writes
       // are lost if that copy is not complete. Use it only after its operator has seen it serve the
       // peer. Its gain was not measured. See journal/bugs/B11-one-admit-takes-both-copies.md.
@@ -104,7 +118,12 @@ public final class OwnerCommand {
     }
     var choices =
         new OwnerChoices(
-            dropTokens, formerIsOff, survivorIsComplete, trustEarlierPrimaries, found.complete());
+            dropTokens,
+            formerIsOff,
+            survivorIsComplete,
+            trustEarlierPrimaries,
+            found.complete(),
+            goOnFrom);
     Placement placement = owner.place(peer, first, second, choices);
     Screen.say("Primary  " + placement.primary().url() + "  " + placement.primary().key());
     Screen.say("Replica  " + placement.replica().url() + "  " + placement.replica().key());
@@ -112,6 +131,9 @@ public final class OwnerCommand {
       if (copy.isOff()) {
         Screen.say("Off      " + copy.host().url() + "  " + copy.host().key());
       }
+    }
+    if (goOnFrom != null) {
+      Screen.say("The peer may go on from version " + goOnFrom.version() + ".");
     }
     List<String> formers = placement.history().formerPrimaries();
     if (!formers.isEmpty()) {
@@ -162,6 +184,17 @@ public final class OwnerCommand {
     try (HttpClient http = authority == null ? Http.standard() : Http.trusting(authority)) {
       var peer = new PeerClient(http, primary, placement.peer(), owner.proof());
       TokenCommand.show(peer.createToken(name, "owner", lifetime));
+    }
+  }
+
+  static final class PlaceConverter implements ITypeConverter<LogPlace> {
+    @Override
+    public LogPlace convert(String text) {
+      try {
+        return LogPlace.parse(text);
+      } catch (IllegalArgumentException e) {
+        throw new TypeConversionException(e.getMessage());
+      }
     }
   }
 

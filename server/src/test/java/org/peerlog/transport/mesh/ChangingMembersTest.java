@@ -259,7 +259,8 @@ class ChangingMembersTest {
             register.placements(),
             register.moves(),
             List.of(),
-            List.of());
+            List.of(),
+            register.past());
     String stale = formerKey.publish(later, AuthorityChain.of(formerKey.certificate())).text();
     assertThatThrownBy(() -> restarted.folder.offer(stale)).hasMessageContaining("not signed by");
 

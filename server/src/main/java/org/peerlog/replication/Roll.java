@@ -1,0 +1,110 @@
+package org.peerlog.replication;
+
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.LogPlace;
+import org.peerlog.directory.Moves;
+import org.peerlog.directory.Roster;
+
+/**
+ * Whom a copy must hear before its store gets the present placement's stamp, and whether what it
+ * has heard is enough. An epoch opens only on a store with that stamp.
+ *
+ * <p>Invariant: a store that bears a placement's stamp has every write that was acknowledged under
+ * earlier placements, and no copy still serves under those. So only the machines of the placements
+ * since a stamp need be asked. Missing evidence is a wait, and never a yes.
+ *
+ * @param rosters the placements from the store's stamp to the present one
+ * @param keys those that must answer
+ * @param hasGap whether the peer may have been on machines that the rosters do not name, and that
+ *     the owner has not signed off
+ * @param hasNeverMoved whether two copies without a stamp may be judged by their {@link Standing}
+ */
+record Roll(
+    Mode mode, List<Roster> rosters, List<String> keys, boolean hasGap, boolean hasNeverMoved) {
+  enum Mode {
+    /** No write was acknowledged without this copy, so the others need only have stopped. */
+    SERVING,
+    /** Its disk may be old, so its log is compared with the others'. */
+    RESTARTED,
+    /** The owner is giving the facts up, so the others need only have stopped. */
+    AFRESH
+  }
+
+  /**
+   * @param stamps the store's own, and its partner's if its log is made to match that one's
+   * @param ownKeys those that this process answers for
+   */
+  static Roll of(Mode mode, Moves moves, List<Long> stamps, Collection<String> ownKeys) {
+    List<Roster> history = moves.history();
+    int since = stamps.stream().mapToInt(moves::indexOf).max().orElseThrow();
+    List<Roster> rosters = history.subList(Math.max(0, since), history.size());
+    boolean believesOff = mode != Mode.RESTARTED || moves.present().goOnFrom() != null;
+    // Under the present placement nothing is written without this copy, if it has been serving.
+    List<String> keys =
+        rosters.subList(0, rosters.size() - (mode == Mode.SERVING ? 1 : 0)).stream()
+            .flatMap(roster -> roster.keys().stream())
+            .distinct()
+            .filter(key -> !ownKeys.contains(key) && !(believesOff && moves.isSignedOff(key)))
+            .toList();
+    boolean isUnstamped = stamps.stream().allMatch(stamp -> stamp == Roster.NO_STAMP);
+    boolean isListed = since >= 0 || (isUnstamped && moves.hasWholeHistory());
+    boolean isExcused = believesOff && history.stream().anyMatch(Roster::othersAreOff);
+    return new Roll(
+        mode, List.copyOf(rosters), keys, !isListed && !isExcused, moves.hasNeverMoved());
+  }
+
+  /**
+   * Null if the answers are enough. A roll with a gap needs the owner's word as well.
+   *
+   * @param answers one from each of the {@link #keys}
+   * @param stampedHere this process's keys, if its own store has any stamp
+   * @param has whether the log that would be served has a place
+   * @param covers whether it {@link Epochs#covers} a mark
+   */
+  @Nullable Wait judge(
+      Map<String, RollAnswer> answers,
+      Collection<String> stampedHere,
+      Predicate<Position> has,
+      Predicate<Reach.Mark> covers) {
+    if (mode != Mode.RESTARTED) {
+      return null;
+    }
+    for (Map.Entry<String, RollAnswer> each : answers.entrySet()) {
+      for (Reach.Mark mark : each.getValue().reach().marks()) {
+        if (!covers.test(mark)) {
+          return new Wait.Behind(each.getKey(), mark.place().version());
+        }
+      }
+    }
+    var stamped = new HashSet<>(stampedHere);
+    for (Map.Entry<String, RollAnswer> each : answers.entrySet()) {
+      if (!each.getValue().tellsLog()) {
+        return new Wait.Doubted(each.getKey());
+      }
+      if (each.getValue().stamp() != Roster.NO_STAMP) {
+        stamped.add(each.getKey());
+      }
+    }
+    if (rosters.getLast().goOnFrom() instanceof LogPlace signed) {
+      return has.test(Position.of(signed)) ? null : new Wait.WrongPlace(signed);
+    }
+    return hasNeverMoved ? null : firstWithout(stamped::contains);
+  }
+
+  /**
+   * Every write was on all the machines of its placement, and one disk at a time may be behind. An
+   * emptied one is known to be, so it can't be the only witness.
+   */
+  private @Nullable Wait firstWithout(Predicate<String> isStamped) {
+    return rosters.stream()
+        .filter(roster -> roster.keys().stream().noneMatch(isStamped))
+        .findFirst()
+        .map(Wait.Emptied::new)
+        .orElse(null);
+  }
+}

@@ -1,0 +1,181 @@
+package org.peerlog.replication;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Moves;
+import org.peerlog.directory.Roster;
+import org.peerlog.replication.ReplicationMessage.Call;
+import org.peerlog.replication.ReplicationMessage.Present;
+import org.peerlog.store.Store;
+import org.peerlog.value.Text;
+
+/**
+ * One copy's way to the stamp of one placement: it holds the {@link RollCall} that is due, and
+ * answers its partner's. A serving copy holds one at once. Otherwise the primary does, while the
+ * two logs are being matched.
+ */
+final class Stamping {
+  private final Text peer;
+  private final Store store;
+  private final Epochs epochs;
+  private final ReplicatorHost host;
+  private final Consumer<Runnable> outbox;
+
+  /** A folder with a new key may be a copy, so only a process that was serving has its old keys. */
+  private final List<String> ownKeys = new ArrayList<>();
+
+  private @Nullable RollCall call;
+  private long process;
+  private int quietTicks;
+
+  Stamping(Text peer, Store store, Epochs epochs, ReplicatorHost host, Consumer<Runnable> outbox) {
+    this.peer = peer;
+    this.store = store;
+    this.epochs = epochs;
+    this.host = host;
+    this.outbox = outbox;
+    ownKeys.add(host.key());
+  }
+
+  /** This process was serving under the last placement, and still is. */
+  void succeed(Stamping last) {
+    last.ownKeys.stream().filter(key -> !ownKeys.contains(key)).forEach(ownKeys::add);
+  }
+
+  long present() {
+    return moves().present().stamp();
+  }
+
+  boolean isStamped() {
+    return epochs.stamp() == present();
+  }
+
+  /** For a serving copy. Returns whether the store has just been stamped. */
+  boolean advanceServing(@Nullable LogSummary partner) {
+    if (isStamped()) {
+      stop();
+      return false;
+    }
+    advance(Roll.of(Roll.Mode.SERVING, moves(), List.of(epochs.stamp()), ownKeys), partner);
+    if (waitingFor(partner) != null) {
+      return false;
+    }
+    epochs.stamp(present());
+    stop();
+    return true;
+  }
+
+  /** For a primary that is not serving, and whose log is being made to match its partner's. */
+  void advanceMatching(LogSummary partner, boolean isAfresh) {
+    Roll.Mode mode = isAfresh ? Roll.Mode.AFRESH : Roll.Mode.RESTARTED;
+    advance(Roll.of(mode, moves(), List.of(epochs.stamp(), partner.stamp()), ownKeys), partner);
+  }
+
+  void stop() {
+    call = null;
+  }
+
+  private void advance(Roll roll, @Nullable LogSummary partner) {
+    if (call == null || !call.roll.equals(roll)) {
+      call = new RollCall(roll, host::random);
+      quietTicks = 0;
+    }
+    Assignment now = host.assignment();
+    if (!roll.keys().equals(List.of(now.partnerKey()))) {
+      for (String key : call.due()) {
+        ask(now, key, call.question());
+      }
+    } else if (partner != null) {
+      // The two meet only under the same placement, and the meeting compares their logs.
+      call.take(now.partnerKey(), new RollAnswer(0, partner.stamp(), Reach.NONE, true));
+    }
+  }
+
+  /** A key that the directory does not list can't be asked, and answers with its farewell. */
+  private void ask(Assignment now, String key, long question) {
+    int node = now.nodeWithKey().applyAsInt(key);
+    byte[] frame = new ReplicationFrame(peer, question, new Call(present())).encode();
+    if (key.equals(now.partnerKey())) {
+      outbox.accept(() -> host.send(frame));
+    } else if (node != now.node()) {
+      outbox.accept(() -> host.sendToFormer(node, frame));
+    }
+  }
+
+  /** The partner asks. */
+  void answer(long question, Call asked, boolean isServing) {
+    if (asked.placement() == present()) {
+      if (process == 0) {
+        process = host.random() | 1;
+      }
+      var present = new Present(host.key(), epochs.answer(process, isServing));
+      outbox.accept(() -> host.send(new ReplicationFrame(peer, question, present).encode()));
+    }
+  }
+
+  /** A node may only speak for itself. */
+  void take(int node, long question, Present present) {
+    if (call != null
+        && question == call.question()
+        && node == host.assignment().nodeWithKey().applyAsInt(present.key())) {
+      call.take(present.key(), present.answer());
+    }
+  }
+
+  /** Unless the key left the directory with its peer, it may have been stolen. */
+  void takeFarewell(String key, RollAnswer answer) {
+    if (call != null) {
+      call.take(key, moves().removedKeys().contains(key) ? answer : answer.doubted());
+    }
+  }
+
+  void tick(int retryTicks) {
+    if (call != null && ++quietTicks >= retryTicks) {
+      quietTicks = 0;
+      call.retry();
+    }
+  }
+
+  List<String> called() {
+    return call == null ? List.of() : call.roll.keys();
+  }
+
+  boolean isCalling() {
+    return call != null;
+  }
+
+  /** What the roll call under way lacks, for operators. Null if nothing, or there is none. */
+  @Nullable String describeWait(@Nullable LogSummary partner) {
+    return call != null && waitingFor(partner) instanceof Wait wait
+        ? wait.describe(call.roll, peer.toString(), host.assignment(), Position.endOf(store))
+        : null;
+  }
+
+  private @Nullable Wait waitingFor(@Nullable LogSummary partner) {
+    if (call == null) {
+      return null;
+    }
+    if (call.roll.hasGap()) {
+      return new Wait.Gap();
+    }
+    Map<String, RollAnswer> answers = call.answers();
+    if (answers == null) {
+      var silent = new ArrayList<>(call.silent());
+      silent.removeAll(moves().present().keys());
+      return new Wait.Silent(silent);
+    }
+    List<Epochs.End> partnersEnds = partner == null ? List.of() : partner.ends();
+    return call.roll.judge(
+        answers,
+        epochs.stamp() == Roster.NO_STAMP ? List.of() : ownKeys,
+        place -> place.isIn(store),
+        mark -> epochs.covers(mark, partnersEnds));
+  }
+
+  private Moves moves() {
+    return host.assignment().moves();
+  }
+}
