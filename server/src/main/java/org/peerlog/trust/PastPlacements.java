@@ -36,11 +36,12 @@ public record PastPlacements(Map<String, List<Roster>> byPeer) {
   PastPlacements advanced(Map<String, Placement> before, Map<String, Placement> after) {
     var next = new TreeMap<>(byPeer);
     next.keySet().retainAll(after.keySet());
-    after.forEach((peer, placement) -> {
-      if (before.get(peer) instanceof Placement was && !was.equals(placement)) {
-        next.put(peer, pastOf(was, placement.roster()));
-      }
-    });
+    after.forEach(
+        (peer, placement) -> {
+          if (before.get(peer) instanceof Placement was && !was.equals(placement)) {
+            next.put(peer, pastOf(was, placement.roster()));
+          }
+        });
     return new PastPlacements(next);
   }
 

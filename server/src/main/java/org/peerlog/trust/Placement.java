@@ -101,9 +101,10 @@ public record Placement(
         signedAtMillis,
         history.signedOffAtMillis(),
         history.formerCopies().stream()
-            .map(copy ->
-                new FormerCopy(
-                    copy.host().key(), copy.host().url(), copy.leftAtMillis(), copy.isOff()))
+            .map(
+                copy ->
+                    new FormerCopy(
+                        copy.host().key(), copy.host().url(), copy.leftAtMillis(), copy.isOff()))
             .toList());
   }
 

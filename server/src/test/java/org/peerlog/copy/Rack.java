@@ -171,9 +171,11 @@ final class Rack implements AutoCloseable {
   }
 
   void awaitPaired() {
-    await(() ->
-        directory.peers().stream()
-            .allMatch(peer -> isPaired(peer.primary(), peer) && isPaired(peer.replica(), peer)));
+    await(
+        () ->
+            directory.peers().stream()
+                .allMatch(
+                    peer -> isPaired(peer.primary(), peer) && isPaired(peer.replica(), peer)));
   }
 
   private boolean isPaired(int node, Peer peer) {
