@@ -32,6 +32,7 @@ A second certificate for the same key and name, limited to one peer's hosts, wor
 | A replaced machine takes its disclosure log with it, and the new log looks whole | The new log begins with a gap, and limits.md says what to copy. |
 | "Alert on free space", with no metric | `peerlog_disk_free_bytes`. |
 | The first 500 is missed by `increase()`; the certificate's expiry looks like a duration | The counters start at 0. The page says that it is a Unix time; renaming it would break alerts that work. |
+| Found on the way: a mistyped command printed its `--token` to standard error | Tokens are left out of that message. |
 | "Clocks matter only for expiry" | Corrected. |
 | systemd stops the node when its training is killed for memory | `OOMPolicy=continue`. Not run under systemd. |
 

@@ -79,6 +79,17 @@ class LauncherIT {
   }
 
   @Test
+  void aMistypedCommandDoesNotPrintItsToken() throws Exception {
+    String secret = "s3cret".repeat(7);
+    assertThat(
+            Launcher.run(Launcher.command("lod", "bom.csv", "--token", "plg_" + secret))
+                .expect(2)
+                .err())
+        .contains("'lod'")
+        .doesNotContain("s3cret");
+  }
+
+  @Test
   void trainingKnowsWhatEachControlGroupOfTheNodeHasLeft(@TempDir Path tree) throws Exception {
     String script =
         """

@@ -3,6 +3,7 @@ package org.peerlog.cli;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.peerlog.cli.access.DisclosuresCommand;
 import org.peerlog.cli.access.ForgetCommand;
 import org.peerlog.cli.access.TokenCommand;
@@ -47,6 +48,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
     synopsisSubcommandLabel = "COMMAND",
     footer = "%nNew here? Try `peerlog demo`. Every command has its own --help.")
 public final class Main {
+  /** One of ours, in either form, or a JWT. */
+  private static final Pattern TOKEN = Pattern.compile("(pl[gr]_|eyJ)[\\w.-]{20,}");
+
   private static final List<Class<?>> COMMANDS =
       List.of(
           DemoCommand.class,
@@ -131,7 +135,9 @@ public final class Main {
     if (e.getMessage() != null && e.getMessage().startsWith("Missing required subcommand")) {
       command.usage(Screen.ERR);
     } else {
-      Screen.note("peerlog: " + String.valueOf(e.getMessage()).replace("option option", "option"));
+      String message = String.valueOf(e.getMessage()).replace("option option", "option");
+      // It may quote the arguments, and a job's errors end up in logs that many can read.
+      Screen.note("peerlog: " + TOKEN.matcher(message).replaceAll("(a token)"));
       UnmatchedArgumentException.printSuggestions(e, Screen.ERR);
       Screen.note("See `" + command.getCommandSpec().qualifiedName() + " --help`.");
     }
