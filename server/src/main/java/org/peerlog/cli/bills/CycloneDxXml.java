@@ -62,7 +62,9 @@ final class CycloneDxXml {
   static JsonNode read(InputStream xml) throws IOException, SAXException {
     Element root = parser().parse(xml).getDocumentElement();
     if (!root.getLocalName().equals("bom")) {
-      throw new SAXException("it begins with <%s>, not with <bom>".formatted(root.getTagName()));
+      throw new SAXException(
+          "it begins with <%s>, not with <bom>; SPDX is read only as JSON"
+              .formatted(root.getTagName()));
     }
     return object(root);
   }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import org.peerlog.cli.output.Failure;
@@ -41,7 +42,12 @@ final class Documents {
               + " or use `peerlog load` for CSV");
     }
     JsonNode json = json(name, bytes);
-    return CycloneDxDocument.read(name, json);
+    if (json.has("@context")) {
+      throw Failure.badInput(name + " is JSON-LD, as SPDX 3 is; export it as SPDX 2.3 JSON");
+    }
+    return json.has("spdxVersion") || json.has("SPDXID")
+        ? SpdxBill.read(name, (ObjectNode) json)
+        : CycloneDxDocument.read(name, json);
   }
 
   private static JsonNode json(String name, byte[] bytes) {

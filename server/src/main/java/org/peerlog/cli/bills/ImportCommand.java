@@ -32,7 +32,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "import",
     description = {
-      "Save CycloneDX bills of materials, in place of the peer's earlier ones for those products.",
+      "Save bills of materials, in place of the peer's earlier ones for those products.",
       "The peer's own components become part(id), and what goes into them bom(assembly, part,"
           + " supplier, quantity). Under the standard rules, suppliers that are not members are"
           + " added to outside(supplier). All files are saved together, or none."
@@ -44,7 +44,10 @@ public final class ImportCommand implements Callable<Integer> {
       List.of("assembly", "part", "supplier", "quantity");
   private static final int MOST_ATTEMPTS = 20;
 
-  @Parameters(paramLabel = "FILE", arity = "1..*", description = "CycloneDX, as JSON or XML.")
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "1..*",
+      description = "CycloneDX as JSON or XML, or SPDX 2 as JSON.")
   List<Path> files = List.of();
 
   @Option(

@@ -46,10 +46,10 @@ final class PartGraph {
     this.document = document;
     this.naming = naming;
     this.root = naming.product(document);
-    add(document.product(), root);
+    add(document.product(), root, root.maker());
     List<Item> listed = new ArrayList<>();
     for (Component each : document.components()) {
-      listed.add(add(each, item(each, naming.owner())));
+      listed.add(add(each, item(each, naming.owner()), naming.owner()));
     }
     Map<Item, Set<Item>> users = new LinkedHashMap<>();
     for (Dependency each : document.dependencies()) {
@@ -140,8 +140,11 @@ final class PartGraph {
         : naming.item(component, usualMaker);
   }
 
+  /**
+   * @param usualMaker of what is listed beside the component and names nobody
+   */
   @CanIgnoreReturnValue
-  private Item add(Component component, Item item) {
+  private Item add(Component component, Item item, String usualMaker) {
     String reference = component.reference();
     Item earlier = reference == null ? null : itemsByReference.putIfAbsent(reference, item);
     // Any repeat other than the product might be one part or two.
@@ -150,8 +153,15 @@ final class PartGraph {
           "%s: two components have the bom-ref '%s'; give each its own"
               .formatted(document.name(), reference));
     }
+    // A library's author did not write the libraries that happen to be installed below it.
+    String maker =
+        component.company() == null
+                && naming.keepsBillOf(item)
+                && !item.maker().equals(naming.owner())
+            ? usualMaker
+            : item.maker();
     for (Component each : component.components()) {
-      Item inner = add(each, item(each, item.maker()));
+      Item inner = add(each, item(each, maker), maker);
       link(item, inner);
       nestedIn.put(inner, item);
     }

@@ -48,6 +48,17 @@ class AmbiguousBillTest {
   }
 
   @Test
+  void aLibraryHasOneBillWhereverItsDependencyIsInstalled() {
+    read(
+        """
+        components: [{name: 'X', author: 'Ann', components: [{name: 'a'}]},
+                     {name: 'X', author: 'Ann', 'bom-ref': 'x'}, {name: 'a', 'bom-ref': 'a'}],
+        dependencies: [{ref: 'x', dependsOn: ['a']}]
+        """);
+    assertThat(lines()).containsOnly("P X Ann 2", "X a acme 1");
+  }
+
+  @Test
   void nothingInsideAMembersPartReplacesABillOfOurs() {
     read(
         """

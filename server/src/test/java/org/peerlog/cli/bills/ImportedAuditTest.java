@@ -208,6 +208,19 @@ class ImportedAuditTest extends ImportFixture {
   }
 
   @Test
+  void anSpdxDocumentTakesThePlaceOfACycloneDxOne() throws IOException {
+    imports(door());
+    imports(
+        """
+        {"spdxVersion": "SPDX-2.3", "SPDXID": "SPDXRef-DOCUMENT", "documentDescribes": ["SPDXRef-1"],
+         "packages": [{"SPDXID": "SPDXRef-1", "name": "DOOR"},
+                      {"SPDXID": "SPDXRef-2", "name": "PIN", "supplier": "Organization: Rivet Co"}]}
+        """
+            .getBytes(UTF_8));
+    assertThat(audit("DOOR")).isEqualTo(Map.of("DOOR", "certified", "PIN", EXPIRED));
+  }
+
+  @Test
   void twoComponentsThatNoOptionTellsApartAreNamed() throws IOException {
     Json core = part("core", pin()).with("version", "1").with("bom-ref", "core-jar");
     Json tests = part("core", part("CLIP")).with("version", "1").with("bom-ref", "core-tests");

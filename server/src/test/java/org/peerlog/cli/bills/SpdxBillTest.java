@@ -1,0 +1,159 @@
+package org.peerlog.cli.bills;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SpdxBillTest {
+  private static final String DESCRIBES = "DOCUMENT DESCRIBES DOOR";
+
+  private final ReadBills bill =
+      new ReadBills(new Naming("acme", Set.of("acme", "rivet-co"), true, Map.of(), false, false));
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "HINGE CONTAINS PIN",
+        "HINGE DEPENDS_ON PIN",
+        "HINGE STATIC_LINK PIN",
+        "PIN CONTAINED_BY HINGE",
+        "PIN DEPENDENCY_OF HINGE",
+        "PIN OPTIONAL_COMPONENT_OF HINGE"
+      })
+  void aRelationshipInEitherDirectionIsALine(String relationship) {
+    read("", DESCRIBES, "DOOR CONTAINS HINGE", relationship);
+    assertThat(bill.lines()).containsOnly("DOOR HINGE acme 1", "HINGE PIN acme 1");
+  }
+
+  @Test
+  void aLinkThatIsStatedTwiceCountsOnce() {
+    read("", "DOOR DESCRIBED_BY DOCUMENT", "HINGE CONTAINS PIN", "PIN CONTAINED_BY HINGE");
+    assertThat(bill.lines()).containsOnly("DOOR HINGE acme 1", "HINGE PIN acme 1");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'supplier': 'Organization: Rivet Co (sales@rivet.example)'              | rivet-co
+          'supplier': 'Organization: Rivet Co ()'                                 | rivet-co
+          'supplier': 'Organization: Rivet Co (China)'                            | Rivet Co (China)
+          'supplier': 'Organization: Dist', 'originator': 'Person: Ann Lee'       | Ann Lee
+          'supplier': 'Organization: Rivet Co', 'originator': 'NOASSERTION'       | rivet-co
+          'supplier': 'NOASSERTION', 'licenseDeclared': 'not ( a licence'         | acme
+          """)
+  void aPartsMakerIsItsOriginatorOrElseItsSupplier(String fields, String maker) {
+    read(", " + fields, DESCRIBES);
+    assertThat(bill.lines()).containsOnly("DOOR HINGE acme 1", "DOOR PIN " + maker + " 1");
+  }
+
+  @Test
+  void whatOnlyBuildsOrTestsTheProductIsNotInIt() {
+    read("", DESCRIBES, "PIN TEST_DEPENDENCY_OF DOOR");
+    assertThat(bill.lines()).containsOnly("DOOR HINGE acme 1");
+  }
+
+  @Test
+  void aToolThatIsAlsoShippedIsInTheProduct() {
+    read("", DESCRIBES, "PIN BUILD_TOOL_OF DOOR", "HINGE CONTAINS PIN");
+    assertThat(bill.lines()).containsOnly("DOOR HINGE acme 1", "HINGE PIN acme 1");
+  }
+
+  @Test
+  void onlyALinkToNoneMakesAPartRaw() {
+    read("", DESCRIBES, "PIN CONTAINS NONE", "HINGE CONTAINS FILE");
+    assertThat(bill.raw()).containsOnly("PIN");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"NOASSERTION", "DocumentRef-other:SPDXRef-CAM"})
+  void aLinkToWhatIsNotKnownMakesABillIncomplete(String unknown) {
+    read("", DESCRIBES, "HINGE CONTAINS PIN", "HINGE CONTAINS " + unknown);
+    assertThat(bill.partial()).containsOnly("HINGE");
+  }
+
+  @Test
+  void aPartWithContentsInAnotherDocumentIsNotRaw() {
+    read("", DESCRIBES, "PIN CONTAINS NONE", "PIN DEPENDS_ON DocumentRef-other:SPDXRef-CAM");
+    assertThat(bill.raw()).isEmpty();
+  }
+
+  @Test
+  void aDocumentMustDescribeOneProduct() {
+    assertThatThrownBy(() -> read("", "DOOR CONTAINS PIN")).hasMessageContaining("DESCRIBES 0");
+    assertThatThrownBy(() -> read("", DESCRIBES, "DOCUMENT DESCRIBES PIN"))
+        .hasMessageContaining("DESCRIBES 2");
+  }
+
+  @Test
+  void aLonePackageIsTheProduct() {
+    bill.read(
+        "door.json",
+        """
+        {"spdxVersion": "SPDX-2.3", "packages": [{"SPDXID": "SPDXRef-door", "name": "DOOR"}]}
+        """);
+    assertThat(bill.parts()).containsOnly(List.of("DOOR"));
+    assertThat(bill.described()).isEmpty();
+  }
+
+  @Test
+  void aMistakeIsNamed() {
+    assertThatThrownBy(() -> read(", 'suplier': 'Organization: Rivet Co'", DESCRIBES))
+        .hasMessageContaining("'suplier'");
+    assertThatThrownBy(() -> read("", DESCRIBES, "DOOR CONTAINS GONE"))
+        .hasMessageContaining("SPDXRef-GONE");
+    assertThatThrownBy(() -> read("", DESCRIBES, "DOOR HOLDS PIN")).hasMessageContaining("HOLDS");
+    assertThatThrownBy(() -> read(", 'supplier': {'name': 'Rivet Co'}", DESCRIBES))
+        .hasMessageContaining("'supplier' is not text");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SPDXVersion: SPDX-2.3",
+        "{\"@context\": \"urn:example\", \"@graph\": []}",
+        "{\"spdxVersion\": \"SPDX-3.0\"}",
+        "<Document><spdxVersion>SPDX-2.3</spdxVersion></Document>"
+      })
+  void anotherFormOfSpdxGetsAdviceToExportJson(String document) {
+    assertThatThrownBy(() -> bill.read("door", document)).hasMessageContainingAll("SPDX", "JSON");
+  }
+
+  private void read(String fieldsOfPin, String... relationships) {
+    String document =
+        """
+        {'spdxVersion': 'SPDX-2.3', 'SPDXID': 'SPDXRef-DOCUMENT', 'dataLicense': 'CC0-1.0',
+         'externalDocumentRefs': [{'externalDocumentId': 'DocumentRef-other',
+           'spdxDocument': 'urn:example:other',
+           'checksum': {'algorithm': 'SHA1', 'checksumValue': '%s'}}],
+         'packages': [{'SPDXID': 'SPDXRef-DOOR', 'name': 'DOOR', 'supplier': 'Organization: Acme'},
+                      {'SPDXID': 'SPDXRef-HINGE', 'name': 'HINGE', 'hasFiles': ['SPDXRef-FILE']},
+                      {'SPDXID': 'SPDXRef-PIN', 'name': 'PIN'%s}],
+         'files': [{'SPDXID': 'SPDXRef-FILE', 'fileName': 'hinge.step'}],
+         'relationships': [%s]}
+        """
+            .formatted(
+                "0".repeat(40),
+                fieldsOfPin,
+                Stream.of(relationships).map(SpdxBillTest::relationship).collect(joining(", ")));
+    bill.read("door.json", document.replace('\'', '"'));
+  }
+
+  private static String relationship(String words) {
+    String[] word = words.split(" ", -1);
+    return "{'spdxElementId': 'SPDXRef-%s', 'relationshipType': '%s', 'relatedSpdxElement': '%s'}"
+        .formatted(
+            word[0], word[1], word[2].matches("NO.*|Document.*") ? word[2] : "SPDXRef-" + word[2]);
+  }
+}
