@@ -37,6 +37,19 @@ an import at 8997f7a2, and the two can't be told apart. Keeping it would leave s
 whatever its maker (`SharedNumbers`). We meant to delete both. But a product that only names a sub-assembly leaves no provenance there, and would change silently when another product's document revised it.
 Both stay, shorter for reading a snapshot in place of batched queries. They would go if `bom` were keyed by maker and revision.
 
+## Beside a nightly sync
+
+`sync` makes `bom` equal to its file. If the file has an older or shorter bill for an imported product, that would remove the failing line with no word.
+We considered keeping imported lines through a sync. That breaks the promise of equality, and gives two quantities where file and document differ. So it is refused, and by `force`, not by `allow_removals`,
+which a nightly job may always give. A load also records the imported lines that it gives too, since an unchanged row otherwise leaves no trace.
+
+## Saving
+
+The first version wrote with `if_version` and tried up to 20 times, as 8997f7a2 did, so a steady stream of other writes could starve a long import. It now holds writes to the tables that it reads, and
+saves through the load's staging. The plan itself is in memory, charged to the request, so an import is limited by the body's 16 MiB.
+
+One document of 100,000 lines took 6.6 s with the first version, against 23.6 s at 8997f7a2, which sent a query for every 100 keys. One run each, command and both nodes on four shared cores.
+
 ## Reading
 
 - **Parts behind a member's part.** We could refuse, or hang them on the product. Hanging them makes the audit right at once; the cost is a total that counts a part twice if the member lists it too, and a note says so.
@@ -44,3 +57,13 @@ Both stay, shorter for reading a snapshot in place of batched queries. They woul
 - **Shared dependencies.** Dropping the extra link gives the right total, but an audit of the sub-assembly alone would miss the part, and on a cycle the product's audit could too. A link with the quantity 0 loses nothing.
   Doing that for components with no quantity would give one library different bills in different documents, and so refusals. Those get a note.
 - **`cyclonedx-core-java`** 12.2.0 is 2.7 MB, and brings ten more jars. We did not adopt it: the reader here is a tree walk whose purpose is to refuse misspelt and repeated fields. We did not test the library on those.
+- **Publishers and authors.** At first a nested component took its parent's author as its maker. On a public npm document that gave one library two bills, and a refusal: its dependency was nested under one copy and not another.
+  Now only a company or a member is inherited.
+- **SPDX** is read by `spdx-jackson-store`, which adds 9 MB of jars. We tried to leave out its YAML and XML parsers, but it loads them anyway. It gets the document without licences, so that it neither refuses a bill for one nor needs their list.
+  A trace of one import showed no connection but to the node.
+
+## Public documents
+
+We ran 32 files of CycloneDX's `bom-examples` as forced dry runs with groups and versions, beside 8997f7a2. 25 gave the same pairs of assembly and part, 4 that it refused now import, and both refuse 3 that name no product.
+Most of the large software documents still need `--with-groups` or `--with-versions`. Of the 18 SPDX 2 documents in JSON in `spdx-examples`, 16 pass a dry run, 13 of them once `--supplier` says whose product it is.
+One describes three packages, and one has parts in other documents.

@@ -5,13 +5,14 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
-import org.peerlog.store.Write;
+import org.peerlog.store.load.Section;
+import org.peerlog.store.load.Section.Mode;
+import org.peerlog.store.load.Staging;
 import org.peerlog.value.Numeric;
 import org.peerlog.value.Value;
 
 /** The rows that an import removes and adds, by relation. */
-final class Edits {
+public final class Edits {
   private final Map<String, List<Value[]>> removed = new LinkedHashMap<>();
   private final Map<String, List<Value[]>> added = new LinkedHashMap<>();
 
@@ -23,8 +24,16 @@ final class Edits {
     put(added, relation, row);
   }
 
-  Write.Facts onTopOf(long version) {
-    return new Write.Facts(removed, added, OptionalLong.of(version));
+  public void putIn(Staging staging) {
+    removed.forEach((relation, rows) -> stage(staging, new Section(relation, Mode.REMOVE), rows));
+    added.forEach((relation, rows) -> stage(staging, new Section(relation, Mode.ADD), rows));
+  }
+
+  private static void stage(Staging staging, Section section, List<Value[]> rows) {
+    staging.begin(section);
+    for (int i = 0; i < rows.size(); i++) {
+      staging.add(rows.get(i), i + 1);
+    }
   }
 
   static Value[] row(Line line, Value... more) {

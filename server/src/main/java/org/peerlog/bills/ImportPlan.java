@@ -21,7 +21,6 @@ import org.peerlog.feed.Spelling;
 import org.peerlog.language.Program;
 import org.peerlog.memory.Fuel;
 import org.peerlog.store.Snapshot;
-import org.peerlog.store.Write;
 import org.peerlog.value.Value;
 
 /**
@@ -37,7 +36,7 @@ public final class ImportPlan {
    * @param lines all that the documents give
    */
   public record Outcome(
-      Write.Facts write, int parts, List<Line> lines, int added, int removed, List<String> notes) {}
+      Edits edits, int parts, List<Line> lines, int added, int removed, List<String> notes) {}
 
   private final Import request;
   private final Tables tables;
@@ -51,35 +50,33 @@ public final class ImportPlan {
   private final Remarks remarks = new Remarks();
   private final Edits edits = new Edits();
 
-  private ImportPlan(
-      Import request, Snapshot snapshot, Program rules, String owner, Set<String> members) {
+  private ImportPlan(Import request, Snapshot snapshot, String owner, Set<String> members) {
+    Program rules = snapshot.program();
     this.request = request;
     this.tables = request.tables();
     this.owner = owner;
     this.isStandard = tables.areStandardIn(rules);
     this.hasRaw = tables.hasRawIn(rules);
     this.stored = new StoredFacts(snapshot, tables.links(), isStandard);
-    this.provenance =
-        new Provenance(stored, isStandard && tables.hasBom() && Provenance.isDeclaredIn(rules));
+    this.provenance = new Provenance(stored, tables.hasBom() && Provenance.isDeclaredIn(rules));
     this.given = new NewBills(request, owner, members, stored, isStandard);
   }
 
   /**
-   * @param rules the snapshot's, or those that a new peer is about to get
    * @throws ImportRefusedException if the import could make an audit wrong
    */
-  public static Outcome of(
-      Import request, Snapshot snapshot, Program rules, String owner, Set<String> members) {
+  public static Outcome of(Import request, Snapshot snapshot, String owner, Set<String> members) {
+    Program rules = snapshot.program();
     Tables tables = request.tables();
     if (Tables.arity(rules, tables.parts()) < 1 || Tables.arity(rules, tables.links()) < 3) {
       throw new ImportRefusedException(
           "The rules must declare %s(id: text) and %s(assembly: text, part: text, supplier: text)."
               .formatted(tables.parts(), tables.links()));
     }
-    return new ImportPlan(request, snapshot, rules, owner, members).plan(snapshot.version());
+    return new ImportPlan(request, snapshot, owner, members).plan();
   }
 
-  private Outcome plan(long version) {
+  private Outcome plan() {
     given
         .bills()
         .forEach(
@@ -109,7 +106,7 @@ public final class ImportPlan {
         given.products(), given.bills(), given.givers(), removed, request.force(), edits);
     noteWhatStays();
     return new Outcome(
-        edits.onTopOf(version),
+        edits,
         given.own().size(),
         given.lines().toList(),
         added.size(),

@@ -22,7 +22,7 @@ import org.peerlog.value.Value;
 public final class Provenance {
   public static final String RELATION = "imported";
 
-  /** In place of a product: the line was there before any document gave it. */
+  /** In place of a product: something other than a document gave the line too. */
   public static final String OTHER_SOURCE = "";
 
   private static final List<String> COLUMNS =
@@ -40,7 +40,8 @@ public final class Provenance {
 
   /** A member may have a relation of that name for something else. */
   public static boolean isDeclaredIn(Program rules) {
-    return rules.relation(RELATION) instanceof Relation relation
+    return Tables.USUAL.areStandardIn(rules)
+        && rules.relation(RELATION) instanceof Relation relation
         && relation.declaration() instanceof Declaration declaration
         && declaration.columns().stream().map(Declaration.Column::name).toList().equals(COLUMNS);
   }

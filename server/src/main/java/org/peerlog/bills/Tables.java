@@ -1,5 +1,7 @@
 package org.peerlog.bills;
 
+import java.util.List;
+import java.util.Set;
 import org.peerlog.language.Program;
 import org.peerlog.language.ast.Relation;
 
@@ -10,6 +12,12 @@ public record Tables(String parts, String links) {
   /** Whether the rules have quantities and a way to speak of a non-member, as the standard do. */
   public boolean areStandardIn(Program rules) {
     return arity(rules, links) >= 4 && arity(rules, "outside") == 1;
+  }
+
+  /** An import's plan holds as long as none of these is written. */
+  public Set<String> allThatAreRead() {
+    return Set.copyOf(
+        List.of(parts, links, USUAL.parts, "outside", "raw", "product", Provenance.RELATION));
   }
 
   boolean hasBom() {

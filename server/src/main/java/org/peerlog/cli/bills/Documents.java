@@ -35,11 +35,14 @@ final class Documents {
     if (first == '<') {
       return CycloneDxDocument.read(name, xml(name, bytes));
     }
+    if (first == 0) {
+      throw Failure.badInput(name + " is empty");
+    }
     if (first != '{') {
       throw Failure.badInput(
           name
-              + " is not CycloneDX (JSON or XML) or SPDX 2 (JSON). Export it in one of those forms,"
-              + " or use `peerlog load` for CSV");
+              + " does not start with { or <, so it is not CycloneDX (JSON or XML) or SPDX 2"
+              + " (JSON). Export it in one of those forms, or use `peerlog load` for CSV");
     }
     JsonNode json = json(name, bytes);
     if (json.has("@context")) {

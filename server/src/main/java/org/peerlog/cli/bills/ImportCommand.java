@@ -1,7 +1,5 @@
 package org.peerlog.cli.bills;
 
-import static java.net.HttpURLConnection.HTTP_CONFLICT;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,14 +14,14 @@ import org.peerlog.bills.Import.Part;
 import org.peerlog.bills.Import.Product;
 import org.peerlog.bills.Line;
 import org.peerlog.bills.Tables;
-import org.peerlog.cli.data.NewPeer;
 import org.peerlog.cli.input.Target;
 import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Screen;
 import org.peerlog.cli.output.Table;
 import org.peerlog.client.PeerClient;
-import org.peerlog.client.RefusedException;
+import org.peerlog.client.StandardRules;
+import org.peerlog.language.Program;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -42,7 +40,6 @@ import picocli.CommandLine.Parameters;
 public final class ImportCommand implements Callable<Integer> {
   private static final List<String> LINK_COLUMNS =
       List.of("assembly", "part", "supplier", "quantity");
-  private static final int MOST_ATTEMPTS = 20;
 
   @Parameters(
       paramLabel = "FILE",
@@ -108,7 +105,7 @@ public final class ImportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     PeerClient peer = target.connect();
-    boolean isStandard = new Tables(partRelation, linkRelation).areStandardIn(NewPeer.rules(peer));
+    boolean isStandard = new Tables(partRelation, linkRelation).areStandardIn(rulesOf(peer));
     var bill =
         new BillOfMaterials(
             new Naming(
@@ -132,14 +129,18 @@ public final class ImportCommand implements Callable<Integer> {
       var _ = send(peer, bill.products(), /* onlyChecks= */ true);
       throw Failure.badInput("nothing was imported. To import it as it is, use --force.");
     }
-    if (!dryRun) {
-      NewPeer.prepare(peer, List.of(partRelation, linkRelation));
-    }
     JsonNode reply = send(peer, bill.products(), dryRun);
     report(peer, reply, isStandard ? 4 : 3);
     reply.path("notes").forEach(note -> Screen.note(note.asText()));
     bill.remarks().notes().forEach(Screen::note);
     return Exit.OK;
+  }
+
+  /** A peer that has never been written gets the standard rules with its first facts. */
+  private static Program rulesOf(PeerClient peer) throws IOException {
+    PeerClient.Status status = peer.status();
+    boolean isNew = status.isServing() && status.version() == 0;
+    return Program.parse(isNew ? StandardRules.text() : peer.declarations());
   }
 
   private static byte[] bytesOf(Path file) throws IOException {
@@ -158,16 +159,7 @@ public final class ImportCommand implements Callable<Integer> {
             "link_relation", linkRelation,
             "force", force,
             "dry_run", onlyChecks);
-    for (int attempt = 1; attempt <= MOST_ATTEMPTS; attempt++) {
-      try {
-        return peer.importBills(request);
-      } catch (RefusedException e) {
-        if (e.status() != HTTP_CONFLICT) {
-          throw e;
-        }
-      }
-    }
-    throw new Failure(Exit.FAILED, "other writes kept coming in between; import it again");
+    return peer.importBills(request);
   }
 
   private static Map<String, ?> json(Product product) {
@@ -206,6 +198,9 @@ public final class ImportCommand implements Callable<Integer> {
                   Screen.count(reply.path("added").asLong(), "line"),
                   Screen.count(reply.path("removed").asLong(), "line")));
     } else {
+      if (reply.path("installed_rules").asBoolean()) {
+        Screen.say("Installed the standard rules at %s, which had none.".formatted(peer.peer()));
+      }
       Screen.say(
           "Imported %s and %s at %s, now at version %d."
               .formatted(

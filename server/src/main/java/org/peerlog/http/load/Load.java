@@ -2,6 +2,7 @@ package org.peerlog.http.load;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.HashSet;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +13,7 @@ import org.peerlog.copy.WriteHold;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Refusal;
 import org.peerlog.http.load.LoadProgress.Phase;
+import org.peerlog.language.Program;
 import org.peerlog.store.ConflictException;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.StaleException;
@@ -35,6 +37,10 @@ final class Load {
   private final Staging staging;
   private final LoadProgress progress;
   private final LoadTurn turn;
+
+  /** The relations that the client sent. A check may add others, for its own records. */
+  private final List<String> reported;
+
   private OptionalLong ifVersion;
   private @Nullable Comparison last;
 
@@ -44,6 +50,7 @@ final class Load {
     this.staging = staging;
     this.progress = progress;
     this.turn = turn;
+    this.reported = List.copyOf(staging.relations());
     this.ifVersion = request.options().ifVersion();
   }
 
@@ -70,10 +77,17 @@ final class Load {
   /** A new peer gets the rules that its rows were read by, unless the load is refused. */
   private boolean installRules() {
     var _ = check(compare(new EmptyPeer(staging.program())));
+    boolean isInstalled = installFirstRules(call, staging.program());
+    if (isInstalled && ifVersion.isPresent()) {
+      ifVersion = OptionalLong.of(1);
+    }
+    return isInstalled;
+  }
+
+  /** Returns whether they became the peer's version 1. */
+  static boolean installFirstRules(Call call, Program rules) {
     try {
-      long version =
-          await(call.copy().write(new Write.Rules(staging.program().source(), OptionalLong.of(0))));
-      ifVersion = ifVersion.isPresent() ? OptionalLong.of(version) : ifVersion;
+      var _ = await(call.copy().write(new Write.Rules(rules.source(), OptionalLong.of(0))));
       return true;
     } catch (ConflictException _) {
       return false; // Another write was first, and its rules may do.
@@ -115,13 +129,13 @@ final class Load {
     progress.begin(Phase.CHECKING, 0);
     var notes = new LoadNotes(request.sections());
     LoadChecks.ALL.forEach(check -> check.check(request, staged, notes));
-    ObjectNode report = LoadReport.of(staged);
+    ObjectNode report = LoadReport.of(staged, reported);
     notes.conclude(report);
     return report;
   }
 
   /** Nothing stops a write now: a refusal would say that it has not happened. */
-  private static long await(CompletableFuture<Long> outcome) {
+  static long await(CompletableFuture<Long> outcome) {
     try {
       return outcome.join();
     } catch (CompletionException e) {

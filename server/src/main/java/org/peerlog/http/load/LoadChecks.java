@@ -4,7 +4,7 @@ import java.util.List;
 
 /** The checks that every load must pass, in order. */
 final class LoadChecks {
-  static final List<LoadCheck> ALL = List.of(new RemovalGuard());
+  static final List<LoadCheck> ALL = List.of(new RemovalGuard(), new ImportedLinesCheck());
 
   private LoadChecks() {}
 }

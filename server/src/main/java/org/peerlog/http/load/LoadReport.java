@@ -3,6 +3,7 @@ package org.peerlog.http.load;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import java.util.List;
 import org.peerlog.http.exchange.Json;
 import org.peerlog.http.format.JsonValues;
 import org.peerlog.store.load.Comparison;
@@ -24,14 +25,14 @@ final class LoadReport {
 
   private LoadReport() {}
 
-  static ObjectNode of(Comparison staged) {
-    return new LoadReport().describe(staged);
+  static ObjectNode of(Comparison staged, List<String> names) {
+    return new LoadReport().describe(staged, names);
   }
 
-  private ObjectNode describe(Comparison staged) {
+  private ObjectNode describe(Comparison staged, List<String> names) {
     json.put("version", staged.before().version()).put("rows", 0).put("added", 0).put("removed", 0);
     ObjectNode relations = json.putObject("relations");
-    for (String name : staged.relations()) {
+    for (String name : names) {
       Comparison.Counts counts = staged.counts(name);
       ObjectNode relation = relations.putObject(name);
       count(relation, "rows", counts.rows());

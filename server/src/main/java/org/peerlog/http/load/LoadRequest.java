@@ -12,6 +12,20 @@ import org.peerlog.store.load.Section;
  */
 public record LoadRequest(
     Call call, Directory directory, LoadOptions options, List<Section> sections) {
+  /**
+   * The place of the first section that replaces rows of a relation; past the last if none does.
+   */
+  int firstToReplace(String relation) {
+    int place = 0;
+    for (Section section : sections) {
+      if (section.relation().equals(relation) && section.mode() == Section.Mode.REPLACE) {
+        break;
+      }
+      place++;
+    }
+    return place;
+  }
+
   public boolean isForced() {
     return options.isForced();
   }

@@ -138,6 +138,10 @@ public final class LoadRoutes {
   /** What is bound to be refused is refused before the rows are sent. */
   private static Staging stage(Call call, LoadOptions options, Program rules, LoadTurn turn) {
     Load.requireVersion(options.ifVersion(), call.latest());
+    return stage(call, rules, turn);
+  }
+
+  static Staging stage(Call call, Program rules, LoadTurn turn) {
     return new Staging(
         rules,
         call.copy().scratchFolder(),

@@ -2,7 +2,6 @@ package org.peerlog.http.load;
 
 import org.peerlog.store.load.Comparison;
 import org.peerlog.store.load.Origin;
-import org.peerlog.store.load.Section;
 
 /** An export that was cut short or filtered looks like a file with most of its rows removed. */
 final class RemovalGuard implements LoadCheck {
@@ -19,21 +18,10 @@ final class RemovalGuard implements LoadCheck {
       if (stored >= FEWEST_GUARDED_ROWS && 10 * counts.dropped() > stored) {
         notes.needs("allow_removals");
         notes.problem(
-            new Origin(firstToReplace(request, relation), 0),
+            new Origin(request.firstToReplace(relation), 0),
             "this would remove %d of the %d rows of %s, which is over a tenth"
                 .formatted(counts.dropped(), stored, relation));
       }
     }
-  }
-
-  private static int firstToReplace(LoadRequest request, String relation) {
-    int place = 0;
-    for (Section section : request.sections()) {
-      if (section.relation().equals(relation) && section.mode() == Section.Mode.REPLACE) {
-        break;
-      }
-      place++;
-    }
-    return place;
   }
 }

@@ -156,6 +156,12 @@ public final class Staging implements AutoCloseable {
     return relation(relation).wanted.sorted();
   }
 
+  /** The rows of any stored relation at some version, in the order of the other cursors. */
+  public RowCursor stored(String relation, Snapshot version) {
+    int width = RowCheck.of(version.program(), relation).declaration().columns().size();
+    return new RowCursor(new StoredKeys(version, relation, space::pause), width);
+  }
+
   public RowSorter newSorter() {
     return new RowSorter(space);
   }

@@ -70,16 +70,16 @@ abstract class ImportFixture {
           5);
 
   private Path folder;
-  private InProcessCluster cluster;
   private String loaderToken;
+  InProcessCluster cluster;
   PeerClient acme;
 
   @BeforeAll
   void start(@TempDir Path scratch) throws Exception {
     folder = scratch;
-    List<String> members = List.of("acme", "rivet-co", "joined");
+    List<String> members = List.of("acme", "rivet-co", "joined", "fresh");
     cluster = new InProcessCluster(folder, members);
-    for (String member : members) {
+    for (String member : List.of("acme", "rivet-co", "joined")) {
       cluster.owner(member).installRules(RULES);
     }
     var rivets = new Changes();
@@ -136,7 +136,7 @@ abstract class ImportFixture {
     return result.err();
   }
 
-  private Path write(Object document) throws IOException {
+  Path write(Object document) throws IOException {
     byte[] bytes = document instanceof byte[] given ? given : document.toString().getBytes(UTF_8);
     return Files.write(Files.createTempFile(folder, "bill", ""), bytes);
   }

@@ -1,8 +1,11 @@
 package org.peerlog.cli.bills;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -13,6 +16,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.cli.InProcessCluster.Result;
 import org.peerlog.cli.output.CapturedScreen;
 import org.peerlog.client.Changes;
+import org.peerlog.client.Load;
+import org.peerlog.client.PeerClient;
+import org.peerlog.client.Section;
 
 /** An import changes what its documents describe, and nothing that others gave or rely on. */
 class ReimportTest extends ImportFixture {
@@ -85,6 +91,48 @@ class ReimportTest extends ImportFixture {
     acme.write(new Changes().remove("bom", "A", "RIVET", "rivet-co", 1));
     imports(product("A", rivet()));
     assertThat(rows("bom")).containsOnly("A RIVET rivet-co 1");
+  }
+
+  @Test
+  void aSyncDropsAnImportedLineOnlyByForce() throws IOException {
+    imports(product("A", rivet(), part("PIN").from("rivet-co")));
+    Load sync = bom(Section.replace("bom"), "A RIVET rivet-co").allowRemovals(true);
+    assertThatThrownBy(() -> acme.load(sync)).hasMessageContainingAll("PIN", "the document of A");
+    assertThat(audit("A")).containsEntry("PIN", EXPIRED);
+    acme.load(sync.force(true));
+    acme.load(bom(Section.replace("bom"), "A RIVET rivet-co"));
+    assertThat(rows("bom")).containsOnly("A RIVET rivet-co 1");
+  }
+
+  @Test
+  void aSyncMayDropALineThatItsDocumentHasDropped() throws IOException {
+    add("part GEAR", "part B", "bom B GEAR acme 1", "bom GEAR RIVET rivet-co 1");
+    imports(product("A", part("GEAR", rivet())));
+    imports(product("A", rivet()));
+    acme.load(bom(Section.replace("bom"), "A RIVET rivet-co"));
+    assertThat(rows("bom")).containsOnly("A RIVET rivet-co 1");
+  }
+
+  @Test
+  void aLineThatAFileGivesAfterADocumentOutlivesThatDocument() throws IOException {
+    imports(product("A", part("GEAR", rivet(), part("SHIM"))));
+    assertThat(acme.load(bom(Section.add("bom"), "GEAR RIVET rivet-co")).rows()).isOne();
+    assertThat(refuses(product("A", part("GEAR", part("SHIM"))))).contains("1 of RIVET");
+    imports(product("A", part("GEAR", rivet())));
+  }
+
+  @Test
+  void aLoadersFirstImportInstallsTheStandardRulesUnlessItIsRefused() throws IOException {
+    PeerClient fresh = cluster.owner("fresh");
+    String token = fresh.createToken("job", "loader", Duration.ofDays(1)).get("token").asText();
+    Path good = write(product("A", part("GEAR"), part("JIG").excluded()));
+    Path clashing = write(product("B", part("GEAR", part("JIG"))));
+    cluster.run("fresh", "import", "--token", token, good, clashing).expect(2);
+    cluster.run("fresh", "import", "--token", token, good, "--dry-run").expect(0);
+    assertThat(fresh.status().version()).isZero();
+    assertThat(cluster.run("fresh", "import", "--token", token, good).expect(0).out())
+        .contains("Installed the standard rules");
+    assertThat(fresh.ask("?- bom(_, P, _, _).").rows()).containsOnly(List.of("GEAR"));
   }
 
   @Test
@@ -279,6 +327,16 @@ class ReimportTest extends ImportFixture {
     refuses(ours, other);
     imports(other);
     refuses(ours);
+  }
+
+  /** A file of one line, with the quantity 1. */
+  private static Load bom(Section section, String line) {
+    String[] words = line.split(" ", -1);
+    return Load.of(
+        out -> {
+          out.section(section);
+          out.row(1, words[0], words[1], words[2], 1L);
+        });
   }
 
   private static Json rivet() {

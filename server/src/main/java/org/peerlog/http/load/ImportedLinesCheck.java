@@ -1,0 +1,85 @@
+package org.peerlog.http.load;
+
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.peerlog.bills.Provenance;
+import org.peerlog.store.Snapshot;
+import org.peerlog.store.load.Comparison;
+import org.peerlog.store.load.Origin;
+import org.peerlog.store.load.RowCursor;
+import org.peerlog.store.load.Section;
+import org.peerlog.store.load.Staging;
+import org.peerlog.value.Value;
+
+/**
+ * Keeps files and imported documents from dropping each other's lines of a bill. A file that knows
+ * nothing of an imported line could otherwise remove the very line that makes an audit fail.
+ */
+final class ImportedLinesCheck implements LoadCheck {
+  private static final String BOM = "bom";
+  private static final int LINE_COLUMNS = 4;
+  private static final Value OTHER_SOURCE = Value.of(Provenance.OTHER_SOURCE);
+
+  /** Records that a file gives a line of a component's bill too. */
+  @Override
+  public void rewrite(LoadRequest request, Staging staging) {
+    Snapshot stored = request.call().latest();
+    if (!staging.relations().contains(BOM)
+        || staging.relations().contains(Provenance.RELATION)
+        || !Provenance.isDeclaredIn(staging.program())
+        || !Provenance.isDeclaredIn(stored.program())) {
+      return;
+    }
+    forEachMatch(
+        staging.stored(Provenance.RELATION, stored),
+        () -> staging.given(BOM),
+        line -> {
+          if (line[LINE_COLUMNS].equals(line[0])) {
+            return; // A document has the last word on its own product's bill.
+          }
+          if (!staging.relations().contains(Provenance.RELATION)) {
+            staging.begin(new Section(Provenance.RELATION, Section.Mode.ADD));
+          }
+          staging.add(new Value[] {line[0], line[1], line[2], line[3], OTHER_SOURCE}, 0);
+        });
+  }
+
+  @Override
+  public void check(LoadRequest request, Comparison staged, LoadNotes notes) {
+    int section = request.firstToReplace(BOM);
+    if (request.isForced()
+        || section == request.sections().size()
+        || !Provenance.isDeclaredIn(staged.before().program())) {
+      return;
+    }
+    forEachMatch(
+        staged.after(Provenance.RELATION),
+        () -> staged.removed(BOM),
+        row -> {
+          if (!row[LINE_COLUMNS].equals(OTHER_SOURCE)) {
+            notes.problem(
+                new Origin(section, 0),
+                ("this would remove %s from the bill of %s, where the document of %s put it; add"
+                        + " that line to the file, or import a document without it")
+                    .formatted(row[1], row[0], row[LINE_COLUMNS]));
+          }
+        });
+  }
+
+  /** Gives those of the rows that start with one of the lines, which are not read if none can. */
+  private static void forEachMatch(
+      RowCursor rows, Supplier<RowCursor> ofLines, Consumer<Value[]> action) {
+    if (!rows.next()) {
+      return;
+    }
+    RowCursor lines = ofLines.get();
+    for (boolean hasMore = lines.next(); hasMore; ) {
+      int order = Arrays.compareUnsigned(rows.sortKey(LINE_COLUMNS), lines.sortKey(LINE_COLUMNS));
+      if (order == 0) {
+        action.accept(rows.row());
+      }
+      hasMore = order <= 0 ? rows.next() : lines.next();
+    }
+  }
+}
