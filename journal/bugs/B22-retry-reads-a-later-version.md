@@ -1,13 +1,11 @@
 # B22: a retry reads a later version than the peer had when it first received the query
 
-- Status: open
+- Status: mended
 - Promises: P14
-- Tests: FirstVersionTest
-- Kind: data
-- Symptom: If the copy that first received a query dies before it has answered, and the peer is then written, the query reads that later version. We know no fix. A retry can do the same if a node is out of memory, or if over 3,000 queries are open at one copy and its origin has more than an equal share of them. The answer is still exact for its `versions`, and has every write from before the asking.
-- Workaround: Rely on the verdict's `versions`, or name the versions with `as_of`.
+- Tests: FirstVersionTest, ReadersTest, CopiesTest, engine/other_copy_reads_a_later_version.py
 
-A query keeps its first version at both copies, and on their disks. What remains is a version that only a dead process knew of.
+A query keeps its first version at both copies, and on their disks. If only a dead process knew that version, the surviving copy holds it, or else the retry is incomplete.
+[The journal of first versions](../first-versions.md) has that last part. The rest of this file is the earlier work.
 
 ## How it showed
 
@@ -31,7 +29,7 @@ A copy names at most 3,000 readers, and keeps about as many versions. If there a
 
 We also weighed one rule for all cases: a copy that can't know a retried query's first version would say so. A restarted copy can never know it, so every query that a crash and a write both overlap would be incomplete, though a copy is in reach. That gives up failover, as the proof below says.
 
-## What remains
+## What that left
 
 A copy reads a version, its report never arrives, and it dies before the peer's next write. After that write, the next attempt reads the later version. The answer is right for the `versions` that it gives, and has every write from before the asking.
 
@@ -48,7 +46,7 @@ Another member can use up that share only by naming that origin in calls that pa
 `CopiesTest.aQueryThatHasReadOneCopyGetsTheSameVersionAtTheOther` and a test in `ReconciliationTest` failed when no readers were sent. `engine/other_copy_reads_a_later_version.py` shows the same with real nodes, and failed before the readers were handed over.
 `aMembersLeftoverQueriesDoNotKeepAVersionFromTheOtherCopy` and `ReadersTest.aFloodPushesOutOnlyItsOwnVersionsHereAndOnTheDisk` failed without the shares. A reviewer had found that case in the engine's harness.
 `CopiesTest.aQueryKeepsItsVersionThoughBothCopiesAreDownAtOnceAfterAWrite` and `andThoughOneOfThemComesBackOnAnEmptyDisk` failed when nothing was saved. No test cuts the power between the two; `ReconciliationTest` checks only that a version is kept by the time that the write is logged.
-`aVersionOutlivesACopyThatIsKilledBeforeTheNextWrite` shows what remains, and is expected to fail. `engine/retry_reads_a_later_version.py` passes unchanged.
+`aVersionOutlivesACopyThatIsKilledBeforeTheNextWrite` showed what was left. `engine/retry_reads_a_later_version.py` passes unchanged.
 A test in `PinningTest` needs a copy that does not know the version, so it now restarts that copy first.
 
 ## Cost

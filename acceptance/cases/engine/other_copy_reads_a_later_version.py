@@ -7,6 +7,9 @@ and is asked from the origin that prefers it.
 
 In a last turn only a retry can reach the reader. None does if the origin suspects that node already. Then no copy receives the query before the write,
 and the later version is right, so the reader is watched. A site may come and go between two looks, so its disclosure log is read too.
+
+With `restarts`, the reader is killed before the write, and started again, while the origin can reach neither copy. The answer should have P, or be
+incomplete and name x.
 """
 import contextlib
 import json
@@ -23,7 +26,7 @@ import urllib.request
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from cluster import Cluster, default_launcher, free_ports
+from cluster import Cluster, Refused, default_launcher, free_ports
 from common import stop
 
 RULES = ".decl certified(part: text). .export certified."
@@ -69,7 +72,18 @@ def has_a_query(cluster, node):
         return any(line.startswith("peerlog_query_sites ") and float(line.split()[-1]) > 0 for line in response.read().decode().splitlines())
 
 
-def run(cluster, origin, reader, other):
+def remove_once_paired(cluster):
+    end = time.monotonic() + 90
+    while True:
+        try:
+            return cluster.write("x", remove={"certified": [["P"]]})
+        except (Refused, OSError):
+            if time.monotonic() > end:
+                raise
+            time.sleep(0.2)
+
+
+def run(cluster, origin, reader, other, restarts):
     copy = "primary" if origin == "n0" else "replica"
     held.update([(reader, origin), (origin, other)])
     for peer in "ax":
@@ -83,7 +97,7 @@ def run(cluster, origin, reader, other):
     lines = []
 
     def ask():
-        with cluster.request("a", "POST", "/query", json.dumps({"query": "?- certified@x(P)."}).encode(), copy=copy, token="auditor") as response:
+        with cluster.request("a", "POST", "/query", json.dumps({"query": "?- certified@x(P).", **({"deadline_ms": 120_000} if restarts else {})}).encode(), copy=copy, token="auditor") as response:
             lines.extend(json.loads(line) for line in response)
 
     asker = threading.Thread(target=ask)
@@ -93,8 +107,13 @@ def run(cluster, origin, reader, other):
         is_reached = is_reached or has_a_query(cluster, reader)
         time.sleep(0.02)
     log = cluster.call("x", "GET", "/disclosures", copy="primary" if reader == "n2" else "replica")["disclosures"]
-    later = cluster.write("x", remove={"certified": [["P"]]})
-    stop(cluster, reader, signal.SIGKILL)
+    if restarts:
+        stop(cluster, reader, signal.SIGKILL)
+        cluster.start_node(reader)
+        later = remove_once_paired(cluster)
+    else:
+        later = cluster.write("x", remove={"certified": [["P"]]})
+        stop(cluster, reader, signal.SIGKILL)
     flowing.set()
     asker.join()
     rows, verdict = [row for line in lines for row in line.get("rows", [])], lines[-1]
@@ -104,11 +123,13 @@ def run(cluster, origin, reader, other):
         print(f"{reader} was not seen to receive the query")
     expected = [["P"]] if is_reached or verdict["versions"].get("x") == first else []
     is_wrong = verdict["status"] != "complete" or rows != expected
+    if restarts and [(gap["peer"], gap["reason"]) for gap in verdict["missing"]] == [("x", "version_gone")]:
+        is_wrong = False
     print("BUG: x held P when it first received the query, and the answer lacks it" if is_wrong else "ok")
     return 1 if is_wrong else 0
 
 
-def main(origin, reader, other):
+def main(origin, reader, other, restarts=False):
     held.clear()
     scratch = Path(tempfile.mkdtemp(prefix="peerlog-"))
     (scratch / "peers.txt").write_text("a\nb\nx\ny\n")  # a on n0 and n1, x on n2 and n3
@@ -124,11 +145,11 @@ def main(origin, reader, other):
         threading.Thread(target=proxy, args=(cluster, node, listener, base + 16 + i), daemon=True).start()
     try:
         cluster.up()
-        return run(cluster, origin, reader, other)
+        return run(cluster, origin, reader, other, restarts)
     finally:
         flowing.set()
         cluster.down()
         shutil.rmtree(scratch, ignore_errors=True)
 
 
-sys.exit(max(main("n0", "n2", "n3"), main("n1", "n3", "n2"), main("n0", "n3", "n2")))
+sys.exit(max(main("n0", "n2", "n3"), main("n1", "n3", "n2"), main("n0", "n3", "n2"), main("n0", "n2", "n3", restarts=True)))

@@ -229,7 +229,7 @@ class Message:
             r.list(r.long)
             r.list(lambda: [r.varint() for _ in range(4)])
             self.waiting = r.list(r.varint)
-            r.list(lambda: [r.varint() for _ in range(5)])
+            r.list(lambda: [r.varint() for _ in range(5)] + [r.varint() for _ in range(2 * r.varint())])
             self.failures = r.list(lambda: (r.varint(), r.blob().decode(), r.varint(), r.blob().decode()))
             r.varint(), r.varint()
             self.batch = r.blob()

@@ -1,5 +1,6 @@
 package org.peerlog.copy;
 
+import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.peerlog.replication.ReplicationLimits;
 import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Pin;
@@ -24,7 +26,8 @@ import org.peerlog.store.Pin;
  * <p>Invariant: a version that is kept was the peer's latest at some time after its query began.
  *
  * <p>If there are too many, each origin's node has an equal share. Anybody can name an origin, so
- * that share is divided again, between the nodes that brought its queries.
+ * that share is divided again, between the nodes that brought its queries. Whenever a query that
+ * may still be open is left out or forgotten, {@link ReaderLosses} says so.
  */
 public final class Readers {
   /** The oldest first, each with the number of times that it has been added. */
@@ -36,10 +39,32 @@ public final class Readers {
    */
   private final SequencedMap<OpenQuery, Kept> versions = new LinkedHashMap<>();
 
-  private record Kept(OpenQuery query, long version) {}
+  private final LongSupplier clockMillis;
+  private final ReaderLosses losses;
+
+  // The last two versions that the copy was about to go past.
+  private long lastVersion;
+  private long versionBefore;
+
+  /**
+   * @param namedAtVersion when it was last named. An open query is named before every write.
+   */
+  private record Kept(OpenQuery query, long version, long keptAtMillis, long namedAtVersion) {}
 
   /** What must be saved, for the disk to have the same versions. */
   public record Changes(Map<OpenQuery, Long> added, List<OpenQuery> dropped) {}
+
+  /**
+   * @param clockMillis never goes back, and is near the wall clock, since its times are saved
+   */
+  public Readers(LongSupplier clockMillis) {
+    this.clockMillis = clockMillis;
+    this.losses = new ReaderLosses(clockMillis);
+  }
+
+  public ReaderLosses losses() {
+    return losses;
+  }
 
   /** The query is about to read this copy for the first time. Returns which version it gets. */
   public synchronized Pin add(OpenQuery query) {
@@ -53,39 +78,97 @@ public final class Readers {
     own.computeIfPresent(query, (_, times) -> times == 1 ? null : times - 1);
   }
 
-  /** If there are too many, each share's oldest, since those are the ones that a fault held up. */
-  public List<OpenQuery> list() {
+  /** As {@link #remove}, for a query that has read this version and may not be over. */
+  public synchronized void forget(OpenQuery query, long version) {
+    losses.readerLost(query.originNode(), version);
+    remove(query);
+  }
+
+  /**
+   * The readers to name before a write. If there are too many, each share's oldest, since those are
+   * the ones that a fault held up.
+   *
+   * @param version the one that the copy serves
+   */
+  public List<OpenQuery> list(long version) {
     List<OpenQuery> all;
     synchronized (this) {
       all = List.copyOf(own.keySet());
     }
-    return all.size() <= ReplicationLimits.MOST_READERS
-        ? all
-        : fairly(all).subList(0, ReplicationLimits.MOST_READERS);
+    if (all.size() <= ReplicationLimits.MOST_READERS) {
+      return all;
+    }
+    List<OpenQuery> ordered = fairly(all);
+    ordered.stream()
+        .skip(ReplicationLimits.MOST_READERS)
+        .mapToInt(OpenQuery::originNode)
+        .distinct()
+        .forEach(origin -> losses.readerLost(origin, version));
+    return ordered.subList(0, ReplicationLimits.MOST_READERS);
   }
 
   /** These queries have read one of the copies, which is about to go past this version. */
   public synchronized Changes keep(List<OpenQuery> queries, long version) {
+    if (version != lastVersion) {
+      versionBefore = lastVersion;
+      lastVersion = version;
+    }
+    long now = clockMillis.getAsLong();
     Map<OpenQuery, Long> added = new LinkedHashMap<>();
     for (OpenQuery query : queries) {
       Kept kept = versions.get(nameOf(query));
       if (kept == null) {
-        kept = new Kept(query, version);
+        kept = new Kept(query, version, now, version);
         added.put(query, version);
       }
-      versions.putLast(nameOf(query), kept);
+      versions.putLast(
+          nameOf(query), new Kept(kept.query, kept.version, kept.keptAtMillis, version));
     }
     return new Changes(added, makeRoom());
   }
 
+  /** Takes the partner's versions, for a copy that has not been serving and so may lack some. */
+  synchronized Changes adopt(Map<OpenQuery, Long> partners) {
+    lastVersion = 0;
+    versionBefore = 0;
+    long now = clockMillis.getAsLong();
+    Map<OpenQuery, Long> added = new LinkedHashMap<>();
+    partners.forEach(
+        (query, version) -> {
+          if (versions.putIfAbsent(nameOf(query), new Kept(query, version, now, 0)) == null) {
+            added.put(query, version);
+          }
+        });
+    return new Changes(added, makeRoom());
+  }
+
+  /**
+   * Only a write shows which queries are still open, so until one has passed there is more room.
+   */
   private List<OpenQuery> makeRoom() {
-    if (versions.size() <= ReplicationLimits.MOST_KEPT_VERSIONS) {
+    int most =
+        versionBefore == 0
+            ? ReplicationLimits.MOST_KEPT_VERSIONS_AT_START
+            : ReplicationLimits.MOST_KEPT_VERSIONS;
+    if (versions.size() <= most) {
       return List.of();
     }
-    List<OpenQuery> all = fairly(versions.reversed().values().stream().map(Kept::query).toList());
+    List<Kept> newestFirst = List.copyOf(versions.reversed().values());
+    List<OpenQuery> all = new ArrayList<>(newestFirst.size());
+    all.addAll(fairly(newestFirst.stream().filter(this::mayBeOpen).map(Kept::query).toList()));
+    all.addAll(fairly(newestFirst.stream().filter(not(this::mayBeOpen)).map(Kept::query).toList()));
     List<OpenQuery> dropped = all.subList(ReplicationLimits.MOST_READERS, all.size());
-    dropped.forEach(query -> versions.remove(nameOf(query)));
+    for (OpenQuery query : dropped) {
+      if (versions.remove(nameOf(query)) instanceof Kept kept && mayBeOpen(kept)) {
+        losses.versionLost(query.originNode(), kept.keptAtMillis, kept.version);
+      }
+    }
     return dropped;
+  }
+
+  /** Otherwise it is over, or the copy that it read has forgotten it, which is a loss already. */
+  private boolean mayBeOpen(Kept kept) {
+    return kept.namedAtVersion >= Math.min(versionBefore, lastVersion);
   }
 
   synchronized Map<OpenQuery, Long> versions() {
@@ -97,7 +180,7 @@ public final class Readers {
   /** The copy has another store, or its store has another state, which holds these. */
   synchronized void replaceVersions(Map<OpenQuery, Long> saved) {
     versions.clear();
-    saved.forEach((query, version) -> versions.put(nameOf(query), new Kept(query, version)));
+    var _ = adopt(saved);
   }
 
   /** A later attempt may be brought by another node. */

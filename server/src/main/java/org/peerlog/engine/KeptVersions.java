@@ -1,9 +1,11 @@
 package org.peerlog.engine;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Snapshots;
 import org.peerlog.engine.site.FirstVersions;
 import org.peerlog.fairness.Asker;
@@ -16,7 +18,7 @@ import org.peerlog.store.OpenQuery;
  *
  * <p>Invariant: they are kept while the query has a site here, and after that until its origin says
  * that it is over, or its deadline has passed. The asker pays for them all the while, so they are
- * lost sooner only if a full node takes their memory.
+ * lost sooner only if a full node takes their memory, and their copies are then told so.
  */
 final class KeptVersions {
   /** An entry, its account and its timer. */
@@ -94,12 +96,31 @@ final class KeptVersions {
     }
     entry.expiry = timers.newTimer(() -> drop(entry));
     entry.expiry.runNoLaterThan(entry.expiresAt);
-    entry.memory = accounts.open(entry.key.query, asker, _ -> dropUnlessJoined(entry));
+    entry.memory = accounts.open(entry.key.query, asker, _ -> forgetUnlessJoined(entry));
     entry.memory.causedBy(entry.sender, entry.key.originNode);
     try {
       entry.memory.reserve(ENTRY_BYTES + entry.versions.memoryBytes());
     } catch (MemoryLimitException _) {
-      drop(entry);
+      forget(entry);
+    }
+  }
+
+  /**
+   * Notes the present version of each of these peers, as a call would.
+   *
+   * @see org.peerlog.engine.wire.Message.Hold
+   */
+  void hold(long query, int originNode, Asker asker, List<Peer> peers, long expiresAt, long now) {
+    Entry entry = join(query, originNode, originNode);
+    try (MemoryAccount memory = accounts.open(query, asker, _ -> {})) {
+      memory.causedBy(originNode, originNode);
+      for (Peer peer : peers) {
+        var _ = entry.versions.open(peer, memory);
+      }
+    } catch (MemoryLimitException _) {
+      // Nothing rests on the others yet. At worst, a retry will end as incomplete.
+    } finally {
+      leave(entry, entry.lastAttempt, asker, expiresAt, now);
     }
   }
 
@@ -120,10 +141,15 @@ final class KeptVersions {
     }
   }
 
-  private void dropUnlessJoined(Entry entry) {
+  private void forgetUnlessJoined(Entry entry) {
     if (entry.memory != null && entry.memory.isRevoked()) {
-      drop(entry);
+      forget(entry);
     }
+  }
+
+  private void forget(Entry entry) {
+    entry.versions.forget();
+    drop(entry);
   }
 
   private void drop(Entry entry) {

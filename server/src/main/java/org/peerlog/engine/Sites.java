@@ -9,7 +9,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.evaluation.Workspace;
@@ -207,6 +209,22 @@ final class Sites {
         slot.reminder = timers.newTimer(() -> remindIfUnused(slot));
         slot.reminder.runNoLaterThan(host.nowMillis() + UNUSED_MILLIS);
       }
+    }
+  }
+
+  void hold(int origin, Message.Hold hold) {
+    Directory directory = context.directory().get();
+    if (directory.peer(hold.originPeer()) instanceof Peer asking && asking.livesOn(origin)) {
+      List<Peer> peers =
+          hold.peers().stream()
+              .flatMap(id -> Stream.ofNullable(directory.peer(id)))
+              .filter(peer -> peer.livesOn(context.node()))
+              .distinct()
+              .toList();
+      long now = host.nowMillis();
+      long expiresAt = now + Math.min(hold.millisLeft(), LONGEST_MILLIS) + GRACE_MILLIS;
+      var asker = new Asker(asking.id(), hold.token());
+      keptVersions.hold(hold.query(), origin, asker, peers, expiresAt, now);
     }
   }
 

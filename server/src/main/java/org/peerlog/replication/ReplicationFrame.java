@@ -24,6 +24,7 @@ import org.peerlog.replication.ReplicationMessage.Opened;
 import org.peerlog.replication.ReplicationMessage.PartTaken;
 import org.peerlog.replication.ReplicationMessage.Piece;
 import org.peerlog.replication.ReplicationMessage.Present;
+import org.peerlog.replication.ReplicationMessage.ReaderLosses;
 import org.peerlog.replication.ReplicationMessage.Readers;
 import org.peerlog.replication.ReplicationMessage.Show;
 import org.peerlog.replication.ReplicationMessage.Shown;
@@ -36,6 +37,7 @@ import org.peerlog.store.Entry;
 import org.peerlog.store.Forgotten;
 import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Part;
+import org.peerlog.store.ReaderLoss;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.MalformedException;
@@ -65,6 +67,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
   private static final int VACATED = 16;
   private static final int READERS = 17;
   private static final int KEPT_VERSIONS = 18;
+  private static final int READER_LOSSES = 36;
   private static final int ADOPT = 19;
   private static final int ADOPTED = 20;
   private static final int DATED_ENTRIES = 21;
@@ -104,6 +107,8 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
           case Readers(List<OpenQuery> queries) -> putQueries(out.putByte(READERS), queries);
           case KeptVersions(Map<OpenQuery, Long> versions) ->
               put(out.putByte(KEPT_VERSIONS), versions);
+          case ReaderLosses(long version, List<ReaderLoss> losses) ->
+              putLosses(out.putByte(READER_LOSSES).putVarint(version), losses);
           case Vacate(long serial) -> out.putByte(VACATE).putVarint(serial);
           case Vacated(Machine machine, List<Machine> others, Reach reach) ->
               put(put(out.putByte(VACATED), machine, others), reach);
@@ -174,6 +179,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
       case SHOWN -> new Shown(number(in));
       case READERS -> new Readers(queries(in));
       case KEPT_VERSIONS -> new KeptVersions(versions(in));
+      case READER_LOSSES -> new ReaderLosses(number(in), losses(in));
       case VACATE -> new Vacate(number(in));
       case VACATED -> new Vacated(machine(in), machines(in), reach(in));
       case FORGET -> new Forget(new Forgotten(number(in), in.getLong()));
@@ -319,10 +325,28 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
 
   private static Map<OpenQuery, Long> versions(ByteReader in) {
     var versions = new LinkedHashMap<OpenQuery, Long>();
-    for (int left = in.getInt(ReplicationLimits.MOST_KEPT_VERSIONS); left > 0; left--) {
+    for (int left = in.getInt(ReplicationLimits.MOST_KEPT_VERSIONS_AT_START); left > 0; left--) {
       versions.put(query(in), number(in));
     }
     return versions;
+  }
+
+  /** An origin and a version may each be -1, so both are sent one higher. */
+  private static ByteWriter putLosses(ByteWriter out, List<ReaderLoss> losses) {
+    out.putVarint(losses.size());
+    for (ReaderLoss loss : losses) {
+      put(out, loss.isOwn()).putVarint(loss.originNode() + 1L);
+      out.putVarint(loss.millis()).putVarint(loss.version() + 1);
+    }
+    return out;
+  }
+
+  private static List<ReaderLoss> losses(ByteReader in) {
+    var losses = new ArrayList<ReaderLoss>();
+    for (int left = in.getInt(ReplicationLimits.MOST_READER_LOSSES); left > 0; left--) {
+      losses.add(new ReaderLoss(flag(in), in.getInt() - 1, number(in), number(in) - 1));
+    }
+    return losses;
   }
 
   private static boolean flag(ByteReader in) {

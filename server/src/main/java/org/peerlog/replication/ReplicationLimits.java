@@ -27,6 +27,12 @@ public record ReplicationLimits(
   /** Beyond this many kept versions, a copy gives up all but {@link #MOST_READERS}. */
   public static final int MOST_KEPT_VERSIONS = MOST_READERS + 500;
 
+  /** The same for a copy that has just started, and has both its own and its partner's. */
+  public static final int MOST_KEPT_VERSIONS_AT_START = 2 * MOST_KEPT_VERSIONS + MOST_READERS;
+
+  /** How many times at which readers were forgotten a copy remembers, and tells its partner. */
+  public static final int MOST_READER_LOSSES = 1024;
+
   public static final ReplicationLimits DEFAULTS =
       new ReplicationLimits(1 << 20, 8, 16 << 20, 10_000, 5, 300);
 }

@@ -6,6 +6,7 @@ import org.peerlog.store.Entry;
 import org.peerlog.store.Forgotten;
 import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Part;
+import org.peerlog.store.ReaderLoss;
 
 /**
  * What two copies say to each other. Each message belongs to a reconciliation, and one from any
@@ -34,7 +35,7 @@ import org.peerlog.store.Part;
  * </pre>
  *
  * <p>{@link Readers} goes before each message on which the partner shows a new version, and {@link
- * KeptVersions} before it opens an epoch.
+ * KeptVersions} before it opens an epoch. {@link ReaderLosses} goes with either.
  *
  * <p>After a move, each copy sends {@link Vacate} to the former holder until it answers {@link
  * Vacated}, and then tells its partner. Those two carry a random number in a reconciliation's
@@ -116,6 +117,13 @@ sealed interface ReplicationMessage {
 
   /** By query. They are for a copy that has not been serving, and so may lack some. */
   record KeptVersions(Map<OpenQuery, Long> versions) implements ReplicationMessage {}
+
+  /**
+   * The readers that either copy has forgotten, as the receiver sees them.
+   *
+   * @param version the one that the sender serves, or else the latest that it knows to be secure
+   */
+  record ReaderLosses(long version, List<ReaderLoss> losses) implements ReplicationMessage {}
 
   /** Asks a former holder whether it has stopped serving, as of the directory with this serial. */
   record Vacate(long serial) implements ReplicationMessage {}

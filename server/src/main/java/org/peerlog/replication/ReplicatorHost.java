@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.store.OpenQuery;
+import org.peerlog.store.ReaderLoss;
 import org.peerlog.store.Transfer;
 
 /** All that a {@link Replicator} asks of the world, besides its store. */
@@ -55,8 +56,25 @@ public interface ReplicatorHost {
    */
   void keepVersionFor(List<OpenQuery> queries, long version);
 
+  /** The same, for the partner's {@link #keptVersions}. */
+  void adoptKeptVersions(Map<OpenQuery, Long> versions);
+
   /** What {@link #keepVersionFor} has kept, by query, with the one to give up first in front. */
   Map<OpenQuery, Long> keptVersions();
+
+  /**
+   * The times at which readers were forgotten, for the partner.
+   *
+   * @param isMeeting whether to give all, and not only those that it has yet to be told of
+   */
+  List<ReaderLoss> takeReaderLosses(boolean isMeeting);
+
+  /**
+   * The partner's {@link #takeReaderLosses}, which are saved.
+   *
+   * @param version the one that this copy serves, or else the latest known to be on both disks
+   */
+  void heardReaderLosses(List<ReaderLoss> losses, boolean isServing, long version);
 
   /** The store has just been opened or replaced. Only the versions that it has saved count. */
   void recallKeptVersions();

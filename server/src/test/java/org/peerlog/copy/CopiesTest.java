@@ -40,6 +40,7 @@ import org.peerlog.replication.Farewell;
 import org.peerlog.replication.Machine;
 import org.peerlog.replication.Reach;
 import org.peerlog.replication.UnavailableException;
+import org.peerlog.store.LossAges;
 import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
@@ -166,6 +167,61 @@ class CopiesTest {
 
     assertThat(facts(rack.copy(wiped, ACME), rack.node(wiped).addReader(ACME, query(7))))
         .containsExactly(0L);
+  }
+
+  @ParameterizedTest(name = "node {0} restarts, on an empty disk: {1}")
+  @CsvSource({"0, false", "1, false", "0, true", "1, true"})
+  void bothCopiesKnowThatARestartLostTheReadersOfOneVersion(int restarted, boolean isWiped) {
+    save(add(0, 1));
+    long began = System.nanoTime();
+    rack.stop(restarted);
+    rack.start(restarted, folder.resolve(isWiped ? "empty" : "n" + restarted));
+    rack.awaitPaired();
+    save(add(1, 2));
+
+    LossAges there = rack.node(restarted).lossesBefore(ACME, 3, 5);
+    LossAges atPartner = rack.node(1 - restarted).lossesBefore(ACME, 3, 5);
+    long since = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began) + 3;
+    assertThat(there.ownMillis()).isLessThanOrEqualTo(since);
+    assertThat(atPartner.partnersMillis()).isLessThanOrEqualTo(since);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aReaderThatOneCopyForgetsIsKnownToBothAfterTheyRestart(int first) {
+    save(add(0, 1));
+    var _ = rack.node(first).addReader(ACME, query(7));
+    long began = System.nanoTime();
+    rack.node(first).forgetReader(ACME, query(7), 2);
+    save(add(1, 2));
+    rack.stop(0);
+    rack.stop(1);
+    rack.start(first, folder.resolve("n" + first));
+    rack.start(1 - first, folder.resolve("n" + (1 - first)));
+    rack.awaitPaired();
+
+    LossAges there = rack.node(first).lossesBefore(ACME, 3, 5);
+    LossAges atPartner = rack.node(1 - first).lossesBefore(ACME, 3, 5);
+    long since = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began) + 3;
+    assertThat(there.ownMillis()).isLessThanOrEqualTo(since);
+    assertThat(atPartner.partnersMillis()).isLessThanOrEqualTo(since);
+  }
+
+  @Test
+  void aRestartOfBothCopiesPutsNoDoubtOnTheVersionThatTheyHad() throws InterruptedException {
+    save(add(0, 1));
+    Thread.sleep(1000); // Losses that are closer in time are merged.
+    long began = System.nanoTime();
+    rack.stop(0);
+    rack.stop(1);
+    rack.start(0, folder.resolve("n0"));
+    rack.start(1, folder.resolve("n1"));
+    rack.awaitPaired();
+    long since = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began);
+
+    for (int node = 0; node < 2; node++) {
+      assertThat(rack.node(node).lossesBefore(ACME, 2, 5).eitherMillis()).isGreaterThan(since);
+    }
   }
 
   private static OpenQuery query(long id) {

@@ -1,20 +1,25 @@
 package org.peerlog.copy;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerlog.replication.ReplicationLimits.MOST_KEPT_VERSIONS;
 import static org.peerlog.replication.ReplicationLimits.MOST_READERS;
+import static org.peerlog.replication.ReplicationLimits.MOST_READER_LOSSES;
 
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.peerlog.store.LossAges;
 import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Pin;
 
 class ReadersTest {
-  private final Readers readers = new Readers();
+  private long nowMillis;
+  private final Readers readers = new Readers(() -> nowMillis);
 
   @Test
   void aLongQueryKeepsItsVersionWhileShortOnesComeAndGo() {
@@ -33,7 +38,7 @@ class ReadersTest {
     readers.remove(query(7));
     readers.remove(query(8));
 
-    assertThat(readers.list()).containsExactly(query(7));
+    assertThat(readers.list(1)).containsExactly(query(7));
   }
 
   @ParameterizedTest(name = "origin {0}, sender {1}")
@@ -48,6 +53,67 @@ class ReadersTest {
 
     assertThat(readers.add(new OpenQuery(0, 0, 5))).isEqualTo(new Pin.Served(1));
     assertThat(disk).isEqualTo(readers.versions()).hasSizeLessThanOrEqualTo(MOST_KEPT_VERSIONS);
+  }
+
+  @Test
+  void versionsOfQueriesThatAreOverMakeRoomWithNoLoss() {
+    startLongAgo();
+    for (long version = 1; version <= 3 * MOST_READERS; version++) {
+      readers.keep(List.of(query(version)), version);
+    }
+
+    assertThat(readers.losses().before(3 * MOST_READERS, 0)).isEqualTo(LossAges.NONE);
+  }
+
+  @Test
+  void aRestartWithBothCopiesTablesFullIsNoFurtherLoss() {
+    startLongAgo();
+    readers.replaceVersions(keptAtFirstVersion(0));
+    readers.adopt(keptAtFirstVersion(MOST_KEPT_VERSIONS));
+    for (long version = 5; version < 9; version++) {
+      readers.keep(List.of(query(-version)), version);
+    }
+
+    assertThat(readers.versions()).hasSizeLessThanOrEqualTo(MOST_KEPT_VERSIONS);
+    assertThat(readers.losses().before(9, 0)).isEqualTo(LossAges.NONE);
+  }
+
+  @Test
+  void anOpenQueryThatIsPushedOutIsALossForItsOriginAlone() {
+    startLongAgo();
+    readers.keep(List.of(), 1);
+    readers.keep(List.copyOf(keptAtFirstVersion(0).keySet()), 2);
+    readers.keep(List.of(query(-1)), 2);
+    nowMillis += 40;
+
+    assertThat(readers.losses().before(3, 0)).isEqualTo(new LossAges(40, 40));
+    assertThat(readers.losses().before(2, 0)).isEqualTo(LossAges.NONE);
+    assertThat(readers.losses().before(3, 9)).isEqualTo(LossAges.NONE);
+  }
+
+  @Test
+  void aFloodOfLossesStaysSmallAndHidesNone() {
+    startLongAgo();
+    for (int i = 1; i <= 20_000; i++) {
+      nowMillis += 1000;
+      readers.forget(new OpenQuery(i, i % 5000, 1), i);
+    }
+
+    assertThat(readers.losses().takeNews(true)).hasSizeLessThanOrEqualTo(MOST_READER_LOSSES);
+    for (int i = 1; i <= 20_000; i++) {
+      assertThat(readers.losses().before(i + 1, i % 5000).ownMillis())
+          .isLessThanOrEqualTo(1000L * (20_000 - i));
+    }
+  }
+
+  private void startLongAgo() {
+    nowMillis = LossAges.NEVER;
+  }
+
+  private static Map<OpenQuery, Long> keptAtFirstVersion(long firstId) {
+    return LongStream.range(firstId, firstId + MOST_KEPT_VERSIONS)
+        .boxed()
+        .collect(toMap(ReadersTest::query, _ -> 1L));
   }
 
   private static OpenQuery query(long id) {

@@ -7,7 +7,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.peerlog.KnownBug;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
@@ -24,7 +23,7 @@ class FirstVersionTest {
   private static final String ONE = ".export p. p(1).";
   private static final String BOTH = "r(X) :- p@b(X). r(X) :- p@c(X). ?- r(X).";
 
-  private final Peers peers = new Peers("", ONE, ONE);
+  private Peers peers = new Peers("", ONE, ONE);
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -186,29 +185,126 @@ class FirstVersionTest {
   @Test
   void aQueryThatIsOverIsNoLongerAmongACopysReaders() {
     Peers.Answer answer = askUnheard();
-    assertThat(peers.readers(2).list()).extracting(OpenQuery::id).containsExactly(answer.query);
+    assertThat(peers.readers(2).list(1)).extracting(OpenQuery::id).containsExactly(answer.query);
     peers.origin().suspected(2);
     peers.release();
     peers.finish(answer);
     peers.pass(100);
 
     for (int node = 0; node < 6; node++) {
-      assertThat(peers.readers(node).list()).isEmpty();
+      assertThat(peers.readers(node).list(1)).isEmpty();
     }
   }
 
-  /** No process can tell this run from one in which the query never reached the first copy. */
   @Test
-  @KnownBug(
-      id = "B22",
-      cause = "A copy that dies before it has said anything takes its version along.")
   void aVersionOutlivesACopyThatIsKilledBeforeTheNextWrite() {
     Peers.Answer answer = askUnheard();
     peers.loseWhatIsHeld();
     peers.restart(2);
+    peers.deliver();
     peers.write();
 
     assertThat(peers.finish(answer).verdict().versions()).containsEntry("b", 1L);
+    assertThat(answer.verdict().isComplete()).isTrue();
+  }
+
+  @Test
+  void theSurvivorHoldsItsVersionForARetryThatReachesThePeerAfterLaterWrites() {
+    Peers.Answer answer = peers.start("?- p@c(X), p@b(X).", true, false);
+    peers.hold((from, to) -> from == 2 && to == 0);
+    peers.pass(20);
+    peers.loseWhatIsHeld();
+    peers.hold((_, to) -> to / 2 == 2); // The retry gets no further than c.
+    peers.restart(2);
+    peers.pass(20);
+    peers.write();
+    peers.write();
+    peers.release();
+
+    assertThat(peers.finish(answer).missing()).isEmpty();
+    assertThat(answer.verdict().versions()).containsEntry("b", 1L);
+    peers.pass(100);
+    assertThat(peers.memory(3).heldBytes()).isZero();
+  }
+
+  /** No process can tell this run from one in which the query never reached the first copy. */
+  @ParameterizedTest(name = "the retry goes to the restarted copy: {0}")
+  @ValueSource(booleans = {false, true})
+  void aRetryAfterAnUnnoticedRestartAndAWriteIsIncompleteAndNamesThePeer(boolean isAtSameCopy) {
+    Peers.Answer answer = askUnheard();
+    peers.loseWhatIsHeld();
+    peers.restartUnnoticed(2);
+    peers.write();
+    peers.origin().lost(isAtSameCopy ? 4 : 2);
+
+    assertThat(peers.finish(answer).missing()).containsExactly("b version_gone");
+    assertThat(answer.verdict().versions()).doesNotContainKey("b");
+  }
+
+  @Test
+  void aRetryAfterAnUnnoticedRestartIsCompleteIfThePeerWasNotWritten() {
+    Peers.Answer answer = askUnheard();
+    peers.loseWhatIsHeld();
+    peers.restartUnnoticed(2);
+    peers.restartUnnoticed(3);
+    peers.origin().lost(2);
+
+    assertThat(peers.finish(answer).missing()).isEmpty();
+  }
+
+  @Test
+  void aRestartOfACopyThatNoAttemptUsedCostsNoAnswer() {
+    peers.hold((_, to) -> to == 2);
+    Peers.Answer answer = peers.start(BOTH, true, false);
+    peers.pass(5);
+    peers.loseWhatIsHeld();
+    peers.restartUnnoticed(3);
+    peers.write();
+    peers.origin().lost(4);
+
+    assertThat(peers.finish(answer).missing()).isEmpty();
+    assertThat(answer.verdict().versions()).containsEntry("b", 2L);
+  }
+
+  @Test
+  void aRestartBeforeTheAskingCostsNoAnswer() {
+    peers.restartUnnoticed(2);
+    peers.pass(50);
+    peers.hold((_, to) -> to == 2);
+    Peers.Answer answer = peers.start(BOTH, true, false);
+    peers.pass(5);
+    peers.loseWhatIsHeld();
+    peers.write();
+    peers.origin().lost(2);
+
+    assertThat(peers.finish(answer).missing()).isEmpty();
+  }
+
+  @ParameterizedTest(name = "the retry goes to the full node: {0}")
+  @ValueSource(booleans = {false, true})
+  void aRetryAfterAFullNodeHasForgottenTheVersionIsIncomplete(boolean isAtSameCopy) {
+    peers = new Peers(1 << 20, "", ONE, ONE);
+    Peers.Answer answer = askUnheard();
+    peers.node(2).lost(0);
+    peers.takeAllMemory(2);
+    peers.loseWhatIsHeld();
+    peers.write();
+    peers.origin().lost(isAtSameCopy ? 4 : 2);
+
+    assertThat(peers.finish(answer).missing()).containsExactly("b version_gone");
+  }
+
+  @Test
+  void aRetryThatWasBeyondItsOriginsShareOfReadersIsIncomplete() {
+    for (int query = 0; query < ReplicationLimits.MOST_READERS; query++) {
+      peers.readers(2).add(new OpenQuery(query, 0, 0));
+    }
+    Peers.Answer answer = askUnheard();
+    peers.write();
+    peers.loseWhatIsHeld();
+    peers.origin().lost(2);
+
+    assertThat(peers.finish(answer).missing()).containsExactly("b version_gone");
   }
 
   @ParameterizedTest(name = "node 4 names node {0} as their origin")

@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
@@ -21,6 +20,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.copy.ReaderPair;
 import org.peerlog.copy.Readers;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.NodeAddress;
@@ -47,6 +47,7 @@ import org.peerlog.memory.MemoryAccount;
 import org.peerlog.memory.MemoryBudget;
 import org.peerlog.plan.compiler.Planner;
 import org.peerlog.store.Generations;
+import org.peerlog.store.LossAges;
 import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Page;
 import org.peerlog.store.Pin;
@@ -65,7 +66,7 @@ import org.peerlog.value.Value;
 final class Peers {
   private final List<Program> programs = new ArrayList<>();
   private final List<MemoryBudget> memories = new ArrayList<>();
-  private final Map<Integer, Readers> readers = new HashMap<>();
+  private final Map<Integer, ReaderPair> readers = new HashMap<>();
   private final Map<Integer, Program> newerPrograms = new HashMap<>();
   private final List<Engine> engines = new ArrayList<>();
   private final List<StringBuilder> heard = new ArrayList<>();
@@ -207,7 +208,7 @@ final class Peers {
   }
 
   private Engine newEngine(int node) {
-    readers.put(node, new Readers());
+    readers.computeIfAbsent(node / 2, _ -> new ReaderPair(() -> nowMillis));
     var context =
         new SiteContext(
             node,
@@ -224,9 +225,15 @@ final class Peers {
 
   /** The node comes back with no memory of any query, and the origin sees its link break. */
   void restart(int node) {
-    engines.set(node, newEngine(node));
+    restartUnnoticed(node);
     origin().lost(node);
     origin().restored(node);
+  }
+
+  /** The same, while the origin hears nothing of it. */
+  void restartUnnoticed(int node) {
+    engines.set(node, newEngine(node));
+    requireNonNull(readers.get(node / 2)).restart(node % 2, latestVersion);
   }
 
   /** Every node starts again with these settings, and with the links that it has learnt so far. */
@@ -482,12 +489,31 @@ final class Peers {
 
   /** Gives every peer a new version, with the same rules. */
   void write() {
-    readers.forEach((node, own) -> readers(node ^ 1).keep(own.list(), latestVersion));
+    readers.values().forEach(pair -> pair.beforeWrite(latestVersion));
     latestVersion++;
   }
 
+  void dropKeptVersions(int node) {
+    requireNonNull(readers.get(node / 2)).dropKeptVersions(node % 2);
+  }
+
+  /** Another member needs all of that node's memory for a moment. */
+  void takeAllMemory(int node) {
+    MemoryBudget memory = memories.get(node);
+    List<MemoryAccount> others = new ArrayList<>();
+    try {
+      for (int member = 100; memory.revocations() == 0; member++) {
+        others.add(memory.open(new Asker(member, "other")));
+        others.getLast().reserve(64);
+      }
+    } finally {
+      others.forEach(MemoryAccount::close);
+    }
+    engines.get(node).work();
+  }
+
   Readers readers(int node) {
-    return Objects.requireNonNull(readers.get(node));
+    return requireNonNull(readers.get(node / 2)).copy(node % 2);
   }
 
   private final class Copy implements Snapshots {
@@ -510,6 +536,16 @@ final class Peers {
     @Override
     public void removeReader(Peer peer, OpenQuery query) {
       readers(node).remove(query);
+    }
+
+    @Override
+    public void forgetReader(Peer peer, OpenQuery query, long version) {
+      readers(node).forget(query, version);
+    }
+
+    @Override
+    public LossAges lossesBefore(Peer peer, long version, int originNode) {
+      return readers(node).losses().before(version, originNode);
     }
   }
 

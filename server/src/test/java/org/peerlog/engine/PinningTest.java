@@ -55,6 +55,7 @@ class PinningTest {
   void aVersionPinsThatIsOvertakenCostsAnAttemptAndChangesNoVersion() {
     // Either copy of f would remember its version, so the next attempt is to use one that forgot.
     peers.restart(11);
+    peers.dropKeptVersions(11);
     peers.origin().suspected(10);
     peers.hold((from, to) -> to == LAST_NODE || (from == 0 && to == 11));
     assertThat(failOver().stats().attempts()).isEqualTo(3);

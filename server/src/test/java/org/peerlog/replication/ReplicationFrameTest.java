@@ -13,6 +13,7 @@ import org.peerlog.store.Entry;
 import org.peerlog.store.Forgotten;
 import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Part;
+import org.peerlog.store.ReaderLoss;
 import org.peerlog.value.MalformedException;
 
 class ReplicationFrameTest {
@@ -42,6 +43,8 @@ class ReplicationFrameTest {
           new ReplicationMessage.Adopted(),
           new ReplicationMessage.Forget(new Forgotten(7, -3)),
           new ReplicationMessage.KeptVersions(Map.of(new OpenQuery(-7L, 0, 1), 300L)),
+          new ReplicationMessage.ReaderLosses(
+              300, List.of(new ReaderLoss(true, -1, 5000, -1), new ReaderLoss(false, 7, 0, 299))),
           new ReplicationMessage.Readers(
               List.of(new OpenQuery(7, 0, 1), new OpenQuery(Long.MIN_VALUE, 300, 2))),
           new ReplicationMessage.Vacate(7),

@@ -13,6 +13,7 @@ import org.peerlog.directory.Moves;
 import org.peerlog.replication.SimulatedStore.Image;
 import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Pin;
+import org.peerlog.store.ReaderLoss;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Transfer;
 import org.peerlog.value.Text;
@@ -226,6 +227,19 @@ final class SimulatedNode implements ReplicatorHost {
   public void keepVersionFor(List<OpenQuery> queries, long version) {
     queries.forEach(query -> keptVersions.putIfAbsent(query, version));
   }
+
+  @Override
+  public void adoptKeptVersions(Map<OpenQuery, Long> versions) {
+    versions.forEach(keptVersions::putIfAbsent);
+  }
+
+  @Override
+  public List<ReaderLoss> takeReaderLosses(boolean isMeeting) {
+    return List.of();
+  }
+
+  @Override
+  public void heardReaderLosses(List<ReaderLoss> losses, boolean isServing, long version) {}
 
   @Override
   public void recallKeptVersions() {}

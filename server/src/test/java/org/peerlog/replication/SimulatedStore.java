@@ -25,6 +25,7 @@ import org.peerlog.store.Installation;
 import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Page;
 import org.peerlog.store.Part;
+import org.peerlog.store.ReaderLoss;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Reception;
 import org.peerlog.store.Snapshot;
@@ -434,6 +435,14 @@ final class SimulatedStore implements Store {
 
   @Override
   public void saveKeptVersions(Map<OpenQuery, Long> added, Collection<OpenQuery> dropped) {}
+
+  @Override
+  public List<ReaderLoss> readerLosses() {
+    return List.of();
+  }
+
+  @Override
+  public void saveReaderLosses(List<ReaderLoss> losses) {}
 
   /** Only noted, so that the protocol is also tried with a serving copy that needs a checkpoint. */
   @Override

@@ -30,14 +30,14 @@ final class Consortium {
   /** The share of relations that are not open to all. */
   private final double secrecy;
 
-  Consortium(Dice dice, Workload workload) {
+  Consortium(Dice dice, Workload workload, Scheduler scheduler) {
     this.dice = dice;
     this.workload = workload;
     flaws = workload.flaws();
     directory = place(workload.peers());
     secrecy = dice.chance(0.15) ? 1.0 / dice.magnitude(4, 10L * directory.peers().size()) : 0;
     for (Peer peer : directory.peers()) {
-      var history = new History();
+      var history = new History(() -> scheduler.now() / Scheduler.MILLISECOND);
       histories.put(peer, history);
       boolean blank = flaws.strangers() && peer.id() > 0 && dice.chance(0.05);
       if (!blank) {

@@ -2,8 +2,11 @@ package org.peerlog.simulation;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.peerlog.copy.Readers;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Snapshots;
+import org.peerlog.store.LossAges;
+import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 
@@ -12,6 +15,9 @@ final class Copies implements Snapshots {
   private final int node;
   private final Consortium consortium;
   private final int pageRows;
+
+  /** Whether a site is working, so that a new reader is one that a call or a check has brought. */
+  boolean isInTurn;
 
   /** For each copy that has ever stopped, how many faults keep it stopped now. */
   private final Map<Peer, Integer> stops = new HashMap<>();
@@ -36,6 +42,50 @@ final class Copies implements Snapshots {
 
   boolean hasEverStopped(Peer peer) {
     return stops.containsKey(peer);
+  }
+
+  /**
+   * The node has crashed. Writes do not wait for it here, so its copies meet their partners now.
+   */
+  void forgetReaders() {
+    for (Peer peer : consortium.directory.peers()) {
+      if (peer.livesOn(node)) {
+        History history = consortium.history(peer);
+        history.readers.restart(indexOf(peer), history.latest());
+      }
+    }
+  }
+
+  @Override
+  public Pin addReader(Peer peer, OpenQuery query) {
+    if (isInTurn && isServing(peer)) {
+      History history = consortium.history(peer);
+      history.firstReceipts.putIfAbsent(query.id(), history.latest());
+    }
+    return readersOf(peer).add(query);
+  }
+
+  @Override
+  public void removeReader(Peer peer, OpenQuery query) {
+    readersOf(peer).remove(query);
+  }
+
+  @Override
+  public void forgetReader(Peer peer, OpenQuery query, long version) {
+    readersOf(peer).forget(query, version);
+  }
+
+  @Override
+  public LossAges lossesBefore(Peer peer, long version, int originNode) {
+    return readersOf(peer).losses().before(version, originNode);
+  }
+
+  private Readers readersOf(Peer peer) {
+    return consortium.history(peer).readers.copy(indexOf(peer));
+  }
+
+  private int indexOf(Peer peer) {
+    return peer.primary() == node ? 0 : 1;
   }
 
   @Override

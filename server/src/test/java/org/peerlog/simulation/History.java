@@ -2,13 +2,16 @@ package org.peerlog.simulation;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import org.peerlog.copy.ReaderPair;
 import org.peerlog.language.Program;
 import org.peerlog.language.ast.Index;
 import org.peerlog.simulation.oracle.PeerState;
@@ -37,11 +40,23 @@ final class History {
   /** Far enough from any other history's that adding version numbers never makes two equal. */
   private final long firstGeneration = Generations.of(this) << 32;
 
-  History() {
+  private final LongSupplier clockMillis;
+  private long writtenAtMillis;
+
+  final ReaderPair readers;
+
+  /** By query, the latest version when a copy first received it. */
+  final Map<Long, Long> firstReceipts = new HashMap<>();
+
+  History(LongSupplier clockMillis) {
+    this.clockMillis = clockMillis;
+    readers = new ReaderPair(clockMillis);
     versions.add(new Version(Program.EMPTY, List.of(), Map.of(), 0, Set.of()));
   }
 
   void write(Program program, List<Fact> facts) {
+    readers.beforeWrite(latest());
+    writtenAtMillis = clockMillis.getAsLong();
     List<Fact> distinct = facts.stream().distinct().toList();
     Map<String, List<List<Value>>> rows = new LinkedHashMap<>();
     distinct.forEach(f -> rows.computeIfAbsent(f.relation(), _ -> new ArrayList<>()).add(f.row()));
@@ -64,6 +79,10 @@ final class History {
         }
       }
     }
+  }
+
+  boolean wasWrittenSince(long millis) {
+    return writtenAtMillis >= millis;
   }
 
   long latest() {

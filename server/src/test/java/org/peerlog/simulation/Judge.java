@@ -189,6 +189,12 @@ record Judge(
                 : version.equals(asked),
             "a version is not the one asked for, or lacks an acknowledged write",
             name);
+        audit.require(
+            network.liar != null
+                || version
+                    <= consortium.history(peer).firstReceipts.getOrDefault(audit.id, version),
+            "a version is later than the one that the peer had when it first received the query",
+            name);
         states.put(
             peer.name(),
             consortium.history(peer).at(version, audit.acknowledged.getOrDefault(name, 0L)));
@@ -254,8 +260,20 @@ record Judge(
       case LIMIT, BUSY -> tuning.isShortOfMemory();
       case VERSION_GONE ->
           audit.question.asOf().getOrDefault(missing.peer(), 0L)
-              > audit.acknowledged.getOrDefault(missing.peer(), 0L);
+                  > audit.acknowledged.getOrDefault(missing.peer(), 0L)
+              || mayHaveLostFirstVersion(audit, peer);
     };
+  }
+
+  /** A node's times are rounded, and the origin allows for how long its frames may have taken. */
+  private boolean mayHaveLostFirstVersion(Audit audit, Peer peer) {
+    long since = audit.askedAt - (scheduler.now() - audit.askedAt) - 5 * Scheduler.MILLISECOND;
+    boolean hasCrashed =
+        Stream.of(peer.primary(), peer.replica())
+            .anyMatch(node -> network.nodes.get(node).crashedAt >= since);
+    return requireNonNull(audit.verdict).stats().attempts() > 1
+        && (hasCrashed || tuning.isShortOfMemory())
+        && consortium.history(peer).wasWrittenSince(since / Scheduler.MILLISECOND);
   }
 
   private boolean looksDown(Peer peer, long since) {

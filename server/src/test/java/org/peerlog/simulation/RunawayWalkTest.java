@@ -69,7 +69,7 @@ class RunawayWalkTest {
   void walksOfAnEndlessRecursionComeToRest(long seed, long mebibytes) {
     var dice = new Dice(seed);
     var scheduler = new Scheduler(false);
-    var consortium = new Consortium(dice.split(), new EndlessTree());
+    var consortium = new Consortium(dice.split(), new EndlessTree(), scheduler);
     var wiretap = new Wiretap(scheduler);
     var network = new Network(scheduler, wiretap, dice.split(), dice.split());
     var paths =

@@ -43,6 +43,7 @@ final class SimulatedNode implements EngineHost, Links, Seals {
   IntSupplier busyPercent = () -> 0;
 
   boolean isBeingAsked;
+  long crashedAt = Long.MIN_VALUE;
 
   private final Scheduler scheduler;
   private final Network network;
@@ -167,6 +168,8 @@ final class SimulatedNode implements EngineHost, Links, Seals {
       incarnation++;
       memory = new MemoryBudget(memoryBytes);
       restartHints();
+      copies.forgetReaders();
+      crashedAt = scheduler.now();
       engine = new Engine(context.apply(memory), this);
       turnPlanned = false;
       alarmAt = Long.MAX_VALUE;
@@ -248,7 +251,9 @@ final class SimulatedNode implements EngineHost, Links, Seals {
 
   private void turn() {
     turnPlanned = false;
+    copies.isInTurn = true;
     handle(Engine::work);
+    copies.isInTurn = false;
   }
 
   private void ring() {

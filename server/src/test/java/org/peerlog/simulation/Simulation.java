@@ -70,7 +70,7 @@ final class Simulation {
     this.proving = proving;
     dice = new Dice(seed);
     scheduler = new Scheduler(tracing);
-    consortium = new Consortium(dice.split(), workloads.apply(dice.split()));
+    consortium = new Consortium(dice.split(), workloads.apply(dice.split()), scheduler);
     wiretap = new Wiretap(scheduler);
     var extras = new Dice(~seed);
     network = new Network(scheduler, wiretap, dice.split(), extras);

@@ -159,6 +159,14 @@ final class Blame {
         "it went back to an older history, or left and came back, while the query ran; ask again");
   }
 
+  Missing firstVersionLost(int peer) {
+    return new Missing(
+        nameOf(peer),
+        Missing.Reason.VERSION_GONE,
+        "a fault lost the version that it first had for this query, and it has been written since;"
+            + " ask again");
+  }
+
   /** A row does not show whose word it rests on, so no other peer can be named. */
   Missing retracted() {
     return new Missing(

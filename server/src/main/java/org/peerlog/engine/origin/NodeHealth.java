@@ -52,7 +52,7 @@ public final class NodeHealth {
     return isLost(node) || suspectedAt.containsKey(node);
   }
 
-  boolean isLost(int node) {
+  public boolean isLost(int node) {
     return lost.contains(node);
   }
 

@@ -17,6 +17,7 @@ import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.memory.MemoryAccount;
+import org.peerlog.store.LossAges;
 import org.peerlog.value.Row;
 import org.peerlog.value.Text;
 
@@ -27,6 +28,7 @@ final class ResultCollector {
 
   private final MemoryAccount memory;
   private final DistinctRows rows;
+  private final Doubts doubts;
 
   /** By peer. This kind of map stays fast if a member reports numbers that collide. */
   private final Map<Integer, Share> shares = new LinkedHashMap<>();
@@ -38,6 +40,7 @@ final class ResultCollector {
   private long bytes;
   private CriticalPath criticalPath = CriticalPath.START;
   private OptionalInt restoredPeer = OptionalInt.empty();
+  private OptionalInt doubtedPeer = OptionalInt.empty();
 
   private static final class Share {
     final long version;
@@ -62,17 +65,30 @@ final class ResultCollector {
     }
   }
 
-  ResultCollector(MemoryAccount memory) {
+  /** See {@link TriedRoutes#doubts}. */
+  interface Doubts {
+    boolean about(Peer peer, int node, LossAges losses);
+  }
+
+  ResultCollector(MemoryAccount memory, Doubts doubts) {
+    this.doubts = doubts;
     this.memory = memory;
     this.rows = new DistinctRows(memory);
   }
 
   /**
    * Returns false if the report rests on another version or history of a peer than earlier ones
-   * did.
+   * did, or than an earlier attempt may have read unheard.
    */
   boolean add(int node, Message.Report report, Directory directory) {
     for (Message.PeerWork work : report.peers()) {
+      if (!work.losses().equals(LossAges.NONE)
+          && !hasVersionOf(work.peer())
+          && directory.peer(work.peer()) instanceof Peer peer
+          && doubts.about(peer, node, work.losses())) {
+        doubtedPeer = OptionalInt.of(work.peer());
+        return false;
+      }
       Share share = shareOf(work.peer(), work.version(), work.epoch(), node);
       if (hasReturned(work.peer(), share, directory) || share.version != work.version()) {
         return false;
@@ -130,6 +146,15 @@ final class ResultCollector {
       shares.put(peer, share);
     }
     return share;
+  }
+
+  boolean hasVersionOf(int peer) {
+    return shares.containsKey(peer);
+  }
+
+  /** A peer whose first version for this query can't be known, so that no attempt can succeed. */
+  OptionalInt doubtedPeer() {
+    return doubtedPeer;
   }
 
   /** A peer whose pinned version has come to mean other facts, so that no attempt can succeed. */

@@ -37,7 +37,7 @@ public final class FirstVersions {
    *
    * @param memory of the site that asks
    */
-  Reading open(Peer peer, MemoryAccount memory) {
+  public Reading open(Peer peer, MemoryAccount memory) {
     First first = byPeer.get(peer.id());
     if (first == null) {
       return openFirst(peer, memory);
@@ -66,6 +66,12 @@ public final class FirstVersions {
   /** No site will use these again. */
   public void release() {
     byPeer.values().forEach(first -> snapshots.removeReader(first.peer, query));
+    byPeer.clear();
+  }
+
+  /** The node has no memory for these, though the query may go on. */
+  public void forget() {
+    byPeer.values().forEach(first -> snapshots.forgetReader(first.peer, query, first.version));
     byPeer.clear();
   }
 

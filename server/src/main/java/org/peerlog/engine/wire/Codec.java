@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.peerlog.engine.api.Load;
 import org.peerlog.engine.api.Missing;
+import org.peerlog.store.LossAges;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.MalformedException;
@@ -38,6 +39,7 @@ public final class Codec {
   // 13 and 14 passed a query to the other copy, up to wire version 12.
   private static final int FINISH_ATTEMPT = 15;
   private static final int RENEW = 20;
+  private static final int HOLD = 21;
 
   private static final List<Missing.Reason> REASONS = List.of(Missing.Reason.values());
   private static final List<Message.Fault.Cause> CAUSES = List.of(Message.Fault.Cause.values());
@@ -91,6 +93,11 @@ public final class Codec {
       case Message.Check _ -> out.putByte(CHECK);
       case Message.Renew _ -> out.putByte(RENEW);
       case Message.Finish finish -> out.putByte(finish.mayRetry() ? FINISH_ATTEMPT : FINISH);
+      case Message.Hold hold -> {
+        out.putByte(HOLD).putVarint(hold.originPeer()).putString(hold.token());
+        out.putVarint(hold.millisLeft()).putVarint(hold.peers().size());
+        hold.peers().forEach(out::putVarint);
+      }
       case Message.Poll poll -> out.putByte(POLL).putVarint(poll.peer());
       case Message.Serving _ -> out.putByte(SERVING);
     }
@@ -142,6 +149,8 @@ public final class Codec {
       case RENEW -> new Message.Renew(query, attempt);
       case FINISH -> new Message.Finish(query, attempt);
       case FINISH_ATTEMPT -> new Message.Finish(query, attempt, /* mayRetry= */ true);
+      case HOLD ->
+          new Message.Hold(query, in.getInt(), in.getName(), in.getInt(), list(in, in::getInt));
       case POLL -> new Message.Poll(query, attempt, in.getInt());
       case SERVING -> new Message.Serving(query, attempt);
       default -> throw new MalformedException("unknown kind of message");
@@ -199,6 +208,13 @@ public final class Codec {
           .putVarint(work.epoch())
           .putVarint(work.factsRead())
           .putVarint(work.tuplesShipped());
+      if (work.losses().equals(LossAges.NONE)) {
+        out.putByte(0);
+      } else {
+        out.putByte(1)
+            .putVarint(work.losses().ownMillis())
+            .putVarint(work.losses().partnersMillis());
+      }
     }
   }
 
@@ -236,7 +252,12 @@ public final class Codec {
         in,
         () ->
             new Message.PeerWork(
-                in.getInt(), in.getVarint(), in.getVarint(), in.getVarint(), in.getVarint()));
+                in.getInt(),
+                in.getVarint(),
+                in.getVarint(),
+                in.getVarint(),
+                in.getVarint(),
+                in.getInt(1) == 0 ? LossAges.NONE : new LossAges(in.getInt(), in.getInt())));
   }
 
   private void encodePathNotes(Message.PathNotes notes) {

@@ -3,6 +3,7 @@ package org.peerlog.engine.wire;
 import java.util.Comparator;
 import java.util.List;
 import org.peerlog.engine.api.Missing;
+import org.peerlog.store.LossAges;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Row;
 
@@ -224,6 +225,19 @@ public sealed interface Message {
   }
 
   /**
+   * From the origin, which has lost the node of these peers' other copies: keep your present
+   * versions for this query. If that node has died, no write can have passed since, so they are the
+   * versions that it may have read without saying so.
+   */
+  record Hold(long query, int originPeer, String token, long millisLeft, List<Integer> peers)
+      implements Message {
+    @Override
+    public long attempt() {
+      return 0;
+    }
+  }
+
+  /**
    * From the origin, between attempts: is your copy of this peer serving? Silence means no.
    *
    * @param attempt here only a number for the reply to repeat
@@ -307,8 +321,18 @@ public sealed interface Message {
 
   /**
    * @param epoch of the version, in a site's first report of the peer, and afterwards 0
+   * @param losses given only in a retry, for a peer that the origin has not pinned
    */
-  record PeerWork(int peer, long version, long epoch, long factsRead, long tuplesShipped) {}
+  record PeerWork(
+      int peer, long version, long epoch, long factsRead, long tuplesShipped, LossAges losses) {
+    public PeerWork(int peer, long version, long epoch, long factsRead, long tuplesShipped) {
+      this(peer, version, epoch, factsRead, tuplesShipped, LossAges.NONE);
+    }
+
+    public PeerWork with(LossAges ages) {
+      return new PeerWork(peer, version, epoch, factsRead, tuplesShipped, ages);
+    }
+  }
 
   /**
    * Something at this level can never be complete. Comparable for the same reason as {@link

@@ -22,6 +22,7 @@ import org.peerlog.value.MalformedException;
  * @param asWritten whether to use the plans of {@code Planner.asWritten}
  * @param mayRelay whether batches may be sealed and sent by way of the origin
  * @param offCopiesDigest of the origin's directory; a site whose own differs takes no part
+ * @param isRetry whether an earlier attempt may have read versions that the origin never heard of
  */
 public record Terms(
     long nonce,
@@ -32,7 +33,8 @@ public record Terms(
     Int2ObjectMap<Pin> pins,
     boolean asWritten,
     boolean mayRelay,
-    long offCopiesDigest) {
+    long offCopiesDigest,
+    boolean isRetry) {
   /** Sent in their place to a node that is known to have them, since pins can run to kilobytes. */
   public static final byte[] KNOWN = {};
 
@@ -42,8 +44,9 @@ public record Terms(
   private static final int AS_WRITTEN = 1;
   private static final int NO_RELAY = 2;
   private static final int HAS_OFF_COPIES = 4;
+  private static final int IS_RETRY = 8;
 
-  /** From an origin that knows of no former copy that is off. */
+  /** A first attempt, from an origin that knows of no former copy that is off. */
   public Terms(
       long nonce,
       Route route,
@@ -53,7 +56,7 @@ public record Terms(
       Int2ObjectMap<Pin> pins,
       boolean asWritten,
       boolean mayRelay) {
-    this(nonce, route, token, allowedMillis, today, pins, asWritten, mayRelay, 0);
+    this(nonce, route, token, allowedMillis, today, pins, asWritten, mayRelay, 0, false);
   }
 
   /**
@@ -86,7 +89,8 @@ public record Terms(
         .putByte(
             (asWritten ? AS_WRITTEN : 0)
                 | (mayRelay ? 0 : NO_RELAY)
-                | (offCopiesDigest == 0 ? 0 : HAS_OFF_COPIES));
+                | (offCopiesDigest == 0 ? 0 : HAS_OFF_COPIES)
+                | (isRetry ? IS_RETRY : 0));
     if (offCopiesDigest != 0) {
       out.putLong(offCopiesDigest);
     }
@@ -111,7 +115,7 @@ public record Terms(
     String token = in.getName();
     long allowedMillis = in.getVarint();
     Date today = readDate(in);
-    int flags = in.getInt(AS_WRITTEN | NO_RELAY | HAS_OFF_COPIES);
+    int flags = in.getInt(AS_WRITTEN | NO_RELAY | HAS_OFF_COPIES | IS_RETRY);
     long offCopiesDigest = (flags & HAS_OFF_COPIES) == 0 ? 0 : in.getLong();
     int pins = in.getCount();
     var terms =
@@ -124,7 +128,8 @@ public record Terms(
             new Int2ObjectAVLTreeMap<>(), // A member could choose keys that collide in a table.
             (flags & AS_WRITTEN) != 0,
             (flags & NO_RELAY) == 0,
-            offCopiesDigest);
+            offCopiesDigest,
+            (flags & IS_RETRY) != 0);
     for (int left = pins; left > 0; left--) {
       terms.pins.put(
           in.getInt(),

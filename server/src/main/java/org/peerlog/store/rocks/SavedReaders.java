@@ -1,10 +1,13 @@
 package org.peerlog.store.rocks;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.peerlog.store.OpenQuery;
+import org.peerlog.store.ReaderLoss;
 import org.peerlog.store.rocks.database.Database;
 import org.peerlog.store.rocks.database.MetadataKeys;
 
@@ -14,6 +17,7 @@ import org.peerlog.store.rocks.database.MetadataKeys;
  */
 final class SavedReaders {
   private static final byte[] PREFIX = MetadataKeys.READER.prefix();
+  private static final int LOSS_BYTES = 1 + Integer.BYTES + 2 * Long.BYTES;
 
   private SavedReaders() {}
 
@@ -37,6 +41,25 @@ final class SavedReaders {
           }
           return versions;
         });
+  }
+
+  static void saveLosses(Database database, List<ReaderLoss> losses) {
+    ByteBuffer out = ByteBuffer.allocate(LOSS_BYTES * losses.size());
+    for (ReaderLoss loss : losses) {
+      out.put((byte) (loss.isOwn() ? 1 : 0)).putInt(loss.originNode());
+      out.putLong(loss.millis()).putLong(loss.version());
+    }
+    database.writeUnsynced(batch -> batch.put(MetadataKeys.READER_LOSSES.prefix(), out.array()));
+  }
+
+  static List<ReaderLoss> readLosses(Database database) {
+    List<ReaderLoss> losses = new ArrayList<>();
+    if (database.get(MetadataKeys.READER_LOSSES.prefix()) instanceof byte[] saved) {
+      for (ByteBuffer in = ByteBuffer.wrap(saved); in.remaining() >= LOSS_BYTES; ) {
+        losses.add(new ReaderLoss(in.get() == 1, in.getInt(), in.getLong(), in.getLong()));
+      }
+    }
+    return losses;
   }
 
   private static byte[] keyOf(OpenQuery query) {

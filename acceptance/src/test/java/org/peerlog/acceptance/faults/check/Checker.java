@@ -170,6 +170,9 @@ public final class Checker {
       if (missing.reason().equals("deadline") && read.deadline().compareTo(HURRIED) <= 0) {
         continue;
       }
+      if (mayHaveLostFirstVersion(read, missing, copies)) {
+        continue;
+      }
       boolean unreachable = missing.reason().equals("unreachable");
       findings.check(
           Promise.AVAILABLE,
@@ -181,6 +184,19 @@ public final class Checker {
                       nodes.contains(read.node()) || (unreachable && nodes.containsAll(copies))),
           () -> read + " blames " + missing);
     }
+  }
+
+  /** One copy that stays up, and in reach of a live origin, keeps the version for the retry. */
+  private boolean mayHaveLostFirstVersion(Read read, Verdict.Missing missing, List<String> copies) {
+    List<String> hit =
+        history.faults.stream()
+            .filter(fault -> fault.span().overlaps(read.span()))
+            .flatMap(fault -> fault.nodes().stream())
+            .toList();
+    return missing.reason().equals("version_gone")
+        && missing.detail().contains("first had")
+        && (hit.containsAll(copies)
+            || (hit.contains(read.node()) && copies.stream().anyMatch(hit::contains)));
   }
 
   private void checkUnread(History.Absence absence) {

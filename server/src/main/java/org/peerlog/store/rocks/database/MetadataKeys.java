@@ -24,6 +24,8 @@ public enum MetadataKeys {
   SERVED('t'),
   /** By query: the version that is kept for it. */
   READER('r'),
+  /** The one list of the times at which a copy has forgotten readers. */
+  READER_LOSSES('o'),
   /** The one list of hash index files. */
   HASH_INDEXES('h'),
   /** The one list of the indexes that an {@code UnfinishedWrite} has reached. */

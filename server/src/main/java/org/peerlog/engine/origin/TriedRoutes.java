@@ -1,0 +1,108 @@
+package org.peerlog.engine.origin;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.peerlog.directory.Directory;
+import org.peerlog.directory.Peer;
+import org.peerlog.engine.wire.Route;
+import org.peerlog.store.LossAges;
+
+/**
+ * Which copies may have read a query without its origin hearing of it: any on the route of an
+ * attempt that was given up with work outstanding, or that is still running.
+ *
+ * <p>Invariant: a version is doubted if such a copy has forgotten readers of an earlier one since
+ * that attempt began. Each node measures by its own clock, and a frame's delay only adds to the
+ * attempt's age, so it errs towards doubt.
+ */
+final class TriedRoutes {
+  /** Beyond these, the oldest is taken to have used both copies of every peer. */
+  private static final int MOST_ROUTES = 16;
+
+  /** Three clocks may each have rounded down. */
+  private static final long ROUNDING_MILLIS = 3;
+
+  private record Tried(Route route, Directory directory, long startedAt) {
+    boolean uses(int peer, int node) {
+      return directory.peer(peer) instanceof Peer placed && route.nodeOf(placed) == node;
+    }
+  }
+
+  /** The oldest first. */
+  private final List<Tried> tried = new ArrayList<>(1);
+
+  /** When the oldest attempt that is no longer listed began. */
+  private long unlistedSince = Long.MAX_VALUE;
+
+  private boolean isLastRunning;
+
+  void began(Route route, Directory directory, long now) {
+    tried.add(new Tried(route, directory, now));
+    isLastRunning = true;
+  }
+
+  /** A settled attempt has reported every version that it read. */
+  void ended(boolean isSettled) {
+    isLastRunning = false;
+    Tried last = tried.removeLast();
+    if (isSettled
+        || tried.stream()
+            .anyMatch(
+                each -> each.route.equals(last.route) && each.directory.equals(last.directory))) {
+      return;
+    }
+    tried.add(last);
+    if (tried.size() > MOST_ROUTES) {
+      unlistedSince = Math.min(unlistedSince, tried.removeFirst().startedAt);
+    }
+  }
+
+  boolean hasAbandoned() {
+    return !abandoned().isEmpty();
+  }
+
+  private List<Tried> abandoned() {
+    return isLastRunning ? tried.subList(0, tried.size() - 1) : tried;
+  }
+
+  /** Whether the version that this node reports may be later than one that was read unheard. */
+  boolean doubts(Peer peer, int node, LossAges losses, long now) {
+    if (unlistedSince != Long.MAX_VALUE && isSince(unlistedSince, losses.eitherMillis(), now)) {
+      return true;
+    }
+    for (Tried each : abandoned()) {
+      if (each.directory.peer(peer.id()) instanceof Peer then
+          && each.route.nodeOf(then) != Route.NOWHERE) {
+        long age =
+            !then.equals(peer)
+                ? losses.eitherMillis()
+                : each.route.nodeOf(then) == node ? losses.ownMillis() : losses.partnersMillis();
+        if (isSince(each.startedAt, age, now)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static boolean isSince(long startedAt, long ageMillis, long now) {
+    return ageMillis <= now - startedAt + ROUNDING_MILLIS;
+  }
+
+  /** The wanted peers that may have been read on this node, by the node of their other copy. */
+  Int2ObjectMap<List<Integer>> peersOn(int node, Directory directory, Predicate<Peer> isWanted) {
+    Int2ObjectMap<List<Integer>> byPartner = new Int2ObjectLinkedOpenHashMap<>(2);
+    for (Peer peer : directory.peers()) {
+      if (peer.livesOn(node)
+          && isWanted.test(peer)
+          && (unlistedSince != Long.MAX_VALUE
+              || tried.stream().anyMatch(each -> each.uses(peer.id(), node)))) {
+        byPartner.computeIfAbsent(peer.partnerOf(node), _ -> new ArrayList<>()).add(peer.id());
+      }
+    }
+    return byPartner;
+  }
+}
