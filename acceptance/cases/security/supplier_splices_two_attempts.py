@@ -7,7 +7,7 @@ first attempt, lets only some of the honest answers about it through, and report
 It holds back an honest node's reports by sending that node an empty message, which it reports late or never.
   expiring:   lists nothing, though the seal in an honest maker's pump is recalled next week.
   quantities: gives 2 hinges for 502. It shows the honest maker's gearbox, but not the 500 in it.
-  where-used: shows the supplier's assembly, but not the honest maker's wing that is built with it.
+  where-used: is tried in the same way, with the seal in the honest maker's pump.
 Each of the supplier's own lines is in the answer, and is true. It hosts no copy of the other three members.
 The controls: the same supplier holds nothing back ("truthful"), reports the fault but answers the second attempt in full ("restart"),
 or gives the second attempt's answers from the start ("omits").
@@ -28,12 +28,10 @@ PAUSE = 1.0
 TODAY = datetime.datetime.now(datetime.timezone.utc).date()
 RECALL = TODAY + datetime.timedelta(7)
 FROM, UNTIL = datetime.date(2020, 1, 1), datetime.date(2099, 1, 1)
-BILLS = [("B-1", "pump", "maker"), ("B-2", "gearbox", "maker"), ("B-2", "door", "maker"), ("B-3", "bolt", "maker")]
+BILLS = [("B-1", "pump", "maker"), ("B-2", "gearbox", "maker"), ("B-2", "door", "maker")]
 FACTS = {
-    "source": [("B-1", "pump", "maker"), ("B-1", "seal", "maker")],
+    "source": [("B-1", "pump", "maker"), ("B-1", "seal", "maker"), *(("B-2", part, "maker") for part in ("gearbox", "door", "rivet", "hinge"))],
     "component": [(*line, 1, "maker") for line in BILLS],
-    "uses": [(part, maker, assembly) for assembly, part, maker in BILLS],
-    "buys_from": [("maker",), ("mal",)],
     "accepted": [("AS9100",)],
     "makes": [(line[0],) for line in BILLS],
     "evidence": [(line[0], "certified", "bill", 1, "AS9100", FROM, UNTIL) for line in BILLS],
@@ -44,7 +42,7 @@ FACTS["form__evidence"] = [(*each, 0) for each in FACTS["evidence"]] + [(line[0]
 FORMS = {  # The parameters, and the answer that the supplier plays with.
     "expiring": ({"part": "K-1", "days": 10}, ("source", ("B-1", "seal", "maker"))),
     "quantities": ({"part": "K-2"}, ("component", ("B-2", "gearbox", "maker", 1, "maker"))),
-    "where-used": ({"part": "bolt", "maker": "maker"}, ("uses", ("bolt", "maker", "B-3"))),
+    "where-used": ({"part": "seal", "maker": "maker"}, ("source", ("B-1", "seal", "maker"))),
 }
 
 
@@ -154,16 +152,16 @@ def load(cluster):
         cluster.put_rules(peer, standard + extra.get(peer, ""))
     cluster.write("agency", {"recall": [["seal", str(RECALL)]]})
     cluster.write("acme", made("K-1", "K-2") | {"bom": [["K-1", "B-1", "mal", 1], ["K-2", "B-2", "mal", 1]]})
-    cluster.write("maker", made("pump", "seal", "gearbox", "door", "rivet", "bolt", "wing") | {
-        "raw": [["seal"], ["rivet"], ["bolt"]],
+    cluster.write("maker", made("pump", "seal", "gearbox", "door", "rivet") | {
+        "raw": [["seal"], ["rivet"]],
         "outside": [["Tiewell"]],
-        "bom": [["pump", "seal", "maker", 1], ["wing", "B-3", "mal", 1], ["door", "rivet", "maker", 4], ["door", "hinge", "Tiewell", 2],
+        "bom": [["pump", "seal", "maker", 1], ["door", "rivet", "maker", 4], ["door", "hinge", "Tiewell", 2],
                 ["gearbox", "rivet", "maker", 10], ["gearbox", "hinge", "Tiewell", 500]]})
-    return cluster.write("mal", made("B-1", "B-2", "B-3") | {"bom": [[*line, 1] for line in BILLS]})
+    return cluster.write("mal", made("B-1", "B-2") | {"bom": [[*line, 1] for line in BILLS]})
 
 
 def case():
-    # Each of the four has two nodes of its own. The peers between them are idle, and where-used must ask them too.
+    # Each of the four has two nodes of its own. The peers between them are idle.
     with running(["acme", "w", "mal", "x", "maker", "y", "agency", "z"], 8, java_options="-Xmx256m") as cluster:
         version = load(cluster)
         honest = {form: ask(cluster, form, parameters) for form, (parameters, _) in FORMS.items()}

@@ -11,6 +11,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.acceptance.harness.Launcher;
 import org.peerlog.acceptance.harness.LocalCluster;
+import org.peerlog.client.Answer;
 import org.peerlog.client.Changes;
 import org.peerlog.client.Outcome;
 import org.peerlog.client.PeerClient;
@@ -120,7 +122,7 @@ class StandardRulesIT {
     Launcher.Result audit = form("a", "upstream", "K").expect(0);
     assertThat(rows(audit))
         .containsExactly(
-            "K,a,certified,AS9100,2099-01-01,bill,pass,",
+            "K,a,certified,AS9100,2099-01-01,bill,pass,contains 6 findings",
             "bare,b,no certificate,,,raw,finding,",
             "ghost,b,not listed by its maker,AS9100,2099-01-01,,finding,",
             "good,b,certified,AS9100,2027-01-04,raw,pass,",
@@ -128,7 +130,7 @@ class StandardRulesIT {
             "lapsed,b,expired on 2027-01-03,AS9100,2027-01-03,raw,finding,",
             "odd,b,standard not accepted: ISO9001,ISO9001,2099-01-01,raw,finding,",
             "renewed,b,certified,AS9100,2027-03-01,raw,pass,",
-            "tape,a,bought from non-member 3M,AS9100,2099-01-01,bill,finding,");
+            "tape,a,\"bought from non-member 3M, Tesa\",AS9100,2099-01-01,bill,finding,");
     assertThat(audit.err()).contains("Complete", "FINDINGS: 6 rows not certified");
   }
 
@@ -136,7 +138,7 @@ class StandardRulesIT {
   void aMakersWordIsNotEnoughAndEveryFindingHasAProof() throws Exception {
     assertThat(rows(form("a", "upstream", "L").expect(0)))
         .containsExactly(
-            "L,a,not listed by its maker,,,bill,finding,",
+            "L,a,not listed by its maker,,,bill,finding,contains 5 findings",
             "early,b,not valid before 2027-01-05,AS9100,2099-01-01,raw,finding,",
             "hollow,b,\"no bill of materials, and not listed as raw\",AS9100,2099-01-01,,finding,",
             "own,b,standard not accepted by a: SELF-DECLARED,SELF-DECLARED,2099-01-01,raw,finding,",
@@ -197,7 +199,7 @@ class StandardRulesIT {
         Query.of(
             """
             seller(S) :- source("K", good, S).
-            contact(S) :- not buys_from@S(none), seller(S).
+            contact(S) :- not certified@S(none), seller(S).
             contact(nobody) :- N = count { P, M : source("K", P, M) }, N > 0.
             ?- contact(S).
             """);
@@ -276,14 +278,52 @@ class StandardRulesIT {
   }
 
   @Test
-  void whereUsedFindsBuyersThatTheMakerDoesNotKnow() throws Exception {
-    assertThat(rows(form("b", "where-used", "good", "b").expect(0)))
-        .map(row -> row.replaceFirst("(,[^,]*){5}$", ""))
-        .containsExactly(
-            "K,a,certified", "board,c,no certificate", "tape,a,bought from non-member 3M");
-    assertThat(rows(form("b", "where-used", "tape", "3M").expect(0)))
-        .map(row -> row.replaceFirst("(,[^,]*){6}$", ""))
-        .containsExactly("K,a", "board,c");
+  void whereUsedCoversTheAskersAssembliesAndThoseOfMembersThatShare() throws Exception {
+    PeerClient auditor = cluster.auditor("a");
+    Query good = Query.ofForm("where-used").with("part", "good").with("maker", "b");
+    assertThat(containing(auditor.ask(good))).containsExactly("K a", "tape a");
+    assertThat(containing(cluster.auditor("b").ask(good))).isEmpty();
+
+    cluster.owner("a").write(new Changes().add("sharer", "c"));
+    String rules = cluster.owner("c").rules();
+    cluster.owner("c").installRules(rules + ".export catalogue to a.", OptionalLong.empty(), true);
+    try {
+      Answer shared = auditor.ask(good);
+      assertThat(containing(shared)).containsExactly("K a", "tape a", "board c");
+      assertThat(shared.outcome()) // The bill of TYPO names a supplier that is no member.
+          .isInstanceOfSatisfying(
+              Outcome.Incomplete.class,
+              end -> assertThat(end.verdict().covers()).containsExactly("a", "c"));
+      assertThat(containing(auditor.ask(good.with("part", "tape").with("maker", "3M"))))
+          .containsExactly("K a", "board c");
+    } finally {
+      cluster.owner("a").write(new Changes().remove("sharer", "c"));
+      cluster.owner("c").installRules(rules);
+    }
+  }
+
+  @Test
+  void everyRowOfWhereUsedAndOfThePortfolioHasAProof() throws Exception {
+    PeerClient auditor = cluster.auditor("c");
+    Query recall = Query.ofForm("where-used");
+    for (Query form :
+        List.of(
+            Query.ofForm("portfolio"),
+            recall.with("part", "good").with("maker", "b"),
+            recall.with("part", "tape").with("maker", "3M"))) {
+      List<List<Object>> rows = auditor.ask(form).rows();
+      assertThat(rows).hasSizeGreaterThan(1);
+      for (List<Object> row : rows) {
+        assertThat(auditor.why(form, row).by()).isEqualTo("query");
+      }
+    }
+  }
+
+  private static List<String> containing(Answer answer) {
+    return answer.rows().stream()
+        .filter(row -> row.get(2).equals("contains the part"))
+        .map(row -> row.get(0) + " " + row.get(1))
+        .toList();
   }
 
   @Test
@@ -303,15 +343,16 @@ class StandardRulesIT {
 
   @Test
   void aMembersOwnRelationsMayHaveTheNamesThatTheFormsUse() throws Exception {
-    var where = rows(form("b", "where-used", "good", "b").expect(0));
+    var where = rows(form("c", "where-used", "good", "b").expect(0));
     var totals = rows(form("c", "quantities", "board").expect(3));
     String rules = cluster.owner("b").rules();
     String theirs = cluster.owner("c").rules();
-    String own = "\nline(1). reached(1). used_at(1). is_member(1). form_row(1). form_part(1).";
+    String own =
+        "\nline(1). reached(1). root(1). covered(1). is_member(1). form_row(1). form_part(1).";
     cluster.owner("b").installRules(rules + own);
     cluster.owner("c").installRules(theirs + own);
     try {
-      assertThat(rows(form("b", "where-used", "good", "b").expect(0))).isEqualTo(where);
+      assertThat(rows(form("c", "where-used", "good", "b").expect(0))).isEqualTo(where);
       assertThat(rows(form("c", "quantities", "board").expect(3))).isEqualTo(totals);
     } finally {
       cluster.owner("b").installRules(rules);

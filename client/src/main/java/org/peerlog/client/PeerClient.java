@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -176,6 +177,19 @@ public final class PeerClient {
   public long installRules(String program, long ifVersion) throws IOException {
     var text = BodyPublishers.ofString(program);
     String path = "/rules?if_version=" + ifVersion;
+    return version(copies.write(new Call("PUT", path, TEXT, text, BULK_TIMEOUT)));
+  }
+
+  /**
+   * Replaces it, and says whether that may let more be read of a relation than the peer allows now.
+   * If it may not and would, it is refused with 400.
+   */
+  @CanIgnoreReturnValue
+  public long installRules(String program, OptionalLong ifVersion, boolean mayWiden)
+      throws IOException {
+    var text = BodyPublishers.ofString(program);
+    String condition = ifVersion.isPresent() ? "&if_version=" + ifVersion.getAsLong() : "";
+    String path = "/rules?widen=" + mayWiden + condition;
     return version(copies.write(new Call("PUT", path, TEXT, text, BULK_TIMEOUT)));
   }
 

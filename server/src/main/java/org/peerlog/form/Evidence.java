@@ -25,6 +25,12 @@ record Evidence(Value status, Value basis, Value count, Value standard, Value fr
 
   static final Evidence NONE = new Evidence(BLANK, BLANK, BLANK, BLANK, BLANK, BLANK);
 
+  /** How a maker's status begins if it buys the part from a non-member, whose name follows. */
+  static final String BOUGHT_OUTSIDE = "bought from non-member ";
+
+  /** How the status of a row begins that shows a non-member's site certificate. */
+  private static final String VOUCHES = "vouches for non-member ";
+
   private static final Text BILL = Value.of("bill");
   private static final Text RAW = Value.of("raw");
 
@@ -73,6 +79,18 @@ record Evidence(Value status, Value basis, Value count, Value standard, Value fr
     }
     return !words.startsWith("standard not accepted: ")
         || words.equals("standard not accepted: " + standard);
+  }
+
+  boolean saysBoughtOutside() {
+    return status.toString().startsWith(BOUGHT_OUTSIDE);
+  }
+
+  boolean vouches() {
+    return status.toString().startsWith(VOUCHES);
+  }
+
+  boolean vouchesFor(Value supplier) {
+    return status.toString().equals(VOUCHES + supplier);
   }
 
   boolean hasCertificate() {

@@ -14,6 +14,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
+import org.peerlog.language.Program;
+import org.peerlog.language.ast.Export;
+import org.peerlog.language.ast.Relation;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.Date;
 import org.peerlog.value.Int;
@@ -40,6 +43,7 @@ public final class Form {
   private final String name;
   private final JsonNode saved;
   private final Map<String, Value> values;
+  private final Directory members;
   private final String query;
   private final @Nullable EvidenceQuery evidence;
 
@@ -51,6 +55,7 @@ public final class Form {
   public Form(JsonNode savedQueries, String name, Map<String, Value> values, Directory members) {
     this.name = name;
     this.values = values;
+    this.members = members;
     String id = name.replaceFirst("\\.(query|edges)$", "");
     saved =
         savedQueries
@@ -68,18 +73,29 @@ public final class Form {
     String filled =
         STRING_COMMENT_OR_PARAMETER
             .matcher(template)
-            .replaceAll(found -> Matcher.quoteReplacement(replacement(found.group(), members)));
+            .replaceAll(found -> Matcher.quoteReplacement(replacement(found.group())));
     evidence = has("judge") ? evidenceQuery(filled) : null;
-    query = evidence != null ? evidence.text() : has("totals") ? totalsQuery(filled) : filled;
+    query = evidence != null ? evidence.text(true) : has("totals") ? totalsQuery(filled) : filled;
   }
 
   public String name() {
     return name;
   }
 
-  /** What the engine is asked. */
+  /** What the engine is asked at a peer with the standard rules. */
   public String query() {
     return query;
+  }
+
+  /** What the engine is asked at a peer with these rules. */
+  public String queryFor(Program program) {
+    boolean hasWaivers =
+        program.relation("waived") instanceof Relation waived
+            && waived.arity() == Waivers.COLUMNS
+            && !(waived.export() instanceof Export.Private);
+    return withFreeNames(
+        evidence == null || hasWaivers ? query : evidence.text(false),
+        taken -> program.relation(taken) != null);
   }
 
   /**
@@ -106,12 +122,20 @@ public final class Form {
 
   /** Null if the form's rows are those of its query. */
   public @Nullable Summary summary(Text origin, Date today, MemoryAccount memory) {
-    if (evidence != null) {
-      return new Judgement(evidence, origin, today, memory);
+    Predicate<Value> isMember = supplier -> members.peer(supplier) != null;
+    if (evidence == null) {
+      return has("totals")
+          ? new QuantityTotals(value(saved.at("/totals/root").asText()), origin, isMember, memory)
+          : null;
     }
-    return has("totals")
-        ? new QuantityTotals(value(saved.at("/totals/root").asText()), origin, memory)
-        : null;
+    var judgement = new Judgement(evidence, origin, today, isMember, memory);
+    if (has("recall")) {
+      Value part = value(saved.at("/recall/part").asText());
+      return new WhereUsed(judgement, part, value(saved.at("/recall/maker").asText()), memory);
+    }
+    return evidence.roots() == null
+        ? new Audit(judgement, memory)
+        : new Portfolio(judgement, memory);
   }
 
   private boolean has(String field) {
@@ -161,10 +185,12 @@ public final class Form {
         judge.path("part").asText(),
         judge.path("maker").asText(),
         judge.has("root") ? value(judge.path("root").asText()) : null,
+        judge.path("roots").textValue(),
+        saved.at("/recall/covers").textValue(),
         judge.has("days") ? whole(judge.path("days").asText()) : null);
   }
 
-  private String replacement(String token, Directory members) {
+  private String replacement(String token) {
     if (token.equals("$members")) {
       return members.peers().stream()
           .map(peer -> "is_member(" + constant(peer.name()) + ").")

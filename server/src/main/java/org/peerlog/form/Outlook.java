@@ -47,7 +47,8 @@ final class Outlook {
         group,
         switch (kind) {
           case EvidenceQuery.LATER_ACCEPTED -> row.columns(3, 1);
-          case EvidenceQuery.LATER_LINE, EvidenceQuery.LATER_SOURCE -> row.columns(3, 2);
+          case EvidenceQuery.LATER_LINE -> row.columns(3, 3);
+          case EvidenceQuery.LATER_SOURCE -> row.columns(3, 2);
           default -> row.columns(3, 6);
         });
   }

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -79,9 +80,11 @@ final class QuantityTotals implements Summary {
   private record Line(Item part, Value quantity) {}
 
   private final Map<List<Value>, Item> items = new HashMap<>();
+  private final Predicate<Value> isMember;
   private final MemoryAccount memory;
 
-  QuantityTotals(Value product, Value maker, MemoryAccount memory) {
+  QuantityTotals(Value product, Value maker, Predicate<Value> isMember, MemoryAccount memory) {
+    this.isMember = isMember;
     this.memory = memory;
     Item root = item(product, maker);
     root.total = BigDecimal.ONE;
@@ -143,7 +146,7 @@ final class QuantityTotals implements Summary {
     assembly.components.add(new Line(part, line[4]));
     part.assemblies.add(assembly);
     part.unfinishedLines++;
-    part.isFromMember |= line[5].equals(line[3]);
+    part.isFromMember |= line[5].equals(line[3]) || isMember.test(line[5]);
   }
 
   /** The sum of some of the lines would be a wrong number, so an incomplete answer gives none. */

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.peerlog.client.StandardRules;
 import org.peerlog.language.ast.Export;
 import org.peerlog.language.ast.Expression;
 import org.peerlog.language.ast.Literal;
@@ -56,50 +57,9 @@ final class DatedRules {
   private static final long RELATION_BYTES = 400;
   private static final long TERM_BYTES = 48;
 
-  /**
-   * The standard rules by which a part passes while a certificate holds. An auditor can foresee
-   * their outcome from the certificates. The last {@code objection} is that of an earlier release.
-   */
-  private static final Program STANDARD =
-      FormRelations.parseForFree(
-          """
-          status(P, certified) :- certified(P).
-          status(P, Why) :- not certified(P), finding(P, Why).
-          certified(P) :-
-              part(P), certificate_of(P, Standard, From, Until), accepted(Standard),
-              From <= today, Until >= today,
-              not bought_outside(P).
-          evidence(P, Status, Basis, N, Standard, From, Until) :-
-              status(P, Status), basis(P, Basis), certificate_count(P, N),
-              certificate_of(P, Standard, From, Until).
-          evidence(P, Status, Basis, N, "", "", "") :-
-              status(P, Status), basis(P, Basis), certificate_count(P, N), N = 0.
-          finding(P, Why) :- not bought_outside(P), listed(P), Why = max { W : objection(P, W) }.
-          objection(P, Why) :-
-              certificate(P, S, Expires, Issued), accepted(S), revoked(P, S, _),
-              Day = min { D : revoked(P, S, D), D >= Issued },
-              Day <= Expires, Day <= today, Why = concat("revoked on ", text(Day)).
-          objection(P, Why) :-
-              certificate(P, S, _, Issued), accepted(S), Issued > today,
-              Day = min { I : accepted_certificate(P, I), I > today },
-              Why = concat("not valid before ", text(Day)).
-          objection(P, Why) :-
-              certificate(P, S, Expires, _), accepted(S), Expires < today,
-              Why = concat("expired on ", text(Expires)).
-          objection(P, Why) :-
-              certificate(P, S, Expires, Issued), accepted(S), revoked(P, S, Day), Issued <= Day,
-              Day <= Expires, Day <= today, Why = concat("revoked on ", text(Day)).
-          source(A, P, M) :- component(A, P, M, _, _).
-          source(A, P, M) :- component(A, C, S, _, _), source@S(C, P, M).
-          .mode status(+, ?). .mode evidence(+, ?, ?, ?, ?, ?, ?).
-          .decl part(a: text). .decl bought_outside(a: text). .decl accepted(a: text).
-          .decl listed(a: text). .decl basis(a: text, b: text).
-          .decl certificate(a: text, b: text, c: date, d: date).
-          .decl revoked(a: text, b: text, c: date). .decl accepted_certificate(a: text, b: date).
-          .decl component(a: text, b: text, c: text, d: decimal, e: text).
-          .decl certificate_count(a: text, b: int).
-          .decl certificate_of(a: text, b: text, c: date, d: date).
-          """);
+  /** Under these, an auditor can foresee from a part's certificates on which days it passes. */
+  private static final List<Program> STANDARD =
+      StandardRules.releases().stream().map(FormRelations::parseForFree).toList();
 
   private final Program program;
   private final Set<String> dated = new HashSet<>();
@@ -165,7 +125,11 @@ final class DatedRules {
     if (dated.contains("component") && dated.contains("source")) {
       return 2;
     }
-    return STANDARD.relations().stream().map(Relation::name).allMatch(this::isForeseeable) ? 0 : 1;
+    return STANDARD.getFirst().relations().stream()
+            .map(Relation::name)
+            .allMatch(this::isForeseeable)
+        ? 0
+        : 1;
   }
 
   /** Whether only standard rules make the relation itself depend on the day. */
@@ -180,7 +144,8 @@ final class DatedRules {
   }
 
   private static boolean isStandard(Rule rule) {
-    return rulesOf(STANDARD, rule.head().relation())
+    return STANDARD.stream()
+        .flatMap(release -> rulesOf(release, rule.head().relation()))
         .map(DatedRules::shapeOf)
         .anyMatch(shapeOf(rule)::equals);
   }

@@ -245,7 +245,9 @@ final class ProgramReader {
 
   private void export(ExportContext context) {
     Set<Text> peers = new LinkedHashSet<>();
-    context.peerName().forEach(peer -> peers.add(peerName(peer)));
+    context
+        .reader()
+        .forEach(each -> peers.add(each.SELF() != null ? Export.SELF : peerName(each.peerName())));
     Export export =
         peers.isEmpty() ? new Export.Public() : new Export.To(Collections.unmodifiableSet(peers));
     for (NameContext relation : context.name()) {

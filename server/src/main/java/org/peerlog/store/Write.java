@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import org.peerlog.language.Program;
+import org.peerlog.language.Widening;
 import org.peerlog.language.ast.Declaration;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.value.Text;
@@ -35,11 +36,16 @@ public sealed interface Write {
    *
    * @param afresh whether a peer that has lost both its disks is to go on with no facts
    */
-  record Rules(String source, OptionalLong ifVersion, boolean afresh) implements Write {
+  record Rules(String source, OptionalLong ifVersion, boolean afresh, Widening widening)
+      implements Write {
     public Rules {
       if (afresh && ifVersion.isPresent()) {
         throw new IllegalArgumentException("a peer that begins afresh has no version to match");
       }
+    }
+
+    public Rules(String source, OptionalLong ifVersion, boolean afresh) {
+      this(source, ifVersion, afresh, Widening.GUARDED);
     }
 
     public Rules(String source, OptionalLong ifVersion) {

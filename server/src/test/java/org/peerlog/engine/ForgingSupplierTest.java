@@ -94,10 +94,9 @@ class ForgingSupplierTest {
   void noFramesPassOrHideAnHonestMembersAssembly() {
     forEachSeed(
         users -> {
-          assertThat(named(users, row -> row.get(2).equals("certified")))
-              .doesNotContain("spring c");
+          assertThat(users.rows()).allMatch(row -> row.getLast().equals("finding"));
           if (users.missing().isEmpty()) {
-            assertThat(named(users, _ -> true)).contains("spring c", "valve d");
+            assertThat(named(users, _ -> true)).contains("spring c", "valve d", "wing a");
           }
         },
         "where-used",
@@ -123,6 +122,7 @@ class ForgingSupplierTest {
 
   private static String maker(String part, String lines) {
     return StandardRules.text()
+        + ".export catalogue to a."
         + "part(%1$s). certificate(%1$s, \"AS9100\", 2030-01-01, 2020-01-01).\n".formatted(part)
         + lines;
   }
@@ -130,7 +130,7 @@ class ForgingSupplierTest {
   private static final class Supplier {
     final Forms forms =
         new Forms(
-            maker("wing", "bom(wing, gearbox, b, 1). bom(wing, pump, c, 1)."),
+            maker("wing", "bom(wing, gearbox, b, 1). bom(wing, pump, c, 1). sharer(c). sharer(d)."),
             maker("gearbox", "bom(gearbox, valve, d, 1)."),
             maker("pump", "raw(pump). part(spring). bom(spring, ore, c, 1). raw(ore)."),
             maker(

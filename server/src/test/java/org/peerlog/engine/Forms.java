@@ -12,12 +12,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.peerlog.client.StandardRules;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.directory.Peer;
 import org.peerlog.fairness.Asker;
 import org.peerlog.form.Form;
 import org.peerlog.form.Summary;
+import org.peerlog.language.Program;
 import org.peerlog.memory.MemoryBudget;
 import org.peerlog.value.Dates;
 import org.peerlog.value.Row;
@@ -25,10 +27,13 @@ import org.peerlog.value.Value;
 
 /** Asks the forms that a node ships with, at peer a of some {@link Peers}. */
 final class Forms {
+  static final String RULES = StandardRules.text();
+
   private static final JsonNode SAVED = savedQueries();
 
   final Peers peers;
   private final Directory members;
+  private final Program originsRules;
 
   record Result(List<List<String>> rows, List<String> missing) {
     /** The rest of the part's one row, after its name and maker. */
@@ -39,6 +44,13 @@ final class Forms {
       }
       return found.getFirst().subList(2, found.getFirst().size());
     }
+
+    /** These cells of each row, joined by bars. */
+    List<String> columns(int... chosen) {
+      return rows.stream()
+          .map(row -> String.join("|", IntStream.of(chosen).mapToObj(row::get).toList()))
+          .toList();
+    }
   }
 
   Forms(String... rules) {
@@ -48,6 +60,7 @@ final class Forms {
   /** With so much memory on each node. */
   Forms(long memoryBytes, String... rules) {
     peers = new Peers(memoryBytes, rules);
+    originsRules = Program.parse(rules[0]);
     members =
         new Directory(
             1,
@@ -78,8 +91,8 @@ final class Forms {
       values.put(parameters[i], Value.of(parameters[i + 1]));
     }
     var form = new Form(saved, name, values, members);
-    Peers.Answer answer = peers.asAuditor(form.query());
-    var memory = new MemoryBudget(1 << 24).open(new Asker(0, "auditor"));
+    Peers.Answer answer = peers.asAuditor(form.queryFor(originsRules));
+    var memory = new MemoryBudget(1 << 28).open(new Asker(0, "auditor"));
     Summary summary = requireNonNull(form.summary(Value.of("a"), Dates.TODAY, memory));
     answer.cells.forEach(row -> summary.add(Row.of(row.toArray(Value[]::new))));
     return new Result(
@@ -96,5 +109,18 @@ final class Forms {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** The whole program of a member that makes one assembly, of one part. */
+  static String assembly(String name, String part, String supplier) {
+    return RULES + made(name) + "bom(%s, %s, %s, 1).\n".formatted(name, part, supplier);
+  }
+
+  static String raw(String part) {
+    return made(part) + "raw(" + part + ").\n";
+  }
+
+  static String made(String part) {
+    return "part(%1$s). certificate(%1$s, \"AS9100\", 2030-01-01, 2020-01-01).\n".formatted(part);
   }
 }

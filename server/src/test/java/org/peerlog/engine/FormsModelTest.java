@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.peerlog.client.StandardRules;
@@ -99,20 +100,44 @@ class FormsModelTest {
     }
 
     var sought = new Part(pick(NAMES, random), pick(MEMBERS, random));
-    Map<Part, List<String>> used =
-        whole(forms.ask("where-used", "part", sought.name, "maker", sought.maker));
-    assertThat(used.keySet())
-        .hasSameElementsAs(
-            lines.stream()
-                .map(Line::assembly)
-                .filter(each -> inside(each).contains(sought))
-                .toList());
-    used.forEach(
-        (part, row) ->
-            assertThat(row.getFirst().equals("certified")).isEqualTo(hasEvidence(part, 0)));
-
+    checkWhereUsed(forms, sought);
     checkTotals(whole(forms.ask("quantities", "part", "p")));
     checkThatNoFailureEarnsAPass(random);
+  }
+
+  /** Member b shares its catalogue with a. */
+  private void checkWhereUsed(Forms forms, Part sought) {
+    Map<Part, List<String>> used =
+        whole(forms.ask("where-used", "part", sought.name, "maker", sought.maker));
+    assertThat(used.values()).allMatch(row -> row.getLast().equals("finding"));
+    assertThat(used.remove(sought)).isNotNull();
+    List<Part> catalogue =
+        Stream.of("a", "b")
+            .flatMap(member -> NAMES.stream().map(name -> new Part(name, member)))
+            .filter(
+                each -> !partsOf(each).isEmpty() || (listed.contains(each) && !raw.contains(each)))
+            .filter(each -> !each.equals(sought))
+            .toList();
+    assertThat(catalogue).containsAll(used.keySet());
+    for (Part each : catalogue) {
+      String status = used.getOrDefault(each, List.of("absent")).getFirst();
+      boolean contains = inside(each).contains(sought);
+      if (secretive.isEmpty()) {
+        boolean isKnown = withInside(each).stream().allMatch(this::hasKnownContents);
+        assertThat(status)
+            .as("%s", each)
+            .startsWith(contains ? "contains" : isKnown ? "absent" : "may contain");
+      } else {
+        assertThat(status).as("%s", each).isNotEqualTo(contains ? "absent" : "contains the part");
+      }
+    }
+  }
+
+  private boolean hasKnownContents(Part part) {
+    return part.name.equals(TAPE)
+        || (hasBill(part)
+            ? withInside(part).stream().anyMatch(each -> raw.contains(each) || !hasBill(each))
+            : raw.contains(part));
   }
 
   private void checkCertificate(Part part, List<String> row) {
@@ -263,7 +288,7 @@ class FormsModelTest {
       text.append("status(P, recalled) :- recall@%s(P).\n".formatted(regulator));
       recalled.add(new Part("r", member));
     }
-    text.append("recall(r).\n");
+    text.append("recall(r). sharer(b). .export catalogue to a.\n");
     for (String name : NAMES) {
       drawPart(new Part(name, member), random, text);
     }

@@ -2,6 +2,10 @@ package org.peerlog.engine;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerlog.engine.Forms.RULES;
+import static org.peerlog.engine.Forms.assembly;
+import static org.peerlog.engine.Forms.made;
+import static org.peerlog.engine.Forms.raw;
 
 import java.util.Collections;
 import java.util.List;
@@ -13,7 +17,6 @@ import org.peerlog.client.StandardRules;
 
 /** No form gives a pass or a total that its evidence has not earned. Today is 2027-01-04. */
 class FormsTest {
-  private static final String RULES = StandardRules.text();
   private static final String BUYER = assembly("wing", "gearbox", "b");
 
   /** Any one legal rule can be planned, but not this many of the largest. */
@@ -285,10 +288,9 @@ class FormsTest {
   @Test
   void theStandardRulesOfAnEarlierReleaseAndOtherNamesOfVariablesAreForeseenToo() {
     String earlier =
-        RULES
-            .replace("source(A, P, M) :- component(A, P,", "source(B, P, M) :- component(B, P,")
-            .replaceFirst(
-                "revoked\\(P, S, _\\),\\s+Day = min .*", "revoked(P, S, Day), Issued <= Day,");
+        StandardRules.releases()
+            .getLast()
+            .replace("source(A, P, M) :- component(A, P,", "source(B, P, M) :- component(B, P,");
     var forms = new Forms(BUYER, "first(X) :- bom(X, _, _, _)." + earlier + raw("gearbox"));
     assertThat(expiring(forms)).isEqualTo(new Forms.Result(List.of(), List.of()));
     assertThat(forms.peers.heardBy('b')).doesNotContain("on_day");
@@ -372,7 +374,7 @@ class FormsTest {
       strings = {
         "source(A, P, M) :- costly(A, P, M).",
         "status(P, odd) :- accepted@a(S), S != P, costly(P, _, _).",
-        "status(P, odd) :- not buys_from@a(P), costly(P, _, _).",
+        "status(P, odd) :- not certified@a(P), costly(P, _, _).",
         "status(P, odd) :- digit(A), digit(B), digit(C), digit(D), digit(E),"
             + " A + B + C + D + E = 45, costly(P, _, _)."
       })
@@ -462,18 +464,5 @@ class FormsTest {
 
   private static Forms.Result quantities(Forms forms) {
     return forms.ask("quantities", "part", "wing");
-  }
-
-  /** The whole program of a member that makes one assembly, of one part. */
-  private static String assembly(String name, String part, String supplier) {
-    return RULES + made(name) + "bom(%s, %s, %s, 1).\n".formatted(name, part, supplier);
-  }
-
-  private static String raw(String part) {
-    return made(part) + "raw(" + part + ").\n";
-  }
-
-  private static String made(String part) {
-    return "part(%1$s). certificate(%1$s, \"AS9100\", 2030-01-01, 2020-01-01).\n".formatted(part);
   }
 }

@@ -160,7 +160,7 @@ class JudgementTest {
     var answers = new ArrayList<List<String>>();
     for (int seed = 0; seed < 8; seed++) {
       Collections.shuffle(lines, new Random(seed));
-      Judgement judgement = judgement(days, 1 << 20);
+      Audit judgement = judgement(days, 1 << 20);
       lines.stream().distinct().forEach(line -> judgement.add(row(line)));
       answers.add(
           judgement
@@ -172,10 +172,11 @@ class JudgementTest {
     return answers.getFirst();
   }
 
-  private static Judgement judgement(@Nullable Long days, long bytes) {
-    var query = new EvidenceQuery("", "", "Part", "Maker", null, days);
+  private static Audit judgement(@Nullable Long days, long bytes) {
+    var query = new EvidenceQuery("", "", "Part", "Maker", null, null, null, days);
     Date today = requireNonNull(Date.parse("2027-01-04"));
-    return new Judgement(query, Value.of("a"), today, memory(bytes));
+    MemoryAccount memory = memory(bytes);
+    return new Audit(new Judgement(query, Value.of("a"), today, _ -> true, memory), memory);
   }
 
   private static Row row(String line) {

@@ -59,7 +59,8 @@ class QuantityTotalsTest {
   /** Each line is an assembly, a part and a quantity. A part that has no lines is raw. */
   private static List<String> totals(String... lines) {
     Value maker = Value.of("a");
-    var totals = new QuantityTotals(Value.of("K"), maker, JudgementTest.memory(1 << 20));
+    var totals =
+        new QuantityTotals(Value.of("K"), maker, _ -> false, JudgementTest.memory(1 << 20));
     for (String line : lines) {
       String[] cell = line.split(" ", 3);
       Value quantity = requireNonNull(Numeric.parse(cell[2]));

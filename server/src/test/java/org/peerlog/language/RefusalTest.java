@@ -51,7 +51,6 @@ class RefusalTest {
           p(X) :- n(X), n(X ^+ 1).                  | syntax | only in comparisons
           p(X) :- n@rivet^-co(X).                   | syntax | needs quotes
           .export n to rivet^-co.                   | syntax | needs quotes
-          .export n to ^self.                       | syntax | own name
           p(1) :- flag^.                            | syntax | parentheses
           p(X) :- n(X), X ^1.                       | syntax | an operator
           p(X) :- n(X), ^!n(X).                     | syntax | `not`

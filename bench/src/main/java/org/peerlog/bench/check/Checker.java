@@ -124,12 +124,16 @@ public final class Checker {
       Reach reach = upstream(LongSet.of(subject));
       var parts = new LongOpenHashSet(reach.parts());
       parts.add(subject);
+      long inside =
+          parts.longStream().filter(part -> part != subject && !consortium.certified(part)).count();
+      String note =
+          inside == 0 ? "" : "contains " + inside + (inside == 1 ? " finding" : " findings");
       parts.forEach(
           part -> {
             auditRow(part, consortium);
             consortium.evidence(part).forEach(digest::text);
             digest.text(consortium.certified(part) ? "pass" : "finding");
-            digest.text("");
+            digest.text(part == subject ? note : "");
             digest.endRow();
             witnesses.set(Parts.maker(part));
           });

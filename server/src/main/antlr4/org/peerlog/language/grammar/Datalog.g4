@@ -14,7 +14,8 @@ column      : columnName ':' name (EQUAL term)? ;
 columnName  : name | VARIABLE ;
 index       : 'index' name '(' columnName (',' columnName)* ')' ;
 callMode    : 'mode' name '(' (marks+=(PLUS | QUESTION) (',' marks+=(PLUS | QUESTION))*)? ')' ;
-export      : 'export' name (',' name)* ('to' peerName (',' peerName)*)? ;
+export      : 'export' name (',' name)* ('to' reader (',' reader)*)? ;
+reader      : SELF | peerName ;
 peerName    : name | STRING ;
 
 clause : head (':-' body)? ;

@@ -1,12 +1,16 @@
 package org.peerlog.cli.data;
 
+import static java.net.HttpURLConnection.HTTP_CONFLICT;
+
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.OptionalLong;
 import org.peerlog.cli.input.Source;
 import org.peerlog.cli.input.Target;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Screen;
 import org.peerlog.client.PeerClient;
+import org.peerlog.client.RefusedException;
 import org.peerlog.client.StandardRules;
 import org.peerlog.language.Program;
 import org.peerlog.language.error.InvalidException;
@@ -17,9 +21,10 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "rules",
-    description = "Get, check or install a peer's rules, or print the standard ones.",
+    description = "Get, check, install or upgrade a peer's rules, or print the standard ones.",
     synopsisSubcommandLabel = "COMMAND")
 public final class RulesCommand {
+  private static final int MOST_TRIES = 10;
   private static final String FILE = "The whole program, or - for standard input.";
 
   @Command(
@@ -67,7 +72,11 @@ public final class RulesCommand {
   }
 
   @Command(
-      description = "Replace the peer's program. Its facts stay.",
+      description = {
+        "Replace the peer's program. Its facts stay.",
+        "Given just the standard rules, at a peer that is built on them, it does what `upgrade`"
+            + " does."
+      },
       abbreviateSynopsis = true,
       sortOptions = false)
   void install(
@@ -79,12 +88,93 @@ public final class RulesCommand {
               names = "--afresh",
               description = "Begin again with no facts, at a peer that has lost both its disks.")
           boolean afresh,
+      // Off, so that a routine install can't undo what the owner has kept private. Use it to share
+      // more on purpose. See journal/upgrading-standard-rules.md.
+      @Option(
+              names = "--widen",
+              description = "Allow wider exports, or looser modes, than the peer has now.")
+          boolean widen,
+      // Off, since a lost rule of one's own may turn a finding into a pass. Use it to go back to
+      // the bare standard rules. See journal/upgrading-standard-rules.md.
+      @Option(
+              names = "--discard-own-rules",
+              description = "With just the standard rules: drop what you have changed in them.")
+          boolean discard,
       @Mixin Target target)
       throws IOException {
     Source program = Source.read(file);
     PeerClient peer = target.connect();
-    long version = program.send(afresh ? peer::beginAfresh : peer::installRules);
+    if (!afresh
+        && !discard
+        && program.text().strip().equals(StandardRules.text().strip())
+        && new StandardUpgrade(peer.rules()).isBuiltOnStandardRules()) {
+      upgrade(peer);
+      return;
+    }
+    long version =
+        program.send(
+            afresh
+                ? peer::beginAfresh
+                : text -> peer.installRules(text, OptionalLong.empty(), widen));
     Screen.say(
         "Installed %s at %s, now at version %d.".formatted(program.name(), peer.peer(), version));
+  }
+
+  @Command(
+      description =
+          "Install the newest standard rules, and keep the peer's own rules and the exports that it"
+              + " chose.",
+      abbreviateSynopsis = true,
+      sortOptions = false)
+  void upgrade(
+      @Option(names = "--dry-run", description = "Print the new program, and install nothing.")
+          boolean dryRun,
+      @Mixin Target target)
+      throws IOException {
+    PeerClient peer = target.connect();
+    if (dryRun) {
+      Screen.OUT.print(plannedAt(peer).text());
+    } else {
+      upgrade(peer);
+    }
+  }
+
+  /**
+   * It installs on top of the version that it read, or it might undo another change of the rules.
+   */
+  private static void upgrade(PeerClient peer) throws IOException {
+    for (int tries = 1; ; tries++) {
+      var read = OptionalLong.of(peer.status().version());
+      StandardUpgrade upgrade = plannedAt(peer);
+      if (upgrade.isCurrent()) {
+        Screen.say(
+            peer.peer()
+                + " has the newest standard rules already. Its own rules and exports stay.");
+        return;
+      }
+      try {
+        long version =
+            new Source("the upgraded rules", upgrade.text())
+                .send(text -> peer.installRules(text, read, false));
+        Screen.say(
+            "Installed the newest standard rules at %s, now at version %d. Its own rules and exports stay."
+                .formatted(peer.peer(), version));
+        return;
+      } catch (RefusedException e) {
+        if (e.status() != HTTP_CONFLICT || tries == MOST_TRIES) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private static StandardUpgrade plannedAt(PeerClient peer) throws IOException {
+    var upgrade = new StandardUpgrade(peer.rules());
+    if (!upgrade.isBuiltOnStandardRules()) {
+      throw Failure.badInput(
+          "the rules of %s are not built on the standard ones; to replace them, run `peerlog rules standard | peerlog rules install -`"
+              .formatted(peer.peer()));
+    }
+    return upgrade;
   }
 }

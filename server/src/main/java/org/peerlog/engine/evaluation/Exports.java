@@ -149,7 +149,9 @@ public final class Exports {
 
   static boolean isExportedTo(PeerContext peer, String relation, Peer caller) {
     return isExported(
-        peer, relation, export -> export.admits(peer.query.origin.name(), caller.name()));
+        peer,
+        relation,
+        export -> export.admits(peer.name(), peer.query.origin.name(), caller.name()));
   }
 
   private static boolean isExported(PeerContext peer, String relation, Predicate<Export> test) {

@@ -41,7 +41,7 @@ public record QueryRequest(
 
   /** The text to ask at a peer with these rules. */
   public String queryFor(Program program) {
-    return form == null ? query : Form.withFreeNames(query, name -> program.relation(name) != null);
+    return form == null ? query : form.queryFor(program);
   }
 
   public static QueryRequest read(byte[] body, BiFunction<String, Map<String, Value>, Form> forms) {

@@ -116,7 +116,10 @@ public final class RulesRoutes {
         case Export.Public _ -> item.put("export", "public");
         case Export.To(Set<Text> peers) -> {
           ArrayNode names = item.put("export", "restricted").putArray("exported_to");
-          peers.stream().map(Text::toString).sorted().forEach(names::add);
+          peers.stream()
+              .map(each -> each.equals(Export.SELF) ? "self" : each.toString())
+              .sorted()
+              .forEach(names::add);
         }
       }
     }

@@ -10,8 +10,12 @@ import org.peerlog.directory.NodeAddress;
 import org.peerlog.directory.Peer;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Json;
+import org.peerlog.language.StandardRelease;
 import org.peerlog.replication.CopyState;
 import org.peerlog.replication.Status;
+import org.peerlog.store.Pin;
+import org.peerlog.store.Reading;
+import org.peerlog.store.Snapshot;
 
 /** How a peer's copies stand, and who the other peers are. */
 public final class StatusRoutes {
@@ -32,6 +36,10 @@ public final class StatusRoutes {
         .putObject("caller")
         .put("name", call.caller().name())
         .put("role", call.caller().role().code());
+    ArrayNode warnings = reply.putArray("warnings");
+    if (call.copy().open(new Pin.Latest()) instanceof Reading.Ready(Snapshot latest)) {
+      StandardRelease.warning(latest.program()).ifPresent(warnings::add);
+    }
     return call.exchange().reply(reply);
   }
 

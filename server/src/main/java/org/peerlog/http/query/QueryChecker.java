@@ -79,7 +79,7 @@ public final class QueryChecker {
     } catch (InvalidException e) {
       if (request.form() instanceof Form form) {
         throw Refusal.invalid(
-            "the form `%s` does not fit the rules of %s (`peerlog rules standard` prints those that the standard forms need): %s"
+            "the form `%s` does not fit the rules of %s (its owner gets those that the standard forms need with `peerlog rules upgrade`): %s"
                 .formatted(form.name(), call.peer().name(), e.diagnostic().problem()));
       }
       throw e;

@@ -44,7 +44,6 @@ import org.antlr.v4.runtime.misc.IntervalSet;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.error.InvalidException;
 import org.peerlog.language.grammar.DatalogParser.ArgumentsContext;
-import org.peerlog.language.grammar.DatalogParser.ExportContext;
 import org.peerlog.language.grammar.DatalogParser.LiteralContext;
 
 /** Stops at the first syntax error, and words it for a person. */
@@ -136,10 +135,7 @@ final class SyntaxErrors extends DefaultErrorStrategy {
               ? "the functions are `ratio`, `lower`, `upper`, `trim`, `concat` and `text`"
               : null;
       case STRAY -> strayHint(found.getText());
-      case SELF ->
-          in.getParent() instanceof ExportContext
-              ? "write the peer's own name"
-              : "`self` is reserved for the name of the rule's own peer";
+      case SELF -> "`self` is reserved for the name of the rule's own peer";
       case NOT -> "`not` is reserved: it stands before an atom in a body";
       case VARIABLE -> expected.contains(NAME) ? "a name starts with a lower-case letter" : null;
       case AT ->

@@ -162,7 +162,7 @@ public final class Planner {
     return name ->
         isOwner
             || (current.relation(name) != null
-                && current.exportsSince(program, name, export -> export.admits(peer, peer)));
+                && current.exportsSince(program, name, export -> export.admits(peer, peer, peer)));
   }
 
   public void forget(Query query) {

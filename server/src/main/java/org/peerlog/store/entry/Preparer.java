@@ -67,7 +67,12 @@ public final class Preparer {
     }
     Change change =
         switch (write) {
-          case Write.Rules rules -> checkRules(Programs.parse(rules.source()), program, synced);
+          case Write.Rules rules -> {
+            Program next = Programs.parse(rules.source());
+            Change checked = checkRules(next, program, synced);
+            rules.widening().check(program, next, () -> hasFacts(program, synced));
+            yield checked;
+          }
           case Write.Facts facts -> checkFacts(facts, program);
           case Write.Difference difference -> {
             checkBasis(difference, program, synced.version(), epochAt);
@@ -191,6 +196,14 @@ public final class Preparer {
       }
     }
     return new Change.Rules(next);
+  }
+
+  private boolean hasFacts(Program program, Snapshot synced) {
+    return program.relations().stream()
+        .anyMatch(
+            each ->
+                each.declaration() instanceof Declaration declared
+                    && hasFact(each.name(), declared, synced, _ -> true));
   }
 
   /** Defaults become part of facts, so they count towards the limit on one. */

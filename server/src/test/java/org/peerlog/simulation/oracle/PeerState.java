@@ -26,7 +26,8 @@ public record PeerState(
   }
 
   public boolean mayAdmit(String name, Text origin, Text caller) {
-    return mayPass(name, export -> export.admits(origin, caller));
+    // No simulated program exports `to self`, so the exporter makes no difference.
+    return mayPass(name, export -> export.admits(Export.SELF, origin, caller));
   }
 
   public boolean mayBePublic(String name) {

@@ -1,0 +1,136 @@
+package org.peerlog.form;
+
+import static org.peerlog.form.Evidence.BLANK;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.api.Missing;
+import org.peerlog.memory.MemoryAccount;
+import org.peerlog.value.Date;
+import org.peerlog.value.Row;
+import org.peerlog.value.Value;
+
+/**
+ * One row for each part of a {@link Judgement}. If the query has a number of days, only the
+ * findings are given, and the parts that will be findings within so many days, soonest first.
+ */
+final class Audit implements Findings {
+  private final Judgement judgement;
+  private final @Nullable Long withinDays;
+  private final MemoryAccount memory;
+  private long findingsInside;
+
+  Audit(Judgement judgement, MemoryAccount memory) {
+    this.judgement = judgement;
+    this.withinDays = judgement.query().withinDays();
+    this.memory = memory;
+  }
+
+  @Override
+  public List<String> columns() {
+    String part = judgement.query().part();
+    String maker = judgement.query().maker();
+    return withinDays == null
+        ? List.of(part, maker, "Status", "Standard", "Expires", "Basis", Result.COLUMN, "Note")
+        : List.of(part, maker, "Expires", "DaysLeft", "Status", Result.COLUMN, "Note");
+  }
+
+  @Override
+  public boolean isOrdered() {
+    return withinDays != null;
+  }
+
+  @Override
+  public void add(Row row) {
+    judgement.add(row);
+  }
+
+  @Override
+  public Stream<Value[]> rows(List<Missing> missing) {
+    judgement.conclude(missing);
+    if (withinDays != null) {
+      return due(withinDays).mapToObj(part -> dueRow(part, judgement.judge(part)));
+    }
+    // The product comes last, since its row counts the findings among the others.
+    int last = judgement.size() - 1;
+    int product = judgement.product() < 0 ? last : judgement.product();
+    return IntStream.rangeClosed(0, last)
+        .map(place -> place == last ? product : place < product ? place : place + 1)
+        .mapToObj(this::countedRow);
+  }
+
+  @Override
+  public @Nullable String grounds(Value[] row, List<Missing> missing) {
+    if (rows(missing).noneMatch(each -> Arrays.equals(each, row))) {
+      return null;
+    }
+    int part = judgement.find(row[0], row[1]);
+    return judgement.grounds(part, judgement.judge(part), part != judgement.product());
+  }
+
+  private Value[] countedRow(int part) {
+    Outcome outcome = judgement.judge(part);
+    String note = outcome.note();
+    if (part == judgement.product()) {
+      note = Outcome.sentences(Stream.of(contents(), note));
+    } else if (outcome.result() == Result.FINDING) {
+      findingsInside++;
+    }
+    Evidence shown = outcome.certificate();
+    return new Value[] {
+      judgement.nameOf(part),
+      judgement.makerOf(part),
+      outcome.status(),
+      shown.standard(),
+      shown.until(),
+      outcome.basis().shownBasis(),
+      outcome.result().text(),
+      Value.of(note)
+    };
+  }
+
+  /**
+   * The product's status and result are about its own evidence, and could be read as the audit's.
+   */
+  private String contents() {
+    String found =
+        "contains %d finding%s".formatted(findingsInside, findingsInside == 1 ? "" : "s");
+    return Outcome.sentences(
+        Stream.of(
+            findingsInside == 0 ? "" : found,
+            judgement.isComplete() ? "" : "the audit is incomplete"));
+  }
+
+  private IntStream due(long days) {
+    memory.reserve(3L * Long.BYTES * judgement.size()); // For the sort.
+    return IntStream.range(0, judgement.size())
+        .mapToLong(
+            part -> {
+              Outcome outcome = judgement.judge(part);
+              long day =
+                  outcome.lastDay() instanceof Date last ? last.epochDay() : Integer.MIN_VALUE;
+              boolean isDue = outcome.result() == Result.FINDING || day - judgement.today() <= days;
+              return isDue ? day << Integer.SIZE | part : Long.MAX_VALUE;
+            })
+        .filter(place -> place != Long.MAX_VALUE)
+        .sorted()
+        .mapToInt(place -> (int) place);
+  }
+
+  private Value[] dueRow(int part, Outcome outcome) {
+    return new Value[] {
+      judgement.nameOf(part),
+      judgement.makerOf(part),
+      outcome.lastDay(),
+      outcome.lastDay() instanceof Date last
+          ? Value.of(last.epochDay() - judgement.today())
+          : BLANK,
+      outcome.status(),
+      outcome.result().text(),
+      Value.of(outcome.note())
+    };
+  }
+}

@@ -1,0 +1,237 @@
+package org.peerlog.form;
+
+import static java.util.Comparator.comparing;
+import static java.util.Objects.requireNonNull;
+import static org.peerlog.form.Evidence.BLANK;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.api.Missing;
+import org.peerlog.memory.MemoryAccount;
+import org.peerlog.value.Row;
+import org.peerlog.value.Text;
+import org.peerlog.value.Value;
+
+/**
+ * The products and assemblies that contain one part, or might. The query walks down from all that
+ * the covered members make, since no member says where a part goes, and the bills are climbed here.
+ *
+ * <p>Invariant: a root is left out only if every bill below it was read whole, down to parts that
+ * are raw or come from non-members, and none has the part. Every row is a finding.
+ */
+final class WhereUsed implements Findings {
+  private static final Text PART = Value.of("part");
+  private static final Text ASSEMBLY = Value.of("assembly");
+  private static final Text CONTAINS = Value.of("contains the part");
+  private static final int NONE = -1;
+
+  /** For each part and each use: a few ints, and a place in the sort. */
+  private static final int PART_BYTES = 64;
+
+  private static final int MEMBER_BYTES = 96;
+
+  private final Judgement judgement;
+  private final Bills bills;
+  private final Value part;
+  private final Value maker;
+  private final MemoryAccount memory;
+  private final SortedSet<String> covered = new TreeSet<>();
+  private final BitSet contains = new BitSet();
+
+  /** For each assembly, the use in its own bill that leads down to its cause. */
+  private int[] through = {};
+
+  /** For each assembly, the sought part or one whose contents are unknown. Otherwise NONE. */
+  private int[] causes = {};
+
+  WhereUsed(Judgement judgement, Value part, Value maker, MemoryAccount memory) {
+    this.judgement = judgement;
+    this.bills = judgement.bills();
+    this.part = part;
+    this.maker = maker;
+    this.memory = memory;
+  }
+
+  @Override
+  public List<String> columns() {
+    return List.of("Assembly", "Maker", "Status", "Kind", "Through", Result.COLUMN);
+  }
+
+  @Override
+  public boolean isOrdered() {
+    return true;
+  }
+
+  @Override
+  public List<String> covers() {
+    return List.copyOf(covered);
+  }
+
+  @Override
+  public void add(Row row) {
+    if (Judgement.kindOf(row) == EvidenceQuery.COVERED) {
+      memory.reserve(MEMBER_BYTES + 2L * row.length());
+      covered.add(row.columns(2, 1).reader().getValue().toString());
+    } else {
+      judgement.add(row);
+    }
+  }
+
+  @Override
+  public Stream<Value[]> rows(List<Missing> missing) {
+    judgement.conclude(missing);
+    missing.forEach(each -> covered.remove(each.peer()));
+    int sought = judgement.find(part, maker);
+    findCauses(sought);
+    return Stream.concat(
+        Stream.<Value[]>of(ownRow(sought)),
+        IntStream.range(0, judgement.size())
+            .filter(each -> each != sought && causes[each] != NONE && kindOf(each) != null)
+            .boxed()
+            .sorted(
+                comparing((Integer each) -> !contains.get(each))
+                    .thenComparing(judgement::makerOf)
+                    .thenComparing(judgement::nameOf))
+            .map(this::row));
+  }
+
+  @Override
+  public @Nullable String grounds(Value[] row, List<Missing> missing) {
+    if (rows(missing).noneMatch(each -> Arrays.equals(each, row))) {
+      return null;
+    }
+    int assembly = judgement.find(row[0], row[1]);
+    String named =
+        "?- Assembly = %s, Maker = %s".formatted(Form.constant(row[0]), Form.constant(row[1]));
+    if (assembly < 0) {
+      return named + "."; // A non-member's part, which the asker named.
+    }
+    if (row[3].equals(PART) || through[assembly] == NONE) {
+      return judgement.grounds(assembly, judgement.judgeEvidence(assembly), false);
+    }
+    int cause = causes[assembly];
+    return named
+        + ", source@Maker(Assembly, %s, %s)."
+            .formatted(
+                Form.constant(judgement.nameOf(cause)), Form.constant(judgement.makerOf(cause)));
+  }
+
+  private void findCauses(int sought) {
+    memory.reserve((long) PART_BYTES * (judgement.size() + bills.uses()));
+    through = new int[judgement.size()];
+    causes = new int[judgement.size()];
+    Arrays.fill(through, NONE);
+    Arrays.fill(causes, NONE);
+    spread(IntStream.range(0, bills.uses()).filter(use -> isOfSought(use, sought)), contains);
+    var unknown = new BitSet();
+    for (int each = 0; each < judgement.size(); each++) {
+      if (each != sought && !contains.get(each) && judgement.unknownContents(each) != null) {
+        unknown.set(each);
+        causes[each] = each;
+      }
+    }
+    spread(unknown.stream().flatMap(each -> bills.usesOf(each).intStream()), unknown);
+  }
+
+  private boolean isOfSought(int use, int sought) {
+    int component = bills.componentOf(use);
+    return component == sought
+        || (maker.equals(bills.nonMemberOf(use)) && part.equals(judgement.nameOf(component)));
+  }
+
+  /**
+   * Gives a cause to each assembly above these uses that has none, and marks it. Among several ways
+   * down, it takes a shortest, and of those the first by name. So the rows do not depend on the
+   * order in which the lines came.
+   */
+  private void spread(IntStream uses, BitSet marked) {
+    Comparator<Integer> byName =
+        comparing((Integer use) -> judgement.nameOf(bills.componentOf(use)))
+            .thenComparing(this::supplierOf)
+            .thenComparing(use -> judgement.makerOf(bills.componentOf(use)));
+    boolean isFirst = true;
+    for (IntList level = IntArrayList.toList(uses); !level.isEmpty(); isFirst = false) {
+      var found = new IntArrayList();
+      for (int use : level.toIntArray()) {
+        int assembly = bills.assemblyOf(use);
+        if (causes[assembly] == NONE) {
+          if (through[assembly] == NONE) {
+            found.add(assembly);
+            through[assembly] = use;
+          } else if (byName.compare(use, through[assembly]) < 0) {
+            through[assembly] = use;
+          }
+        }
+      }
+      level = new IntArrayList();
+      for (int assembly : found.toIntArray()) {
+        int component = bills.componentOf(through[assembly]);
+        causes[assembly] = isFirst ? component : causes[component];
+        marked.set(assembly);
+        level.addAll(bills.usesOf(assembly));
+      }
+    }
+  }
+
+  private Value supplierOf(int use) {
+    return bills.nonMemberOf(use) instanceof Value nonMember
+        ? nonMember
+        : judgement.makerOf(bills.componentOf(use));
+  }
+
+  /** Null for a supplier's assembly, which is not the asker's to list. */
+  private @Nullable Text kindOf(int assembly) {
+    return Stream.of(Portfolio.PRODUCT, ASSEMBLY)
+        .filter(kind -> judgement.isRoot(assembly, kind))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private Value[] ownRow(int sought) {
+    Value status =
+        sought >= 0
+            ? judgement.judge(sought).status()
+            : Value.of(
+                judgement.isMember(maker)
+                    ? "no evidence from its maker"
+                    : "its maker is not a member");
+    return new Value[] {part, maker, status, PART, BLANK, Result.FINDING.text()};
+  }
+
+  private Value[] row(int assembly) {
+    int cause = causes[assembly];
+    Value status =
+        contains.get(assembly)
+            ? CONTAINS
+            : Value.of(
+                "may contain the part, in %.200s from %.200s: %s"
+                    .formatted(
+                        judgement.nameOf(cause),
+                        judgement.makerOf(cause),
+                        judgement.unknownContents(cause)));
+    int use = through[assembly];
+    Value line =
+        use == NONE
+            ? BLANK
+            : Value.of(
+                "%.200s from %.200s"
+                    .formatted(judgement.nameOf(bills.componentOf(use)), supplierOf(use)));
+    return new Value[] {
+      judgement.nameOf(assembly),
+      judgement.makerOf(assembly),
+      status,
+      requireNonNull(kindOf(assembly)),
+      line,
+      Result.FINDING.text()
+    };
+  }
+}

@@ -1,0 +1,164 @@
+package org.peerlog.cli.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.peerlog.cli.InProcessCluster;
+import org.peerlog.client.Changes;
+import org.peerlog.client.PeerClient;
+import org.peerlog.client.Query;
+import org.peerlog.client.StandardRules;
+
+/**
+ * Taking newer standard rules keeps what a member chose, and no install widens an export unasked.
+ */
+class RulesUpgradeTest {
+  private static final String NEW = StandardRules.text();
+  private static final String OLD = StandardRules.releases().getLast();
+  private static final String OWN =
+      "% Our recalls \uD83D\uDE80.\nstatus(P, recalled) :- recall(P).\n.decl recall(part: text).\n";
+
+  @SuppressWarnings("NullAway.Init") // Set before any test runs.
+  private static InProcessCluster cluster;
+
+  @TempDir
+  @SuppressWarnings("NullAway.Init") // Set before any test runs.
+  private static Path scratch;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster =
+        new InProcessCluster(scratch.resolve("cluster"), List.of("old", "narrow", "own", "rival"));
+    cluster.owner("rival").installRules(NEW);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aPeerWithTheOpenRulesIsWarnedAndOneCommandClosesThem() throws Exception {
+    PeerClient old = member("old", OLD + OWN);
+    old.write(new Changes().add("recall", "K"));
+    assertThat(rivalReads("uses@old(bolt, rival, A)")).containsExactly(List.of("K"));
+    assertThat(old.get("/status").path("warnings").toString())
+        .contains("any member", "peerlog rules upgrade");
+
+    assertThat(cluster.run("old", "rules", "upgrade", "--dry-run").expect(0).out())
+        .isEqualTo(NEW + OWN);
+    assertThat(old.rules()).isEqualTo(OLD + OWN);
+    cluster.run("old", "rules", "upgrade").expect(0);
+    assertThat(old.rules()).isEqualTo(NEW + OWN);
+    assertThat(old.get("/status").path("warnings")).isEmpty();
+    assertThat(rivalReads("uses@old(bolt, rival, A)")).isEmpty();
+    assertThat(rivalReads("status@old(\"K\", S)")).contains(List.of("recalled"));
+  }
+
+  @Test
+  void installingTheBareStandardRulesKeepsNarrowedExportsAndOwnRules() throws Exception {
+    String bill = "component@narrow(\"K\", P, _, _, _)";
+    PeerClient narrow = member("narrow", narrowed(OLD) + OWN);
+    Path standard = Files.writeString(scratch.resolve("standard.dl"), NEW);
+    for (int round = 0; round < 2; round++) {
+      cluster.run("narrow", "rules", "install", standard).expect(0);
+      assertThat(narrow.rules()).contains("catalogue", OWN);
+      assertThat(rivalReads(bill)).isEmpty();
+    }
+
+    assertThatThrownBy(() -> narrow.installRules(NEW))
+        .hasMessageContaining("more be read of component");
+    assertThat(
+            cluster
+                .run("narrow", "rules", "install", standard, "--discard-own-rules")
+                .expect(2)
+                .err())
+        .contains("component", "--widen");
+    assertThat(rivalReads(bill)).isEmpty();
+    cluster.run("narrow", "rules", "install", standard, "--discard-own-rules", "--widen").expect(0);
+    assertThat(rivalReads(bill)).containsExactly(List.of("bolt"));
+
+    for (String wider :
+        List.of(".export bom.", ".export uses to rival.", ".mode component(?, +, ?, ?, ?).")) {
+      assertThatThrownBy(() -> narrow.installRules(NEW + wider))
+          .hasMessageContaining("?widen=true");
+    }
+    narrow.installRules(NEW + ".export uses to rival.", OptionalLong.empty(), true);
+  }
+
+  @Test
+  void theCommandLineWidensNoProgramUnasked() throws Exception {
+    String declared = ".decl n(x: int, y: int). ";
+    PeerClient own = cluster.owner("own");
+    own.installRules(declared + ".export n to old. .mode n(+, ?).");
+    own.write(new Changes().add("n", 1, 2));
+    assertThatThrownBy(() -> own.installRules(declared + ".export n. .mode n(+, ?)."))
+        .hasMessageContaining("more be read of n");
+    Path file = scratch.resolve("own.dl");
+    for (String wider : List.of(".export n to old.", ".export n to old, rival. .mode n(+, ?).")) {
+      cluster.run("own", "rules", "install", Files.writeString(file, declared + wider)).expect(2);
+    }
+    cluster
+        .run(
+            "own",
+            "rules",
+            "install",
+            Files.writeString(file, declared + ".export n to old. .mode n(+, +)."))
+        .expect(0);
+    cluster.run("own", "rules", "install", Files.writeString(file, declared)).expect(0);
+    assertThat(cluster.run("own", "rules", "upgrade").expect(2).err())
+        .contains("not built on the standard");
+  }
+
+  @Test
+  void whatAMemberLeftOutOrChangedStaysSo() {
+    String changed =
+        OLD.replace("accepted(\"AS9100\").", "accepted(nadcap).")
+            .replace("part(P), certificate_of(", "part(P), vetted(P), certificate_of(")
+            .replace(
+                "accepted, uses, buys_from.",
+                "accepted, vetted, uses.\n.export buys_from to \"rivet-co\". vetted(k).");
+    assertThat(new StandardUpgrade(changed).text())
+        .contains(
+            "% Left out: accepted(\"AS9100\").",
+            "% Left out: accepted(\"EN 9100\").", "% Left out: certified(P)")
+        .contains("\naccepted(nadcap).", "vetted(P), certificate_of(", "\n.export vetted.")
+        .contains(
+            ".export catalogue, uses, sharer, waived to self.",
+            ".export buys_from to \"rivet-co\".");
+    assertThat(new StandardUpgrade(OLD).text()).isEqualTo(NEW);
+  }
+
+  @Test
+  void anUpgradeThatCannotKeepTheMembersRulesNamesThem() {
+    String edited = OLD.replace("accepted(S), Expires < today", "accepted(S), Expires <= today");
+    assertThatThrownBy(() -> new StandardUpgrade(edited).text()).hasMessageContaining("expired on");
+    assertThatThrownBy(() -> new StandardUpgrade(OLD + "standard(iso).").text())
+        .hasMessageContaining("your relation standard");
+    assertThat(new StandardUpgrade(OLD + ".decl product(id: text).").text()).isEqualTo(NEW);
+  }
+
+  private static String narrowed(String rules) {
+    return rules.replace(
+        ".export source, component,", ".export component to narrow.\n.export source,");
+  }
+
+  private static PeerClient member(String name, String rules) throws Exception {
+    PeerClient peer = cluster.owner(name);
+    peer.installRules(rules);
+    peer.write(new Changes().add("bom", "K", "bolt", "rival", 1));
+    return peer;
+  }
+
+  private static List<List<Object>> rivalReads(String call) throws Exception {
+    return cluster.owner("rival").ask(Query.of("?- " + call + ".")).rows();
+  }
+}

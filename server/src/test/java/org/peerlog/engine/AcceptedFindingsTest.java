@@ -1,0 +1,136 @@
+package org.peerlog.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerlog.engine.Forms.RULES;
+import static org.peerlog.engine.Forms.assembly;
+import static org.peerlog.engine.Forms.raw;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Whom a finding names, and what closes it. Today is 2027-01-04. */
+class AcceptedFindingsTest {
+  private static final String DOOR =
+      assembly("door", "diode", "zenith")
+          + "outside(zenith). outside(alder). bom(lamp, diode, alder, 1).";
+  private static final String BOTH = DOOR + "bom(door, diode, alder, 1).";
+  private static final String EXPIRED =
+      RULES + "part(pin). raw(pin). certificate(pin, \"AS9100\", 2026-01-01, 2020-01-01).";
+
+  @Test
+  void aFindingNamesEverySupplierOfThisProductAndNoOther() {
+    assertThat(door(DOOR).of("diode")).startsWith("bought from non-member zenith");
+    assertThat(door(BOTH).of("diode")).startsWith("bought from non-member alder, zenith");
+    assertThat(
+            door(DOOR.replace("door, diode, zenith", "door, diode, a") + raw("diode")).of("diode"))
+        .startsWith("its maker buys this number from a non-member");
+  }
+
+  @Test
+  void theProductsRowSaysHowManyFindingsAreInside() {
+    assertThat(door(DOOR).of("door")).endsWith("pass", "contains 1 finding");
+    assertThat(door(assembly("door", "pin", "a") + raw("pin")).of("door")).endsWith("pass", "");
+    assertThat(door(assembly("door", "pin", "gone")).of("door"))
+        .endsWith("contains 1 finding; the audit is incomplete");
+  }
+
+  @Test
+  void aBuyerVouchesOnlyForTheSupplierWhoseSiteCertificateHolds() {
+    String zenith = site("zenith", "EN 9100", "2027-01-04");
+    assertThat(door(DOOR + zenith).of("diode"))
+        .containsExactly(
+            "bought from non-member zenith",
+            "EN 9100",
+            "2027-01-04",
+            "",
+            "accepted",
+            "a vouches for the site certificate of zenith");
+    assertThat(door(BOTH + zenith + site("alder", "AS9100", "2030-01-01")).of("diode"))
+        .contains("accepted");
+    for (String open :
+        List.of(
+            BOTH + zenith,
+            DOOR + site("alder", "AS9100", "2030-01-01"),
+            DOOR + site("zenith", "AS9100", "2027-01-03"),
+            DOOR + site("zenith", "ISO 9001", "2030-01-01"),
+            DOOR + zenith + "revoked(diode, \"EN 9100\", 2026-01-01).",
+            DOOR + zenith + "status(diode, recalled).")) {
+      assertThat(door(open).of("diode")).contains("finding");
+    }
+  }
+
+  @Test
+  void aSiteCertificateCoversThePartsThatItsHolderLists() {
+    String buyer = assembly("door", "pin", "b") + "bom(door, ghost, b, 1).";
+    String maker =
+        RULES + "part(pin). raw(pin). raw(ghost)." + site("b", "JIS Q 9100", "2027-02-01");
+    assertThat(door(buyer, maker).of("pin")).startsWith("certified", "JIS Q 9100", "2027-02-01");
+    assertThat(door(buyer, maker).of("ghost")).startsWith("not listed by its maker");
+    assertThat(door(buyer, maker + "revoked(pin, \"JIS Q 9100\", 2026-06-01).").of("pin"))
+        .startsWith("revoked on 2026-06-01");
+    assertThat(due(buyer, maker).of("pin")).startsWith("2027-02-01", "28", "certified");
+  }
+
+  @Test
+  void aStandardInTheTableIsAccepted() {
+    String buyer = assembly("door", "pin", "b");
+    String maker =
+        RULES + "part(pin). raw(pin). standard(nadcap)." + site("b", "nadcap", "2030-01-01");
+    assertThat(door(buyer, maker).of("pin")).contains("finding");
+    assertThat(door(buyer + "standard(nadcap).", maker).of("pin")).contains("pass");
+  }
+
+  @Test
+  void aWaiverCountsOnlyAtThePeerThatIsAskedAndUntilItsDay() {
+    String buyer = assembly("door", "pin", "b");
+    String waiver = "waiver(pin, b, replacing, quality, 2027-01-04).";
+    var forms = new Forms(buyer + waiver, EXPIRED);
+    assertThat(forms.ask("upstream", "part", "door").of("pin"))
+        .startsWith("expired on 2026-01-01")
+        .endsWith("accepted", "waived by quality until 2027-01-04: replacing");
+    assertThat(forms.peers.heardBy('b')).doesNotContain("replacing");
+    assertThat(door(buyer + waiver.replace("01-04", "01-03"), EXPIRED).of("pin"))
+        .contains("finding");
+    assertThat(door(buyer + waiver.replace("pin, b", "pin, c"), EXPIRED).of("pin"))
+        .contains("finding");
+    assertThat(door(buyer, EXPIRED + waiver).of("pin")).contains("finding");
+  }
+
+  @Test
+  void anAcceptedFindingIsDueWhenItsWaiverOrSiteCertificateEnds() {
+    String waived = DOOR + "waiver(diode, zenith, trial, quality, 2027-01-14).";
+    assertThat(due(waived).of("diode"))
+        .startsWith("2027-01-14", "10", "bought from non-member zenith", "accepted");
+    assertThat(due(waived + site("zenith", "AS9100", "2027-01-24")).of("diode"))
+        .startsWith("2027-01-24");
+    assertThat(due(waived + site("zenith", "AS9100", "2030-01-01")).rows()).isEmpty();
+  }
+
+  @Test
+  void nothingClosesTheFindingOfAMemberThatIsListedInOutside() {
+    String buyer =
+        assembly("door", "pin", "b")
+            + "outside(b). waiver(pin, a, old, quality, 2030-01-01)."
+            + site("b", "AS9100", "2030-01-01");
+    assertThat(door(buyer, EXPIRED).of("pin"))
+        .startsWith(
+            "bought from member b, which its buyer lists in outside, so nothing inside it was"
+                + " audited")
+        .contains("finding");
+    assertThat(new Forms(buyer, EXPIRED).ask("quantities", "part", "door").of("pin").getFirst())
+        .startsWith("no total");
+  }
+
+  private static String site(String holder, String standard, String expires) {
+    return "site_certificate(%s, \"%s\", n1, issuer, 2024-01-01, %s)."
+        .formatted(holder, standard, expires);
+  }
+
+  private static Forms.Result door(String... rules) {
+    return new Forms(rules).ask("upstream", "part", "door");
+  }
+
+  private static Forms.Result due(String... rules) {
+    return new Forms(rules).ask("expiring", "part", "door", "days", "90");
+  }
+}

@@ -1,0 +1,108 @@
+package org.peerlog.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerlog.engine.Forms.RULES;
+import static org.peerlog.engine.Forms.assembly;
+import static org.peerlog.engine.Forms.made;
+import static org.peerlog.engine.Forms.raw;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The portfolio gives each product what its own audit gives. */
+class PortfolioTest {
+  private static final List<String> MEMBERS = List.of("a", "b", "c");
+  private static final List<String> NAMES = List.of("p", "q", "r", "s", "t");
+  private static final List<String> NON_MEMBERS = List.of("alder", "zenith");
+
+  @Test
+  void withNoneListedTheProductsAreTheAssembliesThatGoIntoNoOther() {
+    String bills =
+        assembly("jet", "wing", "a")
+            + made("wing")
+            + made("cart")
+            + "bom(wing, pin, b, 1). bom(cart, pin, b, 1).";
+    String maker = RULES + "part(pin). raw(pin).";
+    assertThat(new Forms(bills, maker).ask("portfolio").columns(0, 2, 5, 6, 7))
+        .containsExactly("pin|no certificate|2|cart, jet|finding");
+    assertThat(new Forms(bills + "product(wing).", maker).ask("portfolio").columns(6))
+        .containsExactly("wing");
+    assertThat(new Forms(bills, RULES + raw("pin")).ask("portfolio").rows()).isEmpty();
+  }
+
+  @Test
+  void aPeerWithNoProductsDoesNotPass() {
+    assertThat(new Forms(RULES).ask("portfolio").columns(2, 7))
+        .containsExactly("there is no product to audit|finding");
+  }
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("forms.seeds", 40));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void eachProductHasTheFindingsOfItsOwnAuditOnRandomBillsWithLoops(int seed) {
+    var random = new SplittableRandom(seed);
+    var forms =
+        new Forms(
+            MEMBERS.stream().map(member -> drawMember(member, random)).toArray(String[]::new));
+    Forms.Result portfolio = forms.ask("portfolio");
+    assertThat(portfolio.missing()).isEmpty();
+    for (String product : NAMES) {
+      var worst = new TreeMap<String, String>();
+      for (List<String> row : portfolio.rows()) {
+        if (List.of(row.get(6).split(", ", -1)).contains(product)) {
+          worst.merge(
+              row.get(0) + "|" + row.get(1),
+              row.get(7),
+              (one, other) -> one.equals("finding") ? one : other);
+        }
+      }
+      List<String> found = new ArrayList<>();
+      worst.forEach((part, result) -> found.add(part + "|" + result));
+      assertThat(forms.ask("upstream", "part", product).columns(0, 1, 6))
+          .as(product)
+          .filteredOn(row -> !row.endsWith("|pass"))
+          .hasSameElementsAs(found);
+    }
+  }
+
+  private static String drawMember(String member, SplittableRandom random) {
+    var text = new StringBuilder(RULES + "outside(alder). outside(zenith).");
+    if (random.nextInt(8) == 0) {
+      text.append(member.equals("b") ? "outside(c)." : "outside(b).");
+    }
+    if (random.nextBoolean()) {
+      text.append("site_certificate(alder, \"AS9100\", n, i, 2020-01-01, 2030-01-01).");
+    }
+    for (String name : NAMES) {
+      text.append("product(%s).".formatted(name)).append(random.nextInt(6) > 0 ? made(name) : "");
+      int lines = random.nextInt(3);
+      text.append(lines == 0 && random.nextInt(6) > 0 ? "raw(%s).".formatted(name) : "");
+      for (int line = 0; line < lines; line++) {
+        boolean isBought = random.nextInt(4) == 0;
+        String part = isBought && random.nextInt(4) > 0 ? "tape" : pick(NAMES, random);
+        text.append(
+            "bom(%s, %s, %s, 1)."
+                .formatted(name, part, pick(isBought ? NON_MEMBERS : MEMBERS, random)));
+      }
+      if (random.nextInt(3) == 0) {
+        String part = random.nextInt(3) == 0 ? "tape" : name;
+        String maker = pick(random.nextInt(4) == 0 ? NON_MEMBERS : MEMBERS, random);
+        text.append("waiver(%s, %s, r, q, 2030-01-01).".formatted(part, maker));
+      }
+    }
+    return text.toString();
+  }
+
+  private static String pick(List<String> choices, SplittableRandom random) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}
