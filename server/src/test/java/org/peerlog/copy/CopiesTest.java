@@ -11,7 +11,6 @@ import static org.peerlog.copy.Rack.facts;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
-import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -775,19 +774,12 @@ class CopiesTest {
     var building = new CountDownLatch(16);
     rack.standIn =
         store ->
-            (Store)
-                Proxy.newProxyInstance(
-                    Store.class.getClassLoader(),
-                    new Class<?>[] {Store.class},
-                    (self, method, arguments) -> {
-                      if (method.getName().equals("append")) {
-                        building.countDown();
-                        built.await();
-                      }
-                      return method.getName().equals("equals")
-                          ? System.identityHashCode(self) == System.identityHashCode(arguments[0])
-                          : method.invoke(store, arguments);
-                    });
+            Rack.beforeAppends(
+                () -> {
+                  building.countDown();
+                  built.await();
+                },
+                store);
     Peer[] peers =
         IntStream.rangeClosed(1, 21)
             .mapToObj(id -> id == 1 ? ACME : new Peer(id, Value.of("p" + id), 0, 1))

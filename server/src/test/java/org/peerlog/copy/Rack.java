@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import javax.crypto.spec.SecretKeySpec;
+import org.junit.jupiter.api.function.Executable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.FormerCopy;
 import org.peerlog.directory.Moves;
@@ -102,6 +104,22 @@ final class Rack implements AutoCloseable {
       }
       page = page.rest().get();
     }
+  }
+
+  /** A {@link #standIn} that does something before each append of entries. */
+  static Store beforeAppends(Executable action, Store store) {
+    return (Store)
+        Proxy.newProxyInstance(
+            Store.class.getClassLoader(),
+            new Class<?>[] {Store.class},
+            (self, method, arguments) -> {
+              if (method.getName().equals("append")) {
+                action.execute();
+              }
+              return method.getName().equals("equals")
+                  ? System.identityHashCode(self) == System.identityHashCode(arguments[0])
+                  : method.invoke(store, arguments);
+            });
   }
 
   static void await(BooleanSupplier condition) {

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -33,8 +34,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.peerlog.access.Issuer;
+import org.peerlog.access.Role;
+import org.peerlog.access.Token;
 import org.peerlog.access.TwoCopies;
 import org.peerlog.client.PeerClient;
+import org.peerlog.client.Tokens;
 import org.peerlog.copy.Copy;
 import org.peerlog.disclosure.DisclosureLog;
 import org.peerlog.engine.api.Queries;
@@ -135,6 +139,19 @@ final class TestApi implements AutoCloseable {
 
   PeerClient client(String token) {
     return new PeerClient(CLIENT, List.of(URI.create("http://127.0.0.1:" + port)), "acme", token);
+  }
+
+  /** A client that may write: its token says that it was made at this address. */
+  PeerClient loader() {
+    String secret =
+        Tokens.PREFIX + "loader" + Tokens.markOf(URI.create("http://127.0.0.1:" + port));
+    String hash = HexFormat.of().formatHex(Tokens.hash(secret));
+    var _ =
+        tokens
+            .at(0)
+            .add(TwoCopies.ACME, new Token(hash, "feed", Role.LOADER, Token.NEVER, false))
+            .join();
+    return client(secret);
   }
 
   Reply asOwner(String request, String body) throws Exception {
