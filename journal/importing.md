@@ -50,6 +50,10 @@ saves through the load's staging. The plan itself is in memory, charged to the r
 
 One document of 100,000 lines took 6.6 s with the first version, against 23.6 s at 8997f7a2, which sent a query for every 100 keys. One run each, command and both nodes on four shared cores.
 
+With the hold, 200,000 lines took 14 s at first, 9 s unchanged, and 19 s with nine tenths replaced. 400,000 are refused for their size.
+We also imported two revisions of 20,000 lines in turn, while each node was killed five times. 14 imports were confirmed and 23 failed. All 288 complete answers, from either copy, showed one revision whole in both `bom`
+and `imported`, and no confirmed import was lost. That was a script run once, and is not in CI.
+
 ## Reading
 
 - **Parts behind a member's part.** We could refuse, or hang them on the product. Hanging them makes the audit right at once; the cost is a total that counts a part twice if the member lists it too, and a note says so.

@@ -122,7 +122,11 @@ public final class ImportPlan {
     if (isStandard && tables.hasBom()) {
       remarks.object(
           "The documents leave out these lines of their components' bills, which came from"
-              + " elsewhere: %s. Add them, or import the component's own document first.",
+              + " elsewhere: %s. Add them, or import the component's own document first."
+              + (provenance.isRecorded()
+                  ? ""
+                  : " These rules do not record what an import gave; `peerlog rules upgrade` mends"
+                        + " that."),
           removed.stream()
               .filter(line -> !given.products().contains(line.assembly()) && !isOnlyOurs(line))
               .map(line -> "%s (%s)".formatted(line, otherSources(line)))

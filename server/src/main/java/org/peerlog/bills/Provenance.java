@@ -46,6 +46,10 @@ public final class Provenance {
         && declaration.columns().stream().map(Declaration.Column::name).toList().equals(COLUMNS);
   }
 
+  boolean isRecorded() {
+    return isRecorded;
+  }
+
   /** Of a stored line. It is never empty. */
   Set<String> sourcesOf(Line line) {
     return recorded(line.assembly()).getOrDefault(line, Set.of(OTHER_SOURCE));

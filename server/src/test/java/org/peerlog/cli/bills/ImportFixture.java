@@ -52,6 +52,8 @@ abstract class ImportFixture {
 
   private static final Map<String, Integer> ARITIES =
       Map.of(
+          "product",
+          1,
           "part",
           1,
           "raw",

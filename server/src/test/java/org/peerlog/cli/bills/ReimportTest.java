@@ -31,6 +31,14 @@ class ReimportTest extends ImportFixture {
   }
 
   @Test
+  void aDroppedAssemblyThatIsSoldByItselfKeepsItsBill() throws IOException {
+    add("product GEAR");
+    imports(product("A", part("GEAR", rivet())));
+    imports(product("A", part("PIPE")));
+    assertThat(rows("bom")).containsOnly("A PIPE acme 1", "GEAR RIVET rivet-co 1");
+  }
+
+  @Test
   void aLineThatTwoDocumentsGiveOutlivesAChangeOfOne() throws IOException {
     imports(product("A", part("GEAR", rivet(), part("SHIM"))));
     imports(product("B", part("GEAR", rivet(), part("SHIM"))));
@@ -77,7 +85,7 @@ class ReimportTest extends ImportFixture {
       imports(product("A", part("GEAR", rivet())));
       imports(product("A", part("GEAR", rivet()).times(2)));
       Json revised = product("A", part("GEAR", part("SHIM")));
-      assertThat(refuses(revised)).contains("no recorded document");
+      assertThat(refuses(revised)).contains("no recorded document", "rules upgrade");
       imports(revised, "--force");
       assertThat(rows("bom")).containsOnly("A GEAR acme 1", "GEAR SHIM acme 1");
     } finally {
