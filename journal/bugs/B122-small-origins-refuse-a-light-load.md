@@ -35,11 +35,9 @@ That was tried again once admission [failed closed](../admission.md#failing-clos
 
 At half load, the other runs of `LoadTest` refuse nothing unless a member floods or lies, or nodes have just restarted. These two need several very large audits at one core within seconds. Each attempt traded their refusals for misses, but we have not shown that every design must.
 
-## It can fail `AbuseIT`
+## `AbuseIT`
 
-In one of two runs of CI with the same admission, `AbuseIT` failed: 3 of its honest client's 450 audits got 429 within one second, during the volleys `bindings`, `recursion` and `member-replication`. No node died, and no answer was wrong.
-That fits this bug, but the rule that refused them was not traced. Two runs of 25 s on two cores, one with the first two kinds and one with the third, refused nothing.
-The test is right, so it is unchanged, and **it can fail a build now and then.** The next step is a build that logs the reason for each refusal, as for [B215](B215-volley-passes-for-everyones-backlog.md).
+Its failures were put down to this bug, but had another cause: [B310](B310-bulk-frames-pass-for-an-overload.md).
 
 ## Test
 

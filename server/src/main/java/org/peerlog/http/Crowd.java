@@ -15,10 +15,16 @@ final class Crowd {
   private static final long LATE_MILLIS = 300;
 
   private static final int FEW_QUERIES = 32;
+
+  /** So few senders, with so few late queries each, are not what keeps the loop behind. */
+  private static final int FEW_SENDERS = 8;
+
+  private static final int FEW_OF_ONE_SENDER = 8;
+
   private static final long CATCH_UP_MILLIS = 100;
 
   /** How many late queries each sender has had. Senders are not checked yet, so there are many. */
-  private final int[] lateBySender = new int[256];
+  private final int[] lateBySender = new int[4096];
 
   private int late;
   private int senders;
@@ -43,7 +49,8 @@ final class Crowd {
     behindSince = late++ == 0 ? now : behindSince;
     int own = ++lateBySender[Math.floorMod(sender, lateBySender.length)];
     senders += own == 1 ? 1 : 0;
-    boolean isModest = 4L * own * senders < late;
+    boolean isModest =
+        4L * own * senders < late || (senders <= FEW_SENDERS && own <= FEW_OF_ONE_SENDER);
     return late > FEW_QUERIES && now - behindSince > CATCH_UP_MILLIS && !isModest;
   }
 }

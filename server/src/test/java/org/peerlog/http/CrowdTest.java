@@ -57,6 +57,15 @@ class CrowdTest {
   }
 
   @Test
+  void aTokenWithAFewLateQueriesIsNotRefusedWithASmallVolley() {
+    double began = now;
+    now += 1000;
+    serve(began, 70, 15, 10, query -> query % 12 == 0 ? MODEST : 1 + query % 2);
+    assertThat(refused).isGreaterThan(20);
+    assertThat(refusedModest).isZero();
+  }
+
+  @Test
   void whatCameDuringAPauseIsNotRefused() {
     for (int pause = 0; pause < 3; pause++) {
       double began = now;

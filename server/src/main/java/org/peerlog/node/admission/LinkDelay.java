@@ -88,6 +88,11 @@ final class LinkDelay {
     return isLasting ? VISITS * Math.min(millis, sampledMillis) : 0;
   }
 
+  /** How much longer than the quickest the last frame took. */
+  int lastDelayMillis() {
+    return (short) (previous - least);
+  }
+
   private static boolean isAbout(short one, short other) {
     return Math.abs((short) (one - other)) <= JITTER_MILLIS / 2;
   }

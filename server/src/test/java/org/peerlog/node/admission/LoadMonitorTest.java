@@ -1,0 +1,72 @@
+package org.peerlog.node.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import it.unimi.dsi.fastutil.ints.IntSet;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.engine.wire.LoadNote;
+
+/** Two workers hear from one busy node that all queries need, over a link that fills. */
+class LoadMonitorTest {
+  private static final int SENDER = 1;
+  private static final int SMALL_BYTES = 2000;
+  private static final int FULL_BATCH_BYTES = 1 << 20;
+
+  private final Forecast forecast = new Forecast(0);
+  private final BulkArrivals bulk = new BulkArrivals();
+  private final LoadMonitor worker = new LoadMonitor(forecast, bulk);
+  private final LoadMonitor otherWorker = new LoadMonitor(forecast, bulk);
+  private long now = 1000;
+  private long delayMillis = 1;
+
+  @BeforeEach
+  void learnTheUsualDelay() {
+    for (int query = 0; query < 20; query++) {
+      forecast.needed(IntSet.of(SENDER));
+      now += 20;
+      receive(worker, SMALL_BYTES);
+    }
+  }
+
+  @Test
+  void aQueueOfOrdinaryFramesIsABacklog() {
+    assertThat(longestForecastWhileTheQueueGrows(worker, SMALL_BYTES)).isGreaterThan(1000);
+  }
+
+  @ParameterizedTest(name = "the batches go to the same worker: {0}")
+  @ValueSource(booleans = {false, true})
+  void aQueueBehindOneQuerysFullBatchesIsNoBacklog(boolean isSameWorker) {
+    LoadMonitor taker = isSameWorker ? worker : otherWorker;
+    assertThat(longestForecastWhileTheQueueGrows(taker, FULL_BATCH_BYTES)).isZero();
+  }
+
+  @Test
+  void aQueueThatOutlastsTheFullBatchesIsABacklog() {
+    var _ = longestForecastWhileTheQueueGrows(worker, FULL_BATCH_BYTES);
+    assertThat(longestForecastWhileTheQueueGrows(worker, SMALL_BYTES)).isGreaterThan(1000);
+  }
+
+  /** Every fifth frame has this size, and goes to this worker. */
+  private long longestForecastWhileTheQueueGrows(LoadMonitor taker, int bytes) {
+    long longest = 0;
+    for (int frame = 0; frame < 100; frame++) {
+      now += 20;
+      delayMillis += 6;
+      receive(frame % 5 == 0 ? taker : worker, frame % 5 == 0 ? bytes : SMALL_BYTES);
+      longest = Math.max(longest, forecast.millis(now));
+    }
+    return longest;
+  }
+
+  private void receive(LoadMonitor monitor, int bytes) {
+    var frame = new byte[bytes];
+    LoadNote.writeClock(frame, now - delayMillis);
+    LoadNote.writeBusyPercent(frame, 90);
+    monitor.beginTurn(now);
+    monitor.received(SENDER, frame, now);
+    monitor.endTurn(now);
+  }
+}
