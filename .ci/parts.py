@@ -18,15 +18,17 @@ SKIPPED_CHECKS = [
     "a_record_verifies_offline_and_a_forgery_does_not",  # Signed records are not built.
 ]
 
+FAILSAFE = "failsafe:integration-test failsafe:verify"
+
 # The parts have no network, so the build runs one test of each kind, which makes Maven fetch what runs tests.
 FETCH_TEST_RUNNERS = (
     "-Dtest=ExpectedFailureTest -Dsurefire.failIfNoSpecifiedTests=false"
     " -Dit.test=LauncherIT#aCopiedTree* -Dfailsafe.failIfNoSpecifiedTests=false"
 ).split()
 
-# Without Error Prone, for which every core would have to wait. The part `readme` runs that.
+# Without Error Prone and the format check, for which every core would have to wait. The part `readme` runs those.
 BUILD = [
-    ["mvn", "-B", "-ntp", "-Dquick", "-Pfull,release", "verify", *FETCH_TEST_RUNNERS],
+    ["mvn", "-B", "-ntp", "-Dquick", "-Pfull,release", "package", *FAILSAFE.split(), *FETCH_TEST_RUNNERS],
     ["tools/acceptance-java", "-version"],  # Gathers what tools/faults needs, for a case that uses it.
 ]
 
@@ -35,7 +37,6 @@ QUICK_BUILD = [["tools/lint"], ["mvn", "-B", "-ntp", "verify", "-DskipITs", "-Dt
 # Maven finds the other modules' classes only if it has passed through `compile`. The parts share one tree, so every
 # step of that which writes is skipped.
 MAVEN = "mvn -B -o -Dquick -Dmaven.main.skip -Dmaven.resources.skip -Dexec.skip compile".split()
-FAILSAFE = "failsafe:integration-test failsafe:verify"
 
 # The README's command, as a newcomer runs it. It has a copy of the sources, since it rewrites the jars.
 README = """set -eo pipefail
