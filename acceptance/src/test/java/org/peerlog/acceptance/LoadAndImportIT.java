@@ -157,7 +157,8 @@ class LoadAndImportIT {
   @Test
   void loadRefusesSloppyFilesBeforeItChangesAnythingUnlessForced() throws Exception {
     Path parts =
-        Files.writeString(folder.resolve("part.csv"), "id\nK\n\nACTUATOR \n\u00a0nut\nO ring\n");
+        Files.writeString(
+            folder.resolve("part.csv"), "id\nK\n\u200b\nACTUATOR \n\u00a0nut\nO ring\n");
     Path bom =
         Files.writeString(
             folder.resolve("bom.csv"),

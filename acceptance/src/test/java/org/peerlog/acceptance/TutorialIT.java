@@ -8,22 +8,24 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.acceptance.harness.Launcher;
 import org.peerlog.acceptance.harness.Ports;
 
-/** Types the tutorial's commands into one shell, which must print what the tutorial shows. */
+/** Types a guide's commands into one shell, which must print what the guide shows. */
 @Tag("long")
 class TutorialIT {
   private static final Pattern SESSION = Pattern.compile("(?s)```console\n(.*?)```");
 
-  @Test
-  void everyCommandPrintsWhatTheTutorialShows(@TempDir Path scratch) throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"tutorial", "feed"})
+  void everyCommandPrintsWhatTheGuideShows(String guide, @TempDir Path scratch) throws Exception {
     Path docs = Launcher.ROOT.resolve("docs");
     List<String> shown =
         SESSION
-            .matcher(Files.readString(docs.resolve("tutorial.md")))
+            .matcher(Files.readString(docs.resolve(guide + ".md")))
             .results()
             .flatMap(block -> block.group(1).lines())
             .toList();
@@ -40,8 +42,7 @@ class TutorialIT {
     }
     ProcessBuilder shell =
         Launcher.command()
-            .command(
-                "bash", "-c", script.toString(), "tutorial", docs.resolve("tutorial").toString())
+            .command("bash", "-c", script.toString(), guide, docs.resolve(guide).toString())
             .directory(scratch.toFile());
     shell
         .environment()

@@ -16,8 +16,9 @@ import org.peerlog.cli.cluster.ClusterCommand;
 import org.peerlog.cli.cluster.DemoCommand;
 import org.peerlog.cli.cluster.NodeCommand;
 import org.peerlog.cli.cluster.TrainCommand;
-import org.peerlog.cli.data.LoadCommand;
 import org.peerlog.cli.data.RulesCommand;
+import org.peerlog.cli.feed.LoadCommand;
+import org.peerlog.cli.feed.SyncCommand;
 import org.peerlog.cli.input.Durations;
 import org.peerlog.cli.input.Source;
 import org.peerlog.cli.membership.AuthorityCommand;
@@ -62,6 +63,7 @@ public final class Main {
           VerifyCommand.class,
           DiffCommand.class,
           RulesCommand.class,
+          SyncCommand.class,
           LoadCommand.class,
           ImportCommand.class,
           ForgetCommand.class,

@@ -27,8 +27,7 @@ public final class Spelling {
       int point = letters.codePointAt(at);
       at += Character.charCount(point);
       boolean isDigit = Character.isDigit(point);
-      boolean isLeadingZero =
-          point == '0' && !isInNumber && at < letters.length() && isDigit(letters, at);
+      boolean isLeadingZero = point == '0' && !isInNumber && leadsToADigit(letters, at);
       if (!Character.isLetterOrDigit(point) || isLeadingZero) {
         isInNumber &= Character.getType(point) == Character.FORMAT;
         continue;
@@ -72,6 +71,15 @@ public final class Spelling {
         && shorter.charAt(at) == longer.charAt(at + 1)
         && shorter.charAt(at + 1) == longer.charAt(at)
         && longer.startsWith(shorter.substring(at + 2), at + 2);
+  }
+
+  /** Zeros with no other digit after them may be the letter O. */
+  private static boolean leadsToADigit(String name, int from) {
+    int at = from;
+    while (at < name.length() && name.charAt(at) == '0') {
+      at++;
+    }
+    return at < name.length() && isDigit(name, at);
   }
 
   private static boolean isDigit(String name, int at) {

@@ -9,7 +9,7 @@ import org.peerlog.http.exchange.Refusal;
 /** One operation on a peer, and what it asks of the caller and of the copy. */
 record ApiRoute(HttpMethod method, String path, Audience audience, Needs needs, Action action) {
   /** Their bodies are files, so they take parameters, and check them themselves. */
-  private static final Set<String> UPLOADS = Set.of("/load", "/facts/:relation");
+  private static final Set<String> UPLOADS = Set.of("/load", "/files", "/facts/:relation");
 
   /**
    * Any other POST says all in its body, and a condition in its address must not be passed over.

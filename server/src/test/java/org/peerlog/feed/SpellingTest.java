@@ -17,7 +17,7 @@ class SpellingTest {
     "K-7731, K\u20137731",
     "K-7731, K-77\u200b31",
     "O RING, O\u00a0RING",
-    "BOLT, B0LT",
+    "DOOR, D00R",
     "CAP-1, \u0421\u0410\u0420-1",
     "K-12, Ｋ－１２",
     "rivet-co, Rivet Co."

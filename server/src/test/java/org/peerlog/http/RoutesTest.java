@@ -106,7 +106,7 @@ class RoutesTest {
   void aLoaderMayChangeFactsAndReadNeitherFactsNorRules() throws Exception {
     String loader = newLoader();
     Set<String> open =
-        Set.of("/status", "/members", "/placement", "/declarations", "/import", "/load");
+        Set.of("/status", "/members", "/placement", "/declarations", "/import", "/load", "/files");
     for (ApiRoute route : api.server.routes()) {
       String request = route.method() + " " + route.path().replace(":", "");
       boolean isAllowed = open.contains(route.path()) || route.path().startsWith("/facts");

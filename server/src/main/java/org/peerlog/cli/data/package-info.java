@@ -1,2 +1,2 @@
-/** Commands for an owner: rules, CSV files and CycloneDX bills of materials. */
+/** The command that reads, checks and installs the rules of a peer. */
 package org.peerlog.cli.data;

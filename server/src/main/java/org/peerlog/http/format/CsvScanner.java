@@ -12,12 +12,14 @@ import org.peerlog.value.SizeLimits;
  * Splits bytes into the fields of RFC 4180, and refuses whatever is not that. A line may end with
  * CRLF, LF or CR. It needs no decoding: in UTF-8, an ASCII byte is never part of another character.
  */
-final class CsvScanner {
+public final class CsvScanner {
 
   private static final int END = -1;
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
   private final InputStream in;
+  private final char separator;
+  private final boolean allowsBareQuotes;
   private final byte[] buffer = new byte[64 << 10];
   private int position;
   private int limit;
@@ -31,11 +33,22 @@ final class CsvScanner {
   private int fieldsInRow;
 
   CsvScanner(InputStream in) {
+    this(in, ',', false);
+  }
+
+  /**
+   * @param separator an ASCII character
+   * @param allowsBareQuotes whether a field that does not start with a quote may hold one, as in
+   *     {@code 1/2" bolt}
+   */
+  public CsvScanner(InputStream in, char separator, boolean allowsBareQuotes) {
     this.in = in;
+    this.separator = separator;
+    this.allowsBareQuotes = allowsBareQuotes;
   }
 
   /** Begins the next row, unless the input has ended. */
-  boolean nextRow() throws IOException {
+  public boolean nextRow() throws IOException {
     if (!started) {
       started = true;
       limit = in.readNBytes(buffer, 0, BYTE_ORDER_MARK.length);
@@ -58,26 +71,26 @@ final class CsvScanner {
   }
 
   /** Reads a field, and says whether its row has another. */
-  boolean nextField() throws IOException {
+  public boolean nextField() throws IOException {
     length = 0;
     fieldsInRow++;
     int first = next();
     int after = first == '"' ? readQuoted() : readPlain(first);
     rowBytes += length;
-    switch (after) {
-      case ',', END -> {}
-      case '\r', '\n' -> endLine(after);
-      default -> throw badQuote("something follows a closing quote");
+    if (after == '\r' || after == '\n') {
+      endLine(after);
+    } else if (after != separator && after != END) {
+      throw badQuote("something follows a closing quote");
     }
-    return after == ',';
+    return after == separator;
   }
 
   /** The field's bytes are the first {@link #length}, until the next is read. */
-  byte[] field() {
+  public byte[] field() {
     return field;
   }
 
-  int length() {
+  public int length() {
     return length;
   }
 
@@ -86,18 +99,18 @@ final class CsvScanner {
   }
 
   /** The line on which the row began, and the field's number as the column. */
-  Span place() {
+  public Span place() {
     return new Span(Math.clamp(rowLine, 1, Integer.MAX_VALUE), Math.max(1, fieldsInRow));
   }
 
-  InvalidException invalid(String problem, String fix) {
+  public InvalidException invalid(String problem, String fix) {
     return new InvalidException(new Diagnostic("bad_csv", place(), problem, fix));
   }
 
   private int readPlain(int first) throws IOException {
     int next = first;
-    while (next != ',' && next != '\n' && next != '\r' && next != END) {
-      if (next == '"') {
+    while (next != separator && next != '\n' && next != '\r' && next != END) {
+      if (next == '"' && !allowsBareQuotes) {
         throw badQuote("a field has a quote but does not start with one");
       }
       append(next);

@@ -29,11 +29,11 @@ public final class Utf8 {
     return text.flip().toString();
   }
 
-  static boolean isValid(byte[] bytes) {
+  public static boolean isValid(byte[] bytes) {
     return isAscii(bytes) || Arrays.equals(bytes, new String(bytes, UTF_8).getBytes(UTF_8));
   }
 
-  private static boolean isAscii(byte[] bytes) {
+  public static boolean isAscii(byte[] bytes) {
     int seen = 0;
     for (byte next : bytes) {
       seen |= next;

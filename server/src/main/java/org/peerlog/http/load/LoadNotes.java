@@ -38,7 +38,8 @@ public final class LoadNotes {
 
     void putIn(ObjectNode reply, String name) {
       ArrayNode list = reply.putArray(name);
-      kept.forEach(note -> putPlace(list.addObject(), note).put("message", note.message));
+      kept.forEach(
+          note -> putPlace(list.addObject(), note.source, note.line).put("message", note.message));
       reply.put("more_" + name, more);
     }
   }
@@ -85,7 +86,7 @@ public final class LoadNotes {
       return;
     }
     Note first = problems.kept.getFirst();
-    ObjectNode details = putPlace(report.objectNode(), first);
+    ObjectNode details = putPlace(report.objectNode(), first.source, first.line);
     problems.putIn(details, "problems");
     details.setAll(report.retain("relations", "warnings", "more_warnings"));
     if (needs != null) {
@@ -94,10 +95,10 @@ public final class LoadNotes {
     throw Refusal.invalid(first.message).with(details);
   }
 
-  private static ObjectNode putPlace(ObjectNode json, Note note) {
-    if (!note.source.isEmpty()) {
-      json.put("source", note.source);
+  static ObjectNode putPlace(ObjectNode json, String source, long line) {
+    if (!source.isEmpty()) {
+      json.put("source", source);
     }
-    return note.line == 0 ? json : json.put("line", note.line);
+    return line == 0 ? json : json.put("line", line);
   }
 }

@@ -1,9 +1,14 @@
 package org.peerlog.http.load;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.List;
+import java.util.Set;
 import org.peerlog.directory.Directory;
+import org.peerlog.directory.Peer;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.store.load.Section;
+import org.peerlog.value.Value;
 
 /**
  * What a {@link LoadCheck} knows of a load besides its rows.
@@ -24,6 +29,16 @@ public record LoadRequest(
       place++;
     }
     return place;
+  }
+
+  /** The name of the peer that is loaded. */
+  public Value self() {
+    return call.peer().name();
+  }
+
+  /** The names of all the consortium's peers. */
+  public Set<Value> members() {
+    return directory.peers().stream().map(Peer::name).collect(toSet());
   }
 
   public boolean isForced() {

@@ -8,6 +8,9 @@ import io.vertx.core.Future;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
@@ -35,8 +38,13 @@ import org.peerlog.value.Value;
 
 /** The routes that upload facts, and the one that says how far they have got. */
 public final class LoadRoutes {
-  private interface BodyReader {
+  interface BodyReader {
     void read(InputStream body, Staging staging, LongConsumer onProgress) throws IOException;
+
+    /** Adds what it has to say of the body to the load's report. */
+    default ObjectNode amend(ObjectNode report) {
+      return report;
+    }
   }
 
   private final Supplier<Directory> directory;
@@ -48,12 +56,26 @@ public final class LoadRoutes {
     this.uploads = new FairSemaphore(limits.uploads());
   }
 
-  /** A peer that has never been written is taken to have the standard rules. */
   public Future<?> load(Call call) {
+    return start(call, optionsOf(call), rulesOf(call), LoadRoutes::readLines);
+  }
+
+  public Future<?> loadFiles(Call call) {
+    String query = Objects.requireNonNullElse(call.exchange().request().query(), "");
+    List<String> parameters = new ArrayList<>(List.of(query.split("&", -1)));
+    boolean isSync = parameters.remove("mode=sync");
+    if (isSync == parameters.remove("mode=load")) {
+      throw Refusal.invalid("give either mode=sync or mode=load").with("rows", 0);
+    }
+    var reader =
+        new FileLoad(call, directory.get(), isSync ? Section.Mode.REPLACE : Section.Mode.ADD);
+    return start(call, LoadOptions.of(String.join("&", parameters)), rulesOf(call), reader);
+  }
+
+  /** A peer that has never been written is taken to have the standard rules. */
+  private static Supplier<Program> rulesOf(Call call) {
     Snapshot latest = call.latest();
-    Supplier<Program> rules =
-        () -> latest.version() == 0 ? Program.parse(StandardRules.text()) : latest.program();
-    return start(call, optionsOf(call), rules, LoadRoutes::readLines);
+    return () -> latest.version() == 0 ? Program.parse(StandardRules.text()) : latest.program();
   }
 
   public Future<?> addCsv(Call call) {
@@ -125,7 +147,7 @@ public final class LoadRoutes {
                 LongConsumer onRows = progress::reached;
                 reader.read(body, staging, onRows.andThen(turn::received));
                 var request = new LoadRequest(call, directory.get(), options, staging.sections());
-                return new Load(request, staging, progress, turn).run();
+                return reader.amend(new Load(request, staging, progress, turn).run());
               } catch (IOException | RuntimeException e) {
                 throw refusal(e, exchange).with("rows", 0);
               } finally {

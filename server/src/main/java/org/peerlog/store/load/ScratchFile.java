@@ -18,7 +18,7 @@ import org.peerlog.value.ByteWriter;
  * One load's temporary file, of blocks with checksums. One thread appends, and any may read. Every
  * failure is an {@link UncheckedIOException}.
  */
-final class ScratchFile implements AutoCloseable {
+public final class ScratchFile implements AutoCloseable {
   /** A load gives up before it fills the disk, which would stop every store on it. */
   private static final long LEAST_FREE_BYTES = 128 << 20;
 
@@ -58,6 +58,11 @@ final class ScratchFile implements AutoCloseable {
   }
 
   void requireRoom(long bytes) {
+    requireRoom(folder, bytes);
+  }
+
+  /** Throws unless the folder's disk can take so many more bytes. */
+  public static void requireRoom(Path folder, long bytes) {
     if (folder.toFile().getUsableSpace() < LEAST_FREE_BYTES + bytes) {
       throw new UncheckedIOException(new IOException("the disk is too full for it"));
     }

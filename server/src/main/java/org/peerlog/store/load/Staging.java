@@ -133,6 +133,11 @@ public final class Staging implements AutoCloseable {
     rows++;
   }
 
+  /** For a reader to call between steps of its own work. It may throw to end the load. */
+  public void pause() {
+    space.pause();
+  }
+
   public Program program() {
     return program;
   }

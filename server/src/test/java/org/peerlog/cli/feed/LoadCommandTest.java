@@ -1,4 +1,4 @@
-package org.peerlog.cli.data;
+package org.peerlog.cli.feed;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,8 +28,9 @@ class LoadCommandTest {
           boolean isUpload = exchange.getRequestMethod().equals("POST");
           String reply =
               isUpload
-                  ? "{\"error\": {\"message\": \"no\", \"rows\": 1}}"
-                  : exchange.getRequestURI().getPath().endsWith("/rules")
+                  ? "{\"error\": {\"message\": \"no\"%s}}"
+                      .formatted(status == 400 ? ", \"problems\": [{\"message\": \"no\"}]" : "")
+                  : exchange.getRequestURI().getPath().endsWith("/declarations")
                       ? ".decl e(x: text)."
                       : "{\"state\": \"serving\", \"role\": \"primary\", \"version\": 1}";
           exchange.sendResponseHeaders(isUpload ? status : 200, 0);

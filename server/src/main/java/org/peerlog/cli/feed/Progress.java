@@ -1,0 +1,45 @@
+package org.peerlog.cli.feed;
+
+import java.time.Duration;
+import java.util.Locale;
+import org.peerlog.cli.output.Screen;
+
+/** Says how far a long load has come: in one line on a terminal, and now and then in a log. */
+final class Progress implements AutoCloseable {
+  private static final String CLEAR_LINE = "\r\u001b[K";
+
+  private final long gapNanos = Duration.ofSeconds(Screen.errIsTerminal() ? 1 : 10).toNanos();
+  private long shownAtNanos = System.nanoTime();
+  private boolean isOnScreen;
+
+  /**
+   * @param total 0 if it is not known
+   */
+  synchronized void show(String phase, long done, long total) {
+    if (System.nanoTime() - shownAtNanos < gapNanos) {
+      return;
+    }
+    shownAtNanos = System.nanoTime();
+    String line = Screen.harmless(phase);
+    if (total > 0) {
+      line += String.format(Locale.ROOT, ": %,d of %s", done, Screen.count(total, "row"));
+    } else if (done > 0) {
+      line += ": " + Screen.count(done, "row");
+    }
+    if (Screen.errIsTerminal()) {
+      Screen.ERR.print(CLEAR_LINE + line);
+      Screen.ERR.flush();
+      isOnScreen = true;
+    } else {
+      Screen.note(line);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    if (isOnScreen) {
+      Screen.ERR.print(CLEAR_LINE);
+      Screen.ERR.flush();
+    }
+  }
+}

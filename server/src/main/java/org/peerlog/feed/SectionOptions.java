@@ -1,0 +1,16 @@
+package org.peerlog.feed;
+
+/** What a section of a load may tell the node's checks about its file. */
+public final class SectionOptions {
+  /** What to do with lines of a bill that have the same assembly, part and supplier. */
+  public static final String REPEATED = "repeated";
+
+  public static final String SUM = "sum";
+  public static final String ONE = "one";
+  public static final String REFUSE = "refuse";
+
+  /** The file's columns that were not read, any of which might tell such lines apart. */
+  public static final String IGNORED = "ignored";
+
+  private SectionOptions() {}
+}

@@ -1,0 +1,135 @@
+package org.peerlog.feed.csv;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.language.ast.Declaration.Column;
+import org.peerlog.memory.Fuel;
+import org.peerlog.value.SizeLimits;
+import org.peerlog.value.Type;
+import org.peerlog.value.Value;
+
+/**
+ * The mapping file's two tables. {@code vendors} gives the supplier's name for a vendor number.
+ * {@code parts} gives who makes one of the buyer's parts, and under which number.
+ */
+final class CrossReference {
+  static final String VENDORS = "vendors";
+  static final String PARTS = "parts";
+  static final Value BLANK = Value.of("");
+
+  static final Map<String, List<Column>> TABLES =
+      Map.of(
+          VENDORS,
+          List.of(new Column("vendor", Type.TEXT), new Column("supplier", Type.TEXT)),
+          PARTS,
+          List.of(
+              new Column("part", Type.TEXT),
+              new Column("supplier", Type.TEXT, BLANK),
+              new Column("maker_part", Type.TEXT, BLANK)));
+
+  private static final int ENTRY_BYTES = 256;
+  private static final Value SELF = Value.of("self");
+
+  private final Value self;
+  private final Set<Value> members;
+  private final Map<Value, Value> vendors = new HashMap<>();
+  private final Map<Value, List<Source>> parts = new HashMap<>();
+
+  /** The supplier is blank if the entry is for any. */
+  private record Source(Value supplier, Value number) {}
+
+  CrossReference(Value self, Set<Value> members) {
+    this.self = self;
+    this.members = members;
+  }
+
+  /** Takes a row of a table. The vendors must come first. */
+  void add(String table, Value[] row) {
+    if (row[0].equals(BLANK) || (table.equals(VENDORS) && row[1].equals(BLANK))) {
+      throw new BadFieldException("a field is blank; fill it in, or delete the line");
+    }
+    Fuel.spend(0, ENTRY_BYTES + SizeLimits.textBytes(row, row.length));
+    if (table.equals(VENDORS)) {
+      refuseSecond(row[0], vendors.putIfAbsent(row[0], row[1]), row[1]);
+      return;
+    }
+    var source = new Source(supplier(row[1]), row[2].equals(BLANK) ? row[0] : row[2]);
+    List<Source> sources = parts.computeIfAbsent(row[0], _ -> new ArrayList<>(1));
+    for (Source other : sources) {
+      if (other.supplier.equals(source.supplier)) {
+        refuseSecond(row[0], other.number, source.number);
+        return;
+      }
+    }
+    sources.add(source);
+  }
+
+  boolean hasParts() {
+    return !parts.isEmpty();
+  }
+
+  boolean isAnotherMember(Value supplier) {
+    return !supplier.equals(self) && members.contains(supplier);
+  }
+
+  /** The name for a vendor number. What the table lacks is taken for a name. */
+  Value supplier(Value vendor) {
+    Value name = vendors.isEmpty() ? vendor : vendors.getOrDefault(vendor, vendor);
+    return name.equals(SELF) ? self : name;
+  }
+
+  /** Who supplies a part whose line does not say; null if the table does not either. */
+  @Nullable Value supplierOf(Value part) {
+    List<Value> suppliers =
+        sources(part).stream().map(Source::supplier).filter(name -> !name.equals(BLANK)).toList();
+    if (suppliers.size() > 1) {
+      throw new BadFieldException(
+          "the line names no supplier, and the table of parts has several for %s: %s; name one"
+              .formatted(part, suppliers.stream().map(Value::toString).collect(joining(", "))));
+    }
+    return suppliers.isEmpty() ? null : suppliers.getFirst();
+  }
+
+  /** A part's number at its supplier. */
+  Value numberAt(Value supplier, Value part) {
+    Value number = part;
+    for (Source source : sources(part)) {
+      if (source.supplier.equals(supplier)) {
+        return source.number;
+      }
+      number = source.supplier.equals(BLANK) && !supplier.equals(self) ? source.number : number;
+    }
+    return number;
+  }
+
+  /** A part's number as an assembly, where no supplier is named. */
+  Value number(Value part) {
+    List<Source> sources = sources(part);
+    return sources.size() == 1 && !sources.getFirst().supplier.equals(BLANK)
+        ? sources.getFirst().number
+        : part;
+  }
+
+  /** A part's number in a list of ours. Another member's number might be one of our parts too. */
+  Value ownNumber(Value part) {
+    List<Source> sources = sources(part);
+    return sources.isEmpty() || isAnotherMember(sources.getFirst().supplier) ? part : number(part);
+  }
+
+  private List<Source> sources(Value part) {
+    return parts.isEmpty() ? List.of() : parts.getOrDefault(part, List.of());
+  }
+
+  private static void refuseSecond(Value key, @Nullable Value first, Value second) {
+    if (first != null && !first.equals(second)) {
+      throw new BadFieldException(
+          "%s is %s here, but %s on an earlier line; keep one".formatted(key, second, first));
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package org.peerlog.feed.csv;
+
+import java.text.ParsePosition;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.memory.Fuel;
+import org.peerlog.value.Date;
+
+/** How a file writes days. With no style given, it reads only those that have one meaning. */
+final class DateStyle {
+  private static final List<String> UNMISTAKABLE =
+      List.of("yyyy-MM-dd", "yyyy/M/d", "yyyyMMdd", "d.M.yyyy", "d-MMM-yyyy", "d MMM yyyy");
+
+  /** A time with a zone counts only at midnight. At 23:00 UTC, the writer's day may be the next. */
+  private static final Pattern TIME_OF_DAY =
+      Pattern.compile(
+          "|[T ]\\d\\d?:\\d\\d(:\\d\\d([.,]\\d+)?)?( ?[AaPp][Mm])?"
+              + "|[T ]00:00(:00(\\.0+)?)? ?(Z|UTC|[+-]\\d\\d(:?\\d\\d)?)");
+
+  private static final int LONGEST_FIELD = 48;
+  private static final int MOST_REMEMBERED = 8_192;
+  private static final int REMEMBERED_BYTES = 160;
+
+  private final List<DateTimeFormatter> formats;
+  private final String advice;
+  private final Map<String, Date> remembered = new HashMap<>();
+
+  private DateStyle(Stream<String> patterns, String advice) {
+    this.formats = patterns.map(DateStyle::format).toList();
+    this.advice = advice;
+  }
+
+  static DateStyle unstated() {
+    return new DateStyle(
+        UNMISTAKABLE.stream(),
+        "write a day such as 2027-04-04, or give the file's style in the mapping file, as in"
+            + " dates = \"M/d/yyyy\" or \"d/M/yyyy\"");
+  }
+
+  /**
+   * The style of a pattern such as {@code M/d/yyyy}; null if it is none. A year of two digits is
+   * none, since a certificate that ended in 99 would hold until 2099.
+   */
+  static @Nullable DateStyle like(String pattern) {
+    boolean namesADay =
+        pattern.matches("((d{1,2}|M{1,4}|yyyy)[-./, ]*){3}")
+            && Stream.of("d", "M", "yyyy").allMatch(pattern::contains);
+    return namesADay
+        ? new DateStyle(Stream.of(pattern, "yyyy-MM-dd"), "the mapping file asks for " + pattern)
+        : null;
+  }
+
+  Date read(String column, String field) {
+    Date day = tryToRead(field);
+    if (day == null) {
+      throw new BadFieldException("%s is \"%s\"; %s".formatted(column, field, advice));
+    }
+    return day;
+  }
+
+  @Nullable Date tryToRead(String field) {
+    if (field.length() > LONGEST_FIELD) {
+      return null;
+    }
+    Date day = remembered.get(field);
+    for (int i = 0; day == null && i < formats.size(); i++) {
+      day = parse(formats.get(i), field);
+      if (day != null && remembered.size() < MOST_REMEMBERED) {
+        Fuel.spend(0, REMEMBERED_BYTES);
+        remembered.put(field, day);
+      }
+    }
+    return day;
+  }
+
+  private static @Nullable Date parse(DateTimeFormatter format, String field) {
+    var end = new ParsePosition(0);
+    try {
+      LocalDate day = LocalDate.from(format.parse(field, end));
+      return TIME_OF_DAY.matcher(field.substring(end.getIndex())).matches()
+          ? Date.ofEpochDay(day.toEpochDay())
+          : null;
+    } catch (DateTimeException _) {
+      return null;
+    }
+  }
+
+  private static DateTimeFormatter format(String pattern) {
+    return new DateTimeFormatterBuilder()
+        .parseCaseInsensitive()
+        .appendPattern(pattern.replace('y', 'u'))
+        .toFormatter(Locale.ENGLISH)
+        .withResolverStyle(ResolverStyle.STRICT);
+  }
+}

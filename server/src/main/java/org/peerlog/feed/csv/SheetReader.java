@@ -1,0 +1,138 @@
+package org.peerlog.feed.csv;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.client.StandardRules;
+import org.peerlog.language.ast.Declaration.Column;
+import org.peerlog.value.SizeLimits;
+import org.peerlog.value.Value;
+
+/** Makes one sheet's rows whole: each with its assembly, its defaults and its supplier's names. */
+final class SheetReader {
+  private final Sheet sheet;
+  private final RowReader reader;
+  private final RowSink sink;
+  private final CrossReference tables;
+  private final @Nullable IndentedBills bills;
+  private final int assembly;
+  private final int part;
+  private final int supplier;
+
+  SheetReader(
+      Sheet sheet,
+      RowReader reader,
+      RowSink sink,
+      CrossReference tables,
+      @Nullable IndentedBills bills) {
+    this.tables = tables;
+    this.sheet = sheet;
+    this.reader = reader;
+    this.sink = sink;
+    this.bills = bills;
+    List<String> names = sheet.columns().stream().map(Column::name).toList();
+    boolean isKnown = bills != null || StandardRules.RELATIONS.contains(sheet.relation());
+    this.assembly = isKnown ? names.indexOf("assembly") : -1;
+    this.part = isKnown ? firstOf(names, "part", "id") : -1;
+    this.supplier = isKnown ? firstOf(names, "supplier", "maker", "holder") : -1;
+  }
+
+  /** Returns how many lines were left out. */
+  long readAll(Notes mistakes) throws IOException {
+    long leftOut = 0;
+    if (bills != null) {
+      bills.startFile(sheet.input().name(), sink);
+    }
+    while (reader.next()) {
+      try {
+        if (!(bills == null ? readFlat() : readIndented(bills))) {
+          leftOut++;
+        }
+      } catch (BadFieldException e) {
+        mistakes.add(sheet.input().name(), reader.line(), String.valueOf(e.getMessage()));
+      }
+    }
+    if (bills != null) {
+      bills.endFile();
+    }
+    return leftOut;
+  }
+
+  private boolean readFlat() throws IOException {
+    if (reader.isLeftOut()) {
+      return false;
+    }
+    @Nullable Value[] row = reader.values();
+    if (assembly >= 0) {
+      row[assembly] = tables.number(orFallback(row, assembly));
+    }
+    sink.accept(reader.line(), finish(row));
+    return true;
+  }
+
+  private boolean readIndented(IndentedBills bills) throws IOException {
+    int depth;
+    try {
+      depth = IndentedBills.depth(reader.level(), sheet.layout());
+    } catch (BadFieldException e) {
+      if (reader.isLeftOut()) {
+        return false; // Such as a footer.
+      }
+      throw e;
+    }
+    if (depth == 1 && !reader.valueOf(assembly).equals(CrossReference.BLANK)) {
+      bills.enterProduct(tables.number(reader.valueOf(assembly)), reader.line());
+    }
+    if (bills.enter(depth, reader.line()) || reader.isLeftOut()) {
+      return false;
+    }
+    if (depth == 0) {
+      bills.keep(tables.number(reader.valueOf(part)));
+      return true;
+    }
+    @Nullable Value[] given = reader.values();
+    given[assembly] = bills.parent();
+    Value[] row = finish(given);
+    bills.add(reader.line(), row);
+    boolean isMembers = supplier >= 0 && tables.isAnotherMember(row[supplier]);
+    if (!isMembers || !sheet.layout().skipsInsideMembersParts()) {
+      bills.keep(row[part]);
+    }
+    return true;
+  }
+
+  /** Fills in what is blank, and puts the suppliers' names and numbers for the buyer's. */
+  private Value[] finish(@Nullable Value[] given) {
+    if (part >= 0 && supplier >= 0 && given[supplier] == null) {
+      given[supplier] = tables.supplierOf(orFallback(given, part));
+    }
+    var row = new Value[given.length];
+    for (int i = 0; i < row.length; i++) {
+      row[i] = orFallback(given, i);
+    }
+    if (supplier >= 0) {
+      row[supplier] = tables.supplier(row[supplier]);
+    }
+    if (part >= 0) {
+      row[part] =
+          supplier >= 0 ? tables.numberAt(row[supplier], row[part]) : tables.ownNumber(row[part]);
+    }
+    if (SizeLimits.textBytes(row, row.length) > SizeLimits.ROW_TEXT_BYTES) {
+      throw new BadFieldException(SizeLimits.LONG_ROW + "; shorten the row");
+    }
+    return row;
+  }
+
+  private Value orFallback(@Nullable Value[] row, int column) {
+    return row[column] instanceof Value value ? value : reader.fallback(column);
+  }
+
+  private static int firstOf(List<String> names, String... wanted) {
+    return names.stream()
+        .filter(Set.of(wanted)::contains)
+        .findFirst()
+        .map(names::indexOf)
+        .orElse(-1);
+  }
+}

@@ -1,0 +1,207 @@
+package org.peerlog.http.load;
+
+import static java.util.stream.Collectors.joining;
+import static org.peerlog.http.load.StandardTables.CERTIFICATE;
+import static org.peerlog.http.load.StandardTables.PART;
+import static org.peerlog.http.load.StandardTables.REVOKED;
+
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.peerlog.feed.Spelling;
+import org.peerlog.http.load.KeyGroups.Line;
+import org.peerlog.store.load.Comparison;
+import org.peerlog.store.load.RowCursor;
+import org.peerlog.value.Date;
+import org.peerlog.value.Value;
+
+/**
+ * Refuses a load after which a revocation would miss the certificate that it is for, or would end
+ * one that may have been issued since.
+ *
+ * <p>A revocation whose certificate has left the register is no mistake. Nor is one that comes
+ * before the peer's first certificates; it is judged when they do.
+ */
+final class RevocationCheck implements LoadCheck {
+  private static final int STANDARD = 1;
+  private static final int DAY = 2;
+  private static final int EXPIRES = 2;
+  private static final int ISSUED = 3;
+  private static final Value UNDATED = Date.of(LocalDate.of(1, 1, 1));
+  private static final int MOST_IDLE = 50_000;
+
+  @Override
+  public void check(LoadRequest request, Comparison staged, LoadNotes notes) {
+    var tables = new StandardTables(staged.before());
+    if (!request.isForced()
+        && tables.areStandard()
+        && (staged.relations().contains(REVOKED) || staged.relations().contains(CERTIFICATE))) {
+      new Run(staged, tables, notes).checkAll();
+    }
+  }
+
+  /** One part's certificates. */
+  private record Certificates(List<Value[]> before, List<Line> added, List<Value[]> after) {}
+
+  private static final class Run {
+    private final Comparison staged;
+    private final StandardTables tables;
+    private final LoadNotes notes;
+    private final boolean hadCertificates;
+
+    /** The revocations that end nothing and were let pass, by the skeleton of their part. */
+    private final Map<String, List<Value[]>> idle = new HashMap<>();
+
+    private int idleCount;
+
+    Run(Comparison staged, StandardTables tables, LoadNotes notes) {
+      this.staged = staged;
+      this.tables = tables;
+      this.notes = notes;
+      this.hadCertificates = tables.has(CERTIFICATE);
+    }
+
+    void checkAll() {
+      if (!hadCertificates && !staged.added(CERTIFICATE).next()) {
+        return;
+      }
+      var revocations = new KeyGroups(staged.after(REVOKED));
+      var newRevocations = new KeyGroups(staged.added(REVOKED));
+      var added = new KeyGroups(staged.added(CERTIFICATE));
+      var removed = new KeyGroups(staged.removed(CERTIFICATE));
+      var newParts = new KeyGroups(staged.added(PART));
+      while (revocations.hasNext()) {
+        byte[] key = revocations.key();
+        List<Line> ofPart = revocations.take(key);
+        List<Line> newOnes = newRevocations.take(key);
+        Value part = ofPart.getFirst().row()[0];
+        Certificates certificates = certificatesOf(part, added.take(key), removed.take(key));
+        for (Line revocation : ofPart) {
+          boolean isUnjudged = !hadCertificates || contains(newOnes, revocation.row());
+          if (certificates.after.stream().anyMatch(row -> isFor(revocation.row(), row))) {
+            checkIssued(revocation.row(), isUnjudged, certificates);
+          } else if (!isUnjudged
+              || certificates.before.stream().anyMatch(row -> isFor(revocation.row(), row))) {
+            letPass(revocation.row());
+          } else if (!certificates.after.isEmpty()) {
+            refuseStandard(revocation, certificates.after);
+          } else if (tables.has(PART, part) || !newParts.take(key).isEmpty()) {
+            letPass(revocation.row()); // With no certificate, the part is a finding anyway.
+          } else {
+            refusePart(revocation);
+          }
+        }
+      }
+      refuseRespeltCertificates();
+    }
+
+    private Certificates certificatesOf(Value part, List<Line> added, List<Line> removed) {
+      List<Value[]> before = tables.rows(CERTIFICATE, part);
+      List<Value[]> after =
+          Stream.concat(
+                  before.stream().filter(row -> !contains(removed, row)),
+                  added.stream().map(Line::row))
+              .toList();
+      return new Certificates(before, added, after);
+    }
+
+    private void refuseStandard(Line revocation, List<Value[]> certificates) {
+      String standards =
+          certificates.stream()
+              .map(row -> row[STANDARD].toString())
+              .distinct()
+              .limit(5)
+              .collect(joining(", "));
+      notes.problem(
+          revocation.origin(),
+          ("the revocation of %s ends nothing: its standard is \"%s\", but that part is certified"
+                  + " to %s; write the standard as the certificate does")
+              .formatted(revocation.row()[0], revocation.row()[STANDARD], standards));
+    }
+
+    private void refusePart(Line revocation) {
+      notes.problem(
+          revocation.origin(),
+          ("the revocation of part \"%s\" ends nothing, since no such part is listed or certified;"
+                  + " write the number as the certificate does, with any leading zeros")
+              .formatted(revocation.row()[0]));
+    }
+
+    /** A certificate with no day of issue counts as issued before every revocation. */
+    private void checkIssued(Value[] revocation, boolean isUnjudged, Certificates certificates) {
+      for (Line added : certificates.added) {
+        if (!added.row()[ISSUED].equals(UNDATED) || !ends(revocation, added.row())) {
+          continue;
+        }
+        boolean endsAnother =
+            Stream.concat(certificates.before.stream(), certificates.after.stream())
+                .anyMatch(row -> ends(revocation, row) && !Arrays.equals(row, added.row()));
+        String message =
+            ("issued is not given, so the revocation of %s on %s ends this certificate too; give"
+                    + " the day on which it was issued")
+                .formatted(revocation[0], revocation[DAY]);
+        if (endsAnother || !isUnjudged) {
+          notes.problem(added.origin(), message);
+        } else {
+          notes.warning(
+              added.origin(), message.replace(" too; give", "; if it is a later one, give"));
+        }
+      }
+    }
+
+    private void letPass(Value[] revocation) {
+      if (idleCount++ < MOST_IDLE) {
+        idle.computeIfAbsent(skeleton(revocation[0]), _ -> new ArrayList<>(1)).add(revocation);
+      }
+    }
+
+    /** A certificate that comes back in another spelling would escape its revocation. */
+    private void refuseRespeltCertificates() {
+      for (RowCursor added = staged.added(CERTIFICATE); !idle.isEmpty() && added.next(); ) {
+        Value[] row = added.row();
+        String standard = skeleton(row[STANDARD]);
+        for (Value[] revocation : idle.getOrDefault(skeleton(row[0]), List.of())) {
+          String revoked = skeleton(revocation[STANDARD]);
+          if ((standard.contains(revoked) || revoked.contains(standard))
+              && heldOn(revocation, row)) {
+            notes.problem(
+                added,
+                ("part \"%s\" and standard \"%s\" are spelt \"%s\" and \"%s\" in the revocation of"
+                        + " %s, which would not end this certificate; spell them alike")
+                    .formatted(
+                        row[0],
+                        row[STANDARD],
+                        revocation[0],
+                        revocation[STANDARD],
+                        revocation[DAY]));
+          }
+        }
+      }
+    }
+  }
+
+  private static boolean isFor(Value[] revocation, Value[] certificate) {
+    return revocation[STANDARD].equals(certificate[STANDARD]);
+  }
+
+  private static boolean heldOn(Value[] revocation, Value[] certificate) {
+    return certificate[ISSUED].compareTo(revocation[DAY]) <= 0
+        && certificate[EXPIRES].compareTo(revocation[DAY]) >= 0;
+  }
+
+  private static boolean ends(Value[] revocation, Value[] certificate) {
+    return isFor(revocation, certificate) && heldOn(revocation, certificate);
+  }
+
+  private static boolean contains(List<Line> lines, Value[] row) {
+    return lines.stream().anyMatch(line -> Arrays.equals(line.row(), row));
+  }
+
+  private static String skeleton(Value name) {
+    return Spelling.skeleton(name.toString());
+  }
+}

@@ -1,0 +1,94 @@
+package org.peerlog.http.load;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.peerlog.feed.SectionOptions;
+import org.peerlog.language.ast.Declaration;
+import org.peerlog.language.ast.Declaration.Column;
+import org.peerlog.language.ast.Relation;
+import org.peerlog.store.Page;
+import org.peerlog.store.Snapshot;
+import org.peerlog.value.Value;
+
+/** The standard relations as they are stored before a load, for the checks that know them. */
+final class StandardTables {
+  static final String PART = "part";
+  static final String PRODUCT = "product";
+  static final String BOM = "bom";
+  static final String CERTIFICATE = "certificate";
+  static final String SITE_CERTIFICATE = "site_certificate";
+  static final String REVOKED = "revoked";
+  static final String OUTSIDE = "outside";
+
+  /** No check holds more rows of one key than this. */
+  static final int MOST_ROWS_OF_A_KEY = 1_000;
+
+  private static final Map<String, String> LEADING_COLUMNS =
+      Map.of(
+          PART, "id: text",
+          BOM, "assembly: text, part: text, supplier: text, quantity: decimal",
+          CERTIFICATE, "part: text, standard: text, expires: date, issued: date = 0001-01-01",
+          REVOKED, "part: text, standard: text, day: date",
+          OUTSIDE, "supplier: text");
+
+  private final Snapshot stored;
+
+  StandardTables(Snapshot stored) {
+    this.stored = stored;
+  }
+
+  /** Whether the peer declares them as the standard rules do, so that they mean the same. */
+  boolean areStandard() {
+    return LEADING_COLUMNS.entrySet().stream()
+        .allMatch(table -> columns(table.getKey()).toString().startsWith("[" + table.getValue()));
+  }
+
+  /** Under other rules, single rows are judged only if the client has asked, as the commands do. */
+  boolean areRowsChecked(LoadRequest request) {
+    return areStandard()
+        || request.sections().stream()
+            .anyMatch(section -> section.options().containsKey(SectionOptions.REPEATED));
+  }
+
+  /** None if the relation is not stored. */
+  List<Column> columns(String name) {
+    return stored.program().relation(name) instanceof Relation relation
+            && relation.declaration() instanceof Declaration declaration
+        ? declaration.columns()
+        : List.of();
+  }
+
+  /** Whether a row starts with these values. */
+  boolean has(String relation, Value... key) {
+    return !rows(relation, key, 1).isEmpty();
+  }
+
+  /** The first rows that start with these values. */
+  List<Value[]> rows(String relation, Value... key) {
+    return rows(relation, key, MOST_ROWS_OF_A_KEY);
+  }
+
+  private List<Value[]> rows(String name, Value[] key, int most) {
+    List<Value[]> rows = new ArrayList<>();
+    int width = columns(name).size();
+    if (width == 0) {
+      return rows;
+    }
+    Declaration declaration =
+        requireNonNull(requireNonNull(stored.program().relation(name)).declaration());
+    Page page = stored.read(declaration.indexes().getFirst(), key);
+    while (true) {
+      for (int i = 0; i < page.rows() && rows.size() < most; i++) {
+        rows.add(Arrays.copyOfRange(page.cells(), i * width, (i + 1) * width));
+      }
+      if (rows.size() == most || page.rest() == null) {
+        return rows;
+      }
+      page = page.rest().get();
+    }
+  }
+}

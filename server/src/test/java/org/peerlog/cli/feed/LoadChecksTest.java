@@ -1,0 +1,230 @@
+package org.peerlog.cli.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.peerlog.cli.feed.Workshop.BOM;
+import static org.peerlog.cli.feed.Workshop.CERTIFICATE;
+import static org.peerlog.cli.feed.Workshop.CERTIFICATES;
+import static org.peerlog.cli.feed.Workshop.DOOR;
+import static org.peerlog.cli.feed.Workshop.PARTS;
+import static org.peerlog.cli.feed.Workshop.REVOKED;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.client.RefusedException;
+
+/** Files after which an audit would pass wrongly are refused, and honest ones like them are not. */
+class LoadChecksTest {
+  @RegisterExtension final Workshop acme = new Workshop();
+
+  @ParameterizedTest
+  @CsvSource({
+    "Hinge, HINGE",
+    "HIN\u200bGE, HINGE",
+    "H\u0406NGE, HINGE",
+    "HÍNGE, HINGE",
+    "417, 00417",
+    "HNIGE, HINGE",
+    "HINGE-B, HINGE"
+  })
+  void aBillUnderAMisspeltAssemblyIsRefused(String written, String meant) throws IOException {
+    assertThat(acme.file("bom.csv", BOM + written + ",PIN,rivet-co,1\n").refusal("load"))
+        .contains("bom.csv:2: assembly", "if it is \"" + meant + '"');
+    assertThat(acme.file("bom.csv", DOOR + written + ",PIN,rivet-co,1\n").refusal("sync"))
+        .contains("bom.csv:5: assembly");
+  }
+
+  @Test
+  void anUploadOverHttpIsCheckedAsACommandIs() throws IOException {
+    Path bill = acme.write("bom.csv", BOM + "Hinge,PIN,rivet-co,1\n");
+    assertThatThrownBy(() -> acme.owner("acme").load("bom", bill))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("\"Hinge\"");
+    assertThat(acme.bill()).hasSize(3);
+  }
+
+  @Test
+  void anAccentAsASeparateCharacterNamesTheSameAssembly() throws IOException {
+    acme.file("part.csv", "id\nGEHÄUSE\n").run("load").expect(0);
+    acme.file("bom.csv", BOM + "DOOR,GEHÄUSE,acme,1\nGEHA\u0308USE,PIN,rivet-co,1\n");
+    acme.run("load").expect(0);
+    assertThat(acme.audit("DOOR")).containsEntry("PIN", "expired on 2024-03-31");
+  }
+
+  @Test
+  void aBillThatTheListOfPartsInTheSameCommandLacksIsRefused() throws IOException {
+    acme.file("part.csv", PARTS).file("bom.csv", DOOR + "Scharnier,PIN,rivet-co,1\n");
+    assertThat(acme.refusal("sync")).contains("bom.csv:5: assembly \"Scharnier\"");
+  }
+
+  @Test
+  void aNewProductsBillMayComeBeforeItsListing() throws IOException {
+    acme.file("bom.csv", DOOR + "HATCH,PIN,rivet-co,1\n");
+    assertThat(acme.run("sync").expect(0).err()).contains("bom.csv:5: warning: assembly \"HATCH\"");
+    assertThat(acme.file("part.csv", PARTS + "HATCH\n").run("sync").expect(0).err()).isEmpty();
+    assertThat(acme.audit("HATCH")).containsEntry("PIN", "expired on 2024-03-31");
+  }
+
+  @Test
+  void aDroppedProductMayLeaveTheListOfPartsBeforeItsBillGoes() throws IOException {
+    acme.file("part.csv", "id\nHINGE\n00417\n").run("sync").expect(0);
+    acme.file("bom.csv", BOM + "HINGE,00417,acme,4\n").run("sync").expect(0);
+    assertThat(acme.bill()).containsExactly("HINGE,00417,acme,4");
+  }
+
+  @Test
+  void aMisspeltBillThatCameFirstIsFoundWhenTheFirstPartsCome() throws IOException {
+    acme.empty();
+    acme.file("bom.csv", BOM + "Frame,PIN,rivet-co,1\n").run("load").expect(0);
+    acme.file("part.csv", "id\nFRAME\n").file("raw.csv", "part\nFRAME\n");
+    assertThat(acme.refusal("load")).contains("\"Frame\"", "\"FRAME\"");
+  }
+
+  @Test
+  void anOwnPartInsideAMembersPartIsRefused() throws IOException {
+    assertThat(acme.file("bom.csv", BOM + "LATCH,00417,acme,1\n").refusal("load"))
+        .contains("bom.csv:2: assembly \"LATCH\" is bought from rivet-co");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"bcopr+", "+rpocb", "pc+bro", "c+obpr", "pr+cob"})
+  void firstFilesLoadOneByOneInAnyOrder(String order) throws IOException {
+    acme.empty();
+    for (int i = 0; i < order.length(); i++) {
+      switch (order.charAt(i)) {
+        case 'b' -> acme.file("bom.csv", DOOR + "DOOR,TAPE,Alder,1\n");
+        case 'c' -> acme.file("certificate.csv", CERTIFICATES);
+        case 'o' -> acme.file("outside.csv", "supplier\nAlder\n");
+        case 'p' -> acme.file("part.csv", PARTS);
+        case 'r' -> acme.file("raw.csv", "part\n00417\n");
+        default -> acme.file("revoked.csv", REVOKED + "HINGE,AS9100,2026-05-04\n");
+      }
+      acme.run("load").expect(0);
+    }
+    assertThat(acme.audit("DOOR"))
+        .containsEntry("HINGE", "revoked on 2026-05-04")
+        .containsEntry("00417", "certified")
+        .containsEntry("TAPE", "bought from non-member Alder");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"417, AS9100, 417", "hinge, AS9100, hinge", "HINGE, AS9100D, AS9100D"})
+  void aRevocationThatEndsNothingIsRefused(String part, String standard, String named)
+      throws IOException {
+    String revoked = REVOKED + part + "," + standard + ",2026-05-04\n";
+    assertThat(acme.file("revoked.csv", revoked).refusal("load"))
+        .contains("revoked.csv:2:", '"' + named + '"', "ends nothing");
+
+    acme.empty();
+    acme.file("revoked.csv", revoked).run("load").expect(0);
+    assertThat(acme.file("certificate.csv", CERTIFICATES).refusal("load")).contains("ends nothing");
+  }
+
+  @Test
+  void aSyncMayDropTheCertificateOfARevokedPart() throws IOException {
+    String without = CERTIFICATES.replace("HINGE,AS9100", "HINGE,ISO9001");
+    for (int night = 0; night < 2; night++) {
+      acme.file("revoked.csv", REVOKED + "HINGE,AS9100,2026-05-04\n");
+      acme.file("certificate.csv", without).run("sync").expect(0);
+    }
+    assertThat(acme.audit("DOOR")).containsEntry("HINGE", "standard not accepted: ISO9001");
+  }
+
+  @Test
+  void aCertificateCannotEscapeItsRevocationByLosingItsZeros() throws IOException {
+    acme.file("revoked.csv", REVOKED + "00417,AS9100,2026-05-04\n").run("load").expect(0);
+    acme.file("part.csv", PARTS.replace("00417", "417"));
+    acme.file("certificate.csv", CERTIFICATES.replace("00417", "417"));
+    assertThat(acme.refusal("sync")).contains("certificate.csv:4:", "\"417\"", "\"00417\"");
+  }
+
+  @Test
+  void aCertificateAfterARevocationMustSayWhenItWasIssued() throws IOException {
+    acme.file("revoked.csv", REVOKED + "HINGE,AS9100,2023-06-01\n").run("load").expect(0);
+    acme.file("certificate.csv", CERTIFICATE + "HINGE,AS9100,2098-01-01\n");
+    assertThat(acme.refusal("load")).contains("certificate.csv:2: issued is not given");
+
+    acme.file(
+        "certificate.csv", "part,standard,expires,issued\nHINGE,AS9100,2098-01-01,2024-01-01");
+    acme.run("load").expect(0);
+    assertThat(acme.audit("DOOR")).containsEntry("HINGE", "certified");
+  }
+
+  @Test
+  void numbersThatASpreadsheetHasRoundedAreRefused() throws IOException {
+    acme.file("bom.csv", BOM + "DOOR,4.71203E+12,acme,1\nDOOR,4.71203E+12,acme,3\n");
+    acme.file("part.csv", "id\n4.71203E+12\n4.71203E+12\n");
+    assertThat(acme.refusal("load"))
+        .contains("bom.csv:2: part \"4.71203E+12\"", "part.csv:2: id", "rounded");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rivet-co", "Rivet Co", "ACME"})
+  void aMemberCannotBeListedAsAnOutsider(String name) throws IOException {
+    assertThat(acme.file("outside.csv", "supplier\nBirch\n" + name + "\n").refusal("load"))
+        .contains("outside.csv:3: supplier \"" + name + "\" is the member");
+  }
+
+  @Test
+  void loadRefusesAChangedQuantityAndSyncReplacesIt() throws IOException {
+    String changed = DOOR.replace("HINGE,acme,2", "HINGE,acme,3");
+    assertThat(acme.file("bom.csv", changed).refusal("load"))
+        .contains("bom.csv:2: quantity is 3, but HINGE in DOOR is stored with 2", "peerlog sync");
+    acme.file("bom.csv", changed).run("sync").expect(0);
+    assertThat(acme.totals("DOOR")).containsEntry("HINGE", "3").containsEntry("00417", "12");
+  }
+
+  @Test
+  void loadingAFileAgainChangesNoTotal() throws IOException {
+    for (int time = 0; time < 2; time++) {
+      acme.file("bom.csv", BOM + "DOOR,PIN,rivet-co,4\nDOOR,PIN,rivet-co,6\n")
+          .run("load")
+          .expect(0);
+    }
+    assertThat(acme.totals("DOOR")).containsEntry("PIN", "10");
+  }
+
+  @Test
+  void equalLinesInTwoFilesAreRefusedUnlessTheMappingSumsThem() throws IOException {
+    String pins = BOM + "DOOR,PIN,rivet-co,5\n";
+    assertThat(acme.file("left.csv", pins).file("right.csv", pins).refusal("load", "--into", "bom"))
+        .contains("right.csv:2: this repeats line 2 of left.csv");
+    acme.file("left.csv", pins).file("right.csv", pins).map("bom.repeated = sum");
+    acme.run("load", "--into", "bom").expect(0);
+    assertThat(acme.totals("DOOR")).containsEntry("PIN", "10");
+  }
+
+  @Test
+  void aSubAssemblyThatIsListedTwiceCountsOnceIfTheMappingSaysSo() throws IOException {
+    String hatch =
+        BOM + "HATCH,HINGE,acme,1\nHINGE,00417,acme,4\nHATCH,DOOR,acme,1\nHINGE,00417,acme,4\n";
+    acme.file("part.csv", "id\nHATCH\n").run("load").expect(0);
+    assertThat(acme.file("bom.csv", hatch).refusal("load"))
+        .contains("bom.csv:5: this repeats line 3", "listed twice, delete the repeat");
+    acme.file("bom.csv", hatch + "HINGE,00417,acme,5\n").map("bom.repeated = one");
+    assertThat(acme.refusal("sync")).contains("bom.csv:6: 00417 in HINGE has another quantity");
+    acme.file("bom.csv", hatch).map("bom.repeated = one").run("load").expect(0);
+    assertThat(acme.totals("HATCH")).containsEntry("00417", "12");
+  }
+
+  @Test
+  void twoQuantitiesThatAnIgnoredColumnTellsApartAreRefused() throws IOException {
+    acme.file(
+        "bom.csv",
+        "assembly,part,supplier,quantity,rev\nDOOR,PIN,rivet-co,4,A\nDOOR,PIN,rivet-co,6,B");
+    assertThat(acme.refusal("load"))
+        .contains("bom.csv:3: PIN in DOOR has another quantity", "(rev)");
+  }
+
+  @Test
+  void aForcedRowIsSavedAndIsNotRefusedOnLaterNights() throws IOException {
+    acme.file("part.csv", PARTS + "3-Oct\n").run("sync", "--force").expect(0);
+    acme.file("part.csv", PARTS + "3-Oct\nHATCH\n").run("sync").expect(0);
+    assertThat(acme.rows("?- part(P).")).contains("3-Oct", "HATCH");
+  }
+}

@@ -1,0 +1,88 @@
+package org.peerlog.cli.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerlog.cli.feed.Workshop.BOM;
+import static org.peerlog.cli.feed.Workshop.DOOR;
+import static org.peerlog.cli.feed.Workshop.PARTS;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class SyncCommandTest {
+  @RegisterExtension final Workshop acme = new Workshop();
+
+  @Test
+  void aSecondNightChangesAndDropsLinesInOneVersion() throws IOException {
+    long before = acme.owner("acme").status().version();
+    acme.file("bom.csv", BOM + "DOOR,HINGE,acme,5\nHINGE,00417,acme,4\n");
+    assertThat(acme.file("part.csv", PARTS + "CLIP\n").run("sync").expect(0).out())
+        .contains("2 rows (1 added, 2 removed) into bom", "now at version " + (before + 1));
+    assertThat(acme.owner("acme").status().version()).isEqualTo(before + 1);
+    assertThat(acme.totals("DOOR")).containsEntry("00417", "20").doesNotContainKey("LATCH");
+    assertThat(acme.rows("?- raw(P).")).containsExactly("00417");
+  }
+
+  @Test
+  void aBadLastRowOfTheLastFileUndoesAllTheOthers() throws IOException {
+    acme.file("part.csv", PARTS + numbered(50_000)).file("bom.csv", DOOR + "DOOR,PIN,rivet-co,x\n");
+    assertThat(acme.refusal("load")).contains("bom.csv:5: quantity is \"x\"");
+    assertThat(acme.rows("?- part(P).")).hasSize(3);
+  }
+
+  @Test
+  void removingOverATenthNeedsTheFlag() throws IOException {
+    acme.file("part.csv", PARTS + numbered(97)).run("sync").expect(0);
+    assertThat(acme.file("part.csv", PARTS + numbered(86)).refusal("sync"))
+        .contains("--allow-removals")
+        .doesNotContain("--force");
+    acme.file("part.csv", PARTS + numbered(86)).run("sync", "--force").expect(2);
+    acme.file("part.csv", PARTS).run("sync", "--allow-removals").expect(0);
+    assertThat(acme.rows("?- part(P).")).hasSize(3);
+  }
+
+  @Test
+  void aDryRunListsChangesAndSurprisesAndSavesNothing() throws IOException {
+    long before = acme.owner("acme").status().version();
+    acme.file("bom.csv", DOOR.replace("LATCH", "LATCH-2") + "DOOR,TAPE,Birch,1\n");
+    var result = acme.run("sync", "--dry-run").expect(0);
+    assertThat(result.out())
+        .contains("2 to add, 1 to remove", "- DOOR, LATCH, rivet-co, 1", "+ DOOR, TAPE, Birch, 1");
+    assertThat(result.err())
+        .contains(
+            "bom.csv:3: warning: rivet-co does not list LATCH-2",
+            "bom.csv:5: warning: supplier \"Birch\" is neither a member nor in `outside`");
+    assertThat(acme.owner("acme").status().version()).isEqualTo(before);
+  }
+
+  @Test
+  void aLoadersTokenIsEnough() throws IOException {
+    String token =
+        acme.owner("acme").createToken("night", "loader", Duration.ofDays(1)).get("token").asText();
+    String bill = DOOR + "DOOR,PIN,rivet-co,1\n";
+    assertThat(
+            acme.file("bom.csv", bill).run("sync", "--dry-run", "--token", token).expect(0).err())
+        .contains("a loader's token may not ask");
+    acme.file("bom.csv", bill).run("sync", "--token", token).expect(0);
+    acme.file("bom.csv", BOM + "Hinge,PIN,rivet-co,1\n").run("load", "--token", token).expect(2);
+    assertThat(acme.bill()).hasSize(4);
+  }
+
+  @Test
+  void aNewPeerGetsTheStandardRulesOnlyWithALoadThatIsSaved() throws IOException {
+    acme.file("part.csv", "id\nA \n").runAt("newcomer", "sync").expect(2);
+    acme.file("parts.csv", "id\nA\n").runAt("newcomer", "sync").expect(2);
+    acme.file("part.csv", "id\nA\n").runAt("newcomer", "sync", "--dry-run").expect(0);
+    assertThat(acme.owner("newcomer").status().version()).isZero();
+    assertThat(acme.file("part.csv", "id\nA\n").runAt("newcomer", "sync").expect(0).out())
+        .contains("Installed the standard rules");
+    assertThat(acme.rows("?- status@newcomer(\"A\", S).")).containsExactly("no certificate");
+  }
+
+  private static String numbered(int count) {
+    return IntStream.range(0, count).mapToObj(n -> "P" + n + "\n").collect(Collectors.joining());
+  }
+}
