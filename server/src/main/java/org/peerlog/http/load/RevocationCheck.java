@@ -1,16 +1,20 @@
 package org.peerlog.http.load;
 
 import static java.util.stream.Collectors.joining;
+import static org.peerlog.http.load.StandardTables.BOM;
 import static org.peerlog.http.load.StandardTables.CERTIFICATE;
 import static org.peerlog.http.load.StandardTables.PART;
 import static org.peerlog.http.load.StandardTables.REVOKED;
+import static org.peerlog.http.load.StandardTables.SITE_CERTIFICATE;
 
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.peerlog.feed.Spelling;
 import org.peerlog.http.load.KeyGroups.Line;
@@ -39,8 +43,9 @@ final class RevocationCheck implements LoadCheck {
     var tables = new StandardTables(staged.before());
     if (!request.isForced()
         && tables.areStandard()
-        && (staged.relations().contains(REVOKED) || staged.relations().contains(CERTIFICATE))) {
-      new Run(staged, tables, notes).checkAll();
+        && Stream.of(REVOKED, CERTIFICATE, SITE_CERTIFICATE)
+            .anyMatch(staged.relations()::contains)) {
+      new Run(staged, tables, notes, request.self()).checkAll();
     }
   }
 
@@ -56,17 +61,31 @@ final class RevocationCheck implements LoadCheck {
     /** The revocations that end nothing and were let pass, by the skeleton of their part. */
     private final Map<String, List<Value[]>> idle = new HashMap<>();
 
+    /** The standards of the site certificates: our own, and non-members'. */
+    private final Set<Value> ownSites = new HashSet<>();
+
+    private final Set<Value> otherSites = new HashSet<>();
+
+    /** The revocations of unlisted parts that a non-member's site certificate may cover. */
+    private final Map<Value, Line> ofBoughtParts = new HashMap<>();
+
+    private final Value self;
     private int idleCount;
 
-    Run(Comparison staged, StandardTables tables, LoadNotes notes) {
+    Run(Comparison staged, StandardTables tables, LoadNotes notes, Value self) {
+      this.self = self;
       this.staged = staged;
       this.tables = tables;
       this.notes = notes;
-      this.hadCertificates = tables.has(CERTIFICATE);
+      this.hadCertificates = tables.has(CERTIFICATE) || tables.has(SITE_CERTIFICATE);
     }
 
     void checkAll() {
-      if (!hadCertificates && !staged.added(CERTIFICATE).next()) {
+      readSites();
+      if (!hadCertificates
+          && ownSites.isEmpty()
+          && otherSites.isEmpty()
+          && !staged.added(CERTIFICATE).next()) {
         return;
       }
       var revocations = new KeyGroups(staged.after(REVOKED));
@@ -80,23 +99,55 @@ final class RevocationCheck implements LoadCheck {
         List<Line> newOnes = newRevocations.take(key);
         Value part = ofPart.getFirst().row()[0];
         Certificates certificates = certificatesOf(part, added.take(key), removed.take(key));
+        boolean isListed = !newParts.take(key).isEmpty() || tables.has(PART, part);
+        boolean isKnown = isListed || !certificates.after.isEmpty();
         for (Line revocation : ofPart) {
+          Value standard = revocation.row()[STANDARD];
           boolean isUnjudged = !hadCertificates || contains(newOnes, revocation.row());
           if (certificates.after.stream().anyMatch(row -> isFor(revocation.row(), row))) {
             checkIssued(revocation.row(), isUnjudged, certificates);
           } else if (!isUnjudged
-              || certificates.before.stream().anyMatch(row -> isFor(revocation.row(), row))) {
+              || certificates.before.stream().anyMatch(row -> isFor(revocation.row(), row))
+              || (isKnown && ownSites.contains(standard))) {
             letPass(revocation.row());
-          } else if (!certificates.after.isEmpty()) {
-            refuseStandard(revocation, certificates.after);
-          } else if (tables.has(PART, part) || !newParts.take(key).isEmpty()) {
+          } else if (otherSites.contains(standard)
+              && ofBoughtParts.size() < MOST_IDLE
+              && certificates.after.isEmpty()) {
+            ofBoughtParts.put(part, revocation);
+          } else if (!isKnown) {
+            refusePart(revocation);
+          } else if (certificates.after.isEmpty() && ownSites.isEmpty()) {
             letPass(revocation.row()); // With no certificate, the part is a finding anyway.
           } else {
-            refusePart(revocation);
+            refuseStandard(revocation, certificates.after);
           }
         }
       }
+      refuseUnbought();
       refuseRespeltCertificates();
+    }
+
+    private void readSites() {
+      if (!tables
+          .columns(SITE_CERTIFICATE)
+          .toString()
+          .startsWith("[holder: text, standard: text")) {
+        return;
+      }
+      for (RowCursor sites = staged.after(SITE_CERTIFICATE); sites.next(); ) {
+        Value[] row = sites.row();
+        Set<Value> standards = row[0].equals(self) ? ownSites : otherSites;
+        if (standards.size() < StandardTables.MOST_ROWS_OF_A_KEY) {
+          standards.add(row[STANDARD]);
+        }
+      }
+    }
+
+    private void refuseUnbought() {
+      for (RowCursor lines = staged.after(BOM); !ofBoughtParts.isEmpty() && lines.next(); ) {
+        ofBoughtParts.remove(lines.row()[1]);
+      }
+      ofBoughtParts.values().forEach(this::refusePart);
     }
 
     private Certificates certificatesOf(Value part, List<Line> added, List<Line> removed) {
@@ -111,8 +162,8 @@ final class RevocationCheck implements LoadCheck {
 
     private void refuseStandard(Line revocation, List<Value[]> certificates) {
       String standards =
-          certificates.stream()
-              .map(row -> row[STANDARD].toString())
+          Stream.concat(certificates.stream().map(row -> row[STANDARD]), ownSites.stream())
+              .map(Value::toString)
               .distinct()
               .limit(5)
               .collect(joining(", "));
@@ -126,8 +177,9 @@ final class RevocationCheck implements LoadCheck {
     private void refusePart(Line revocation) {
       notes.problem(
           revocation.origin(),
-          ("the revocation of part \"%s\" ends nothing, since no such part is listed or certified;"
-                  + " write the number as the certificate does, with any leading zeros")
+          ("the revocation of part \"%s\" ends nothing, since no such part is listed or certified"
+               + " to that standard; write the number as the certificate does, with any leading"
+               + " zeros")
               .formatted(revocation.row()[0]));
     }
 

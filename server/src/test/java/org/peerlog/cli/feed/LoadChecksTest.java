@@ -125,6 +125,33 @@ class LoadChecksTest {
     assertThat(acme.file("certificate.csv", CERTIFICATES).refusal("load")).contains("ends nothing");
   }
 
+  @ParameterizedTest
+  @CsvSource({"HINGE, AS9100D", "417, AS9100", "TAPE, ISO 9001", "Tape, ISO9001"})
+  void aRevocationThatMissesASiteCertificateIsRefused(String part, String standard)
+      throws IOException {
+    certifySites();
+    acme.file("revoked.csv", REVOKED + part + "," + standard + ",2026-05-04\n");
+    assertThat(acme.refusal("load")).contains("revoked.csv:2:", "ends nothing");
+  }
+
+  @Test
+  void aRevocationMayEndASiteCertificateForOnePart() throws IOException {
+    certifySites();
+    acme.file("revoked.csv", REVOKED + "HINGE,AS9100,2026-05-04\nTAPE,ISO9001,2026-05-04\n");
+    acme.run("load").expect(0);
+    assertThat(acme.audit("DOOR"))
+        .containsEntry("HINGE", "revoked on 2026-05-04")
+        .containsEntry("DOOR", "certified");
+  }
+
+  private void certifySites() throws IOException {
+    String rest = ",7,BSI,2024-01-01,2099-01-01\n";
+    acme.file(
+        "site_certificate.csv", Workshop.SITES + "acme,AS9100" + rest + "Alder,ISO9001" + rest);
+    acme.file("certificate.csv", CERTIFICATE).file("bom.csv", DOOR + "DOOR,TAPE,Alder,1\n");
+    acme.run("sync").expect(0);
+  }
+
   @Test
   void aSyncMayDropTheCertificateOfARevokedPart() throws IOException {
     String without = CERTIFICATES.replace("HINGE,AS9100", "HINGE,ISO9001");

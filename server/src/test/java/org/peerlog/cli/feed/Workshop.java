@@ -32,6 +32,7 @@ final class Workshop implements BeforeEachCallback {
   static final String CERTIFICATE = "part,standard,expires\n";
   static final String CERTIFICATES =
       CERTIFICATE + "DOOR,AS9100,2099-06-30\nHINGE,AS9100,2099-06-30\n00417,AS9100,2099-06-30\n";
+  static final String SITES = "holder,standard,number,issuer,issued,expires\n";
   static final String REVOKED = "part,standard,day\n";
 
   @SuppressWarnings("NullAway.Init") // Set before each test.
@@ -66,7 +67,9 @@ final class Workshop implements BeforeEachCallback {
     file("certificate.csv", CERTIFICATE + "LATCH,AS9100,2099-01-31\nPIN,AS9100,2024-03-31\n");
     runAt("rivet-co", "sync").expect(0);
     file("part.csv", PARTS).file("raw.csv", "part\n00417\n").file("bom.csv", DOOR);
-    file("certificate.csv", CERTIFICATES).file("revoked.csv", REVOKED);
+    file("certificate.csv", CERTIFICATES)
+        .file("revoked.csv", REVOKED)
+        .file("site_certificate.csv", SITES);
     file("outside.csv", "supplier\nAlder\nZenith\n").run("sync", "--allow-removals").expect(0);
   }
 
