@@ -126,7 +126,7 @@ public final class ImportPlan {
               + (provenance.isRecorded()
                   ? ""
                   : " These rules do not record what an import gave; `peerlog rules upgrade` mends"
-                        + " that."),
+                      + " that."),
           removed.stream()
               .filter(line -> !given.products().contains(line.assembly()) && !isOnlyOurs(line))
               .map(line -> "%s (%s)".formatted(line, otherSources(line)))

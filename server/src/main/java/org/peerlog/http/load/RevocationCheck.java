@@ -178,8 +178,8 @@ final class RevocationCheck implements LoadCheck {
       notes.problem(
           revocation.origin(),
           ("the revocation of part \"%s\" ends nothing, since no such part is listed or certified"
-               + " to that standard; write the number as the certificate does, with any leading"
-               + " zeros")
+                  + " to that standard; write the number as the certificate does, with any leading"
+                  + " zeros")
               .formatted(revocation.row()[0]));
     }
 
