@@ -1,5 +1,6 @@
 package org.peerlog.http.load;
 
+import java.util.concurrent.locks.LockSupport;
 import java.time.Duration;
 import org.peerlog.http.exchange.Exchange;
 import org.peerlog.http.exchange.FairSemaphore;
@@ -16,6 +17,12 @@ final class LoadTurn implements AutoCloseable {
 
   private static final long SLICE_NANOS = Duration.ofMillis(4).toNanos();
 
+  /**
+   * A virtual thread keeps its carrier until it blocks. One that only yields is often run again at
+   * once, and on one core that kept queries from being parsed for seconds.
+   */
+  private static final long BREAK_NANOS = 50_000;
+
   private final Exchange exchange;
   private final FairSemaphore.Permit permit;
   private boolean isLong;
@@ -28,13 +35,12 @@ final class LoadTurn implements AutoCloseable {
   }
 
   /** Between two steps of work. It throws if the request is no longer wanted. */
-  @SuppressWarnings("ThreadPriorityCheck") // A virtual thread runs until it blocks or yields.
   void pause() {
     if (Thread.interrupted()) {
       throw exchange.whyInterrupted();
     }
     if (System.nanoTime() - sliceStartNanos > SLICE_NANOS) {
-      Thread.yield();
+      LockSupport.parkNanos(BREAK_NANOS);
       sliceStartNanos = System.nanoTime();
     }
   }
