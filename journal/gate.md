@@ -1,0 +1,69 @@
+# The gate
+
+## The problem
+
+At 8997f7a2, CI took 38 minutes on 32 cores, and `mvn verify` took 34 on two. Even so, much was not gated:
+
+- The promise check, which is the best test here, ran only in four cases that were expected to fail. It also opted every peer in to paths, so it had never run the settings that ship.
+- A round of fixes had lost 45% of the rate, and no test saw it.
+- 22 attacks write frames by hand. A node drops a frame that it can't parse, so a change of format could turn any of them into a test of nothing.
+- Closing a bug meant editing five lists.
+
+All times below were taken on a machine that seven other builds shared, with a load average of 20 to 120 on 32 cores. They rank things, and are high.
+
+## Where the time went
+
+A run of the old layout was stopped after 19 minutes, when all but the cases had ended.
+
+| part | cores | minutes | what was wrong |
+|---|---|---|---|
+| build | 32 | 2.3 | Error Prone and the formatter use two cores, and 30 waited |
+| `load` | 4 | 16.3 | one test at a time: 22 CPU-minutes in its first 13 |
+| `unit` | 4 | 11.6 | one JVM, and many tests wait for timers |
+| `acceptance`, `simulation`, `faults` | 6, 4, 8 | 8.1, 8.1, 7.8 | |
+| the cases, in 18 fixed shards | 4 to 8 | about 0.7 for a mended bug, and 1.3 to 3.3 for an open one | 28 of 121 could not fail the build |
+
+## What was chosen
+
+- **Each case is a part,** and parts start longest first, from recorded times. A short part may overtake a wide one that waits, if that does not delay it.
+- **Error Prone and the format check moved** into a part that runs the README's `mvn verify` on two cores, in a copy of the sources. So CI also proves that command. It repeats about 18 core-minutes of tests.
+- **The operators' cases have two cores, and the others keep four.** The first kind waits for states. The second judges deadlines under attack.
+- **Open bugs' cases only fill spare time,** in a shuffled order. They never gated. The price is that most runs reach few of them, so they can rot unseen until someone runs `.ci/run open`.
+- **A small machine runs what fits in 65 minutes,** and names the rest. The whole needs over four hours of two cores, so the choice was between that and never passing.
+
+Rejected: running the simulations at idle priority on all cores, where they would use what the cases leave. That would save about 80 core-minutes. But each part is a session of its own, and the kernel's autogroups share a core equally between sessions whatever their priority. It was not tried, since a gate that fails now and then costs more than three minutes.
+
+The design page proposed running the 20 cases of `import` and `verify` on one cluster. Sixteen became a JUnit class of 7 s instead.
+
+## The promise check
+
+`crash`, `disk`, `power`, `network` and `move` run with fixed seeds. The design page proposed new seeds for each run. Those find more, but then a change can fail for a bug that it did not make.
+
+Twelve of sixteen earlier runs had broken some promise about time or refusals. Excusing every promise that an open bug names would have excused P14 and P4, that is, stale answers and lost writes. So `expected.py` lists kinds of violation, all of them late replies or refusals, each with its bugs. A kind gates again once its bugs are closed. Which bug is named is a guess from the symptom.
+
+**The Java fault test stays.** It was to go once the promise check was shown to catch all that it does, and that has not been shown. It drives the Java client and the command line through a failover, which the promise check does not. In CI it is also the only run of faults beside the relay or a crowd. It holds about 60 core-minutes.
+
+## Counts in place of times
+
+`CostIT` runs four real nodes, since a simulated engine has no store, HTTP or sync. Syncs are counted by a preloaded library, and allocation through JMX, with only the first compiler on.
+
+Under a load average of 100, frames, tuples and facts read were the same in all seven rounds of every operation. Syncs and allocation were not: a small audit allocated 840, 2245, 581, 312, 311, 312 and 314 KiB, probably while indexes were being built. The first draft took the median, which that run nearly moved. Background work only adds, so the test takes the least. It therefore misses a cost that only some operations pay.
+
+| planted fault | what failed |
+|---|---|
+| every `ByteWriter` begins with 4 KiB | `cost`: the large form allocated 190 MB in place of 106 |
+| the log is written without a sync | `cost`: a write had 0 syncs. The first draft would have reported that as a gain, so a write must now have two |
+
+The gate's first use was to show that the new standard rules allocate 25% more for a large audit, and 42% more for a small form.
+
+## Frames that are understood
+
+- A lawful call beside each attack proves only that one kind of frame parses. Most attacks had that already.
+- The nodes' counters of malformed frames also count frames that parse and are then refused, which is what many attacks should get.
+- Golden frames from Java would check the Python helpers, and not the bytes that each attack puts together itself.
+
+So the Python member keeps what it sends, and the real codecs decode it. A query frame must also be of the intended type, and encode back to the same bytes. A list of tokens must be well signed. Four spoilt frames were each named. This does not prove that a field still means what the attack thinks, and log entries inside a replication frame are proved only by the node's confirmation.
+
+## A flaky test that was a bug
+
+The first run with three test JVMs on two cores failed in `CopiesTest`. Going back to one JVM would have hidden it. It was [a race in the server](bugs/B249-backup-keeps-a-damaged-copy-from-its-rebuild.md).
