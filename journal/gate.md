@@ -6,7 +6,7 @@ At 8997f7a2, CI took 38 minutes on 32 cores, and `mvn verify` took 34 on two. Ev
 
 - The promise check, which is the best test here, ran only in four cases that were expected to fail. It also opted every peer in to paths, so it had never run the settings that ship.
 - A round of fixes had lost 45% of the rate, and no test saw it.
-- 22 attacks write frames by hand. A node drops a frame that it can't parse, so a change of format could turn any of them into a test of nothing.
+- Nineteen attacks write frames by hand. A node drops a frame that it can't parse, so a change of format could turn any of them into a test of nothing.
 - Closing a bug meant editing five lists.
 
 All times below were taken on a machine that seven other builds shared, with a load average of 20 to 120 on 32 cores. They rank things, and are high.
