@@ -14,14 +14,15 @@ import org.peerlog.bills.Import.Part;
 import org.peerlog.bills.Import.Product;
 import org.peerlog.bills.Line;
 import org.peerlog.bills.Tables;
+import org.peerlog.cli.feed.BoughtParts;
+import org.peerlog.cli.input.Declarations;
 import org.peerlog.cli.input.Target;
 import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Screen;
 import org.peerlog.cli.output.Table;
 import org.peerlog.client.PeerClient;
-import org.peerlog.client.StandardRules;
-import org.peerlog.language.Program;
+import org.peerlog.value.Value;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -105,16 +106,13 @@ public final class ImportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     PeerClient peer = target.connect();
-    boolean isStandard = new Tables(partRelation, linkRelation).areStandardIn(rulesOf(peer));
+    boolean isStandard =
+        new Tables(partRelation, linkRelation).areStandardIn(Declarations.of(peer));
+    Set<String> members = Set.copyOf(peer.members());
     var bill =
         new BillOfMaterials(
             new Naming(
-                peer.peer(),
-                Set.copyOf(peer.members()),
-                isStandard,
-                peersBySupplier,
-                withVersions,
-                withGroups));
+                peer.peer(), members, isStandard, peersBySupplier, withVersions, withGroups));
     for (Path file : files) {
       boolean isInput = file.toString().equals("-");
       bill.add(
@@ -133,14 +131,21 @@ public final class ImportCommand implements Callable<Integer> {
     report(peer, reply, isStandard ? 4 : 3);
     reply.path("notes").forEach(note -> Screen.note(note.asText()));
     bill.remarks().notes().forEach(Screen::note);
+    if (dryRun && isStandard) {
+      askMakers(peer, members, reply.path("rows"));
+    }
     return Exit.OK;
   }
 
-  /** A peer that has never been written gets the standard rules with its first facts. */
-  private static Program rulesOf(PeerClient peer) throws IOException {
-    PeerClient.Status status = peer.status();
-    boolean isNew = status.isServing() && status.version() == 0;
-    return Program.parse(isNew ? StandardRules.text() : peer.declarations());
+  private static void askMakers(PeerClient peer, Set<String> members, JsonNode lines) {
+    var bought = new BoughtParts();
+    for (JsonNode line : lines) {
+      String supplier = line.path(2).asText();
+      if (members.contains(supplier) && !supplier.equals(peer.peer())) {
+        bought.add("", 0, Value.of(line.path(1).asText()), Value.of(supplier));
+      }
+    }
+    bought.report(peer);
   }
 
   private static byte[] bytesOf(Path file) throws IOException {

@@ -19,7 +19,7 @@ import org.peerlog.feed.csv.Notes;
 import org.peerlog.value.Value;
 
 /** For a dry run, asks other members whether they list the parts that a bill buys from them. */
-final class BoughtParts {
+public final class BoughtParts {
   private static final int MOST_PARTS = 100_000;
   private static final int PARTS_PER_QUERY = 1_000;
   private static final String UNLISTED = "not listed by its maker";
@@ -31,7 +31,7 @@ final class BoughtParts {
 
   private record Place(String file, int line) {}
 
-  void add(String file, int line, Value part, Value supplier) {
+  public void add(String file, int line, Value part, Value supplier) {
     if (!hasMore) {
       parts.putIfAbsent(List.of(part.toString(), supplier.toString()), new Place(file, line));
       hasMore = parts.size() == MOST_PARTS;
@@ -39,7 +39,7 @@ final class BoughtParts {
   }
 
   /** Prints those that their makers don't list, and says what it could not find out. */
-  void report(PeerClient peer) {
+  public void report(PeerClient peer) {
     var unlisted = new Notes();
     List<String> gaps = new ArrayList<>();
     if (hasMore) {

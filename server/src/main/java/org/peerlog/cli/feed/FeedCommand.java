@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.cli.input.Declarations;
 import org.peerlog.cli.input.Target;
 import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
@@ -23,7 +24,6 @@ import org.peerlog.client.LoadWriter;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.RefusedException;
 import org.peerlog.client.Section;
-import org.peerlog.client.StandardRules;
 import org.peerlog.feed.csv.Feed;
 import org.peerlog.feed.csv.FeedFiles;
 import org.peerlog.feed.csv.Notes;
@@ -104,7 +104,7 @@ abstract class FeedCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     PeerClient peer = target.connect();
     FeedFiles inputs = LocalFiles.of(files, into, mappingFile);
-    Program rules = declarationsOf(peer);
+    Program rules = Declarations.of(peer);
     Value self = Value.of(peer.peer());
     Set<Value> members = peer.members().stream().map(Value::of).collect(toSet());
     LoadReport report;
@@ -128,13 +128,6 @@ abstract class FeedCommand implements Callable<Integer> {
       confirm(report, peer);
     }
     return Exit.OK;
-  }
-
-  /** A peer that has never been written to gets the standard rules with its first facts. */
-  private static Program declarationsOf(PeerClient peer) throws IOException {
-    PeerClient.Status status = peer.status();
-    boolean isNew = status.isServing() && status.version() == 0;
-    return Program.parse(isNew ? StandardRules.text() : peer.declarations());
   }
 
   /** It starts afresh, since it is run again if the primary has moved. */

@@ -244,6 +244,14 @@ class ImportedAuditTest extends ImportFixture {
   }
 
   @Test
+  void anOwnersDryRunNamesTheBoughtPartsThatTheirMakersDoNotList() throws IOException {
+    Object document = write(door(part("BOLT").from("Rivet Co")));
+    assertThat(cluster.run("acme", "import", "--dry-run", document).expect(0).err())
+        .contains("rivet-co does not list BOLT")
+        .doesNotContain("does not list LATCH");
+  }
+
+  @Test
   void aRefusalNamesAllThatForceWouldOverride() throws IOException {
     Json door = product("DOOR", part("HINGE", pin()));
     door.node.putArray("compositions").addObject().put("aggregate", "incomplete");
