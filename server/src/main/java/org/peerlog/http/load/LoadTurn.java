@@ -1,7 +1,7 @@
 package org.peerlog.http.load;
 
-import java.util.concurrent.locks.LockSupport;
 import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 import org.peerlog.http.exchange.Exchange;
 import org.peerlog.http.exchange.FairSemaphore;
 
