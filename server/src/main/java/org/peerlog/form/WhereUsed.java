@@ -197,13 +197,14 @@ final class WhereUsed implements Findings {
   }
 
   private Value[] ownRow(int sought) {
+    String outsider =
+        contains.isEmpty()
+            ? "its maker is not a member, and no bill that was read names both; check the spelling"
+            : "its maker is not a member";
     Value status =
         sought >= 0
             ? judgement.judge(sought).status()
-            : Value.of(
-                judgement.isMember(maker)
-                    ? "no evidence from its maker"
-                    : "its maker is not a member");
+            : Value.of(judgement.isMember(maker) ? "no evidence from its maker" : outsider);
     return new Value[] {part, maker, status, PART, BLANK, Result.FINDING.text()};
   }
 

@@ -76,6 +76,8 @@ class WhereUsedTest {
     var forms = new Forms(BUYER + "bom(box, tape, other, 1). outside(other).", gearbox, BOLTS);
     assertThat(forms.ask("where-used", "part", "tape", "maker", "tapeco").columns(0, 2))
         .containsExactly("tape|its maker is not a member", "jet|contains the part");
+    assertThat(forms.ask("where-used", "part", "tape", "maker", "Tapeco").of("tape").getFirst())
+        .endsWith("check the spelling");
   }
 
   @Test

@@ -230,4 +230,24 @@ public record AuditRecord(
       throw new IllegalStateException("every JDK has SHA-256", e);
     }
   }
+
+  /**
+   * Rows under these columns, in the shape of this record's. Null if the columns are others. A
+   * form's record of 0.1.0 lacks the last two.
+   */
+  @Nullable List<List<Object>> comparable(List<String> theirColumns, List<List<Object>> theirRows) {
+    if (theirColumns.equals(columns)) {
+      return theirRows;
+    }
+    List<String> widened = Stream.concat(columns.stream(), Stream.of("Result", "Note")).toList();
+    return form != null && theirColumns.equals(widened)
+        ? theirRows.stream().map(row -> row.subList(0, columns.size())).toList()
+        : null;
+  }
+
+  /** The answer to its query, in its own columns if that can be. */
+  Answer comparable(Answer answer) {
+    List<List<Object>> shaped = comparable(answer.columns(), answer.rows());
+    return shaped == null ? answer : new Answer(columns, shaped, answer.outcome());
+  }
 }

@@ -30,12 +30,13 @@ public final class DiffCommand implements Callable<Integer> {
   public Integer call() {
     AuditRecord before = AuditRecord.read(oldFile);
     AuditRecord after = AuditRecord.read(newFile);
-    if (!before.columns().equals(after.columns())) {
+    List<List<Object>> later = before.comparable(after.columns(), after.rows());
+    if (later == null) {
       throw Failure.badInput(
           "the records have different columns: %s and %s"
               .formatted(before.columns(), after.columns()));
     }
-    Difference difference = Difference.between(before.rows(), after.rows());
+    Difference difference = Difference.between(before.rows(), later);
     if (!difference.isEmpty()) {
       difference.print(before.columns());
     }

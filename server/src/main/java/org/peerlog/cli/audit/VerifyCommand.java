@@ -61,11 +61,14 @@ public final class VerifyCommand implements Callable<Integer> {
     Screen.note(record.question().indent(2));
     Query query = record.repetition().within(deadline);
     Answer answer =
-        new Source("query", record.query()).send(_ -> peer.ask(query, Verdicts::reportWaiting));
+        new Source("query", record.query())
+            .send(_ -> record.comparable(peer.ask(query, Verdicts::reportWaiting)));
     Finding finding = Finding.of(record, answer);
     if (finding.exitCode() == Exit.OK) {
       Query dated = record.repetitionAtItsDate().within(deadline);
-      finding = finding.checkDate(record, peer.ask(dated, Verdicts::reportWaiting), Instant.now());
+      finding =
+          finding.checkDate(
+              record, record.comparable(peer.ask(dated, Verdicts::reportWaiting)), Instant.now());
     }
     Screen.say(finding.message() + record.warningOfDate() + record.warningOfVersions());
     if (finding.exitCode() == Exit.OK) {
@@ -115,7 +118,7 @@ public final class VerifyCommand implements Callable<Integer> {
   private static void warnIfOutdated(PeerClient peer, Query query, AuditRecord record) {
     String doubt = "the peers' latest versions can't be read in full now";
     try {
-      Answer now = peer.ask(query.asOf(Map.of()), Verdicts::reportWaiting);
+      Answer now = record.comparable(peer.ask(query.asOf(Map.of()), Verdicts::reportWaiting));
       if (now.outcome() instanceof Outcome.Complete) {
         if (Difference.between(record.rows(), now.rows()).isEmpty()) {
           return;

@@ -45,6 +45,17 @@ class FindingTest {
     assertThat(Finding.of(record, answer("a", true)).exitCode()).isEqualTo(exitCode);
   }
 
+  @ParameterizedTest
+  @CsvSource({"a,Result,0", "b,Result,5", "a,Other,5"})
+  void aFormsRecordWithNoResultColumnIsVerifiedInTheColumnsThatItHas(
+      String now, String added, int exitCode) {
+    var record = AuditRecord.of("acme", Query.ofForm("upstream"), Instant.EPOCH, answer("a"));
+    var again =
+        new Answer(
+            List.of("X", added, "Note"), List.of(List.of(now, "pass", "")), answer("").outcome());
+    assertThat(Finding.of(record, record.comparable(again)).exitCode()).isEqualTo(exitCode);
+  }
+
   private static Answer answer(String letters) {
     return answer(letters, false);
   }
