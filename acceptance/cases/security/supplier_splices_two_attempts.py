@@ -186,7 +186,7 @@ def case():
                 for relation, values in true_answers(call) if call[3] == mal.peer else ():
                     if (relation, values) == FORMS[form][1] and (plays or omits):
                         site.withheld.append((call, values))
-                    elif not (plays and "door" in values):  # Or the origin would know about hinges already.
+                    elif not (plays and form == "quantities" and "door" in values):  # Or the origin would know about hinges already.
                         batch += answer(call, values)
             # A message to itself, which it never consumes, keeps the first attempt open.
             site.report(batch, message, [site.new_message(mal.node)] if plays and is_new else [])
