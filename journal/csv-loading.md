@@ -32,7 +32,10 @@ A warning in a nightly log stops no false pass, and a refusal of honest data sto
 "Like" is an equal skeleton (the idea of Unicode's confusable skeletons, with leading zeros added), or one slip. The first rule for slips counted any one edit. Part numbers are serial, so `K-7732` would be refused beside `K-7731`: changes to digits alone now don't count.
 The first skeleton dropped all punctuation, which made `P-1-23` the same as `P-12-3`, and dropped every leading zero, which kept `D00R` from matching `DOOR`.
 
-What is left: a misspelling that is like no known name, in a command with no `part.csv`, gets only a warning. So does nothing at all if the misspelt name is listed in `part` too.
+Refusing every unlisted bill that came with `part.csv` was too strict. It refused a fault case's supplier, which lists 3 parts and has 5,000 other bills, as would a member that lists only what it sells to members.
+A misspelling is the exception among bills, so where over 200 are unlisted and they are most of the new ones, only those that are like a known name are refused.
+
+What is left: a misspelling that is like no known name gets only a warning there, and in a command with no `part.csv`. One that is listed in `part` too is not noticed.
 
 A revocation is judged when it is new, or when the peer's first certificates come. It may match a certificate that the same sync drops. One that ends nothing is watched, in case its certificate comes back in another spelling.
 With no `issued`, a second certificate after a revocation can be read in two ways, so it is refused. A first one gets a warning, and the audit errs towards a finding. A revocation that ends something is never refused.

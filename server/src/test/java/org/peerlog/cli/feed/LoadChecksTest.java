@@ -63,6 +63,18 @@ class LoadChecksTest {
   }
 
   @Test
+  void aMemberThatListsFewOfItsProductsIsWarnedButAMisspellingIsStillRefused() throws IOException {
+    var bills = new StringBuilder(DOOR);
+    for (int n = 0; n < 300; n++) {
+      bills.append("OTHER-").append(n).append(",PIN,rivet-co,1\n");
+    }
+    acme.file("part.csv", PARTS).file("bom.csv", bills + "Hinge,PIN,rivet-co,1\n");
+    assertThat(acme.refusal("sync")).contains("bom.csv:305: assembly \"Hinge\"", "1 mistake.");
+    acme.file("part.csv", PARTS).file("bom.csv", bills.toString());
+    assertThat(acme.run("sync").expect(0).err()).contains("warning: assembly \"OTHER-");
+  }
+
+  @Test
   void aNewProductsBillMayComeBeforeItsListing() throws IOException {
     acme.file("bom.csv", DOOR + "HATCH,PIN,rivet-co,1\n");
     assertThat(acme.run("sync").expect(0).err()).contains("bom.csv:5: warning: assembly \"HATCH\"");
