@@ -121,6 +121,7 @@ def conformance_parts() -> Iterator[Part]:
         ("core", 4, 2, ""),
         ("values", 4, 2, "values standard findings"),
         ("evidence", 2, 2, "evidence"),
+        ("sync", 2, 2, "sync"),
         ("portfolio", 2, 2, "portfolio"),
         ("recovery", 4, 2, "recovery"),
         ("damage", 4, 2, "damage"),
