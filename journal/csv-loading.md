@@ -47,6 +47,9 @@ Two-digit years are refused even with a pattern, since 99 would become 2099.
 
 Ignoring unknown columns is itself a risk, since one may end the line. So an ignored column with a name like `valid_to` refuses a line that it would leave out, and two quantities for one part are refused if any column is ignored.
 
+Two small files were written again in 117 ways, as spreadsheets and people do. None was silently misread. Names padded with spaces are the one ordinary form that is refused, with `trim = true` as the fix: trimming by default would change a name without a word.
+A line break inside a name was taken, which led to a worse case: two stray quotes in an ignored column are valid CSV, and swallow the rows between them. Both are refused now.
+
 Levels and outline numbers are two keys and are not told apart by their looks, since `2` is depth 2 in one and depth 1 in the other.
 
 ## Real files

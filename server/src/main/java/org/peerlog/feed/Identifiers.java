@@ -50,6 +50,8 @@ public final class Identifiers {
       problem =
           "starts or ends with a space or an invisible character, so it would match nothing;"
               + " remove that";
+    } else if (name.chars().anyMatch(Character::isISOControl)) {
+      problem = "has a line break, a tab or another control character inside it; remove that";
     } else if (name.indexOf('\uFFFD') >= 0) {
       problem = "has lost a letter to a wrong encoding; export the file again, as UTF-8";
     } else if (EXPONENT_FORM.matcher(name).matches()) {

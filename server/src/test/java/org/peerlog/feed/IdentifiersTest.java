@@ -21,6 +21,7 @@ class IdentifiersTest {
         "4.71203E+12|rounded",
         "4,71203E+12|rounded",
         "5e+15|rounded",
+        "HIN\tGE|control character inside",
         "3-Oct|into a date",
         "Sep-27|into a date",
         "'#N/A'|formula or error",

@@ -174,6 +174,25 @@ final class CsvFile implements Closeable {
             .allMatch(i -> text(i).replace("\uFEFF", "").equals(header.get(i)));
   }
 
+  /**
+   * Whether a field holds what would be whole rows. Two stray quotes in one column, as in {@code
+   * "big bolt} and later {@code 1/2"}, make one field of all the lines between them.
+   */
+  boolean swallowsRows() {
+    for (byte[] field : fields) {
+      int breaks = 0;
+      int separators = 0;
+      for (byte next : field) {
+        breaks += next == '\n' ? 1 : 0;
+        separators += next == separator ? 1 : 0;
+      }
+      if (breaks > 0 && separators == breaks * (fields.size() - 1)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   static boolean isBlank(byte[] field) {
     for (byte next : field) {
       if (next != ' ' && next != '\t') {

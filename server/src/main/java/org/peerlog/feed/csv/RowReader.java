@@ -103,6 +103,11 @@ final class RowReader {
 
   /** Whether the mapping file leaves this row out, by a value or by its dates. */
   boolean isLeftOut() {
+    if (isStandard && used.cardinality() < namedWidth && csv.swallowsRows()) {
+      throw new BadFieldException(
+          "a quote on this line is closed on a later one, so the rows between them would be lost;"
+              + " double the quote and put its field in quotes, or take the line breaks out of it");
+    }
     for (Filter filter : filters) {
       if (filter.values.contains(csv.text(filter.place)) != filter.keeps) {
         if (filter.keeps || filter.place >= csv.width() || csv.width() > namedWidth) {

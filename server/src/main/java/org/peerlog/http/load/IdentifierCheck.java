@@ -27,7 +27,12 @@ final class IdentifierCheck implements LoadCheck {
         Value[] row = added.row();
         for (int i : identifiers) {
           if (row[i] instanceof Text name && Identifiers.problem(name) instanceof String problem) {
-            notes.problem(added, columns.get(i).name() + " " + problem);
+            String trimmed = name.toString().strip();
+            String otherWay =
+                Identifiers.problem(trimmed) == null
+                    ? ", or say trim = true in the mapping file"
+                    : "";
+            notes.problem(added, columns.get(i).name() + " " + problem + otherWay);
           }
         }
       }

@@ -111,6 +111,28 @@ class OrdinaryFilesTest {
   }
 
   @Test
+  void twoStrayQuotesDoNotSwallowTheRowsBetweenThem() throws IOException {
+    acme.file(
+        "bom.csv",
+        """
+        assembly;part;text;supplier;quantity
+        DOOR;LATCH;"big latch;rivet-co;1
+        DOOR;PIN;pin 1/4";rivet-co;1
+        """);
+    assertThat(acme.refusal("sync"))
+        .contains("bom.csv:2: a quote on this line is closed on a later");
+  }
+
+  @Test
+  void paddedNamesAreRefusedUntilTheMappingTrimsThem() throws IOException {
+    String padded = BOM + "DOOR, PIN   , rivet-co, 2\n";
+    assertThat(acme.file("bom.csv", padded).refusal("load"))
+        .contains("bom.csv:2: part", "trim = true");
+    acme.file("bom.csv", padded).map("trim = true").run("load").expect(0);
+    assertThat(acme.totals("DOOR")).containsEntry("PIN", "2");
+  }
+
+  @Test
   void aWorkbookIsToBeSavedAsCsv() throws IOException {
     assertThat(acme.file("bom.xlsx", "PK\3\4\24\0\"").refusal("load"))
         .contains("bom.xlsx: this is a workbook", "as CSV");

@@ -11,6 +11,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.peerlog.client.Load;
+import org.peerlog.client.PeerClient;
+import org.peerlog.client.Section;
 
 class SyncCommandTest {
   @RegisterExtension final Workshop acme = new Workshop();
@@ -80,6 +83,22 @@ class SyncCommandTest {
     assertThat(acme.file("part.csv", "id\nA\n").runAt("newcomer", "sync").expect(0).out())
         .contains("Installed the standard rules");
     assertThat(acme.rows("?- status@newcomer(\"A\", S).")).containsExactly("no certificate");
+  }
+
+  @Test
+  void aFirstLoadDoesNotReplaceRulesThatAreInstalledMeanwhile() throws IOException {
+    PeerClient peer = acme.owner("late-rules");
+    String own = ".decl part(id: text).";
+    Load.Rows rows =
+        out -> {
+          out.section(Section.add("part"));
+          for (int n = 1; n % 1_000 != 0 || peer.get("/load").path("loads").isEmpty(); n++) {
+            out.row(n, "P" + n); // Until the node has begun, at version 0.
+          }
+          peer.installRules(own);
+        };
+    assertThat(peer.load(Load.of(rows)).installedRules()).isFalse();
+    assertThat(peer.rules()).isEqualTo(own);
   }
 
   private static String numbered(int count) {

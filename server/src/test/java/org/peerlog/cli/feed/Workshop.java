@@ -76,7 +76,7 @@ final class Workshop implements BeforeEachCallback {
   private static Shared start() {
     try {
       Path root = Files.createTempDirectory("workshop");
-      var peers = List.of("acme", "rivet-co", "newcomer", "own-rules");
+      var peers = List.of("acme", "rivet-co", "newcomer", "own-rules", "late-rules");
       return new Shared(root, new InProcessCluster(root.resolve("cluster"), peers));
     } catch (Exception e) {
       throw new IllegalStateException(e);
