@@ -86,6 +86,20 @@ class AuditCommandIT {
   }
 
   @Test
+  void anAuditOfAllProductsListsEachFindingAndIsIncompleteIfOneProductIs() throws Exception {
+    Launcher.Result audit = run("audit", "--all").expect(3);
+
+    assertThat(audit.out().lines().skip(1).map(row -> row.split(",", -1)[0]))
+        .containsExactly("BOLT", "GEARBOX", "ORPHANED", "PUMP", "REVOKED");
+  }
+
+  @Test
+  void whereUsedSaysWhoseProductsItCovers() throws Exception {
+    assertThat(run("query", "--form", "where-used", "PUMP", "gearco").err())
+        .contains("3 rows affected. This covers the products of acme.");
+  }
+
+  @Test
   void anAuditOfNoPartIsRefusedAndDoesNotPass() throws Exception {
     assertThat(run("audit").expect(2).err()).contains("give the parts to audit");
   }

@@ -60,6 +60,15 @@ record Form(JsonNode saved, Map<String, String> values) {
             : "No totals are shown, since a missing line could change any of them.";
       }
     }
+    if (saved.has("recall") && !answer.rows().isEmpty()) {
+      // The first row is the part itself.
+      List<String> covered = Verdicts.require(answer.outcome()).covers();
+      return "FINDINGS: %s%s affected. This covers the products of %s."
+          .formatted(
+              isComplete ? "" : "at least ",
+              Screen.count(answer.rows().size() - 1, "row"),
+              covered.isEmpty() ? "nobody" : String.join(", ", covered));
+    }
     JsonNode flag = saved.path("flag");
     int column = answer.columns().indexOf(flag.path("column").asText());
     long flagged =
