@@ -10,19 +10,21 @@ import { compareView } from "./record/view.js";
 import { button, h } from "./ui/dom.js";
 import { problem } from "./ui/notice.js";
 import { signInView } from "./ui/sign-in.js";
+import { uploadView } from "./upload/view.js";
 
 /** Each view is made once, as `{element, shown}`, and keeps its state while another is on show. */
 const VIEWS = [
-  { id: "ask", title: "Ask", make: askView },
-  { id: "compare", title: "Compare", make: compareView },
-  { id: "rules", title: "Rules", make: rulesView, forOwner: true },
-  { id: "data", title: "Data", make: dataView, forOwner: true },
-  { id: "disclosures", title: "Disclosures", make: disclosuresView, forOwner: true },
+  { id: "ask", title: "Ask", make: askView, roles: ["owner", "auditor"] },
+  { id: "compare", title: "Compare", make: compareView, roles: ["owner", "auditor"] },
+  { id: "upload", title: "Upload", make: uploadView, roles: ["owner", "loader"] },
+  { id: "rules", title: "Rules", make: rulesView, roles: ["owner"] },
+  { id: "data", title: "Data", make: dataView, roles: ["owner"] },
+  { id: "disclosures", title: "Disclosures", make: disclosuresView, roles: ["owner"] },
 ];
 
 function showConsole(client, status) {
   const { caller } = status;
-  const views = VIEWS.filter((view) => !view.forOwner || caller.role === "owner").map((view) => ({
+  const views = VIEWS.filter((view) => view.roles.includes(caller.role)).map((view) => ({
     ...view,
     link: h("a", { href: `#view=${view.id}` }, view.title),
   }));

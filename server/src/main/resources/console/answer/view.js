@@ -70,6 +70,7 @@ export class AnswerView {
     const { picture } = this.#inquiry;
     if (!verdict) this.#banner.show();
     else if (this.#inquiry.hasTotals) this.#banner.show(this.#summaryOfTotals());
+    else if (this.#inquiry.isRecall && rows.length) this.#banner.show(this.#summaryOfRecall());
     else this.#banner.show(this.#summary());
     if (
       verdict &&
@@ -96,6 +97,19 @@ export class AnswerView {
     return rows.length
       ? { finding: h("strong", {}, `totals for ${count(rows.length, "part")}`) }
       : this.#nothingFound();
+  }
+
+  /** Its first row is the part itself. It is no pass, even if nothing contains the part. */
+  #summaryOfRecall() {
+    const { state, rows, verdict } = this.#answer;
+    const [part, , status] = rows[0];
+    const affected = `${state === "complete" ? "" : "at least "}${number(rows.length - 1)} affected`;
+    const covered = verdict.covers.map(visible).join(", ") || "nobody";
+    const finding = [
+      h("strong.flag", {}, affected),
+      h("p", {}, `${visible(part)} itself: ${visible(status)}. This covers the products of ${covered}.`),
+    ];
+    return { finding, outcome: "findings" };
   }
 
   /** "None" is a claim about the whole answer, and of an empty one it would only mislead. */

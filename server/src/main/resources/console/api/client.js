@@ -3,11 +3,14 @@
 import { parse, stringify } from "./json.js";
 import { readOnlyToken } from "./token.js";
 
-/** The node said no. Carries the API's `code`, and `line` and `column` if there is a place. */
+/** The node said no. Carries the API's `code`, `line` and `column` if there is a place, and all its `details`. */
 export class Refusal extends Error {
-  constructor(response, { code, message, line, column } = {}) {
+  constructor(response, details = {}) {
+    const { code, message, line, column } = details;
     super(message ?? `The node answered with HTTP status ${response.status}.`);
     Object.assign(this, { code, line, column });
+    this.details = details;
+    this.status = response.status;
     this.retryAfterSeconds = Number(response.headers.get("Retry-After")) || 1;
   }
 }
@@ -72,7 +75,8 @@ export class Client {
       headers: { Authorization: `Bearer ${wholeToken ?? (await readOnlyToken(this.#token))}` },
     };
     if (this.#isAuditor) request.headers["Peerlog-Role"] = "auditor";
-    if (body !== undefined) {
+    if (body instanceof FormData) request.body = body;
+    else if (body !== undefined) {
       const isText = typeof body === "string";
       request.headers["Content-Type"] = isText ? "text/plain; charset=utf-8" : "application/json";
       request.body = isText ? body : stringify(body);
@@ -88,10 +92,10 @@ export class Client {
     if (!response.ok) {
       throw new Refusal(
         response,
-        await response.json().then(
-          (reply) => reply.error,
-          () => undefined,
-        ),
+        await response
+          .text()
+          .then((reply) => parse(reply).error)
+          .catch(() => undefined),
       );
     }
     return response;

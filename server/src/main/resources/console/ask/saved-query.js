@@ -10,7 +10,8 @@ export function inquiry(saved, values, peer) {
     question: { form: saved.id, parameters: values },
     empty: saved.empty,
     hasTotals: Boolean(saved.totals),
-    flag: formFlag(saved),
+    isRecall: Boolean(saved.recall),
+    flag: saved.totals ? TOTALS_FLAG : saved.flag && { ...saved.flag, isJudged: true },
     phrases: saved.phrases,
     evidence: saved.evidence,
     picture: picture && {
@@ -21,14 +22,10 @@ export function inquiry(saved, values, peer) {
         group: values[picture.rootGroup] ?? peer,
       },
       edges: picture.edges && `${saved.id}.edges`,
-      // Such a form leaves out the parts that are in order, which its chains still pass through.
-      showsSomeItems: Boolean(saved.judge?.days),
+      // Such a form has no rows for some of the parts that its chains pass through.
+      showsSomeItems: Boolean(saved.judge?.days || saved.recall),
     },
   };
-}
-
-export function formFlag(saved) {
-  return saved.totals ? TOTALS_FLAG : saved.flag && { ...saved.flag, isJudged: true };
 }
 
 /** In place of a total there may be a text that says why there is none. */

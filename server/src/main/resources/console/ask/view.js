@@ -6,6 +6,7 @@ import { address, setAddress } from "../api/session.js";
 import { Editor } from "../editor/editor.js";
 import { button, field, fill, form, h } from "../ui/dom.js";
 import { notice, problem } from "../ui/notice.js";
+import { sentence } from "../ui/text.js";
 import { inquiry } from "./saved-query.js";
 
 const DEADLINES = [
@@ -146,6 +147,7 @@ export function askView(client, status) {
       {},
       h("h1.unseen", {}, "Ask"),
       status.version === 0 && status.state === "serving" && newPeerNotice(client.peer),
+      status.warnings?.map((warning) => notice("warning", "Attention.", sentence(warning))),
       h("section.card", {}, choices, question),
       result,
     ),
@@ -156,6 +158,6 @@ function newPeerNotice(peer) {
   return notice(
     "plain",
     `${peer} had no rules or facts when you signed in.`,
-    "Its owner can run “peerlog load part.csv bom.csv certificate.csv”, which also installs the standard rules that these forms need.",
+    "Its owner can upload part.csv, bom.csv and certificate.csv, or run “peerlog sync” on them. That also installs the standard rules that these forms need.",
   );
 }

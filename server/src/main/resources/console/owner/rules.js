@@ -3,12 +3,12 @@
 import { Editor } from "../editor/editor.js";
 import { button, fill, h } from "../ui/dom.js";
 import { notice, problem } from "../ui/notice.js";
-import { count } from "../ui/text.js";
+import { count, sentence } from "../ui/text.js";
 
 export function rulesView(client) {
   const editor = new Editor("Rules", check);
   const outcome = h("div");
-  const installButton = button("Install", install, { class: "primary", disabled: true });
+  const installButton = button("Install", () => install(false), { class: "primary", disabled: true });
   const discardButton = button("Discard changes", load, { disabled: true });
   let installed = null;
 
@@ -65,7 +65,7 @@ export function rulesView(client) {
     });
   }
 
-  function install() {
+  function install(mayWiden) {
     attempt("The node did not confirm the change", async () => {
       const text = editor.text;
       const current = await fetchInstalled();
@@ -77,9 +77,19 @@ export function rulesView(client) {
           "Install again to replace theirs, or discard your changes to see them.",
         );
       }
-      const { version } = await client.change("PUT", "/rules", text);
-      installed = text;
-      return notice("good", "Installed", `on both copies, as version ${version}.`);
+      try {
+        const { version } = await client.change("PUT", `/rules?widen=${mayWiden}`, text);
+        installed = text;
+        return notice("good", "Installed", `on both copies, as version ${version}.`);
+      } catch (error) {
+        if (error.details?.problem !== "widens_exports") throw error;
+        return notice(
+          "warning",
+          "Not installed.",
+          `${sentence(error.message.split(";")[0])}. `,
+          button("Install, and let more be read", () => install(true), { class: "link" }),
+        );
+      }
     });
   }
 

@@ -72,7 +72,10 @@ class ConsoleAuditIT extends ConsoleFixture {
     console.open(asAuditor());
     console.button("Where used").click();
     console.button("Ask").click();
-    console.awaitVerdict("Complete");
+    console.awaitVerdict(FINDINGS);
+    assertThat(console.verdict()).hasClass("verdict alert");
+    assertThat(console.verdict())
+        .containsText("B-220 itself: certified. This covers the products of acme.");
 
     console.filter("K-77");
     console.button("Assembly").click();
@@ -171,6 +174,8 @@ class ConsoleAuditIT extends ConsoleFixture {
     console.open(asAuditor() + "&ask=expiring&part=K-7731&days=90");
     console.awaitVerdict(FINDINGS);
     assertThat(console.rows()).hasCount(findings + 2);
+    console.rows().last().click();
+    assertThat(console.find(".path li").first()).containsText("K-7731");
     console.page().getByLabel("Within days").fill("30");
     console.button("Ask").click();
     assertThat(console.rows()).hasCount(findings);
@@ -274,6 +279,10 @@ class ConsoleAuditIT extends ConsoleFixture {
       console.goTo("Compare");
       console.page().getByLabel("Earlier record").setInputFiles(record);
       console.button("Ask it again now").click();
+      // The product's own row changes too, since it counts the findings in it.
+      assertThat(console.rows()).hasCount(4);
+      assertThat(console.rows().last()).containsText("contains 10 findings");
+      console.filter("HONEYCOMB");
       assertThat(console.rows().locator("[role=gridcell]"))
           .hasText(
               new String[] {
@@ -326,6 +335,12 @@ class ConsoleAuditIT extends ConsoleFixture {
     console.button("Install").click();
     assertThat(console.find(".notice")).containsText("Installed");
     assertThat(rowsOf("?- made(P).")).hasSize(parts);
+    console.edit(".export made.\nmade(P) :- part(P).\n" + rules);
+    console.button("Install").click();
+    assertThat(console.find(".notice")).containsText("would let more be read of made");
+    assertThat(cluster.owner(Demo.ORIGIN).rules()).doesNotContain(".export made");
+    console.button("Install, and let more be read").click();
+    assertThat(console.find(".notice.good")).containsText("Installed");
 
     console.goTo("Data");
     assertThat(console.find(".notice strong"))

@@ -1,0 +1,102 @@
+package org.peerlog.acceptance.console;
+
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.peerlog.client.PeerClient;
+import org.peerlog.keelworks.demo.Demo;
+
+/** Uploading files with a loader's token. Each test has relations of its own. */
+class ConsoleUploadIT extends ConsoleFixture {
+  @BeforeEach
+  void signInAsLoader() throws IOException {
+    String token =
+        owner().createToken("nightly", "loader", Duration.ofHours(1)).path("token").asText();
+    console.open("peer=" + Demo.ORIGIN + "&token=" + token);
+    assertThat(console.page().locator("nav a")).hasText(new String[] {"Upload"});
+  }
+
+  @Test
+  void aDryRunChangesNothingAndSavingMakesOneVersionOfAllFiles() throws IOException {
+    long before = owner().status().version();
+    choose(
+        "CSV files", file("Normen.csv", "Titel\n\nBemerkung;NORM\nx;NADCAP\n"), products("K-7731"));
+    choose(
+        "Mapping file (optional)",
+        file("erp.conf", "standard { file = Normen.csv, columns { name = Norm } }"));
+    assertThat(console.button("Save")).isDisabled();
+
+    console.button("Dry run").click();
+    assertThat(console.find(".upload-report")).containsText("If you save: 2 rows added, 0 removed");
+    assertThat(console.find(".upload-report td")).containsText(new String[] {"NADCAP", "K-7731"});
+    assertThat(console.find(".notes")).containsText("Bemerkung");
+    assertThat(owner().status().version()).isEqualTo(before);
+
+    console.button("Save").click();
+    assertThat(console.find(".notice.good")).containsText("as version " + (before + 1));
+    assertThat(rowsOf("?- standard(S), product(P).")).containsExactly(List.of("NADCAP", "K-7731"));
+  }
+
+  @Test
+  void aBadRowIsNamedByFileAndLineAndCannotBeSaved() throws IOException {
+    choose("CSV files", file("revoked.csv", "part,standard,day\nK-7731,AS9100,2027-02-30\n"));
+
+    console.button("Dry run").click();
+
+    assertThat(console.find(".upload-report")).containsText("Nothing was changed");
+    assertThat(console.find(".notes")).containsText("revoked.csv, line 2");
+    assertThat(console.button("Save")).isDisabled();
+  }
+
+  @Test
+  void aFileThatMayBeCutShortIsSavedOnlyOnceItIsCalledWhole() throws IOException {
+    choose("CSV files", waivers(200));
+    console.button("Dry run").click();
+    console.button("Save").click();
+    assertThat(console.find(".notice.good")).containsText("200 rows added");
+
+    choose("CSV files", waivers(50));
+    console.button("Dry run").click();
+    assertThat(console.find(".upload-report")).containsText("may have been cut short");
+    assertThat(console.button("Save")).isDisabled();
+    console.page().getByLabel("The files are whole").check();
+    console.button("Dry run").click();
+    console.button("Save").click();
+
+    assertThat(console.find(".notice.good")).containsText("150 removed");
+    assertThat(rowsOf("?- waiver(P, _, _, _, _).")).hasSize(50);
+  }
+
+  private static PeerClient owner() {
+    return cluster.owner(Demo.ORIGIN);
+  }
+
+  private void choose(String label, Path... files) {
+    console.page().getByLabel(label).setInputFiles(files);
+  }
+
+  private Path products(String product) throws IOException {
+    return file("product.csv", "id\n" + product + "\n");
+  }
+
+  private Path waivers(int count) throws IOException {
+    String rows =
+        IntStream.range(0, count)
+            .mapToObj(i -> "P-" + i + ",smelt,trial,quality,2099-01-01\n")
+            .collect(joining());
+    return file("waiver.csv", "part,maker,reason,by,until\n" + rows);
+  }
+
+  private Path file(String name, String text) throws IOException {
+    return Files.writeString(Files.createTempDirectory(downloads, "").resolve(name), text);
+  }
+}
