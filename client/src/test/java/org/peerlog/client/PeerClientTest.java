@@ -37,6 +37,9 @@ class PeerClientTest {
   private final List<URI> shownTheWholeToken = new CopyOnWriteArrayList<>();
   private final List<String> requests = new CopyOnWriteArrayList<>();
 
+  /** Apart from the requests, since the client probes whenever a reply takes over a second. */
+  private final List<String> probes = new CopyOnWriteArrayList<>();
+
   @AfterEach
   void stopNodes() {
     servers.forEach(server -> server.stop(0));
@@ -269,6 +272,7 @@ class PeerClientTest {
     assertThat(client.ask("?- q.").rows()).isEqualTo(NEW_ANSWER);
     client.status();
     assertThat(requests).hasSize(4).allMatch(request -> request.contains(Tokens.readOnly(token)));
+    assertThat(probes).allMatch(probe -> probe.contains(Tokens.readOnly(token)));
     assertThat(Tokens.readOnly(token)).doesNotContain("whole");
   }
 
@@ -393,10 +397,12 @@ class PeerClientTest {
   private URI node(int status, String body) throws IOException {
     return node(
         exchange -> {
-          requests.add(
+          String path = exchange.getRequestURI().getPath();
+          List<String> log = path.equals("/healthz") ? probes : requests;
+          log.add(
               String.join(
                   " ",
-                  exchange.getRequestURI().getPath(),
+                  path,
                   exchange.getRequestHeaders().getFirst("Authorization"),
                   new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
           exchange.getResponseHeaders().add("Retry-After", "3");
