@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P1
-- Tests: NewPeerTest, RoutesTest, RocksStoreTest
+- Tests: LoadRoutesTest, RoutesTest, RocksStoreTest
 
 ## How it showed
 
@@ -18,7 +18,7 @@ A tester of the clients found it on real nodes. `peerlog rules install` and `pee
 
 ## Test
 
-`NewPeerTest` fails without the fix. `RoutesTest.theConditionOnRulesIsNeverLost` and `RocksStoreTest.rulesMayHaveAConditionToo` hold the node's part.
+The primary now installs those rules itself, and `LoadRoutesTest` holds it to the same condition. `RoutesTest.theConditionOnRulesIsNeverLost` and `RocksStoreTest.rulesMayHaveAConditionToo` hold the node's part.
 
 ## Cost
 

@@ -44,6 +44,7 @@ final class FakeCopy implements Copy, Snapshot {
   volatile CopyState state = CopyState.SERVING;
 
   volatile boolean isStuck;
+  volatile boolean isNew;
 
   /** The threads that have counted its facts or begun a backup. */
   final List<Thread> diskReaders = new CopyOnWriteArrayList<>();
@@ -150,7 +151,7 @@ final class FakeCopy implements Copy, Snapshot {
 
   @Override
   public long version() {
-    return VERSION;
+    return isNew ? 0 : VERSION;
   }
 
   @Override

@@ -23,7 +23,9 @@ import org.peerlog.client.PeerClient;
 import org.peerlog.client.RefusedException;
 import org.peerlog.client.Section;
 import org.peerlog.http.exchange.HttpLimits;
+import org.peerlog.store.ConflictException;
 import org.peerlog.store.StaleException;
+import org.peerlog.store.Write;
 
 /** The copy holds the one fact e(1, "one"), at version 7. */
 @Timeout(60)
@@ -42,6 +44,19 @@ class LoadRoutesTest {
   @AfterEach
   void close() throws Exception {
     api.close();
+  }
+
+  @Test
+  void aFirstLoadCannotReplaceRulesThatWereInstalledMeanwhile() throws Exception {
+    api.copy.isNew = true;
+    api.copy.outcome = _ -> CompletableFuture.failedFuture(new ConflictException(0, 1));
+    var _ =
+        api.asOwner(
+            "POST /load", "{\"relation\": \"part\", \"mode\": \"add\"} [\"WING\"] {\"end\": true}");
+    assertThat(api.copy.writes)
+        .filteredOn(Write.Rules.class::isInstance)
+        .singleElement()
+        .satisfies(rules -> assertThat(rules.ifVersion()).hasValue(0));
   }
 
   @Test
