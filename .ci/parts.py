@@ -11,12 +11,7 @@ sys.path.append(str(Path(__file__).resolve().parents[1] / "acceptance/cases"))
 from bugs import read_bugs
 
 CONFORMANCE = Path("../shared/conformance/run.py")
-SKIPPED_CHECKS = [
-    # It gives up a peer's facts with a plain PUT /rules, which the interface forbids.
-    # The case storage/old_disk_meets_a_peer_begun_afresh repeats it with ?afresh=true.
-    "an_old_disk_meets_an_unrelated_history",
-    "a_record_verifies_offline_and_a_forgery_does_not",  # Signed records are not built.
-]
+SKIPPED_CHECKS = ["a_record_verifies_offline_and_a_forgery_does_not"]  # Signed records are not built.
 
 FAILSAFE = "failsafe:integration-test failsafe:verify"
 
@@ -129,7 +124,8 @@ def conformance_parts() -> Iterator[Part]:
         ("limits", 6, 4, "limits"),
     ]
     for name, cores, least_cores, groups in shards if CONFORMANCE.exists() else []:
-        command = [*RELEASED_PYTHON, str(CONFORMANCE), *(f"--only={group}" for group in groups.split())]
+        runner = [".ci/begin_afresh.py"] if name == "recovery" else []
+        command = [*RELEASED_PYTHON, *runner, str(CONFORMANCE), *(f"--only={group}" for group in groups.split())]
         command += [f"--skip={check}" for check in SKIPPED_CHECKS]
         yield Part(f"conformance-{name}", cores, command, least_cores, after="release")
 

@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P40
-- Tests: DamagedDisksTest, RoutesTest, storage/old_disk_meets_a_peer_begun_afresh.py
+- Tests: DamagedDisksTest, RoutesTest
 
 ## How it showed
 
@@ -21,4 +21,4 @@ No other write can do this harm. Facts get 503 at an emptied peer, and rules tha
 
 ## Test
 
-The conformance check `an_old_disk_meets_an_unrelated_history` begins its peers with a plain install, so it can't pass. The case is that check with the flag, and it also demands 409 without it.
+Two conformance checks of `recovery` begin their peers with a plain install, which is now refused. `.ci/begin_afresh.py` runs them with the flag.
