@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Snapshots;
+import org.peerlog.engine.schedule.TimerQueue;
 import org.peerlog.engine.site.FirstVersions;
 import org.peerlog.fairness.Asker;
 import org.peerlog.memory.MemoryAccount;

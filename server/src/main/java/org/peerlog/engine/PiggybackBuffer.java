@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import org.peerlog.engine.schedule.TimerQueue;
 import org.peerlog.engine.wire.LoadNote;
 
 /**

@@ -16,10 +16,13 @@ import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.evaluation.Workspace;
 import org.peerlog.engine.origin.NodeHealth;
+import org.peerlog.engine.schedule.Scheduler;
+import org.peerlog.engine.schedule.TimerQueue;
 import org.peerlog.engine.site.Site;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.site.SiteOpening;
 import org.peerlog.engine.table.Tags;
+import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.FaultException;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Message.Fault.Cause;
@@ -34,7 +37,7 @@ import org.peerlog.value.SecretSeed;
 
 /**
  * Opens and closes the sites of all the queries that pass through one engine, and gives them their
- * messages. The {@link SiteScheduler} decides when each works.
+ * messages. The {@link Scheduler} decides when each works.
  *
  * <p>Invariant: a site is found by its attempt's id, which fixes its terms, and only the origin
  * that those terms name can finish it. So it does not matter whose message reaches this node first.
@@ -81,6 +84,9 @@ final class Sites {
   /** Terms are kept both as they came and decoded. */
   private static final long TERMS_EXPANSION = 16;
 
+  /** A site that has sent no more is not held back, since others have congested the link. */
+  private static final long FEW_BYTES = 128 << 10;
+
   /** What an idle site takes, besides its terms. */
   private static final long SITE_BYTES = 4096;
 
@@ -100,7 +106,7 @@ final class Sites {
   private final KeptVersions keptVersions;
   private final Workspace workspace;
   private final Tags tags;
-  private final SiteScheduler scheduler;
+  private final Scheduler scheduler;
 
   private long tickAt = TimerQueue.NEVER;
 
@@ -127,7 +133,7 @@ final class Sites {
       MessageSink sink,
       NodeHealth health,
       TimerQueue timers,
-      SiteScheduler scheduler,
+      Scheduler scheduler,
       Accounts accounts,
       Finisher finisher) {
     this.accounts = accounts;
@@ -190,7 +196,7 @@ final class Sites {
     if (!bundle.checks().isEmpty() && slot.site != null) {
       try {
         site.check(bundle.checks());
-        scheduler.schedule(slot);
+        slot.turns.ready();
       } catch (MemoryLimitException e) {
         outOfMemory(slot, e);
       }
@@ -205,7 +211,7 @@ final class Sites {
         && slot.originNode == origin
         && slot.site != null) {
       slot.site.pin(pins.versions());
-      if (!slot.hasHadWork && slot.reminder == null) {
+      if (!slot.turns.hasHadWork() && slot.reminder == null) {
         slot.reminder = timers.newTimer(() -> remindIfUnused(slot));
         slot.reminder.runNoLaterThan(host.nowMillis() + UNUSED_MILLIS);
       }
@@ -261,7 +267,7 @@ final class Sites {
             reportSilence(slot, node);
           }
         }
-        scheduler.warnIfStarved(slot);
+        slot.turns.warnIfStarved();
       }
       reportFault(slot);
     }
@@ -316,12 +322,12 @@ final class Sites {
   }
 
   /** Gives one site one slice. */
-  void work(SiteSlot slot, Site site) {
+  private void work(SiteSlot slot, Site site, CriticalPath criticalPath) {
     long now = host.nowMillis();
     try {
       Fuel.runPaidBy(
           new SliceFuel(requireNonNull(slot.memory), site::spendFuel, site::currentPeer),
-          () -> site.work(sink, slot.criticalPath, Math.max(0, slot.deadline - now)));
+          () -> site.work(sink, criticalPath, Math.max(0, slot.deadline - now)));
       if (site.awaitsOrigin() && !slot.hasAsked) {
         askForLease(slot);
       }
@@ -335,15 +341,15 @@ final class Sites {
     }
   }
 
-  /** See {@link SiteScheduler#defer}. False if the caller should apply the report now. */
+  /** See {@link Scheduler.Handle#defer}. False if the caller should apply the report now. */
   boolean defer(int sender, Message.Report report, int bytes, Runnable apply) {
     if (!(find(context.node(), report) instanceof SiteSlot slot
         && slot.site != null
-        && scheduler.isHeavy(slot))) {
+        && slot.turns.isHeavy())) {
       return false;
     }
     try {
-      scheduler.defer(slot, sender, bytes, apply);
+      slot.turns.defer(sender, bytes, requireNonNull(slot.memory), apply);
     } catch (MemoryLimitException e) {
       outOfMemory(slot, e);
       finisher.finishAt(sender, slot.query, slot.attempt);
@@ -352,29 +358,24 @@ final class Sites {
   }
 
   /**
-   * See {@link SiteScheduler#catchUp}.
+   * See {@link Scheduler.Handle#catchUp}.
    *
    * @param afterSlice passes on what the site has found
    */
   void catchUp(Message.Report report, Runnable afterSlice) {
     if (find(context.node(), report) instanceof SiteSlot slot) {
-      scheduler.catchUp(
-          slot,
-          (_, site) -> {
-            work(slot, site);
-            afterSlice.run();
-          });
+      slot.turns.catchUp(afterSlice);
     }
   }
 
   boolean hasDeferredReports(long attempt) {
-    return slots.get(keyOf(attempt)) instanceof SiteSlot slot && !slot.reports.isEmpty();
+    return slots.get(keyOf(attempt)) instanceof SiteSlot slot && slot.turns.hasDeferredReports();
   }
 
-  /** See {@link SiteScheduler#countWork}. */
+  /** See {@link Scheduler.Handle#countWork}. */
   void countWork(long attempt, long millis) {
     if (millis > 0 && slots.get(keyOf(attempt)) instanceof SiteSlot slot) {
-      scheduler.countWork(slot, millis);
+      slot.turns.countWork(millis);
     }
   }
 
@@ -451,9 +452,15 @@ final class Sites {
 
     long deadline = host.nowMillis() + Math.min(first.millisLeft(), LONGEST_MILLIS);
     var asker = new Asker(origin.id(), terms.token());
-    var slot = new SiteSlot(first.query(), first.attempt(), route.originNode(), asker, deadline);
+    long askedAt = deadline - terms.allowedMillis();
+    var slot =
+        new SiteSlot(
+            first,
+            route.originNode(),
+            asker,
+            deadline,
+            each -> scheduler.add(new SiteTask(each), first.query(), asker, askedAt, deadline));
     slot.createdAt = host.nowMillis();
-    slot.askedAt = deadline - terms.allowedMillis();
     slot.memory = accounts.open(slot.query, asker, loss -> outOfMemory(slot, loss));
     if (sender != context.node()) {
       slot.memory.causedBy(sender, slot.originNode);
@@ -493,11 +500,11 @@ final class Sites {
         noteSender(slot, sender);
         slot.site.receive(sender, message);
         if (message instanceof Message.Work work) {
-          scheduler.extendPath(slot, work.criticalPath());
+          slot.turns.extendPath(work.criticalPath());
         }
-        scheduler.schedule(slot);
+        slot.turns.ready();
         if (!slot.hasAsked
-            && !slot.hasHadTurn
+            && !slot.turns.hasHadTurn()
             && sender != slot.originNode
             && requireNonNull(slot.memory).reservedBytes() > LARGE_UNCONFIRMED_BYTES) {
           askForLease(slot);
@@ -511,12 +518,12 @@ final class Sites {
   /** A node sends nothing in its name as the origin unless it has begun that attempt itself. */
   private void noteSender(SiteSlot slot, int sender) {
     if (sender == slot.originNode && slot.site instanceof Site site && site.proveOrigin()) {
-      scheduler.schedule(slot);
+      slot.turns.ready();
     }
   }
 
   private void remindIfUnused(SiteSlot slot) {
-    if (!slot.hasHadWork) {
+    if (!slot.turns.hasHadWork()) {
       askForLease(slot);
     }
   }
@@ -583,18 +590,16 @@ final class Sites {
 
   /** The coordinator may not know of a node whose report is still waiting, so it is told here. */
   private void close(SiteSlot slot) {
-
-    slot.reports.stream()
-        .map(SiteSlot.Deferred::sender)
-        .distinct()
-        .forEach(node -> finisher.finishAt(node, slot.query, slot.attempt));
+    for (int node : slot.turns.deferredSenders()) {
+      finisher.finishAt(node, slot.query, slot.attempt);
+    }
     slot.closeSite();
     if (slot.kept != null) {
       keptVersions.leave(
           slot.kept, slot.attempt, slot.asker, slot.deadline + GRACE_MILLIS, host.nowMillis());
       slot.kept = null;
     }
-    scheduler.closed(slot);
+    slot.turns.close();
   }
 
   /** The origin watches its own links, so it is told only of those between two other nodes. */
@@ -628,6 +633,45 @@ final class Sites {
   private void reportFault(SiteSlot slot) {
     if (slot.fault != null) {
       sink.send(slot.originNode, slot.fault);
+    }
+  }
+
+  private final class SiteTask implements Scheduler.Task {
+    private final SiteSlot slot;
+
+    SiteTask(SiteSlot slot) {
+      this.slot = slot;
+    }
+
+    @Override
+    public boolean hasWork() {
+      return site().hasWork();
+    }
+
+    @Override
+    public void runSlice(CriticalPath criticalPath) {
+      work(slot, site(), criticalPath);
+    }
+
+    @Override
+    public long unreadBytes() {
+      return site().unreadBytes();
+    }
+
+    @Override
+    public boolean hasCongestedALink() {
+      return site().bytesSent() > FEW_BYTES
+          && site().usedLinks().intStream().anyMatch(host.links()::isCongested);
+    }
+
+    @Override
+    public void warnOrigin(int sinceMillis, boolean isOverShare) {
+      Cause cause = isOverShare ? Cause.OVER_SHARE : Cause.BACKLOG;
+      sink.send(slot.originNode, new Message.Fault(slot.query, slot.attempt, cause, sinceMillis));
+    }
+
+    private Site site() {
+      return requireNonNull(slot.site);
     }
   }
 }

@@ -7,7 +7,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.engine.api.Load;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Verdict;
@@ -159,21 +158,6 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
   @Override
   public boolean mayBeRefused() {
     return client().mayBeRefused();
-  }
-
-  @Override
-  public void progress(int node, Load load) {
-    client().progress(node, load);
-  }
-
-  @Override
-  public void busy(int node, long sinceMillis, boolean isOverShare) {
-    client().busy(node, sinceMillis, isOverShare);
-  }
-
-  @Override
-  public void startedOver() {
-    client().startedOver();
   }
 
   @Override

@@ -28,6 +28,7 @@ import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Disclosures;
 import org.peerlog.engine.api.EngineLimits;
+import org.peerlog.engine.api.LoadListener;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Snapshots;
 import org.peerlog.engine.api.Verdict;
@@ -98,7 +99,7 @@ final class Peers {
 
   private record Delivery(int to, Runnable action) {}
 
-  static final class Answer implements AnswerListener {
+  static final class Answer implements AnswerListener, LoadListener {
     long query;
     boolean hasBegun;
     final List<List<Value>> cells = new ArrayList<>();
@@ -286,7 +287,7 @@ final class Peers {
             keepsOriginsRules ? new Question.ReadBy(latestVersion, programs.getFirst()) : null);
     var answer = new Answer();
     answer.query = random.nextLong();
-    origin().ask(answer.query, question, answer);
+    origin().ask(answer.query, question, answer, answer);
     return answer;
   }
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.AnswerListener;
+import org.peerlog.engine.api.LoadListener;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.origin.Debts.Debt;
@@ -111,7 +112,8 @@ final class Attempt {
    * Returns false if the attempt can't go on, because a node lost its tables, or a peer was seen at
    * two versions.
    */
-  boolean receive(int node, Message.Report report, AnswerListener listener, Blame blame) {
+  boolean receive(
+      int node, Message.Report report, AnswerListener listener, LoadListener load, Blame blame) {
     if (ledger.isDuplicate(node, report)) {
       return true;
     }
@@ -158,7 +160,7 @@ final class Attempt {
       }
       takePathNotes(sender, applied.paths());
       results.deliver(applied.rows(), listener);
-      listener.progress(sender, applied.criticalPath().load());
+      load.progress(sender, applied.criticalPath().load());
     }
     for (Ledger.Release release : ledger.takeReleases()) {
       long message = nextId++;

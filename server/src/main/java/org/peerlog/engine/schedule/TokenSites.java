@@ -1,4 +1,4 @@
-package org.peerlog.engine;
+package org.peerlog.engine.schedule;
 
 /**
  * What one token's open sites at one worker come to. By its use of time alone, a token that sends a
@@ -7,7 +7,7 @@ package org.peerlog.engine;
  */
 final class TokenSites {
   /** One large query is ordinary use, so no site counts for more than this. */
-  private static final long MOST_SITE_MILLIS = 2 * SiteSlot.LARGE_MILLIS;
+  private static final long MOST_SITE_MILLIS = 2 * Job.LARGE_MILLIS;
 
   /** So many sites that have had no turn are a volley. */
   private static final int VOLLEY_NEW_SITES = 32;
@@ -16,18 +16,18 @@ final class TokenSites {
   private int open;
   private int awaitingFirstTurn;
 
-  void add(SiteSlot slot) {
-    count(slot, 1);
+  void add(Job job) {
+    count(job, 1);
   }
 
-  void remove(SiteSlot slot) {
-    count(slot, -1);
+  void remove(Job job) {
+    count(job, -1);
   }
 
-  private void count(SiteSlot slot, int sign) {
+  private void count(Job job, int sign) {
     open += sign;
-    workedMillis += sign * Math.min(slot.workedMillis, MOST_SITE_MILLIS);
-    awaitingFirstTurn += slot.hasHadTurn ? 0 : sign;
+    workedMillis += sign * Math.min(job.workedMillis, MOST_SITE_MILLIS);
+    awaitingFirstTurn += job.hasHadTurn ? 0 : sign;
   }
 
   boolean isEmpty() {

@@ -1,4 +1,4 @@
-package org.peerlog.engine;
+package org.peerlog.engine.schedule;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,7 +28,7 @@ class RunQueueTest {
 
   @Test
   void aQueryThatComesBackOvertakesThoseThatCameAfterItsFirstVisit() {
-    SiteSlot first = open(1, AUDITOR);
+    Job first = open(1, AUDITOR);
     next();
     now += 20;
     open(2, AUDITOR);
@@ -40,7 +40,7 @@ class RunQueueTest {
   void aClaimOfAgeOvertakesNobody() {
     open(1, AUDITOR);
     now++;
-    var liar = new SiteSlot(2, 0, 0, new Asker(1, "liar"), Long.MAX_VALUE);
+    var liar = new Job(2, new Asker(1, "liar"), Long.MAX_VALUE);
     liar.askedAt = 0;
     queue.open(liar, now);
     queue.add(liar, now);
@@ -49,7 +49,7 @@ class RunQueueTest {
 
   @Test
   void aLargeQueryAndTheSmallOnesEachGetHalf() {
-    SiteSlot large = open(0, AUDITOR);
+    Job large = open(0, AUDITOR);
     queue.countWork(next(), 30, now);
     queue.add(large, now);
     for (int query = 1; query <= 100; query++) {
@@ -57,7 +57,7 @@ class RunQueueTest {
     }
     int turns = 0;
     for (int i = 0; i < 100; i++) {
-      SiteSlot next = next();
+      Job next = next();
       queue.countWork(next, 4, now);
       if (next == large) {
         turns++;
@@ -85,13 +85,13 @@ class RunQueueTest {
     }
     serve(100);
     assertThat(queue.backlogMillis(now)).isPositive();
-    var large = new SiteSlot(0, 0, 0, AUDITOR, now + 10_000);
+    var large = new Job(0, AUDITOR, now + 10_000);
     large.openedAt = now;
     queue.countWork(large, 30, now);
     queue.add(large, now);
     int turns = 0;
     for (int i = 0; i < 100; i++, query++) {
-      SiteSlot next = next();
+      Job next = next();
       queue.countWork(next, 4, now);
       if (next == large) {
         turns++;
@@ -105,7 +105,7 @@ class RunQueueTest {
 
   @Test
   void aSurgeOfNewcomersLeavesALongQueryThatWasAdmittedMostOfTheWorker() {
-    var admitted = new SiteSlot(0, 0, 0, AUDITOR, now + 10_000);
+    var admitted = new Job(0, AUDITOR, now + 10_000);
     queue.open(admitted, now);
     queue.add(admitted, now);
     work(300, 5);
@@ -119,12 +119,12 @@ class RunQueueTest {
   @Test
   void andAnyNumberOfLongQueriesLeaveTheSmallOnesAThird() {
     for (int query = 0; query < 10; query++) {
-      var runaway = new SiteSlot(query, 0, 0, new Asker(query % 2, "runaway"), now + 10_000);
+      var runaway = new Job(query, new Asker(query % 2, "runaway"), now + 10_000);
       queue.open(runaway, now);
       queue.add(runaway, now);
     }
     work(1200, 5);
-    SiteSlot modest = open(10, new Asker(2, "modest"));
+    Job modest = open(10, new Asker(2, "modest"));
     work(60, 1);
     assertThat(modest.workedMillis).isGreaterThanOrEqualTo(19);
   }
@@ -135,7 +135,7 @@ class RunQueueTest {
       open(query, new Asker(query, "large"));
     }
     work(2000 / 5, 5);
-    var modest = new SiteSlot(0, 0, 0, AUDITOR, now + 10_000);
+    var modest = new Job(0, AUDITOR, now + 10_000);
     queue.open(modest, now);
     queue.add(modest, now);
     work(3000 / 5, 5);
@@ -177,7 +177,7 @@ class RunQueueTest {
 
   private void assertModestGetsFourFifths(IntFunction<Asker> askers) {
     for (int query = 1; query <= 100; query++) {
-      queue.countWork(new SiteSlot(query, 0, 0, askers.apply(query), Long.MAX_VALUE), 10, now);
+      queue.countWork(new Job(query, askers.apply(query), Long.MAX_VALUE), 10, now);
     }
     for (int query = 101; query <= 200; query++) {
       open(query, askers.apply(query));
@@ -185,7 +185,7 @@ class RunQueueTest {
     open(0, new Asker(2, "modest"));
     int turns = 0;
     for (int i = 0; i < 30; i++) {
-      SiteSlot next = next();
+      Job next = next();
       turns += next.query == 0 ? 1 : 0;
       queue.countWork(next, 1, now);
       queue.add(next, now);
@@ -232,12 +232,12 @@ class RunQueueTest {
 
   @Test
   void aSiteThatIsBarelyLargePassesOneThatHasBeenHeavy() {
-    SiteSlot runaway = open(1, new Asker(1, "runaway"));
+    Job runaway = open(1, new Asker(1, "runaway"));
     work(1, 500);
     now += 2000;
     work(1, 1);
     assertThat(queue.isHeavy(runaway, now)).isFalse();
-    SiteSlot modest = open(0, AUDITOR);
+    Job modest = open(0, AUDITOR);
     work(1, 25);
     assertThat(modest.lane).isSameAs(runaway.lane);
     assertThat(next().query).isZero();
@@ -273,7 +273,7 @@ class RunQueueTest {
   @Test
   void aFloodThatGoesOnUnderTheSameHundredNamesIsNotEveryonesBacklog() {
     open(0, AUDITOR);
-    var flood = new ArrayList<SiteSlot>();
+    var flood = new ArrayList<Job>();
     for (int query = 1; query <= 2000; query++) {
       flood.add(open(query, new Asker(1, "flood " + query % 100)));
     }
@@ -281,7 +281,7 @@ class RunQueueTest {
       now += 10;
       var _ = queue.backlogMillis(now);
     }
-    assertThat(flood).allMatch(slot -> queue.isHeavy(slot, now));
+    assertThat(flood).allMatch(job -> queue.isHeavy(job, now));
     assertThat(queue.backlogMillis(now)).isZero();
   }
 
@@ -291,7 +291,7 @@ class RunQueueTest {
       open(query, new Asker(100 + query, "older"));
     }
     Asker volley = new Asker(1, "volley");
-    SiteSlot last = open(161, volley);
+    Job last = open(161, volley);
     for (int query = 162; query <= 191; query++) {
       last = open(query, volley);
     }
@@ -309,7 +309,7 @@ class RunQueueTest {
 
   @Test
   void aVolleyThatHasLeftTheBacklogIsInNobodysWayOnceItIsLightAgain() {
-    SiteSlot last = floodBehindAnOlderSite();
+    Job last = floodBehindAnOlderSite();
     queue.countWork(last, 400, now);
     assertThat(queue.backlogMillis(now)).isZero();
     now += 4000;
@@ -319,12 +319,12 @@ class RunQueueTest {
   }
 
   /** It is one site short of a volley. Returns the flood's last site. */
-  private SiteSlot floodBehindAnOlderSite() {
+  private Job floodBehindAnOlderSite() {
     open(0, AUDITOR);
     for (int query = 1; query < 31; query++) {
       open(query, new Asker(1, "flood"));
     }
-    SiteSlot last = open(400, new Asker(1, "flood"));
+    Job last = open(400, new Asker(1, "flood"));
     for (int i = 0; i < 100; i++) {
       now += 10;
       var _ = queue.backlogMillis(now);
@@ -336,10 +336,10 @@ class RunQueueTest {
   /** Each of those sites has more to do afterwards. */
   private void work(int turns, long millisEach) {
     for (int i = 0; i < turns; i++) {
-      SiteSlot slot = next();
-      queue.countWork(slot, millisEach, now);
+      Job job = next();
+      queue.countWork(job, millisEach, now);
       now += millisEach;
-      queue.add(slot, now);
+      queue.add(job, now);
     }
   }
 
@@ -351,14 +351,14 @@ class RunQueueTest {
     }
   }
 
-  private SiteSlot open(long query, Asker asker) {
-    var slot = new SiteSlot(query, 0, 0, asker, Long.MAX_VALUE);
-    queue.open(slot, now);
-    queue.add(slot, now);
-    return slot;
+  private Job open(long query, Asker asker) {
+    var job = new Job(query, asker, Long.MAX_VALUE);
+    queue.open(job, now);
+    queue.add(job, now);
+    return job;
   }
 
-  private SiteSlot next() {
+  private Job next() {
     return requireNonNull(queue.next(now));
   }
 }

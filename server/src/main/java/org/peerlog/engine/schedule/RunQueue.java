@@ -1,4 +1,4 @@
-package org.peerlog.engine;
+package org.peerlog.engine.schedule;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -105,7 +105,7 @@ final class RunQueue {
   private @Nullable Asker lastVolley;
   private long arrivals;
   private long turns;
-  private int closedSlots;
+  private int closedJobs;
 
   /** Whether an asker may have turned heavy since the small lane was last swept. */
   private boolean hasHeavyNews;
@@ -118,20 +118,20 @@ final class RunQueue {
   }
 
   /** For a site that has its first work. Returns where it is counted until its first turn. */
-  Backlog open(SiteSlot slot, long now) {
+  Backlog open(Job job, long now) {
     // A flood of sites must make its asker heavy before it passes for everyone's backlog.
-    usage.add(slot.asker, small.size() > FLOOD_SITES ? 1 : 0, now);
-    if (tokenOf(slot).fills(small.size())) {
-      lastVolley = slot.asker;
+    usage.add(job.asker, small.size() > FLOOD_SITES ? 1 : 0, now);
+    if (tokenOf(job).fills(small.size())) {
+      lastVolley = job.asker;
       if (backlog.lastedMillis(now) > 0) {
-        makeHeavy(slot.asker, now);
+        makeHeavy(job.asker, now);
       }
     }
-    slot.openedAt = now;
-    slot.backlog = isHeavy(slot, now) ? heavyBacklog : backlog;
-    slot.backlog.arrive(now);
-    hasHeavyNews |= slot.backlog == heavyBacklog;
-    return slot.backlog;
+    job.openedAt = now;
+    job.backlog = isHeavy(job, now) ? heavyBacklog : backlog;
+    job.backlog.arrive(now);
+    hasHeavyNews |= job.backlog == heavyBacklog;
+    return job.backlog;
   }
 
   /** For at least one half-life. */
@@ -139,12 +139,12 @@ final class RunQueue {
     usage.add(asker, 2 * heavyMillis - usage.of(asker, now), now);
   }
 
-  private TokenSites tokenOf(SiteSlot slot) {
-    if (slot.token == null) {
-      slot.token = byToken.computeIfAbsent(slot.asker, _ -> new TokenSites());
-      slot.token.add(slot);
+  private TokenSites tokenOf(Job job) {
+    if (job.token == null) {
+      job.token = byToken.computeIfAbsent(job.asker, _ -> new TokenSites());
+      job.token.add(job);
     }
-    return slot.token;
+    return job.token;
   }
 
   /** The lasting wait for a new site, unless its asker is heavy. */
@@ -158,7 +158,7 @@ final class RunQueue {
       if (hasHeavyNews) {
         hasHeavyNews = false;
         nextHeavySweepAt = now + HEAVY_SWEEP_MILLIS;
-        move(small, slot -> isHeavy(slot, now), now);
+        move(small, job -> isHeavy(job, now), now);
       }
     }
     return backlog.lastingMillis(Long.MAX_VALUE, now);
@@ -175,128 +175,125 @@ final class RunQueue {
   }
 
   /** The lasting wait for this new site. A heavy member's modest token would go first. */
-  int waitFor(SiteSlot slot, long now) {
-    if (!isHeavy(slot, now)) {
+  int waitFor(Job job, long now) {
+    if (!isHeavy(job, now)) {
       return backlogMillis(now);
     }
     long tokens = heavy.sites.tokens();
     boolean isModest =
-        2 * tokens * usage.of(slot.asker, now) < usage.ofMember(slot.asker.member(), now);
-    long mostAhead = isModest ? 0 : tokens * heavy.sites.sizeOf(slot.asker);
+        2 * tokens * usage.of(job.asker, now) < usage.ofMember(job.asker.member(), now);
+    long mostAhead = isModest ? 0 : tokens * heavy.sites.sizeOf(job.asker);
     return heavyBacklog.lastingMillis(tokens > FEW_TOKENS ? Long.MAX_VALUE : mostAhead, now);
   }
 
   /** The site's query is about to be refused, so others go first, and it is in nobody's way. */
-  void putOff(SiteSlot slot, long now) {
-    slot.leaveBacklog(false, now);
-    slot.openedAt = now + Load.TRIAL_MILLIS;
+  void putOff(Job job, long now) {
+    job.leaveBacklog(false, now);
+    job.openedAt = now + Load.TRIAL_MILLIS;
   }
 
-  boolean isHeavy(SiteSlot slot, long now) {
-    return usage.isHeavy(slot.asker, heavyMillis, now) && !keepsItsPlace(slot, now);
+  boolean isHeavy(Job job, long now) {
+    return usage.isHeavy(job.asker, heavyMillis, now) && !keepsItsPlace(job, now);
   }
 
   /**
    * Among many large queries, the oldest makes its asker heavy just by being served first. If each
    * then gave way, none would finish. So a member's main query keeps its place for a while.
    */
-  private boolean keepsItsPlace(SiteSlot slot, long now) {
+  private boolean keepsItsPlace(Job job, long now) {
     return large.size() > FEW_TOKENS
-        && slot.workedMillis < KEPT_MILLIS
-        && 2 * slot.workedMillis > usage.ofMember(slot.asker.member(), now);
+        && job.workedMillis < KEPT_MILLIS
+        && 2 * job.workedMillis > usage.ofMember(job.asker.member(), now);
   }
 
-  void add(SiteSlot slot, long now) {
-    if (slot.isQueued) {
+  void add(Job job, long now) {
+    if (job.isQueued) {
       return;
     }
-    slot.countedUntil = now;
-    slot.turnsAtArrival = turns;
-    slot.isQueued = true;
-    var _ = tokenOf(slot);
-    enqueue(slot, now);
+    job.countedUntil = now;
+    job.turnsAtArrival = turns;
+    job.isQueued = true;
+    var _ = tokenOf(job);
+    enqueue(job, now);
   }
 
-  /** A slot whose site has closed must not wait for a turn, since nobody pays for its memory. */
-  void closed(SiteSlot slot, long now) {
-    slot.leaveBacklog(false, now);
-    if (slot.token instanceof TokenSites token) {
-      slot.token = null;
-      token.remove(slot);
+  /** A job whose site has closed must not wait for a turn, since nobody pays for its memory. */
+  void closed(Job job, long now) {
+    job.isClosed = true;
+    job.leaveBacklog(false, now);
+    if (job.token instanceof TokenSites token) {
+      job.token = null;
+      token.remove(job);
       if (token.isEmpty()) {
-        byToken.remove(slot.asker);
+        byToken.remove(job.asker);
       }
     }
-    // A sweep takes time for every slot, so it waits until many have closed.
-    if (slot.isQueued && 2 * ++closedSlots > size()) {
-      closedSlots = 0;
-      lanes.forEach(lane -> lane.removeIf(each -> each.site == null && each.reports.isEmpty()));
+    // A sweep takes time for every job, so it waits until many have closed.
+    if (job.isQueued && 2 * ++closedJobs > size()) {
+      closedJobs = 0;
+      lanes.forEach(lane -> lane.removeIf(each -> each.isClosed));
     }
   }
 
-  private void enqueue(SiteSlot slot, long now) {
-    slot.arrival = arrivals++;
-    slot.wasHeavyAt = slot.lane == heavy || slot.lane == overdue ? now : slot.wasHeavyAt;
-    slot.lane = laneFor(slot, now);
+  private void enqueue(Job job, long now) {
+    job.arrival = arrivals++;
+    job.wasHeavyAt = job.lane == heavy || job.lane == overdue ? now : job.wasHeavyAt;
+    job.lane = laneFor(job, now);
     // Work moves a site back, so that a token's large query lets its small ones pass.
-    if (slot.lane == heavy) {
-      slot.dueAt =
-          slot.openedAt
-              + Math.clamp(now + SiteSlot.LARGE_MILLIS - slot.openedAt, 0, 2 * slot.workedMillis);
-    } else if (slot.lane == starved) {
-      slot.dueAt = slot.openedAt + SETBACK_PER_WORK * slot.workedMillis;
+    if (job.lane == heavy) {
+      job.dueAt =
+          job.openedAt + Math.clamp(now + Job.LARGE_MILLIS - job.openedAt, 0, 2 * job.workedMillis);
+    } else if (job.lane == starved) {
+      job.dueAt = job.openedAt + SETBACK_PER_WORK * job.workedMillis;
     } else {
-      slot.dueAt = slot.lane == overdue ? slot.openedAt : dueAt(slot);
+      job.dueAt = job.lane == overdue ? job.openedAt : dueAt(job);
     }
-    slot.lane.add(slot);
+    job.lane.add(job);
   }
 
-  private Lane laneFor(SiteSlot slot, long now) {
-    Lane usual = isHeavy(slot, now) ? heavy : slot.isLarge() ? large : small;
-    if (usual == small || now - slot.openedAt < Load.TRIAL_MILLIS) {
+  private Lane laneFor(Job job, long now) {
+    Lane usual = isHeavy(job, now) ? heavy : job.isLarge() ? large : small;
+    if (usual == small || now - job.openedAt < Load.TRIAL_MILLIS) {
       return usual;
-    } else if (!slot.isLong()) {
-      return slot.hasUsed(STARVED_SHARE, now) ? starved : usual;
+    } else if (!job.isLong()) {
+      return job.hasUsed(STARVED_SHARE, now) ? starved : usual;
     }
-    return slot.hasUsed(usual == heavy ? HEAVY_OVERDUE_SHARE : OVERDUE_SHARE, now)
-        ? overdue
-        : usual;
+    return job.hasUsed(usual == heavy ? HEAVY_OVERDUE_SHARE : OVERDUE_SHARE, now) ? overdue : usual;
   }
 
-  private void move(Lane from, Predicate<SiteSlot> moves, long now) {
-    List<SiteSlot> moving = new ArrayList<>();
-    from.removeIf(slot -> moves.test(slot) && moving.add(slot));
+  private void move(Lane from, Predicate<Job> moves, long now) {
+    List<Job> moving = new ArrayList<>();
+    from.removeIf(job -> moves.test(job) && moving.add(job));
     moving.sort(Lane.ORDER);
-    moving.forEach(slot -> requeue(slot, now));
+    moving.forEach(job -> requeue(job, now));
   }
 
   /** For a site that has been taken from its lane without a turn. It is counted where it waits. */
-  private void requeue(SiteSlot slot, long now) {
-    enqueue(slot, now);
-    if (slot.lane != small && slot.backlog == backlog && isHeavy(slot, now)) {
-      slot.leaveBacklog(false, now);
-      slot.backlog = heavyBacklog;
+  private void requeue(Job job, long now) {
+    enqueue(job, now);
+    if (job.lane != small && job.backlog == backlog && isHeavy(job, now)) {
+      job.leaveBacklog(false, now);
+      job.backlog = heavyBacklog;
       heavyBacklog.arrive(now);
     }
   }
 
   /** A light site's place. One that has been heavy has lost the place that it first had. */
-  private long dueAt(SiteSlot slot) {
-    long worked = slot.token != null ? slot.token.workedMillis() : 0;
-    worked -= slot.lane == small ? slot.workedMillis : 0;
-    return Math.max(slot.openedAt, slot.wasHeavyAt)
+  private long dueAt(Job job) {
+    long worked = job.token != null ? job.token.workedMillis() : 0;
+    worked -= job.lane == small ? job.workedMillis : 0;
+    return Math.max(job.openedAt, job.wasHeavyAt)
         + Math.min(SETBACK_PER_WORK * worked, MOST_SETBACK_MILLIS);
   }
 
-  private boolean isMisplaced(SiteSlot slot, long now) {
-    return isHeavy(slot, now) || dueAt(slot) > slot.dueAt + SiteSlot.LARGE_MILLIS;
+  private boolean isMisplaced(Job job, long now) {
+    return isHeavy(job, now) || dueAt(job) > job.dueAt + Job.LARGE_MILLIS;
   }
 
-  @Nullable SiteSlot next(long now) {
+  @Nullable Job next(long now) {
     if (now >= nextAgeSweepAt && large.size() + heavy.size() > 0) {
       nextAgeSweepAt = now + AGE_SWEEP_MILLIS;
-      Predicate<SiteSlot> isOld =
-          slot -> laneFor(slot, now) == starved || laneFor(slot, now) == overdue;
+      Predicate<Job> isOld = job -> laneFor(job, now) == starved || laneFor(job, now) == overdue;
       move(large, isOld, now);
       move(heavy, isOld, now);
     }
@@ -314,7 +311,7 @@ final class RunQueue {
       long most = mustRepay ? Long.MAX_VALUE : chosen.charged + USUAL_PRICE * MOST_DEBT_MILLIS;
       lane.charged = Math.clamp(lane.charged, chosen.charged, most);
     }
-    SiteSlot next = chosen.poll(now);
+    Job next = chosen.poll(now);
     if (next != null) {
       countWait(next, now);
       next.leaveBacklog(true, now);
@@ -327,28 +324,28 @@ final class RunQueue {
 
   /** Many sites may have come before their asker's first ones showed it to be heavy. */
   private void requeueMisplaced(Lane.InOrder lane, long now) {
-    while (lane.sites.peek() instanceof SiteSlot first && isMisplaced(first, now)) {
+    while (lane.sites.peek() instanceof Job first && isMisplaced(first, now)) {
       requeue(lane.sites.remove(), now);
     }
   }
 
   /** A wait counts only if another query had a turn in it, so a query alone is never queued. */
-  void countWait(SiteSlot slot, long now) {
-    if (slot.isQueued && turns > slot.turnsAtArrival) {
-      slot.add(new Load(now - slot.countedUntil, 0));
-      slot.countedUntil = now;
+  void countWait(Job job, long now) {
+    if (job.isQueued && turns > job.turnsAtArrival) {
+      job.add(new Load(now - job.countedUntil, 0));
+      job.countedUntil = now;
     }
   }
 
-  void countWork(SiteSlot slot, long millis, long now) {
-    slot.add(new Load(0, millis));
-    slot.recount(() -> slot.workedMillis += millis);
-    usage.add(slot.asker, millis, now);
-    hasHeavyNews |= usage.isHeavy(slot.asker, heavyMillis, now);
+  void countWork(Job job, long millis, long now) {
+    job.add(new Load(0, millis));
+    job.recount(() -> job.workedMillis += millis);
+    usage.add(job.asker, millis, now);
+    hasHeavyNews |= usage.isHeavy(job.asker, heavyMillis, now);
     // A turn that is enough to make its asker heavy is not held against the others in its lane.
-    if (slot.lane != null && (slot.lane instanceof Lane.ByAsker || millis < heavyMillis)) {
-      boolean standsAside = slot.lane == large && isBacklogDueToAFewLargeSites(now);
-      slot.lane.charged += (standsAside ? HEAVY_PRICE : slot.lane.price) * millis;
+    if (job.lane != null && (job.lane instanceof Lane.ByAsker || millis < heavyMillis)) {
+      boolean standsAside = job.lane == large && isBacklogDueToAFewLargeSites(now);
+      job.lane.charged += (standsAside ? HEAVY_PRICE : job.lane.price) * millis;
     }
   }
 

@@ -1,4 +1,4 @@
-package org.peerlog.engine;
+package org.peerlog.engine.schedule;
 
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -12,9 +12,8 @@ import org.peerlog.fairness.Usage;
  * in stride scheduling.
  */
 abstract sealed class Lane {
-  static final Comparator<SiteSlot> ORDER =
-      Comparator.<SiteSlot>comparingLong(slot -> slot.dueAt)
-          .thenComparingLong(slot -> slot.arrival);
+  static final Comparator<Job> ORDER =
+      Comparator.<Job>comparingLong(job -> job.dueAt).thenComparingLong(job -> job.arrival);
 
   /** What it is charged for each millisecond. */
   final int price;
@@ -25,34 +24,34 @@ abstract sealed class Lane {
     this.price = price;
   }
 
-  abstract void add(SiteSlot slot);
+  abstract void add(Job job);
 
-  abstract @Nullable SiteSlot poll(long now);
+  abstract @Nullable Job poll(long now);
 
-  abstract void removeIf(Predicate<SiteSlot> leaves);
+  abstract void removeIf(Predicate<Job> leaves);
 
   abstract int size();
 
   /** Serves its sites in one order, whoever asked. */
   static final class InOrder extends Lane {
-    final PriorityQueue<SiteSlot> sites = new PriorityQueue<>(ORDER);
+    final PriorityQueue<Job> sites = new PriorityQueue<>(ORDER);
 
     InOrder(int price) {
       super(price);
     }
 
     @Override
-    void add(SiteSlot slot) {
-      sites.add(slot);
+    void add(Job job) {
+      sites.add(job);
     }
 
     @Override
-    @Nullable SiteSlot poll(long now) {
+    @Nullable Job poll(long now) {
       return sites.poll();
     }
 
     @Override
-    void removeIf(Predicate<SiteSlot> leaves) {
+    void removeIf(Predicate<Job> leaves) {
       sites.removeIf(leaves);
     }
 
@@ -64,7 +63,7 @@ abstract sealed class Lane {
 
   /** Serves the asker that has had least, and keeps the order only among that asker's sites. */
   static final class ByAsker extends Lane {
-    final FairQueue<SiteSlot> sites;
+    final FairQueue<Job> sites;
 
     ByAsker(int price, Usage usage) {
       super(price);
@@ -72,17 +71,17 @@ abstract sealed class Lane {
     }
 
     @Override
-    void add(SiteSlot slot) {
-      sites.add(slot.asker, slot);
+    void add(Job job) {
+      sites.add(job.asker, job);
     }
 
     @Override
-    @Nullable SiteSlot poll(long now) {
+    @Nullable Job poll(long now) {
       return sites.poll(now);
     }
 
     @Override
-    void removeIf(Predicate<SiteSlot> leaves) {
+    void removeIf(Predicate<Job> leaves) {
       sites.removeIf(leaves);
     }
 

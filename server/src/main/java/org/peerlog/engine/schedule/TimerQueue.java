@@ -1,4 +1,4 @@
-package org.peerlog.engine;
+package org.peerlog.engine.schedule;
 
 import java.util.TreeSet;
 
@@ -6,14 +6,14 @@ import java.util.TreeSet;
  * Everything that an engine must do at a later time. The engine has no other clock, so one that
  * holds no query has nothing to wake for.
  */
-final class TimerQueue {
-  static final long NEVER = Long.MAX_VALUE;
+public final class TimerQueue {
+  public static final long NEVER = Long.MAX_VALUE;
 
   private final TreeSet<Timer> pending = new TreeSet<>();
   private long created;
 
   /** An action that can be scheduled again and again, but is pending at most once at a time. */
-  final class Timer implements Comparable<Timer> {
+  public final class Timer implements Comparable<Timer> {
     private final Runnable action;
     private final long number = created++;
     private long dueAt = NEVER;
@@ -26,7 +26,7 @@ final class TimerQueue {
      * Does nothing if the timer is already due sooner. Putting something off is therefore free, but
      * the action must check what is due when it runs.
      */
-    void runNoLaterThan(long millis) {
+    public void runNoLaterThan(long millis) {
       if (millis < dueAt) {
         cancel();
         dueAt = millis;
@@ -34,7 +34,7 @@ final class TimerQueue {
       }
     }
 
-    void cancel() {
+    public void cancel() {
       if (dueAt != NEVER) {
         pending.remove(this);
         dueAt = NEVER;
@@ -50,15 +50,15 @@ final class TimerQueue {
     }
   }
 
-  Timer newTimer(Runnable action) {
+  public Timer newTimer(Runnable action) {
     return new Timer(action);
   }
 
-  long nextDueAt() {
+  public long nextDueAt() {
     return pending.isEmpty() ? NEVER : pending.first().dueAt;
   }
 
-  void runDue(long now) {
+  public void runDue(long now) {
     while (nextDueAt() <= now) {
       Timer first = pending.first();
       first.cancel();

@@ -1,4 +1,4 @@
-package org.peerlog.engine;
+package org.peerlog.engine.schedule;
 
 /**
  * How long a new site would wait in one queue for its first turn: the number that are waiting for

@@ -1,4 +1,4 @@
-package org.peerlog.engine;
+package org.peerlog.engine.schedule;
 
 import java.util.Collection;
 import java.util.HashMap;
@@ -24,15 +24,15 @@ final class LongSites {
   private static final int FEW_PLACES = 2;
 
   /** Since when each has been here, earliest first. */
-  private final Map<SiteSlot, Long> since = new LinkedHashMap<>();
+  private final Map<Job, Long> since = new LinkedHashMap<>();
 
   /** Returns whether it is new here. */
-  boolean add(SiteSlot slot, long now) {
-    return since.putIfAbsent(slot, now) == null;
+  boolean add(Job job, long now) {
+    return since.putIfAbsent(job, now) == null;
   }
 
-  void remove(SiteSlot slot) {
-    since.remove(slot);
+  void remove(Job job) {
+    since.remove(job);
   }
 
   boolean isEmpty() {
@@ -40,42 +40,42 @@ final class LongSites {
   }
 
   /** For a light asker's site, which has the benefit of every doubt. */
-  boolean hasPlaceFor(SiteSlot slot, long now) {
+  boolean hasPlaceFor(Job job, long now) {
     // An older site that has had little work is most likely a modest one, stuck behind the rest.
-    return !since.containsKey(slot)
+    return !since.containsKey(job)
         || hasPlaceBehind(
-            slot, other -> other.isLong() || now - other.openedAt <= Load.TRIAL_MILLIS, now);
+            job, other -> other.isLong() || now - other.openedAt <= Load.TRIAL_MILLIS, now);
   }
 
   /**
    * A heavy asker's sites may get no turn for seconds, so having had little work shows nothing of
    * their size. One that is stuck needs a place too, and all the lasting ones ahead take theirs.
    */
-  boolean hasPlaceForHeavy(SiteSlot slot, long now) {
-    boolean isStuck = slot.isQueued && now - slot.openedAt >= LASTING_MILLIS;
-    return !(isStuck || since.containsKey(slot)) || hasPlaceBehind(slot, _ -> true, now);
+  boolean hasPlaceForHeavy(Job job, long now) {
+    boolean isStuck = job.isQueued && now - job.openedAt >= LASTING_MILLIS;
+    return !(isStuck || since.containsKey(job)) || hasPlaceBehind(job, _ -> true, now);
   }
 
   /**
    * Sites share the worker by member and then by token. So another token's count for at most one
    * more than the site's own token has ahead of it, and likewise another member's.
    */
-  private boolean hasPlaceBehind(SiteSlot slot, Predicate<SiteSlot> counts, long now) {
+  private boolean hasPlaceBehind(Job job, Predicate<Job> counts, long now) {
     Map<Asker, Integer> byToken = new HashMap<>();
     Map<Integer, Integer> byMember = new HashMap<>();
     for (var entry : since.entrySet()) {
-      SiteSlot other = entry.getKey();
-      if (other == slot || now - entry.getValue() < LASTING_MILLIS) {
+      Job other = entry.getKey();
+      if (other == job || now - entry.getValue() < LASTING_MILLIS) {
         break;
-      } else if (counts.test(other) && other.asker.member() == slot.asker.member()) {
+      } else if (counts.test(other) && other.asker.member() == job.asker.member()) {
         byToken.merge(other.asker, 1, Integer::sum);
       } else if (counts.test(other)) {
         byMember.merge(other.asker.member(), 1, Integer::sum);
       }
     }
-    int own = sum(byToken.values(), byToken.getOrDefault(slot.asker, 0) + 1);
+    int own = sum(byToken.values(), byToken.getOrDefault(job.asker, 0) + 1);
     return own + sum(byMember.values(), own + 1)
-        < Math.max(FEW_PLACES, slot.allowedMillis() / PLACE_MILLIS);
+        < Math.max(FEW_PLACES, job.allowedMillis() / PLACE_MILLIS);
   }
 
   private static int sum(Collection<Integer> counts, int mostOfEach) {
