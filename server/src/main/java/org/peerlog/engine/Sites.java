@@ -23,9 +23,9 @@ import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.site.SiteOpening;
 import org.peerlog.engine.table.Tags;
 import org.peerlog.engine.wire.CriticalPath;
+import org.peerlog.engine.wire.FaultCause;
 import org.peerlog.engine.wire.FaultException;
 import org.peerlog.engine.wire.Message;
-import org.peerlog.engine.wire.Message.Fault.Cause;
 import org.peerlog.engine.wire.MessageSink;
 import org.peerlog.engine.wire.Route;
 import org.peerlog.engine.wire.Terms;
@@ -188,7 +188,7 @@ final class Sites {
       if (batch == null) {
         // Its key is from before this node started, and a new connection will bring it another.
         host.links().probe(sealedBatch.node());
-        giveUp(slot, Cause.STALE_KEY, sealedBatch.node());
+        giveUp(slot, new FaultCause.StaleKey(sealedBatch.node()));
         return;
       }
       deliver(slot, sealedBatch.node(), bundle.work(sealedBatch.id(), batch));
@@ -248,10 +248,10 @@ final class Sites {
    * @return whether this was such a fault
    */
   boolean passOn(int sender, Message.Fault fault) {
-    if (fault.cause() == Cause.ORIGIN_UNKNOWN
+    if (fault.cause() instanceof FaultCause.OriginUnknown
         && find(fault) instanceof SiteSlot slot
         && slot.hasSentTo(sender)) {
-      giveUp(slot, Cause.ORIGIN_UNKNOWN, sender);
+      giveUp(slot, new FaultCause.OriginUnknown(sender));
       return true;
     }
     return false;
@@ -295,7 +295,7 @@ final class Sites {
   void lost(int node) {
     for (SiteSlot slot : List.copyOf(slots.values())) {
       if (slot.originNode != context.node() && slot.hasSentTo(node)) {
-        giveUp(slot, Cause.LINK_LOST, node);
+        giveUp(slot, new FaultCause.LinkLost(node));
       }
     }
   }
@@ -310,7 +310,7 @@ final class Sites {
         .lastAttemptsByQuery(node)
         .forEach(
             (query, attempt) ->
-                sink.send(node, new Message.Fault(query, attempt, Cause.LINK_LOST, node)));
+                sink.send(node, new Message.Fault(query, attempt, new FaultCause.LinkLost(node))));
   }
 
   void suspected(int node) {
@@ -332,12 +332,12 @@ final class Sites {
         askForLease(slot);
       }
     } catch (FaultException e) {
-      giveUp(slot, e.kind(), e.subject());
+      giveUp(slot, e.fault());
     } catch (MemoryLimitException e) {
       outOfMemory(slot, e);
     } catch (RuntimeException e) {
       host.crashed(slot.query, e);
-      giveUp(slot, Cause.INTERNAL_ERROR, site.busiestPeer());
+      giveUp(slot, new FaultCause.Bug(site.busiestPeer()));
     }
   }
 
@@ -485,13 +485,14 @@ final class Sites {
       slot.memory.reserve(opening.versions().memoryBytes());
       slot.site = new Site(context, workspace, tags, opening, slot.memory, host.randomLong());
     } catch (MemoryLimitException e) {
-      giveUp(slot, causeOf(e), origin.id());
+      giveUp(slot, causeOf(e, origin.id()));
     }
     return slot;
   }
 
   private Message.Fault originUnknown(Message first) {
-    return new Message.Fault(first.query(), first.attempt(), Cause.ORIGIN_UNKNOWN, context.node());
+    return new Message.Fault(
+        first.query(), first.attempt(), new FaultCause.OriginUnknown(context.node()));
   }
 
   private void deliver(SiteSlot slot, int sender, Message.Ledgered message) {
@@ -561,7 +562,7 @@ final class Sites {
   private void tendLease(SiteSlot slot, long now) {
     int ticksLeft = LEASE_TICKS - ++slot.ticksSinceRenewal;
     if (ticksLeft < 0) {
-      giveUp(slot, Cause.LINK_LOST, slot.originNode);
+      giveUp(slot, new FaultCause.LinkLost(slot.originNode));
     } else if (ticksLeft > 0
         && ticksLeft % TICKS_BETWEEN_ASKS == 0
         && slot.deadline > now + (long) ticksLeft * TICK_MILLIS) {
@@ -572,7 +573,7 @@ final class Sites {
   private void askForLease(SiteSlot slot) {
     slot.hasAsked = true;
     int age = (int) Math.min(host.nowMillis() - slot.createdAt, Integer.MAX_VALUE);
-    sink.send(slot.originNode, new Message.Fault(slot.query, slot.attempt, Cause.LEASE_DUE, age));
+    sink.send(slot.originNode, new Message.LeaseDue(slot.query, slot.attempt, age));
   }
 
   private void remove(SiteSlot slot) {
@@ -606,23 +607,24 @@ final class Sites {
   private void reportSilence(SiteSlot slot, int silent) {
     if (slot.originNode != context.node() && slot.originNode != silent) {
       sink.send(
-          slot.originNode, new Message.Fault(slot.query, slot.attempt, Cause.LINK_SILENT, silent));
+          slot.originNode,
+          new Message.Fault(slot.query, slot.attempt, new FaultCause.LinkSilent(silent)));
     }
   }
 
   private void outOfMemory(SiteSlot slot, MemoryLimitException loss) {
     if (slot.site != null) {
-      giveUp(slot, causeOf(loss), slot.site.largestPeer());
+      giveUp(slot, causeOf(loss, slot.site.largestPeer()));
     }
   }
 
-  private static Cause causeOf(MemoryLimitException loss) {
-    return loss.isTooLargeAlone() ? Cause.TOO_BIG : Cause.NODE_FULL;
+  private static FaultCause causeOf(MemoryLimitException loss, int peer) {
+    return loss.isTooLargeAlone() ? new FaultCause.TooBig(peer) : new FaultCause.NodeFull(peer);
   }
 
-  private void giveUp(SiteSlot slot, Cause cause, int subject) {
+  private void giveUp(SiteSlot slot, FaultCause cause) {
     close(slot);
-    slot.fault = new Message.Fault(slot.query, slot.attempt, cause, subject);
+    slot.fault = new Message.Fault(slot.query, slot.attempt, cause);
     host.gaveUp(slot.originNode, slot.fault);
     reportFault(slot);
     if (failed.add(slot) && failed.size() > MOST_FAILED_SITES) {
@@ -666,8 +668,9 @@ final class Sites {
 
     @Override
     public void warnOrigin(int sinceMillis, boolean isOverShare) {
-      Cause cause = isOverShare ? Cause.OVER_SHARE : Cause.BACKLOG;
-      sink.send(slot.originNode, new Message.Fault(slot.query, slot.attempt, cause, sinceMillis));
+      sink.send(
+          slot.originNode,
+          new Message.Overloaded(slot.query, slot.attempt, sinceMillis, isOverShare));
     }
 
     private Site site() {

@@ -25,6 +25,7 @@ import org.peerlog.engine.wire.CallHeader;
 import org.peerlog.engine.wire.CallHeaders;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.CriticalPath;
+import org.peerlog.engine.wire.FaultCause;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.ReturnAddress;
 import org.peerlog.engine.wire.Route;
@@ -199,8 +200,7 @@ class EngineBoundsTest {
     }
     var last = List.of(new Message.Produced(1_000_000, 5, 0, 2));
     inject(2, 0, report(honest, 4, new long[0], last, List.of()));
-    var fault =
-        new Message.Fault(honest.query(), honest.attempt(), Message.Fault.Cause.LINK_SILENT, 4);
+    var fault = new Message.Fault(honest.query(), honest.attempt(), new FaultCause.LinkSilent(4));
 
     assertThat(timeOf(() -> IntStream.range(0, 1000).forEach(_ -> inject(2, 0, fault))))
         .isLessThan(LINEAR_TIME);
@@ -224,8 +224,8 @@ class EngineBoundsTest {
   void madeUpCopiesDoNotMakeTheTermsGrowWithoutEnd() {
     Message.Work work = honestWork();
     for (int peer = 1000; peer < 1500; peer++) {
-      var cause = Message.Fault.Cause.COPY_UNAVAILABLE;
-      inject(5, 0, new Message.Fault(work.query(), work.attempt(), cause, peer));
+      var cause = new FaultCause.CopyUnavailable(peer);
+      inject(5, 0, new Message.Fault(work.query(), work.attempt(), cause));
       peers.step();
       work = lastWork();
     }

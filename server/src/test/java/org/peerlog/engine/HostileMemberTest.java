@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.CriticalPath;
+import org.peerlog.engine.wire.FaultCause;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Terms;
 import org.peerlog.store.Pin;
@@ -138,7 +139,7 @@ class HostileMemberTest {
         peers,
         2,
         0,
-        new Message.Fault(query, sent.getFirst().attempt(), Message.Fault.Cause.LINK_SILENT, node));
+        new Message.Fault(query, sent.getFirst().attempt(), new FaultCause.LinkSilent(node)));
     peers.release();
     peers.pass(20);
 

@@ -13,12 +13,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.wire.Batch;
 import org.peerlog.engine.wire.CallHeader;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.CriticalPath;
+import org.peerlog.engine.wire.FaultCause;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.ReturnAddress;
 import org.peerlog.engine.wire.Terms;
@@ -132,11 +134,15 @@ class LyingMemberTest {
         .containsExactly("according to node n2, of [b]: not confirmed");
   }
 
+  static List<FaultCause> faultsAtC() {
+    return List.of(new FaultCause.TooBig(2), new FaultCause.NodeFull(2), new FaultCause.Bug(2));
+  }
+
   @ParameterizedTest
-  @EnumSource(names = {"TOO_BIG", "NODE_FULL", "INTERNAL_ERROR"})
-  void aFaultThatItLaysOnAnotherPeerNamesIt(Message.Fault.Cause cause) {
+  @MethodSource("faultsAtC")
+  void aFaultThatItLaysOnAnotherPeerNamesIt(FaultCause cause) {
     ask(BOTH);
-    inject(ORIGIN, new Message.Fault(workFor(LIAR).query(), workFor(LIAR).attempt(), cause, 2));
+    inject(ORIGIN, new Message.Fault(workFor(LIAR).query(), workFor(LIAR).attempt(), cause));
     end();
 
     assertThat(answer.verdict().missing()).singleElement().asString().contains("node n2, of [b]");
@@ -145,8 +151,8 @@ class LyingMemberTest {
   @Test
   void itCannotSayThatTheOriginHasStopped() {
     ask(BOTH);
-    var cause = Message.Fault.Cause.COPY_UNAVAILABLE;
-    inject(ORIGIN, new Message.Fault(workFor(LIAR).query(), workFor(LIAR).attempt(), cause, 0));
+    var cause = new FaultCause.CopyUnavailable(0);
+    inject(ORIGIN, new Message.Fault(workFor(LIAR).query(), workFor(LIAR).attempt(), cause));
 
     assertIncompleteOr("1");
     assertThat(answer.missing()).isEmpty();

@@ -47,9 +47,6 @@ class SiteSchedulerTest {
       peers.pass(asked % 3 == 0 ? 1 : 0);
     }
 
-    assertThat(sent)
-        .filteredOn(Message.Fault.class::isInstance)
-        .extracting(message -> ((Message.Fault) message).cause())
-        .containsAnyOf(Message.Fault.Cause.BACKLOG, Message.Fault.Cause.OVER_SHARE);
+    assertThat(sent).hasAtLeastOneElementOfType(Message.Overloaded.class);
   }
 }

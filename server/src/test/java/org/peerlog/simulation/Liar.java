@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
@@ -25,6 +26,7 @@ import org.peerlog.engine.wire.Batch;
 import org.peerlog.engine.wire.CallHeader;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.CriticalPath;
+import org.peerlog.engine.wire.FaultCause;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.ReturnAddress;
 import org.peerlog.engine.wire.SubgoalId;
@@ -344,11 +346,10 @@ final class Liar {
           new Missing(Consortium.name(peer), dice.pick(List.of(Missing.Reason.values())), WORDS);
       report(heard, it -> it.failures.add(new Message.Failure(dice.below(3), words)));
     } else {
-      var cause = dice.pick(List.of(Message.Fault.Cause.values()));
+      int kind = dice.pick(IntStream.range(0, notices(heard.message, 0).size()).boxed().toList());
       int subject = dice.chance(0.5) ? peer.id() : heard.to;
       if (subject < Math.min(directory.peers().size(), directory.nodes().size())) {
-        Message like = heard.message;
-        inject(heard.known.origin, new Message.Fault(like.query(), like.attempt(), cause, subject));
+        inject(heard.known.origin, notices(heard.message, subject).get(kind));
       }
     }
   }
@@ -554,5 +555,24 @@ final class Liar {
   private void inject(int to, Message message) {
     byte[] frame = codec.encode(message);
     scheduler.after(0, () -> network.nodes.get(to).receiveLie(node, frame));
+  }
+
+  /** One of each kind, about this node, peer or time. */
+  private static List<Message.Notice> notices(Message like, int subject) {
+    long query = like.query();
+    long attempt = like.attempt();
+    return List.of(
+        new Message.Fault(query, attempt, new FaultCause.LinkLost(subject)),
+        new Message.Fault(query, attempt, new FaultCause.CopyUnavailable(subject)),
+        new Message.Fault(query, attempt, new FaultCause.TooBig(subject)),
+        new Message.Fault(query, attempt, new FaultCause.NodeFull(subject)),
+        new Message.Fault(query, attempt, new FaultCause.Bug(subject)),
+        new Message.Fault(query, attempt, new FaultCause.LinkSilent(subject)),
+        new Message.Fault(query, attempt, new FaultCause.OriginUnknown(subject)),
+        new Message.Fault(query, attempt, new FaultCause.StaleKey(subject)),
+        new Message.Overloaded(query, attempt, subject, false),
+        new Message.Overloaded(query, attempt, subject, true),
+        new Message.LeaseDue(query, attempt, subject),
+        new Message.Fault(query, attempt, new FaultCause.Outdated(subject)));
   }
 }

@@ -30,6 +30,7 @@ import org.peerlog.engine.wire.CallHeader;
 import org.peerlog.engine.wire.CallHeaders;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.CriticalPath;
+import org.peerlog.engine.wire.FaultCause;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.ReturnAddress;
 import org.peerlog.engine.wire.Route;
@@ -239,7 +240,7 @@ final class HostileFrames {
             case 1 -> new Message.Check(query, 0);
             case 2 -> new Message.Poll(query, 0, callee.peer.id());
             case 3 -> new Message.Release(query, 0, 1, 1, 1);
-            default -> new Message.Fault(query, 0, Message.Fault.Cause.LINK_LOST, callee.node);
+            default -> new Message.Fault(query, 0, new FaultCause.LinkLost(callee.node));
           };
         });
   }

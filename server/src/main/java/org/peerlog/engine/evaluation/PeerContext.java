@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.wire.FaultCause;
 import org.peerlog.engine.wire.FaultException;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.language.ast.Index;
@@ -154,7 +155,7 @@ public final class PeerContext {
     try {
       return distinct ? snapshot.readDistinct(index, key) : snapshot.read(index, key);
     } catch (UnreadableException _) {
-      throw new FaultException(Message.Fault.Cause.COPY_UNAVAILABLE, id);
+      throw new FaultException(new FaultCause.CopyUnavailable(id));
     }
   }
 
@@ -162,7 +163,7 @@ public final class PeerContext {
     try {
       return requireNonNull(page.rest()).get();
     } catch (UnreadableException _) {
-      throw new FaultException(Message.Fault.Cause.COPY_UNAVAILABLE, id);
+      throw new FaultException(new FaultCause.CopyUnavailable(id));
     }
   }
 

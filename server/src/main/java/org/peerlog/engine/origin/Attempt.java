@@ -224,9 +224,11 @@ final class Attempt {
     return ledger.isSettled();
   }
 
-  /** A node's fault may outrun the report that names it, and it too must be told of the end. */
-  void involve(int node) {
-    nodes.add(node);
+  /** A node's notice may outrun the report that names it, and it too must be told of the end. */
+  void involveUnlessOnlyChecked(int node) {
+    if (!checkedNodes.contains(node)) {
+      nodes.add(node);
+    }
   }
 
   /** Whether the node has been sent checks, and as far as is known nothing else. */

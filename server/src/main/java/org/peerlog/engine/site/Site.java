@@ -26,6 +26,7 @@ import org.peerlog.engine.table.Agenda;
 import org.peerlog.engine.table.TableContext;
 import org.peerlog.engine.table.Tags;
 import org.peerlog.engine.wire.CriticalPath;
+import org.peerlog.engine.wire.FaultCause;
 import org.peerlog.engine.wire.FaultException;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.MessageSink;
@@ -312,7 +313,7 @@ public final class Site {
   private void confirmDirectory() {
     Directory current = currentDirectory.get();
     if (!current.equals(confirmedDirectory) && !current.keepsPlacesOf(confirmedDirectory)) {
-      throw new FaultException(Message.Fault.Cause.OUTDATED, busiestPeer());
+      throw new FaultException(new FaultCause.Outdated(busiestPeer()));
     }
     confirmedDirectory = current;
   }
@@ -339,7 +340,7 @@ public final class Site {
         case Message.Release release -> take(release);
       }
     } catch (MalformedException _) {
-      throw new FaultException(Message.Fault.Cause.LINK_LOST, arrival.sender);
+      throw new FaultException(new FaultCause.LinkLost(arrival.sender));
     }
     if (wasInBatch || router.isInBatch()) {
       agenda.refuel(0);
@@ -386,7 +387,7 @@ public final class Site {
       if (lastSender == node) {
         throw e;
       }
-      throw new FaultException(Message.Fault.Cause.LINK_LOST, lastSender);
+      throw new FaultException(new FaultCause.LinkLost(lastSender));
     }
   }
 

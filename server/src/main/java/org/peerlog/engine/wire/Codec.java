@@ -26,7 +26,7 @@ public final class Codec {
   private static final int WORK = 1;
   private static final int RELEASE = 2;
   private static final int REPORT = 3;
-  private static final int TROUBLE = 4;
+  private static final int NOTICE = 4;
   private static final int CHECK = 5;
   private static final int FINISH = 6;
   private static final int POLL = 7;
@@ -42,7 +42,6 @@ public final class Codec {
   private static final int HOLD = 21;
 
   private static final List<Missing.Reason> REASONS = List.of(Missing.Reason.values());
-  private static final List<Message.Fault.Cause> CAUSES = List.of(Message.Fault.Cause.values());
 
   private final ByteWriter out = new ByteWriter(4096);
 
@@ -86,10 +85,7 @@ public final class Codec {
         encodeVersions(versionPins.versions());
       }
       case Message.Report report -> encodeReport(report);
-      case Message.Fault trouble ->
-          out.putByte(TROUBLE)
-              .putVarint(CAUSES.indexOf(trouble.cause()))
-              .putVarint(trouble.subject());
+      case Message.Notice notice -> NoticeCodec.write(notice, out.putByte(NOTICE));
       case Message.Check _ -> out.putByte(CHECK);
       case Message.Renew _ -> out.putByte(RENEW);
       case Message.Finish finish -> out.putByte(finish.mayRetry() ? FINISH_ATTEMPT : FINISH);
@@ -140,11 +136,7 @@ public final class Codec {
       case BRIEFING ->
           new Message.VersionPins(query, attempt, in.getBytes(), in.getInt(), versions(in));
       case REPORT -> decodeReport(query, attempt, in);
-      case TROUBLE -> {
-        Message.Fault.Cause cause = CAUSES.get(in.getInt(CAUSES.size() - 1));
-        yield new Message.Fault(
-            query, attempt, cause, in.getInt(cause.isAboutNode() ? MAX_NODE : Integer.MAX_VALUE));
-      }
+      case NOTICE -> NoticeCodec.read(query, attempt, in);
       case CHECK -> new Message.Check(query, attempt);
       case RENEW -> new Message.Renew(query, attempt);
       case FINISH -> new Message.Finish(query, attempt);

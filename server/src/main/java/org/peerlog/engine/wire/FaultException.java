@@ -2,20 +2,14 @@ package org.peerlog.engine.wire;
 
 /** Ends a site's attempt: the origin decides what happens next. */
 public final class FaultException extends RuntimeException {
-  private final Message.Fault.Cause kind;
-  private final int subject;
+  private final transient FaultCause fault;
 
-  public FaultException(Message.Fault.Cause kind, int subject) {
-    super(kind.name(), null, false, false);
-    this.kind = kind;
-    this.subject = subject;
+  public FaultException(FaultCause fault) {
+    super(fault.toString(), null, false, false);
+    this.fault = fault;
   }
 
-  public Message.Fault.Cause kind() {
-    return kind;
-  }
-
-  public int subject() {
-    return subject;
+  public FaultCause fault() {
+    return fault;
   }
 }

@@ -160,51 +160,25 @@ public sealed interface Message {
     }
   }
 
+  /** To the origin, from a site, outside its reports. */
+  sealed interface Notice extends Message {}
+
+  /** The site has met a fault. */
+  record Fault(long query, long attempt, FaultCause cause) implements Notice {}
+
   /**
-   * To the origin: the site has met a fault. It has dropped its tables, unless the cause says not.
+   * This node has been too busy for the query for so long. The site is kept.
+   *
+   * @param isOverShare whether that holds only for this asker, which has had more than its share
    */
-  record Fault(long query, long attempt, Cause cause, int subject) implements Message {
-    public enum Cause {
-      /** Frames to or from the subject, a node, were lost or garbled. */
-      LINK_LOST,
-      /** This node's copy of the subject, a peer, is not serving. */
-      COPY_UNAVAILABLE,
-      /** The query outgrew its memory, at the subject, a peer. */
-      TOO_BIG,
-      /** The query lost its memory for others' sake, at the subject, a peer. */
-      NODE_FULL,
-      /** A bug, met while working for the subject, a peer. */
-      INTERNAL_ERROR,
-      /** The subject, a node, is slow to answer. The site carries on, and the origin decides. */
-      LINK_SILENT,
-      /** The directory of the subject, a node, does not list the origin. It has opened no site. */
-      ORIGIN_UNKNOWN,
-      /** A sealed batch from the subject, a node, could not be opened. */
-      STALE_KEY,
-      /** This node has been too busy for the subject's milliseconds. The site is kept. */
-      BACKLOG,
-      /** The same, but only for this asker, which has had more than its share. */
-      OVER_SHARE,
-      /**
-       * The site has been open for that many milliseconds, and asks whether the attempt is over.
-       * The origin replies with {@link Renew} or {@link Finish}.
-       */
-      LEASE_DUE,
-      /** A peer has moved, or the subject, a peer, has withdrawn what the site let others call. */
-      OUTDATED;
+  record Overloaded(long query, long attempt, int sinceMillis, boolean isOverShare)
+      implements Notice {}
 
-      public boolean isAboutLoad() {
-        return this == BACKLOG || this == OVER_SHARE;
-      }
-
-      public boolean isAboutNode() {
-        return this == LINK_LOST
-            || this == LINK_SILENT
-            || this == ORIGIN_UNKNOWN
-            || this == STALE_KEY;
-      }
-    }
-  }
+  /**
+   * The site has been open for so long, and asks whether the attempt is over. The origin replies
+   * with {@link Renew} or {@link Finish}.
+   */
+  record LeaseDue(long query, long attempt, int ageMillis) implements Notice {}
 
   /** From the origin, when nothing has moved for a while: probe the links that you have used. */
   record Check(long query, long attempt) implements Message {}
