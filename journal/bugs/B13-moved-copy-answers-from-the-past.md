@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P14
-- Tests: HoldersTest, MoveRulesTest, JoiningTest, CopiesTest, SimulationTest, engine/moved_copy_gives_stale_complete_answer.py
+- Tests: MovesTest, MoveRulesTest, JoiningTest, CopiesTest, SimulationTest, engine/moved_copy_gives_stale_complete_answer.py
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P90
-- Tests: HoldersTest
+- Tests: MovesTest
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P4, P14, P43, P81
-- Tests: CopiesTest, HoldersTest, KeyringsTest, SimulationTest
+- Tests: CopiesTest, MovesTest, KeyringsTest, SimulationTest
 
 ## How it showed
 A tester of the operator's tools found it. The copy that stayed got an old disk or a backup while the other was being moved. It filled the new copy, and both served version 2, though the former copy was running with version 7.

@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P37, P38, P40
-- Tests: HoldersTest
+- Tests: MovesTest
 
 ## How it showed
 A tester of the operator's tools found it. The roles were swapped for a write, and swapped back. The primary then started on an old disk, and refused its replica's log for lack of proof. Nothing was lost.

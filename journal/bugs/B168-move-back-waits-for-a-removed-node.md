@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P47, P93
-- Tests: HoldersTest
+- Tests: MovesTest
 
 ## How it showed
 A tester of the operator's tools found it, with no fault. A copy moved back to a node that still remembered a machine which had since confirmed its stop, and been removed. Writes waited for that machine. Nothing was lost.

@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P4, P14, P43
-- Tests: HoldersTest, operator/old_machine_during_a_second_move.py
+- Tests: MovesTest, operator/old_machine_during_a_second_move.py
 
 ## How it showed
 A tester of the fix for [B154](B154-move-beside-an-old-disk.md) found it. The replica moved from n1 to n2, took five writes, and moved on to n3. The primary's folder then came back from a snapshot taken beside n1.

@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P4
-- Tests: HoldersTest, JoiningTest, operator/dismissed_folder_fills_an_emptied_copy.py
+- Tests: MovesTest, JoiningTest, operator/dismissed_folder_fills_an_emptied_copy.py
 
 ## How it showed
 A tester of the fix for [B155](B155-returning-peer-serves-a-left-over-folder.md) saw it once. A peer came back to an earlier node, which had been off and never heard that it had left. The other node's data was deleted, and the owner signed `--former-is-off`.

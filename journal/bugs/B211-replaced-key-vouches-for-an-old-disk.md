@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P4
-- Tests: HoldersTest, JoiningTest, operator/replaced_key_vouches_for_an_old_disk.py
+- Tests: MovesTest, JoiningTest, operator/replaced_key_vouches_for_an_old_disk.py
 
 ## How it showed
 A tester of the fix for [B174](B174-returning-peer-never-serves.md) found this regression. The replica's machine is replaced, and the primary's `data/` goes back to before an acknowledged write. Whoever has the old key says in a farewell that it never held a write.

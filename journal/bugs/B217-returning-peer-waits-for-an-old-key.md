@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P38, P47
-- Tests: HoldersTest, MoveRulesTest, operator/returning_peer_waits_for_an_old_key.py, operator/returning_peer_waits_for_an_earlier_node.py, operator/peer_that_returns_twice_waits_again.py
+- Tests: MovesTest, MoveRulesTest, operator/returning_peer_waits_for_an_old_key.py, operator/returning_peer_waits_for_an_earlier_node.py, operator/peer_that_returns_twice_waits_again.py
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P4, P7
-- Tests: JoiningTest, HoldersTest, operator/unlisted_folder_fills_an_emptied_copy.py, operator/new_key_serves_a_left_over_folder.py
+- Tests: JoiningTest, MovesTest, operator/unlisted_folder_fills_an_emptied_copy.py, operator/new_key_serves_a_left_over_folder.py
 
 ## How it showed
 

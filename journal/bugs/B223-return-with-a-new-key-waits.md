@@ -2,7 +2,7 @@
 
 - Status: open
 - Promises: P38, P47, P93
-- Tests: HoldersTest, operator/return_with_a_new_key_waits.py
+- Tests: MovesTest, operator/return_with_a_new_key_waits.py
 - Kind: operations
 - Symptom: A removed peer that comes back on its own machines serves nothing if one of them has a new key, until its owner signs.
 - Workaround: Change the key after the peer is back. Otherwise make sure that nothing runs with the old key, and sign the command that the copy's status prints.

@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P4, P7, P38, P41, P43
-- Tests: HoldersTest, operator/returning_peer_serves_a_backup.py, operator/returning_peer_stays_in_conflict.py, operator/returning_peer_passes_for_new.py
+- Tests: MovesTest, operator/returning_peer_serves_a_backup.py, operator/returning_peer_stays_in_conflict.py, operator/returning_peer_passes_for_new.py
 
 ## How it showed
 

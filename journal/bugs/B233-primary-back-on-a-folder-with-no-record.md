@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P38, P47
-- Tests: HoldersTest
+- Tests: MovesTest
 
 ## How it showed
 

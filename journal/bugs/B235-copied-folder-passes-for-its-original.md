@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P4, P7
-- Tests: HoldersTest, operator/copied_folder_passes_for_its_original.py, operator/copied_folder_answers_for_a_removed_key.py
+- Tests: MovesTest, operator/copied_folder_passes_for_its_original.py, operator/copied_folder_answers_for_a_removed_key.py
 
 ## How it showed
 

@@ -7,7 +7,7 @@ import time
 
 from member import *
 
-(KNOCK, MEET, WELCOME, FETCH, ENTRIES, PIECE, INSTALL, CONFIRM, OPEN, OPENED, LEAVE, CONFLICT, SHOW, SHOWN, VACATE, VACATED,
+(KNOCK, MEET, WELCOME, FETCH, ENTRIES, PIECE, INSTALL, CONFIRM, OPEN, OPENED, LEAVE, CONFLICT, SHOW, SHOWN, _, _,
  READERS, KEPT, ADOPT, ADOPTED) = range(1, 21)
 EPOCH = 77
 
@@ -67,7 +67,7 @@ class Partner(Member):
         raise NotSetUp(f"no frame of {kinds} came")
 
     def introduction(self):
-        return varint(self.placed[self.name]) + varint(self.node) + blob(self.key) + blob(self.key) + b"\0"
+        return varint(self.placed[self.name]) + blob(self.key)
 
     def meet(self, last=0):
         self.say(MEET, summary(position(last)) + self.introduction())

@@ -2,7 +2,6 @@ package org.peerlog.replication;
 
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -116,9 +115,6 @@ public final class HostileCatchUp {
     String key = directory.keyOf(peer.primary());
     return new ReplicationMessage.Hello(
         LogSummary.UNKNOWN,
-        new ReplicationMessage.Introduction(
-            directory.moves(peer).placedAtMillis(),
-            new Machine(peer.primary(), key, key),
-            List.of()));
+        new ReplicationMessage.Introduction(directory.moves(peer).placedAtMillis(), key));
   }
 }

@@ -1,7 +1,6 @@
 package org.peerlog.directory;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /**
@@ -10,10 +9,8 @@ import java.util.Set;
  * @param placedAtMillis the placement in force
  * @param signedOffAtMillis the last one that vouched that every other copy was off, or 0
  * @param formerCopies the latest nodes that the peer has left, oldest first
- * @param returned by key, the last placement before that node came to the peer. If it has held the
- *     peer before, it had left by then. This is the authority's word.
  * @param removedKeys those that are out of the directory only because the peer was once removed.
- *     Any other key that is out may have been stolen. This is the authority's word too.
+ *     Any other key that is out may have been stolen. This is the authority's word.
  * @param history the latest placements that were in force, ending with the present one. The earlier
  *     ones are the authority's word.
  * @param hasWholeHistory whether that names every machine that has held the peer
@@ -22,7 +19,6 @@ public record Moves(
     long placedAtMillis,
     long signedOffAtMillis,
     List<FormerCopy> formerCopies,
-    Map<String, Long> returned,
     List<String> removedKeys,
     List<Roster> history,
     boolean hasWholeHistory) {
@@ -32,35 +28,18 @@ public record Moves(
 
   public Moves {
     formerCopies = List.copyOf(formerCopies);
-    returned = Map.copyOf(returned);
     removedKeys = List.copyOf(removedKeys);
     history = List.copyOf(history);
   }
 
   public Moves(long placedAtMillis, long signedOffAtMillis, List<FormerCopy> formerCopies) {
-    this(placedAtMillis, signedOffAtMillis, formerCopies, Map.of(), List.of(), UNSIGNED, true);
-  }
-
-  /**
-   * @param leftAtMillis 0 if there is no such node
-   */
-  public Moves withReturn(String key, long leftAtMillis) {
-    return leftAtMillis == 0
-        ? this
-        : new Moves(
-            placedAtMillis,
-            signedOffAtMillis,
-            formerCopies,
-            Map.of(key, leftAtMillis),
-            removedKeys,
-            history,
-            hasWholeHistory);
+    this(placedAtMillis, signedOffAtMillis, formerCopies, List.of(), UNSIGNED, true);
   }
 
   /** See {@link #removedKeys}. */
   public Moves withRemoved(List<String> keys) {
     return new Moves(
-        placedAtMillis, signedOffAtMillis, formerCopies, returned, keys, history, hasWholeHistory);
+        placedAtMillis, signedOffAtMillis, formerCopies, keys, history, hasWholeHistory);
   }
 
   /** The same, less the former copies with these keys. */
@@ -69,7 +48,6 @@ public record Moves(
         placedAtMillis,
         signedOffAtMillis,
         formerCopies.stream().filter(copy -> !keys.contains(copy.key())).toList(),
-        returned,
         removedKeys,
         history,
         hasWholeHistory);
@@ -82,7 +60,7 @@ public record Moves(
         rosters.size() < Roster.MOST
             && formerCopies.stream().map(FormerCopy::key).allMatch(named::contains);
     return new Moves(
-        placedAtMillis, signedOffAtMillis, formerCopies, returned, removedKeys, rosters, isWhole);
+        placedAtMillis, signedOffAtMillis, formerCopies, removedKeys, rosters, isWhole);
   }
 
   public Roster present() {
@@ -94,9 +72,15 @@ public record Moves(
     return history.stream().map(Roster::stamp).toList().lastIndexOf(stamp);
   }
 
-  /** Whether any placement in the history names this key. */
-  public boolean names(String key) {
-    return history.stream().anyMatch(roster -> roster.keys().contains(key));
+  /** The placements from the one with this stamp on, or all if the history lacks it. */
+  public List<Roster> since(long stamp) {
+    return history.subList(Math.max(0, indexOf(stamp)), history.size());
+  }
+
+  /** Whether the peer has left this key {@link #since} that stamp. */
+  public boolean hasLeft(String key, long stamp) {
+    return !present().keys().contains(key)
+        && since(stamp).stream().anyMatch(roster -> roster.keys().contains(key));
   }
 
   /** Whether the owner has signed that all others are off, since the peer last left this key. */

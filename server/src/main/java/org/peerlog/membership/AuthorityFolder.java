@@ -128,7 +128,7 @@ public final class AuthorityFolder {
             }
           }
           removed.addTerm(before.placement(name), before.move(name).primarySinceMillis());
-          removed.addNewcomer(before.placement(name), before.move(name));
+          removed.addNewcomer(before.placement(name), before.move(name).newcomer());
           removed.add(before.placement(name), before.move(name).neverHeld());
           return register;
         });

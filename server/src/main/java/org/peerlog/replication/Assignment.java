@@ -11,7 +11,6 @@ import org.peerlog.directory.Moves;
  * @param nodeWithKey the number at which a key can be reached, or else this copy's own
  */
 public record Assignment(
-    long serial,
     int node,
     int partnerNode,
     String partnerKey,
@@ -19,15 +18,9 @@ public record Assignment(
     ToIntFunction<String> nodeWithKey,
     IntFunction<String> nameOfNode) {
 
-  /** For nodes that are named by their numbers. */
-  public Assignment(
-      long serial,
-      int node,
-      int partnerNode,
-      String partnerKey,
-      Moves moves,
-      ToIntFunction<String> nodeWithKey) {
-    this(serial, node, partnerNode, partnerKey, moves, nodeWithKey, id -> "n" + id);
+  /** What this copy says of itself at a meeting. */
+  ReplicationMessage.Introduction introduction(String ownKey) {
+    return new ReplicationMessage.Introduction(moves.placedAtMillis(), ownKey);
   }
 
   /** For operators. The key is not this copy's own. */
@@ -51,13 +44,9 @@ public record Assignment(
     return nameOfNode.apply(nodeWithKey.applyAsInt(key)) + ".pem";
   }
 
-  boolean isPartner(Machine machine) {
-    return machine.node() == partnerNode && machine.key().equals(partnerKey);
-  }
-
   /** Whether the two copies need not meet afresh when one assignment follows the other. */
   public boolean continues(Assignment earlier) {
     return partnerKey.equals(earlier.partnerKey)
-        && moves.placedAtMillis() == earlier.moves.placedAtMillis();
+        && moves.present().stamp() == earlier.moves.present().stamp();
   }
 }

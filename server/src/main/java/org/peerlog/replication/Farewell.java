@@ -8,38 +8,28 @@ import org.peerlog.value.ByteWriter;
 import org.peerlog.value.MalformedException;
 
 /**
- * How far a dismissed machine had come with each of its peers. It has no link on which it could be
- * asked, so it says this whenever it says that it has stopped.
+ * A dismissed machine's answer to the roll call of each of its peers. It has no link on which it
+ * could be asked, so it says this whenever it says that it has stopped.
  */
 public final class Farewell {
   /** From a machine that has not finished reading its stores. */
-  public static final Farewell UNKNOWN = new Farewell(null, 0, Map.of());
+  public static final Farewell UNKNOWN = new Farewell(0, null);
 
   private static final int MOST_PEERS = 4096;
 
-  /** A peer that has had writes, and whose store is gone, is listed with no mark. */
-  private final @Nullable Map<String, Reach> byPeer;
-
   private final long process;
+  private final @Nullable Map<String, RollAnswer> byPeer;
 
-  /** By peer, for each store that the machine has. */
-  private final Map<String, RollAnswer> answers;
-
-  private Farewell(
-      @Nullable Map<String, Reach> byPeer, long process, Map<String, RollAnswer> answers) {
-    this.byPeer = byPeer;
+  private Farewell(long process, @Nullable Map<String, RollAnswer> byPeer) {
     this.process = process;
-    this.answers = answers;
+    this.byPeer = byPeer;
   }
 
   /**
-   * @param byPeer each peer that has had a write on this machine
+   * @param byPeer for each store that the machine has
    */
-  public static Farewell of(
-      Map<String, Reach> byPeer, long process, Map<String, RollAnswer> answers) {
-    return Math.max(byPeer.size(), answers.size()) > MOST_PEERS
-        ? UNKNOWN
-        : new Farewell(new TreeMap<>(byPeer), process, new TreeMap<>(answers));
+  public static Farewell of(long process, Map<String, RollAnswer> byPeer) {
+    return byPeer.size() > MOST_PEERS ? UNKNOWN : new Farewell(process, new TreeMap<>(byPeer));
   }
 
   /**
@@ -48,28 +38,14 @@ public final class Farewell {
   public RollAnswer answerFor(String peer, long anyProcess) {
     return byPeer == null
         ? RollAnswer.ofUnreadStore(anyProcess)
-        : answers.getOrDefault(peer, RollAnswer.ofNoStore(process));
-  }
-
-  /** Null if the machine can't say. */
-  public @Nullable Reach reachOf(String peer) {
-    if (byPeer == null) {
-      return null;
-    }
-    Reach reach = byPeer.get(peer);
-    if (reach == null) {
-      return Reach.NONE;
-    }
-    return reach.isEmpty() ? null : reach;
+        : byPeer.getOrDefault(peer, RollAnswer.ofNoStore(process));
   }
 
   public byte[] encode() {
     var out = new ByteWriter(256);
     if (byPeer != null) {
-      out.putVarint(byPeer.size());
-      byPeer.forEach((peer, reach) -> ReplicationFrame.put(out.putString(peer), reach));
-      out.putLong(process).putVarint(answers.size());
-      answers.forEach((peer, answer) -> ReplicationFrame.put(out.putString(peer), answer));
+      out.putLong(process).putVarint(byPeer.size());
+      byPeer.forEach((peer, answer) -> ReplicationFrame.put(out.putString(peer), answer));
     }
     return out.toArray();
   }
@@ -82,15 +58,11 @@ public final class Farewell {
       return UNKNOWN;
     }
     var in = new ByteReader(bytes);
-    var byPeer = new TreeMap<String, Reach>();
-    for (int left = in.getInt(MOST_PEERS); left > 0; left--) {
-      byPeer.put(in.getString(), ReplicationFrame.reach(in));
-    }
     long process = in.getLong();
-    var answers = new TreeMap<String, RollAnswer>();
+    var byPeer = new TreeMap<String, RollAnswer>();
     for (int left = in.getInt(MOST_PEERS); left > 0; left--) {
-      answers.put(in.getString(), ReplicationFrame.answer(in));
+      byPeer.put(in.getString(), ReplicationFrame.answer(in));
     }
-    return new Farewell(byPeer, process, answers);
+    return new Farewell(process, byPeer);
   }
 }

@@ -64,19 +64,4 @@ record LogSummary(
         || !(both.contains(Standing.UNWRITTEN)
             || both.stream().allMatch(Standing.FOUNDING::equals));
   }
-
-  /** Whether one is left over from before a move, and the other can't bring it up to date. */
-  boolean isLeftOverTogetherWith(LogSummary other) {
-    return (isLeftOver() && !other.hasKeptUp()) || (other.isLeftOver() && !hasKeptUp());
-  }
-
-  private boolean isLeftOver() {
-    return standing == Standing.LEFT && end.version() > 0;
-  }
-
-  private boolean hasKeptUp() {
-    return serving
-        || standing == Standing.UNWRITTEN
-        || (standing == Standing.WRITTEN && end.version() > 0);
-  }
 }

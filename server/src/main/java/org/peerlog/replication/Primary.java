@@ -43,7 +43,7 @@ final class Primary extends Replicator {
   void seekPartner() {
     // Positive, so that it fits in a frame as an epoch, and never NO_RECONCILIATION.
     convene(host.random() >>> 2 | 1, Phase.CALLING);
-    send(new ReplicationMessage.Hello(summary(), holders.introduce()));
+    send(new ReplicationMessage.Hello(summary(), introduction()));
     quietTicks = 0;
   }
 
@@ -96,7 +96,7 @@ final class Primary extends Replicator {
     isEmptied = mine.isEmptiedTogetherWith(theirs) && !isShort && pipeline.isEmpty();
     boolean mineWillDo = epochs.covers(theirs) && !mine.lacksKnown();
     boolean theirsWillDo = welcome.holdsYours() && !theirs.lacksKnown();
-    if (isShort || isEmptied || mine.isLeftOverTogetherWith(theirs)) {
+    if (isShort || isEmptied) {
       send(new ReplicationMessage.Conflict());
       enterConflict(current);
     } else if (mineWillDo && theirs.end().isIn(store)) {
@@ -123,15 +123,13 @@ final class Primary extends Replicator {
    * able to write, so it has to show that this disk has really gone back in time, by naming a later
    * version with this node's own code. A copy that has not yet written as the primary, such as an
    * empty one, has no such means, and must believe its partner. A copy that knows itself that it
-   * has lost entries, or that the peer has been elsewhere, needs no proof of that. Nor does one
-   * whose record says that its real log ends in another primary's write.
+   * has lost entries, or that the peer has had another primary, needs no proof of that.
    */
   private boolean mayTake(LogSummary theirs) {
     LogSummary mine = summary();
     return mine.isDamaged()
-        || mine.standing() == Standing.LEFT
         || !isOwnWork(mine)
-        || (!mine.serving() && holders.endsInOthersWrite())
+        || mayLackAnotherPrimarysWrites()
         || (isOwnWork(theirs) && theirs.end().version() > Math.max(mine.adopted(), readable()));
   }
 
@@ -173,7 +171,7 @@ final class Primary extends Replicator {
    */
   @Override
   boolean accept(Write write, Receipt receipt) {
-    if (hasStopped() || holders.hasFormers()) {
+    if (hasStopped()) {
       return false;
     }
     if (isEmptied && write instanceof Write.Rules rules) {
@@ -200,7 +198,6 @@ final class Primary extends Replicator {
   @Override
   boolean acceptOrderToForget(long before, Receipt receipt) {
     if (hasStopped()
-        || holders.hasFormers()
         || reconciliation == null
         || before > reconciliation.shown
         || forgetting.waiting() >= limits.queuedWrites()) {
@@ -223,20 +220,12 @@ final class Primary extends Replicator {
       pipeline.commitNext(current.id, this::send);
       pipeline.settle(current.shown);
     }
-    if (holders.hasFormers() && pipeline.isAmidParts()) {
-      leave("a former copy may still be serving"); // Only then do both copies drop the parts.
-    } else if (holders.hasFormers() && !pipeline.isEmpty()) {
-      pipeline.abandon("a former copy may still be serving"); // The partner has just named it.
-    }
   }
 
   private void openIfMatched(Reconciliation current) {
     Confirm confirm = current.catchUpReceiver.sync();
     Position end = Position.endOf(store);
-    if (end.equals(current.partnersEnd) && !awaitsRollCall(current) && !awaitsFormer(current)) {
-      if (leaveIfBehindFormer(current)) {
-        return;
-      }
+    if (end.equals(current.partnersEnd) && !awaitsRollCall(current)) {
       current.close();
       store.abandonPrepared();
       if (end.version() > Math.max(summary().reached(), current.partnersLog.reached())) {
@@ -272,10 +261,7 @@ final class Primary extends Replicator {
 
   @Override
   boolean hasBacklog() {
-    return reconciliation != null
-        && reconciliation.phase == Phase.OPEN
-        && pipeline.canCommit()
-        && !holders.hasFormers();
+    return reconciliation != null && reconciliation.phase == Phase.OPEN && pipeline.canCommit();
   }
 
   @Override
@@ -303,7 +289,7 @@ final class Primary extends Replicator {
       if (quietTicks >= MOST_RETRIES_FOR_A_WRITE * limits.retryTicks()) {
         leave(reconciliation.waitsFor);
       }
-    } else if (awaitsFormer(reconciliation) || !reconciliation.waitsFor.isEmpty()) {
+    } else if (!reconciliation.waitsFor.isEmpty()) {
       quietTicks = 0; // The replica owes nothing.
       host.probe();
     } else if (quietTicks >= limits.patienceTicks() << doublings && !pipeline.awaitsRules()) {

@@ -87,9 +87,7 @@ final class Replica extends Replicator {
   private void welcome(long reconciliationId, ReplicationMessage.Hello hello) {
     Reconciliation current = convene(reconciliationId, Phase.MATCHING);
     meet(current, hello.summary(), hello.introduction());
-    send(
-        new ReplicationMessage.Welcome(
-            summary(), epochs.covers(hello.summary()), holders.introduce()));
+    send(new ReplicationMessage.Welcome(summary(), epochs.covers(hello.summary()), introduction()));
   }
 
   private void requireMatch(Position end) {
@@ -100,9 +98,6 @@ final class Replica extends Replicator {
 
   private void open(Reconciliation current, ReplicationMessage.Open open) {
     requireMatch(open.end());
-    if (leaveIfBehindFormer(current)) {
-      return;
-    }
     current.close();
     epochs.open(current.partnersLog.ends(), stamping.present());
     current.waitsFor = "";

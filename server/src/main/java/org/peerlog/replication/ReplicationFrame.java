@@ -29,8 +29,6 @@ import org.peerlog.replication.ReplicationMessage.Readers;
 import org.peerlog.replication.ReplicationMessage.Show;
 import org.peerlog.replication.ReplicationMessage.Shown;
 import org.peerlog.replication.ReplicationMessage.Stamped;
-import org.peerlog.replication.ReplicationMessage.Vacate;
-import org.peerlog.replication.ReplicationMessage.Vacated;
 import org.peerlog.replication.ReplicationMessage.Waiting;
 import org.peerlog.replication.ReplicationMessage.Welcome;
 import org.peerlog.store.Entry;
@@ -63,8 +61,6 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
   private static final int CONFLICT = 12;
   private static final int SHOW = 13;
   private static final int SHOWN = 14;
-  private static final int VACATE = 15;
-  private static final int VACATED = 16;
   private static final int READERS = 17;
   private static final int KEPT_VERSIONS = 18;
   private static final int READER_LOSSES = 36;
@@ -92,16 +88,9 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
         switch (message) {
           case Knock _ -> out.putByte(KNOCK);
           case Hello(LogSummary summary, Introduction from) ->
-              put(
-                  put(out.putByte(HELLO), summary).putVarint(from.placedAtMillis()),
-                  from.self(),
-                  from.others());
+              put(put(out.putByte(HELLO), summary), from);
           case Welcome(LogSummary summary, boolean holdsYours, Introduction from) ->
-              put(
-                  put(put(out.putByte(WELCOME), summary), holdsYours)
-                      .putVarint(from.placedAtMillis()),
-                  from.self(),
-                  from.others());
+              put(put(put(out.putByte(WELCOME), summary), holdsYours), from);
           case Show(long version) -> out.putByte(SHOW).putVarint(version);
           case Shown(long version) -> out.putByte(SHOWN).putVarint(version);
           case Readers(List<OpenQuery> queries) -> putQueries(out.putByte(READERS), queries);
@@ -109,9 +98,6 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
               put(out.putByte(KEPT_VERSIONS), versions);
           case ReaderLosses(long version, List<ReaderLoss> losses) ->
               putLosses(out.putByte(READER_LOSSES).putVarint(version), losses);
-          case Vacate(long serial) -> out.putByte(VACATE).putVarint(serial);
-          case Vacated(Machine machine, List<Machine> others, Reach reach) ->
-              put(put(out.putByte(VACATED), machine, others), reach);
           case Forget(Forgotten order) ->
               out.putByte(FORGET).putVarint(order.before()).putLong(order.mac());
           case Call(long placement) -> out.putByte(CALL).putLong(placement);
@@ -159,29 +145,25 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
   }
 
   /** Reads only the header. */
-  static boolean isHandover(byte[] bytes) {
+  static boolean isOfRollCall(byte[] bytes) {
     var in = new ByteReader(bytes);
     var _ = in.getBytes();
     var _ = in.getLong();
     int tag = in.getByte();
-    return tag == VACATE || tag == VACATED || tag == CALL || tag == PRESENT;
+    return tag == CALL || tag == PRESENT;
   }
 
   private static ReplicationMessage message(ByteReader in) {
     int tag = in.getByte();
     return switch (tag) {
       case KNOCK -> new Knock();
-      case HELLO -> new Hello(summary(in), new Introduction(number(in), machine(in), machines(in)));
-      case WELCOME ->
-          new Welcome(
-              summary(in), flag(in), new Introduction(number(in), machine(in), machines(in)));
+      case HELLO -> new Hello(summary(in), new Introduction(number(in), key(in)));
+      case WELCOME -> new Welcome(summary(in), flag(in), new Introduction(number(in), key(in)));
       case SHOW -> new Show(number(in));
       case SHOWN -> new Shown(number(in));
       case READERS -> new Readers(queries(in));
       case KEPT_VERSIONS -> new KeptVersions(versions(in));
       case READER_LOSSES -> new ReaderLosses(number(in), losses(in));
-      case VACATE -> new Vacate(number(in));
-      case VACATED -> new Vacated(machine(in), machines(in), reach(in));
       case FORGET -> new Forget(new Forgotten(number(in), in.getLong()));
       case CALL -> new Call(in.getLong());
       case PRESENT -> new Present(key(in), answer(in));
@@ -223,7 +205,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
     return out.putVarint(position.version()).putVarint(position.epoch());
   }
 
-  static ByteWriter put(ByteWriter out, Reach reach) {
+  private static ByteWriter put(ByteWriter out, Reach reach) {
     out.putVarint(reach.marks().size());
     reach.marks().forEach(mark -> put(out, mark.place()).putVarint(mark.adopted()));
     return out;
@@ -238,7 +220,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
     return new RollAnswer(in.getLong(), in.getLong(), reach(in), flag(in));
   }
 
-  static Reach reach(ByteReader in) {
+  private static Reach reach(ByteReader in) {
     var marks = new ArrayList<Reach.Mark>();
     for (int left = in.getInt(Reach.MOST_MARKS); left > 0; left--) {
       marks.add(new Reach.Mark(position(in), number(in)));
@@ -257,14 +239,8 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
         .putLong(summary.stamp());
   }
 
-  private static ByteWriter put(ByteWriter out, Machine machine) {
-    return out.putVarint(machine.node()).putString(machine.firstKey()).putString(machine.key());
-  }
-
-  private static ByteWriter put(ByteWriter out, Machine first, List<Machine> others) {
-    put(out, first).putVarint(others.size());
-    others.forEach(other -> put(out, other));
-    return out;
+  private static ByteWriter put(ByteWriter out, Introduction from) {
+    return out.putVarint(from.placedAtMillis()).putString(from.key());
   }
 
   private static ByteWriter put(ByteWriter out, List<Entry> entries) {
@@ -386,19 +362,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
     }
   }
 
-  private static Machine machine(ByteReader in) {
-    return new Machine(in.getInt(Integer.MAX_VALUE), key(in), key(in));
-  }
-
-  private static List<Machine> machines(ByteReader in) {
-    var machines = new ArrayList<Machine>();
-    for (int left = in.getInt(Holders.MOST); left > 0; left--) {
-      machines.add(machine(in));
-    }
-    return machines;
-  }
-
-  /** It is saved in a line of text, and shown to operators. */
+  /** It may be shown to operators. */
   private static String key(ByteReader in) {
     String key = in.getString();
     if (key.length() > LONGEST_KEY || key.chars().anyMatch(c -> c <= ' ' || c > '~')) {

@@ -37,18 +37,15 @@ import org.peerlog.store.ReaderLoss;
  * <p>{@link Readers} goes before each message on which the partner shows a new version, and {@link
  * KeptVersions} before it opens an epoch. {@link ReaderLosses} goes with either.
  *
- * <p>After a move, each copy sends {@link Vacate} to the former holder until it answers {@link
- * Vacated}, and then tells its partner. Those two carry a random number in a reconciliation's
- * place. So do {@link Call} and {@link Present}, which make up a {@link RollCall}.
+ * <p>{@link Call} and {@link Present} make up a {@link RollCall}, which must end before {@link
+ * Open}. They carry a random number in a reconciliation's place, and also pass between a copy and a
+ * node that once held the peer.
  */
 sealed interface ReplicationMessage {
   record Knock() implements ReplicationMessage {}
 
-  /**
-   * Who is speaking, under which placement, and which other machines it believes may be serving the
-   * peer.
-   */
-  record Introduction(long placedAtMillis, Machine self, List<Machine> others) {}
+  /** Who is speaking, and under which placement. */
+  record Introduction(long placedAtMillis, String key) {}
 
   record Hello(LogSummary summary, Introduction introduction) implements ReplicationMessage {}
 
@@ -124,17 +121,6 @@ sealed interface ReplicationMessage {
    * @param version the one that the sender serves, or else the latest that it knows to be secure
    */
   record ReaderLosses(long version, List<ReaderLoss> losses) implements ReplicationMessage {}
-
-  /** Asks a former holder whether it has stopped serving, as of the directory with this serial. */
-  record Vacate(long serial) implements ReplicationMessage {}
-
-  /**
-   * This machine has stopped serving. It may have left these others running.
-   *
-   * @param reach how far it may have taken the peer
-   */
-  record Vacated(Machine machine, List<Machine> others, Reach reach)
-      implements ReplicationMessage {}
 
   /** Asks a machine to answer the roll call, if the placement with this stamp is its latest. */
   record Call(long placement) implements ReplicationMessage {}

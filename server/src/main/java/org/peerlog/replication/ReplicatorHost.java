@@ -23,11 +23,6 @@ public interface ReplicatorHost {
   /** What {@link #save} last saved, if anything. */
   @Nullable CopyRecord record();
 
-  /** The record from before the peer was removed and admitted again, until another is saved. */
-  default @Nullable CopyRecord recordFromBeforeRemoval() {
-    return null;
-  }
-
   /**
    * Durable when it returns.
    *

@@ -41,21 +41,36 @@ record Roll(
    */
   static Roll of(Mode mode, Moves moves, List<Long> stamps, Collection<String> ownKeys) {
     List<Roster> history = moves.history();
-    int since = stamps.stream().mapToInt(moves::indexOf).max().orElseThrow();
+    int since = newest(stamps, moves);
     List<Roster> rosters = history.subList(Math.max(0, since), history.size());
     boolean believesOff = mode != Mode.RESTARTED || moves.present().goOnFrom() != null;
-    // Under the present placement nothing is written without this copy, if it has been serving.
+    boolean isUnstamped = stamps.stream().allMatch(stamp -> stamp == Roster.NO_STAMP);
+    boolean isListed = since >= 0 || (isUnstamped && moves.hasWholeHistory());
+    // A serving copy need not ask a newcomer, which can't be serving under an earlier placement.
+    boolean skipsNewcomers = mode == Mode.SERVING && isListed;
     List<String> keys =
-        rosters.subList(0, rosters.size() - (mode == Mode.SERVING ? 1 : 0)).stream()
+        rosters.subList(0, rosters.size() - (skipsNewcomers ? 1 : 0)).stream()
             .flatMap(roster -> roster.keys().stream())
             .distinct()
             .filter(key -> !ownKeys.contains(key) && !(believesOff && moves.isSignedOff(key)))
             .toList();
-    boolean isUnstamped = stamps.stream().allMatch(stamp -> stamp == Roster.NO_STAMP);
-    boolean isListed = since >= 0 || (isUnstamped && moves.hasWholeHistory());
-    boolean isExcused = believesOff && history.stream().anyMatch(Roster::othersAreOff);
+    boolean isExcused = believesOff && moves.present().othersAreOff();
     return new Roll(
         mode, List.copyOf(rosters), keys, !isListed && !isExcused, moves.hasNeverMoved());
+  }
+
+  /**
+   * Its index in the history, or -1. A stamp that the history lacks is older than the others only
+   * if the history has been cut short. Otherwise it may be one that a restored authority has lost.
+   */
+  private static int newest(List<Long> stamps, Moves moves) {
+    int newest = stamps.stream().mapToInt(moves::indexOf).max().orElseThrow();
+    int length = moves.history().size();
+    boolean isAnyLost =
+        length < Roster.MOST
+            && stamps.stream()
+                .anyMatch(stamp -> stamp != Roster.NO_STAMP && moves.indexOf(stamp) < 0);
+    return isAnyLost && newest < length - 1 ? -1 : newest;
   }
 
   /**

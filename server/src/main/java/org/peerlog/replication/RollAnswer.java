@@ -1,7 +1,9 @@
 package org.peerlog.replication;
 
+import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Roster;
 import org.peerlog.store.Store;
+import org.peerlog.value.MalformedException;
 
 /**
  * What a machine says in a {@link RollCall}. By saying anything it confirms that it serves the peer
@@ -29,6 +31,22 @@ public record RollAnswer(long process, long stamp, Reach reach, boolean tellsLog
 
   public static RollAnswer ofUnreadStore(long process) {
     return ofNoStore(process).doubted();
+  }
+
+  /**
+   * The frame by which a machine whose copy has stopped says this, or null if that is not asked.
+   *
+   * @param placement the stamp of the latest that it has saved. Any other that the asker has may
+   *     give the peer back to this machine.
+   * @throws MalformedException if the frame can't be decoded
+   */
+  public byte @Nullable [] replyTo(byte[] frame, long placement, String key) {
+    ReplicationFrame asked = ReplicationFrame.decode(frame);
+    if (!asked.message().equals(new ReplicationMessage.Call(placement))) {
+      return null;
+    }
+    var present = new ReplicationMessage.Present(key, this);
+    return new ReplicationFrame(asked.peer(), asked.reconciliation(), present).encode();
   }
 
   RollAnswer doubted() {

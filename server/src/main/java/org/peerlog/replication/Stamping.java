@@ -139,8 +139,11 @@ final class Stamping {
     }
   }
 
-  List<String> called() {
-    return call == null ? List.of() : call.roll.keys();
+  /** Whether another machine has been the primary since this store was stamped. */
+  boolean hasHadAnotherPrimary() {
+    return moves().since(epochs.stamp()).stream()
+        .flatMap(roster -> roster.keys().stream().limit(1))
+        .anyMatch(key -> !ownKeys.contains(key));
   }
 
   boolean isCalling() {

@@ -9,7 +9,5 @@ public enum Standing {
   /** It has served the peer, which has had no write. */
   UNWRITTEN,
   /** It has served the peer, which has had writes. */
-  WRITTEN,
-  /** The peer was moved away from it, so whatever it still has may be out of date. */
-  LEFT
+  WRITTEN
 }

@@ -1,6 +1,5 @@
 package org.peerlog.replication;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Roster;
 
@@ -11,11 +10,10 @@ import org.peerlog.directory.Roster;
  *     serving
  * @param safeVersion the newest that is known to be on both disks, and at least {@code version}
  * @param storedVersion the newest on this disk
- * @param paired whether both copies are in step. Writes then wait only for a former copy to stop.
+ * @param paired whether both copies are in step, and so take writes
  * @param filledUnderMillis the last placement under which both copies met and matched their logs,
  *     since this one was opened; 0 if there is none
  * @param stamp the last placement whose roll call this store has passed, or {@link Roster#NO_STAMP}
- * @param called the keys that its roll call is asking, if one is under way
  * @param partner null while it is out of reach
  * @param reason for people: what keeps this copy from serving or the peer from taking writes; empty
  *     if nothing does
@@ -29,7 +27,6 @@ public record Status(
     boolean paired,
     long filledUnderMillis,
     long stamp,
-    List<String> called,
     @Nullable Partner partner,
     String reason) {
 
@@ -42,18 +39,7 @@ public record Status(
       boolean paired,
       @Nullable Partner partner,
       String reason) {
-    this(
-        role,
-        state,
-        version,
-        version,
-        storedVersion,
-        paired,
-        0,
-        Roster.NO_STAMP,
-        List.of(),
-        partner,
-        reason);
+    this(role, state, version, version, storedVersion, paired, 0, Roster.NO_STAMP, partner, reason);
   }
 
   /** The other copy, as last heard of. */

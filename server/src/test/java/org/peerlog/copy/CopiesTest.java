@@ -1,6 +1,5 @@
 package org.peerlog.copy;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerlog.copy.Rack.RULES;
@@ -33,11 +32,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
+import org.peerlog.directory.Roster;
 import org.peerlog.language.error.InvalidException;
 import org.peerlog.replication.CopyState;
 import org.peerlog.replication.Farewell;
-import org.peerlog.replication.Machine;
-import org.peerlog.replication.Reach;
+import org.peerlog.replication.Status;
 import org.peerlog.replication.UnavailableException;
 import org.peerlog.store.LossAges;
 import org.peerlog.store.OpenQuery;
@@ -345,7 +344,7 @@ class CopiesTest {
     rack.stop(0);
     rack.start(2, folder.resolve("n2"));
     var moved = new Peer(ACME.id(), ACME.name(), 2, 1);
-    rack.move(moved, 0, /* isOff= */ true);
+    rack.signOff(moved, null);
     await(
         () -> {
           assertThat(rack.copy(1, moved).status().serving()).isTrue();
@@ -362,13 +361,13 @@ class CopiesTest {
     rack.cutOff.add(former);
     rack.start(2, folder.resolve("n2"));
     var moved = new Peer(ACME.id(), ACME.name(), former == 0 ? 2 : 0, former == 0 ? 1 : 2);
-    rack.move(moved, former, /* isOff= */ false);
-    rack.awaitPaired();
-    for (int node : List.of(1 - former, 2)) {
+    rack.place(moved);
+    for (int node : List.of(2, 1 - former)) {
+      await(() -> rack.copy(2, moved).status().reason().contains("--former-is-off"));
       rack.stop(node);
-      rack.start(node, folder.resolve("emptied" + node));
-      rack.awaitPaired();
+      rack.start(node, folder.resolve(node == 2 ? "emptied" : "n" + node));
     }
+    await(() -> rack.copy(moved.primary(), moved).status().reason().contains("--go-on-from"));
     Copy primary = rack.copy(moved.primary(), moved);
     assertThat(rack.copy(former, ACME).status().serving()).isTrue();
     assertThatThrownBy(() -> primary.write(add(0, 1)).join())
@@ -387,14 +386,15 @@ class CopiesTest {
     rack.start(2, folder.resolve("n2"));
     var moved = new Peer(ACME.id(), ACME.name(), 0, 2);
     rack.place(moved);
-    rack.awaitPaired();
-    var now = new Directory(0, List.of(), List.of(moved));
+    var now =
+        new Directory(
+            0, List.of(), List.of(moved), Map.of(1, "key1", 2, "key2", 3, "key3"), Map.of());
     assertThat(rack.node(2).hasHandoverWith(1, now)).isTrue();
-    assertThat(rack.node(1).hasHandoverWith(2, now)).isTrue();
     assertThat(rack.node(2).hasHandoverWith(3, now)).isFalse();
-    assertThat(rack.node(1).hasHandoverWith(3, now)).isFalse();
 
     rack.reconnect(1);
+    assertThat(rack.node(1).hasHandoverWith(2, now)).isTrue();
+    assertThat(rack.node(1).hasHandoverWith(3, now)).isFalse();
     await(() -> !rack.node(0).hasHandoverWith(1, now));
   }
 
@@ -410,7 +410,7 @@ class CopiesTest {
       rack.stop(former);
     }
     var moved = new Peer(ACME.id(), ACME.name(), former == 0 ? 2 : 0, former == 0 ? 1 : 2);
-    rack.move(moved, former, /* isOff= */ false);
+    rack.place(moved);
     rack.start(2, folder.resolve("n2"));
     rack.start(survivor, old);
     Copy primary = rack.copy(moved.primary(), moved);
@@ -420,7 +420,7 @@ class CopiesTest {
     }
     assertWaits(primary, "had reached version 2");
 
-    rack.move(ACME, 2, /* isOff= */ false);
+    rack.place(ACME);
     rack.awaitPaired();
     assertThat(facts(rack.copy(survivor, ACME), LATEST)).containsExactly(0L);
   }
@@ -430,19 +430,15 @@ class CopiesTest {
     Path old = backUpInto("old");
     save(add(0, 1));
     var moved = new Peer(ACME.id(), ACME.name(), 0, 2);
-    rack.move(moved, 1, /* isOff= */ false);
-    await(
-        () ->
-            !requireNonNull(new CopyRecords(folder.resolve("home0/copies")).get(moved))
-                .others()
-                .contains(new Machine(1, "key1", "key1")));
+    rack.place(moved);
+    assertThat(rack.copy(0, moved).formersHaveStopped().join()).isTrue();
     rack.stop(1);
     rack.stop(0);
     rack.start(0, old);
     rack.start(2, folder.resolve("n2"));
-    assertWaits(rack.copy(0, moved), "had reached version 2");
+    assertWaits(rack.copy(0, moved), "the former copy, on node n1");
 
-    rack.move(moved, 1, /* isOff= */ true);
+    rack.signOff(moved, Rack.placeAskedFor(rack.copy(0, moved)));
     rack.awaitPaired();
     assertThat(rack.copy(0, moved).status().version()).isOne();
   }
@@ -468,7 +464,7 @@ class CopiesTest {
   void aFolderThatWasGivenUpIsNotServedWhenARemovedPeerComesBackToIt() {
     var moved = new Peer(ACME.id(), ACME.name(), 0, 2);
     rack.start(2, folder.resolve("n2"));
-    rack.move(moved, 1, /* isOff= */ false);
+    rack.place(moved);
     Copy primary = rack.copy(0, moved);
     rack.awaitPaired();
     await(() -> primary.status().reason().isEmpty());
@@ -476,9 +472,9 @@ class CopiesTest {
 
     rack.place();
     var back = new Peer(ACME.id() + 1, ACME.name(), 1, 3);
-    rack.move(back, 0, /* isOff= */ true);
+    rack.signOff(back, null);
     rack.start(3, folder.resolve("n3"));
-    assertWaits(rack.copy(1, back), "left over from before the peer was moved");
+    assertWaits(rack.copy(1, back), "had reached version 2");
   }
 
   @Test
@@ -487,7 +483,7 @@ class CopiesTest {
     save(add(0, 1));
     rack.place();
     var back = new Peer(ACME.id() + 1, ACME.name(), 2, 3);
-    rack.move(back, 0, /* isOff= */ false);
+    rack.place(back);
     rack.start(2, old);
     rack.start(3, folder.resolve("n3"));
     assertWaits(rack.copy(2, back), "had reached version 2");
@@ -508,7 +504,12 @@ class CopiesTest {
     rack.start(2, folder.resolve("n2"));
     assertWaits(rack.copy(0, back), "--former-is-off");
 
-    rack.node(0).departed("key1", farewellOf(1));
+    await(
+        () -> {
+          rack.node(0).departed("key1", farewellOf(1));
+          Status status = rack.copy(0, back).status();
+          return status.serving() || status.reason().contains("had reached");
+        });
     if (isDiskOld) {
       assertWaits(rack.copy(0, back), "had reached version 2");
     } else {
@@ -518,12 +519,12 @@ class CopiesTest {
   }
 
   @Test
-  void aDismissedNodeThatHasLostAPeersFactsDoesNotSayThatItHadNone() {
+  void aDismissedNodeThatHasLostAPeersFactsIsNoWitnessOfThem() {
     rack.place();
+    assertThat(farewellOf(1).answerFor("acme", 0).stamp()).isNotEqualTo(Roster.NO_STAMP);
     rack.stop(1);
     rack.start(1, folder.resolve("emptied"));
-    assertThat(farewellOf(1).reachOf("acme")).isNull();
-    assertThat(farewellOf(1).reachOf("never-held")).isEqualTo(Reach.NONE);
+    assertThat(farewellOf(1).answerFor("acme", 0).stamp()).isEqualTo(Roster.NO_STAMP);
   }
 
   private Farewell farewellOf(int node) {
@@ -532,24 +533,11 @@ class CopiesTest {
   }
 
   @Test
-  void aRemovedPeerWaitsForTheCopyThatItLeftBehindEvenIfItsPlacementNamesNone() {
-    rack.cutOff.add(1);
-    rack.stop(0);
-    var back = new Peer(ACME.id() + 1, ACME.name(), 0, 2);
-    rack.place(back);
-    rack.start(0, folder.resolve("n0"));
-    rack.start(2, folder.resolve("n2"));
-    assertWaits(rack.copy(0, back), "--former-is-off");
-    assertThatThrownBy(() -> rack.copy(0, back).write(add(0, 1)).join())
-        .hasMessageContaining("--former-is-off");
-  }
-
-  @Test
   void aRemovedPeerThatComesBackWithItsFactsWaitsForTheCopyThatItLeftBehind() {
     rack.cutOff.add(1);
     rack.stop(0);
     var back = new Peer(ACME.id() + 1, ACME.name(), 0, 2);
-    rack.move(back, 1, /* isOff= */ false);
+    rack.place(back);
     rack.start(0, folder.resolve("n0"));
     rack.start(2, folder.resolve("n2"));
     Copy primary = rack.copy(0, back);
@@ -557,7 +545,7 @@ class CopiesTest {
     assertThatThrownBy(() -> primary.write(add(0, 1)).join())
         .hasMessageContaining("--former-is-off");
 
-    rack.move(back, 1, /* isOff= */ true);
+    rack.signOff(back, Rack.placeAskedFor(primary));
     await(() -> primary.status().paired() && primary.status().reason().isEmpty());
     assertThat(primary.write(add(0, 1)).join()).isEqualTo(2);
   }
@@ -566,7 +554,7 @@ class CopiesTest {
   void aRemovedPeerThatBeginsAfreshOnTwoNewNodesWaitsForItsFormerCopies() {
     rack.cutOff.addAll(List.of(0, 1));
     var back = new Peer(ACME.id() + 1, ACME.name(), 2, 3);
-    rack.move(back, 0, /* isOff= */ false);
+    rack.place(back);
     rack.start(2, folder.resolve("n2"));
     rack.start(3, folder.resolve("n3"));
     Copy primary = rack.copy(2, back);
@@ -575,17 +563,15 @@ class CopiesTest {
     assertThatThrownBy(() -> primary.write(afresh).join()).hasMessageContaining("--former-is-off");
 
     rack.reconnect(0);
-    // Each hears for itself, and one that has not would name the former copy again when they meet.
-    for (int node : List.of(2, 3)) {
-      await(() -> !rack.copy(node, back).status().reason().contains("--former-is-off"));
-    }
+    rack.reconnect(1);
+    await(() -> primary.status().state() == CopyState.CONFLICT);
     assertThat(primary.write(afresh).join()).isOne();
   }
 
   @Test
   void twoNewCopiesOfAPeerThatHasBeenElsewhereDoNotPassForANewPeer() {
     var moved = new Peer(ACME.id(), ACME.name(), 2, 3);
-    rack.move(moved, 0, /* isOff= */ true);
+    rack.signOff(moved, null);
     rack.start(2, folder.resolve("n2"));
     rack.start(3, folder.resolve("n3"));
     assertEndsInConflict(2);

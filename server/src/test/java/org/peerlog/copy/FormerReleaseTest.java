@@ -96,7 +96,7 @@ class FormerReleaseTest {
     String reason = replica.status().reason();
     assertThat(reason).contains("acme --primary n0.pem --replica n2.pem --former-is-off");
 
-    signToGoOnFrom(LogPlace.parse(reason.replaceAll(".*--go-on-from (\\S+)`", "$1")));
+    signToGoOnFrom(Rack.placeAskedFor(replica));
     assertWholeAndWritable(acme);
   }
 

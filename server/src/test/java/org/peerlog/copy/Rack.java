@@ -9,6 +9,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,11 +22,13 @@ import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.function.Executable;
 import org.peerlog.directory.Directory;
-import org.peerlog.directory.FormerCopy;
+import org.peerlog.directory.LogPlace;
 import org.peerlog.directory.Moves;
 import org.peerlog.directory.Peer;
+import org.peerlog.directory.Roster;
 import org.peerlog.replication.ReplicationLimits;
 import org.peerlog.store.Page;
 import org.peerlog.store.Pin;
@@ -40,6 +43,7 @@ import org.peerlog.store.rocks.RocksStores;
 import org.peerlog.store.rocks.database.StoreHealth;
 import org.peerlog.transport.PerfectLinks;
 import org.peerlog.value.Int;
+import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
 /** Several nodes' copies in one process, with real stores and threads, and links in memory. */
@@ -64,6 +68,7 @@ final class Rack implements AutoCloseable {
   private final Map<Integer, RocksStores> disks = new ConcurrentHashMap<>();
   private final Map<Integer, Copies> running = new ConcurrentHashMap<>();
   private final Map<Integer, MeterRegistry> meters = new ConcurrentHashMap<>();
+  private final Map<Text, List<Roster>> histories = new HashMap<>();
   private Directory directory;
 
   /** How many more times a store can't be opened, for lack of file descriptors. */
@@ -76,7 +81,8 @@ final class Rack implements AutoCloseable {
   volatile UnaryOperator<Store> standIn = store -> store;
 
   Rack(Peer... peers) {
-    directory = new Directory(1, List.of(), List.of(peers), KEYS, Map.of());
+    directory = new Directory(0, List.of(), List.of());
+    place(peers);
   }
 
   Rack(Directory signed) {
@@ -155,27 +161,44 @@ final class Rack implements AutoCloseable {
     running.values().forEach(other -> other.lost(node));
   }
 
+  /** Each peer that is new or on other nodes gets a new placement, which lists no former copy. */
   void place(Peer... peers) {
-    publish(List.of(peers), Map.of());
+    var moves = new HashMap<Integer, Moves>();
+    for (Peer peer : peers) {
+      moves.put(
+          peer.id(),
+          peer.equals(directory.peer(peer.id())) ? directory.moves(peer) : sign(peer, false, null));
+    }
+    publish(List.of(peers), moves);
   }
 
-  /** With the owner's word, or not, that the copy on a former node is off. */
-  void move(Peer peer, int formerNode, boolean isOff) {
-    long now = directory.serial() + 1;
-    var former = new FormerCopy("key" + formerNode, "", now, isOff);
-    publish(List.of(peer), Map.of(peer.id(), new Moves(now, isOff ? now : 0, List.of(former))));
+  /** With the owner's word that every other copy is off, and perhaps where to go on from. */
+  void signOff(Peer peer, @Nullable LogPlace goOnFrom) {
+    publish(List.of(peer), Map.of(peer.id(), sign(peer, true, goOnFrom)));
   }
 
   /** A removed peer comes back, without a node that was removed with it. */
   void readmit(Peer peer, int removedNode) {
-    long now = directory.serial() + 1;
-    var former = new FormerCopy("key" + removedNode, "", now, /* isOff= */ false);
-    var moves = new Moves(now, 0, List.of(former)).withRemoved(List.of(former.key()));
+    Moves moves = sign(peer, false, null).withRemoved(List.of("key" + removedNode));
     publish(List.of(peer), Map.of(peer.id(), moves));
   }
 
-  private void publish(List<Peer> peers, Map<Integer, Moves> formers) {
-    publish(new Directory(directory.serial() + 1, List.of(), peers, KEYS, formers));
+  private Moves sign(Peer peer, boolean isOff, @Nullable LogPlace goOnFrom) {
+    long now = directory.serial() + 1;
+    List<Roster> history = histories.computeIfAbsent(peer.name(), _ -> new ArrayList<>());
+    List<String> keys = List.of("key" + peer.primary(), "key" + peer.replica());
+    history.add(new Roster(now, now, keys, isOff, goOnFrom));
+    return new Moves(now, isOff ? now : 0, List.of()).withHistory(history);
+  }
+
+  /** The place in the command that a copy's status prints, once it does. */
+  static LogPlace placeAskedFor(Copy copy) {
+    await(() -> copy.status().reason().contains("--go-on-from"));
+    return LogPlace.parse(copy.status().reason().replaceAll(".*--go-on-from (\\S+)`", "$1"));
+  }
+
+  private void publish(List<Peer> peers, Map<Integer, Moves> moves) {
+    publish(new Directory(directory.serial() + 1, List.of(), peers, KEYS, moves));
   }
 
   void publish(Directory next) {

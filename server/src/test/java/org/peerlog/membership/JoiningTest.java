@@ -456,35 +456,32 @@ class JoiningTest {
     assertThat(formerKeys()).containsExactly(key("b1"));
   }
 
-  /** One that was not signed off may have been dismissed, which changes no record. */
   @ParameterizedTest(name = "it was signed off: {0}")
   @ValueSource(booleans = {false, true})
-  void theDirectorySaysWhenANodeThatComesBackWasLeft(boolean isOff) {
+  void theHistoryShowsWhoHeldThePeerWhileANodeThatComesBackWasAway(boolean isOff) {
     JoinRequest b1 = request("b1", "b1", "acme");
     admit(false, b1);
-    Placement away =
+    long first = history().getLast().stamp();
+    admin.place(
         new OwnerFolder(folder.resolve("acme"))
             .place(
-                "acme", member("a1").lastRequest(), b1, new OwnerChoices(false, isOff, List.of()));
-    admin.place(away, false);
+                "acme", member("a1").lastRequest(), b1, new OwnerChoices(false, isOff, List.of())),
+        false);
     for (int i = 0; i < 2; i++) {
       place("acme", "a1", "a2");
-      assertThat(admin.directory().register().movesOf("acme").returned())
-          .isEqualTo(Map.of(key("a2"), away.signedAtMillis()));
+      assertThat(admin.directory().register().movesOf("acme").hasLeft(key("b1"), first)).isTrue();
     }
   }
 
   @Test
-  void alsoIfThePlacementInForceNoLongerListsIt() throws IOException {
-    Placement unaware = moveAndForgetTheFormerNode();
-    place("acme", "a1", "a2");
-    assertThat(admin.directory().register().movesOf("acme").returned())
-        .isEqualTo(Map.of(key("a2"), unaware.signedAtMillis()));
+  void theHistoryNamesANodeThatThePlacementInForceNoLongerLists() throws IOException {
+    var _ = moveAndForgetTheFormerNode();
+    assertThat(history().getFirst().keys()).contains(key("a2"));
   }
 
   @Test
-  void alsoIfThePeerIsRemovedMeanwhile() throws IOException {
-    Placement unaware = moveAndForgetTheFormerNode();
+  void aRemovedPeerComesBackWithTheNewcomerThatItHad() throws IOException {
+    var _ = moveAndForgetTheFormerNode();
     place("acme", "a1", "a2");
     admin.removePeer("acme");
     JoinRequest a1 = member("a1").lastRequest();
@@ -492,8 +489,7 @@ class JoiningTest {
     admit(false, a1, a2);
     var owner = new OwnerFolder(folder.resolve("acme"));
     admin.place(owner.place("acme", a1, a2, new OwnerChoices(false, true, List.of())), false);
-    assertThat(admin.directory().register().movesOf("acme").returned())
-        .isEqualTo(Map.of(key("a2"), unaware.signedAtMillis()));
+    assertThat(admin.directory().register().move("acme").newcomer()).isEqualTo(key("a2"));
   }
 
   @Test

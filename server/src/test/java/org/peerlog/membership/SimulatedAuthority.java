@@ -3,6 +3,7 @@ package org.peerlog.membership;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.config.ConfigException;
 import org.peerlog.directory.Moves;
 import org.peerlog.trust.Endpoint;
@@ -20,6 +21,9 @@ public final class SimulatedAuthority {
   private Placement lastSigned;
   private Placement backup;
   private long nowMillis = 1;
+  private Register beforeLastForced = Register.EMPTY;
+  private @Nullable Register restored;
+  private boolean isFolderLost;
 
   /**
    * @param keys by node; the peer begins on the first two
@@ -40,7 +44,11 @@ public final class SimulatedAuthority {
     Placement.Host second = host(replica, keys);
     nowMillis++;
     lastSigned =
-        placement(first, second, Succession.of(lastSigned, first, second, nowMillis, choices));
+        placement(
+            first,
+            second,
+            Succession.of(isFolderLost ? null : lastSigned, first, second, nowMillis, choices));
+    isFolderLost = false;
   }
 
   /** The owner signs, and the authority judges. Empty if it refuses. */
@@ -54,6 +62,30 @@ public final class SimulatedAuthority {
     } catch (ConfigException _) {
       return Optional.empty();
     }
+  }
+
+  /** The owner signs, and the authority takes the placement with none of its checks. */
+  public void force(int primary, int replica, List<String> keys, OwnerChoices choices) {
+    sign(primary, replica, keys, choices);
+    Register before = restored == null ? register : restored;
+    beforeLastForced = before;
+    register = withLastSigned(primary, replica, keys).withHistoryAfter(before);
+    restored = null;
+  }
+
+  /** The next placement that is forced passes for the peer's first. */
+  public void loseHistory() {
+    restored = Register.EMPTY;
+  }
+
+  /** The next placement that is forced follows the one before the last. */
+  public void loseLastDirectory() {
+    restored = beforeLastForced;
+  }
+
+  /** The next placement lists no former copy. */
+  public void loseOwnersFolder() {
+    isFolderLost = true;
   }
 
   /** As {@link #place}, after the peer has been removed. If that is refused, it never was. */

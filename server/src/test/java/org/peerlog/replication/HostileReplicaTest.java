@@ -17,7 +17,7 @@ import org.peerlog.store.Entry;
 /** The replica's host edits its disk or its messages, to get a write into the primary. */
 class HostileReplicaTest {
   private static final ReplicationMessage.Introduction REPLICA =
-      new ReplicationMessage.Introduction(0, new Machine(1, "key1", "key1"), List.of());
+      new ReplicationMessage.Introduction(0, "key1");
 
   private final Pair pair = new Pair();
 

@@ -29,9 +29,8 @@ class ReplicationFrameTest {
           false,
           Standing.WRITTEN,
           -3);
-  private static final Machine MACHINE = new Machine(1, "key1", "key1");
   private static final ReplicationMessage.Introduction FROM =
-      new ReplicationMessage.Introduction(1, MACHINE, List.of(MACHINE));
+      new ReplicationMessage.Introduction(1, "key1");
   private static final List<ReplicationMessage> EVERY_KIND =
       List.of(
           new ReplicationMessage.Knock(),
@@ -47,12 +46,10 @@ class ReplicationFrameTest {
               300, List.of(new ReaderLoss(true, -1, 5000, -1), new ReaderLoss(false, 7, 0, 299))),
           new ReplicationMessage.Readers(
               List.of(new OpenQuery(7, 0, 1), new OpenQuery(Long.MIN_VALUE, 300, 2))),
-          new ReplicationMessage.Vacate(7),
-          new ReplicationMessage.Vacated(
-              MACHINE, List.of(MACHINE), Reach.of(new Position(7, 9), 5)),
           new ReplicationMessage.Call(-3),
           new ReplicationMessage.Present(
-              "key1", new RollAnswer(-9, -3, Reach.of(new Position(7, 9), 5), true)),
+              "key1",
+              new RollAnswer(-9, -3, Reach.of(new Position(4, 9), new Position(7, 9), 5), true)),
           new ReplicationMessage.Stamped(),
           new ReplicationMessage.Waiting("a former copy"),
           new ReplicationMessage.Conflict(),

@@ -45,7 +45,6 @@ final class SimulatedNode implements ReplicatorHost {
   /** In the node's own folder, so it outlives the disk. */
   @Nullable CopyRecord record;
 
-  @Nullable CopyRecord recordFromBeforeRemoval;
   CopyRole role;
   boolean congested;
   List<OpenQuery> readers = List.of();
@@ -72,7 +71,8 @@ final class SimulatedNode implements ReplicatorHost {
 
   SimulatedNode(
       CopyRole role, int id, ReplicationLimits limits, int logEntries, RandomGenerator random) {
-    this.assignment = new Assignment(1, id, 1 - id, "key" + (1 - id), Moves.NONE, _ -> id);
+    this.assignment =
+        new Assignment(id, 1 - id, "key" + (1 - id), Moves.NONE, _ -> id, node -> "n" + node);
     this.key = "key" + id;
     this.role = role;
     this.limits = limits;
@@ -199,11 +199,6 @@ final class SimulatedNode implements ReplicatorHost {
   @Override
   public @Nullable CopyRecord record() {
     return record;
-  }
-
-  @Override
-  public @Nullable CopyRecord recordFromBeforeRemoval() {
-    return recordFromBeforeRemoval;
   }
 
   @Override

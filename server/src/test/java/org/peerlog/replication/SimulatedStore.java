@@ -75,6 +75,13 @@ final class SimulatedStore implements Store {
       return new Image(entries, firstLogged, new byte[0]);
     }
 
+    /** The same, with the mark that a restore leaves. */
+    Image asBackup(long stamp) {
+      var restored = new SimulatedStore(asBackup(), 1, () -> {});
+      RestoredStore.mark(restored, entries.size(), stamp);
+      return restored.image();
+    }
+
     /** What a bad checksum in the log leaves: the entries before it, and all of the metadata. */
     Image withoutLast(int count) {
       int kept = Math.max(0, entries.size() - count);

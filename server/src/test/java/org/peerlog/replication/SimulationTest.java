@@ -121,6 +121,21 @@ class SimulationTest {
         .isGreaterThan(1000);
   }
 
+  @ParameterizedTest(name = "{0}, with stolen keys: {1}")
+  @CsvSource({"EVERYTHING, false", "EVERYTHING, true", "EMPTIED_DISKS, false"})
+  void theRollCallAloneLosesNoWriteToOldEmptiedOrCopiedDisksOrALostHistory(
+      Trouble trouble, boolean areKeysStolen) {
+    assertThat(
+            runEach(
+                1000,
+                seed -> {
+                  var simulation = new MovesSimulation(seed, Owner.ASKS, trouble);
+                  return (areKeysStolen ? simulation.withStolenKeys() : simulation).run();
+                }))
+        .as("writes acknowledged after a move")
+        .isGreaterThan(1000);
+  }
+
   /** Each of these once had a copy answer from the past. */
   @ParameterizedTest
   @ValueSource(longs = {12717, 1036076, 1048442, 1050280, 3020081, 3061255})
