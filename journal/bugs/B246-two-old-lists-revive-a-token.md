@@ -1,11 +1,8 @@
 # B246: two old lists at the replica revive a token that it holds revoked
 
-- Status: open
+- Status: mended
 - Promises: P81
-- Tests: operator/two_old_lists_revive_a_token.py
-- Kind: security
-- Symptom: If the primary's machine is lost or turned back, and both of the replica's `.signed` lists of tokens go back while its other files do not, a revoked token works at the new primary.
-- Workaround: After that, list the tokens and revoke again.
+- Tests: KeyringsTest, operator/two_old_lists_revive_a_token.py
 
 ## How it showed
 
@@ -17,12 +14,13 @@ A replica that has a sound list from a primary hands over only that list, and no
 
 ## Fix
 
-None was tried, since it was found after the code was frozen.
+Until it has heard its primary, the replica sends the hashes that it holds revoked beside the signed list. A new primary applies them to all that it takes over. Any other primary applies them only to tokens that it gets from the replica, which could have withheld those.
 
 ## Test
 
-`operator/two_old_lists_revive_a_token.py` is expected to fail.
+`KeyringsTest.aNewPrimaryTakesTheRevocationsThatTheReplicasOldListLacks` fails without the fix. `operator/two_old_lists_revive_a_token.py` is the tester's case.
 
 ## Cost
 
-None.
+A replica's host can revoke tokens at a new primary, once. It could already withhold them.
+A primary that keeps its role and goes back in time together with both of the replica's signed lists still revives a token that it then had, as it does in [B220](../../docs/known-issues.md).

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -109,6 +110,16 @@ public final class Keyring {
 
   List<String> revokedHashes() {
     return list().stream().filter(Token::revoked).map(Token::sha256).toList();
+  }
+
+  /** At the replica: the revoked hashes that {@link #primarysList} does not have as revoked. */
+  List<String> revokedBesidePrimarysList() {
+    if (!(primarysList instanceof SignedTokens list)) {
+      return List.of();
+    }
+    var beside = new TreeSet<>(revokedHashes());
+    list.tokens().stream().filter(Token::revoked).map(Token::sha256).forEach(beside::remove);
+    return List.copyOf(beside);
   }
 
   /** Durable when it returns. A full keyring takes only revocations of the tokens that it has. */

@@ -1,5 +1,6 @@
 package org.peerlog.access;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
@@ -14,23 +15,42 @@ import org.peerlog.value.Text;
  * @param isFromPrimary as its sender believes, which may not yet have heard of a swap
  * @param list null from a primary that has yet to see the replica's, and from a replica that waits
  *     for its own {@link FormerReplicas}
+ * @param alsoRevoked from a replica that has yet to hear its primary: the hashes that it holds
+ *     revoked, and the list does not
  */
 record KeyringMessage(
-    Text peer, boolean isReply, boolean isFromPrimary, long offer, @Nullable SignedTokens list) {
+    Text peer,
+    boolean isReply,
+    boolean isFromPrimary,
+    long offer,
+    @Nullable SignedTokens list,
+    List<String> alsoRevoked) {
   private static final int FORMAT = 3;
 
   // The bits of the byte of flags.
   private static final int REPLY = 1;
   private static final int FROM_PRIMARY = 2;
+  private static final int ALSO_REVOKED = 4;
 
   /** From a replica. */
   KeyringMessage(Text peer, boolean isReply, long offer, @Nullable SignedTokens list) {
     this(peer, isReply, false, offer, list);
   }
 
+  /** With no revocation beside the list. */
+  KeyringMessage(
+      Text peer, boolean isReply, boolean isFromPrimary, long offer, @Nullable SignedTokens list) {
+    this(peer, isReply, isFromPrimary, offer, list, List.of());
+  }
+
   byte[] encode() {
     var out = new ByteWriter(256).putByte(FORMAT).putBytes(peer.utf8());
-    out.putByte((isReply ? REPLY : 0) | (isFromPrimary ? FROM_PRIMARY : 0)).putLong(offer);
+    int flags = (isReply ? REPLY : 0) | (isFromPrimary ? FROM_PRIMARY : 0);
+    if (alsoRevoked.isEmpty()) {
+      out.putByte(flags).putLong(offer);
+    } else {
+      Revocations.putHashes(out.putByte(flags | ALSO_REVOKED).putLong(offer), alsoRevoked);
+    }
     return (list == null ? out : list.encode(out)).toArray();
   }
 
@@ -44,12 +64,15 @@ record KeyringMessage(
       throw new MalformedException("tokens in format " + format + ", not " + FORMAT);
     }
     var peer = new Text(in.getBytes());
-    int flags = in.getInt(REPLY | FROM_PRIMARY);
+    int flags = in.getInt(REPLY | FROM_PRIMARY | ALSO_REVOKED);
+    long offer = in.getLong();
+    List<String> alsoRevoked = (flags & ALSO_REVOKED) == 0 ? List.of() : Revocations.hashes(in);
     return new KeyringMessage(
         peer,
         (flags & REPLY) != 0,
         (flags & FROM_PRIMARY) != 0,
-        in.getLong(),
-        in.remaining() == 0 ? null : SignedTokens.decode(in));
+        offer,
+        in.remaining() == 0 ? null : SignedTokens.decode(in),
+        alsoRevoked);
   }
 }

@@ -775,7 +775,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
             && !isInDoubt(exchange, exchange.takeover, list)) {
           return; // It will be offered again.
         }
-        takeBack(exchange, exchange.takeover, list);
+        takeBack(exchange, exchange.takeover, list, message.alsoRevoked());
       } else if (list != null && !message.isReply() && !exchange.heardFromPartner) {
         // The primary must see this disk's list before its own replaces it. Its reply will follow.
         send(exchange, false, exchange.offer);
@@ -830,7 +830,8 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   }
 
   /** The primary may be new, or on an old or empty disk. */
-  private void takeBack(Exchange exchange, Takeover takeover, @Nullable SignedTokens list)
+  private void takeBack(
+      Exchange exchange, Takeover takeover, @Nullable SignedTokens list, List<String> alsoRevoked)
       throws IOException {
     List<Token> before = exchange.keyring.list();
     boolean isFirst = !exchange.heardFromPartner;
@@ -838,11 +839,19 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
       awaitOwnersWord(exchange);
       return;
     }
+    // Both of the replica's signed lists may be old. It is believed on what else is revoked for the
+    // tokens that it could have withheld, and for all while a new primary takes them over.
+    var revoked = new HashSet<>(alsoRevoked);
+    if (takeover.formerPrimaries().isEmpty()) {
+      before.forEach(token -> revoked.remove(token.sha256()));
+    } else if (before.stream().anyMatch(token -> revoked.contains(token.sha256()))) {
+      exchange.keyring.merge(revoking(revoked, before));
+    }
     if (list != null && !hasAll(before, list.tokens())) {
       var trusted = new ArrayList<>(takeover.formerPrimaries());
       trusted.add(exchange.term.primaryKey);
       if (list.isSignedByOneOf(trusted, exchange.subject())) {
-        exchange.keyring.merge(takeover.withRevocations(list.tokens()));
+        exchange.keyring.merge(takeover.withRevocations(revoking(revoked, list.tokens())));
       } else {
         LOG.warn(
             "{}: ignoring the replica's tokens, which no trusted primary signed", exchange.peer);
@@ -853,7 +862,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
       var last = new ArrayList<>(takeover.lastTokensOf(list, exchange.subject()));
       last.addAll(takeover.lastTokensOf(exchange.keyring.primarysList(), exchange.subject()));
       last.addAll(withRevocationsOf(list, takeover.lastTokensThatWereSeen(), before));
-      exchange.keyring.merge(takeover.withRevocations(last));
+      exchange.keyring.merge(takeover.withRevocations(revoking(revoked, last)));
     }
     // A replica on an empty disk has nothing to hand over, and its real disk may yet come back.
     if (!exchange.keyring.tokens().isEmpty()
@@ -883,6 +892,10 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
           .forEach(revoked::add);
     }
     own.forEach(token -> revoked.remove(token.sha256()));
+    return revoking(revoked, tokens);
+  }
+
+  private static List<Token> revoking(Set<String> revoked, List<Token> tokens) {
     return tokens.stream()
         .map(token -> revoked.contains(token.sha256()) ? token.revoke() : token)
         .toList();
@@ -952,7 +965,12 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
       }
       var message =
           new KeyringMessage(
-              exchange.peer, isReply, exchange.term.isPrimary, offer, listOf(exchange, peer));
+              exchange.peer,
+              isReply,
+              exchange.term.isPrimary,
+              offer,
+              listOf(exchange, peer),
+              exchange.heardFromPartner ? List.of() : exchange.keyring.revokedBesidePrimarysList());
       links.send(peer.partnerOf(node), message.encode());
       askFormerCopies(exchange, peer);
       links.flush();

@@ -33,8 +33,7 @@ record Revocations(
   byte[] encode() {
     var out = new ByteWriter(256).putByte(KIND).putBytes(peer.utf8()).putLong(question);
     if (hashes != null) {
-      out.putVarint(hashes.size());
-      hashes.forEach(out::putString);
+      putHashes(out, hashes);
     }
     return (list == null ? out : list.encode(out)).toArray();
   }
@@ -49,11 +48,20 @@ record Revocations(
     if (in.remaining() == 0) {
       return new Revocations(peer, question, null);
     }
+    return new Revocations(
+        peer, question, hashes(in), in.remaining() == 0 ? null : SignedTokens.decode(in));
+  }
+
+  static void putHashes(ByteWriter out, List<String> hashes) {
+    out.putVarint(hashes.size());
+    hashes.forEach(out::putString);
+  }
+
+  static List<String> hashes(ByteReader in) {
     var hashes = new ArrayList<String>();
     for (int left = in.getInt(Keyring.MOST_KEPT); left > 0; left--) {
       hashes.add(in.getString(Token.HASH_DIGITS));
     }
-    return new Revocations(
-        peer, question, hashes, in.remaining() == 0 ? null : SignedTokens.decode(in));
+    return hashes;
   }
 }

@@ -477,6 +477,17 @@ class KeyringsTest {
     assertThat(keyring(2).tokens()).doesNotContain(dana.token());
   }
 
+  @Test
+  void aNewPrimaryTakesTheRevocationsThatTheReplicasOldListLacks() throws IOException {
+    assertThat(copies.at(0).add(ACME, dana.token()).join()).isTrue();
+    byte[] earlier = Files.readAllBytes(folder.resolve("n1/tokens/acme.json.signed"));
+    assertThat(copies.at(0).revoke(ACME, dana.token()).join()).isTrue();
+    Files.write(folder.resolve("n1/tokens/acme.json.signed"), earlier);
+    Files.write(folder.resolve("n1/data/tokens/acme.json.signed"), earlier);
+    loseThePrimaryAndRestartTheReplicaOn("data", 2);
+    assertThat(keyring(2).tokens()).contains(dana.token().revoke()).doesNotContain(dana.token());
+  }
+
   private void loseThePrimaryAndRestartTheReplicaOn(String data, int primary) throws IOException {
     copies.stop(0);
     copies.stop(1);
