@@ -17,7 +17,7 @@ def case(removed):
         w.cli("authority", "place", w.auth, w.sign("n0", "n1"))
         data = w.dir("n0") / "data"
         w.stop("n0"); data.rename(w.top / "volume"); w.install("n0"); w.install("n1"); w.start("n0")
-        if not eventually(lambda: w.status("n1")["state"] == "conflict", 40): raise RuntimeError(f"no conflict: {w.status('n1')}")
+        if not eventually(lambda: w.has_met("n1") and w.status("n1")["state"] != "serving", 40): raise RuntimeError(f"no wait: {w.status('n1')}")
         w.stop("n0"); shutil.rmtree(data); (w.top / "volume").rename(data); w.start("n0")
         version = eventually(lambda: w.write("n0", "next"), 45)
         print(f"removed={removed}: write {version}; {w.status('n0')}")

@@ -115,6 +115,6 @@ public final class HostileCatchUp {
     String key = directory.keyOf(peer.primary());
     return new ReplicationMessage.Hello(
         LogSummary.UNKNOWN,
-        new ReplicationMessage.Introduction(directory.moves(peer).placedAtMillis(), key));
+        new ReplicationMessage.Introduction(directory.moves(peer).placedAtMillis(), key, 0));
   }
 }

@@ -72,6 +72,12 @@ public record Moves(
     return history.stream().map(Roster::stamp).toList().lastIndexOf(stamp);
   }
 
+  /** Whether a placement of this time should be in the history, and is not. */
+  public boolean hasLost(long placementMillis) {
+    return placementMillis > history.getFirst().placedAtMillis()
+        && history.stream().noneMatch(roster -> roster.placedAtMillis() == placementMillis);
+  }
+
   /** The placements from the one with this stamp on, or all if the history lacks it. */
   public List<Roster> since(long stamp) {
     return history.subList(Math.max(0, indexOf(stamp)), history.size());

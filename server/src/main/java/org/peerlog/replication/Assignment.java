@@ -18,11 +18,6 @@ public record Assignment(
     ToIntFunction<String> nodeWithKey,
     IntFunction<String> nameOfNode) {
 
-  /** What this copy says of itself at a meeting. */
-  ReplicationMessage.Introduction introduction(String ownKey) {
-    return new ReplicationMessage.Introduction(moves.placedAtMillis(), ownKey);
-  }
-
   /** For operators. The key is not this copy's own. */
   String describe(String key) {
     int other = nodeWithKey.applyAsInt(key);

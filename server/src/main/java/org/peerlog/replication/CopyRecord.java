@@ -4,7 +4,8 @@ import org.peerlog.store.Store;
 
 /**
  * What a node remembers of its copy outside the data folder, so that it outlives a lost disk. It
- * can be restored or copied apart from the log, so it never says that a log is current.
+ * can be restored or copied apart from the log, so it can cause a wait, but never says that a log
+ * is current.
  *
  * @param endsInOthersWrite whether another machine made the last write that this copy secured
  * @param inStepAtMillis the last placement under which this copy opened an epoch, or 0

@@ -32,6 +32,9 @@ final class Reconciliation implements AutoCloseable {
   /** Whether the partner has served with the present placement's stamp. */
   boolean isPartnerStamped;
 
+  /** Whether either node remembers a placement that the directory's history has lost. */
+  boolean showsLostPlacement;
+
   /** Why the primary does not open the epoch, as it last told the replica; or empty. */
   String waitsFor = "";
 

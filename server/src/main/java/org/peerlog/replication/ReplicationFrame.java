@@ -157,8 +157,9 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
     int tag = in.getByte();
     return switch (tag) {
       case KNOCK -> new Knock();
-      case HELLO -> new Hello(summary(in), new Introduction(number(in), key(in)));
-      case WELCOME -> new Welcome(summary(in), flag(in), new Introduction(number(in), key(in)));
+      case HELLO -> new Hello(summary(in), new Introduction(number(in), key(in), number(in)));
+      case WELCOME ->
+          new Welcome(summary(in), flag(in), new Introduction(number(in), key(in), number(in)));
       case SHOW -> new Show(number(in));
       case SHOWN -> new Shown(number(in));
       case READERS -> new Readers(queries(in));
@@ -240,7 +241,9 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
   }
 
   private static ByteWriter put(ByteWriter out, Introduction from) {
-    return out.putVarint(from.placedAtMillis()).putString(from.key());
+    return out.putVarint(from.placedAtMillis())
+        .putString(from.key())
+        .putVarint(from.inStepAtMillis());
   }
 
   private static ByteWriter put(ByteWriter out, List<Entry> entries) {

@@ -44,8 +44,12 @@ import org.peerlog.store.ReaderLoss;
 sealed interface ReplicationMessage {
   record Knock() implements ReplicationMessage {}
 
-  /** Who is speaking, and under which placement. */
-  record Introduction(long placedAtMillis, String key) {}
+  /**
+   * Who is speaking, and under which placement.
+   *
+   * @param inStepAtMillis see {@link CopyRecord}
+   */
+  record Introduction(long placedAtMillis, String key, long inStepAtMillis) {}
 
   record Hello(LogSummary summary, Introduction introduction) implements ReplicationMessage {}
 

@@ -37,15 +37,21 @@ record Roll(
 
   /**
    * @param stamps the store's own, and its partner's if its log is made to match that one's
+   * @param isPlacementLost whether a node remembers a placement that the history lacks
    * @param ownKeys those that this process answers for
    */
-  static Roll of(Mode mode, Moves moves, List<Long> stamps, Collection<String> ownKeys) {
+  static Roll of(
+      Mode mode,
+      Moves moves,
+      List<Long> stamps,
+      boolean isPlacementLost,
+      Collection<String> ownKeys) {
     List<Roster> history = moves.history();
-    int since = newest(stamps, moves);
+    int since = newest(stamps, moves, isPlacementLost);
     List<Roster> rosters = history.subList(Math.max(0, since), history.size());
     boolean believesOff = mode != Mode.RESTARTED || moves.present().goOnFrom() != null;
     boolean isUnstamped = stamps.stream().allMatch(stamp -> stamp == Roster.NO_STAMP);
-    boolean isListed = since >= 0 || (isUnstamped && moves.hasWholeHistory());
+    boolean isListed = since >= 0 || (isUnstamped && !isPlacementLost && moves.hasWholeHistory());
     // A serving copy need not ask a newcomer, which can't be serving under an earlier placement.
     boolean skipsNewcomers = mode == Mode.SERVING && isListed;
     List<String> keys =
@@ -63,14 +69,14 @@ record Roll(
    * Its index in the history, or -1. A stamp that the history lacks is older than the others only
    * if the history has been cut short. Otherwise it may be one that a restored authority has lost.
    */
-  private static int newest(List<Long> stamps, Moves moves) {
+  private static int newest(List<Long> stamps, Moves moves, boolean isPlacementLost) {
     int newest = stamps.stream().mapToInt(moves::indexOf).max().orElseThrow();
     int length = moves.history().size();
-    boolean isAnyLost =
+    boolean isStampLost =
         length < Roster.MOST
             && stamps.stream()
                 .anyMatch(stamp -> stamp != Roster.NO_STAMP && moves.indexOf(stamp) < 0);
-    return isAnyLost && newest < length - 1 ? -1 : newest;
+    return (isPlacementLost || isStampLost) && newest < length - 1 ? -1 : newest;
   }
 
   /**

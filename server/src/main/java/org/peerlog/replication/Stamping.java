@@ -59,7 +59,7 @@ final class Stamping {
       stop();
       return false;
     }
-    advance(Roll.of(Roll.Mode.SERVING, moves(), List.of(epochs.stamp()), ownKeys), partner);
+    advance(Roll.of(Roll.Mode.SERVING, moves(), List.of(epochs.stamp()), false, ownKeys), partner);
     if (waitingFor(partner) != null) {
       return false;
     }
@@ -69,9 +69,17 @@ final class Stamping {
   }
 
   /** For a primary that is not serving, and whose log is being made to match its partner's. */
-  void advanceMatching(LogSummary partner, boolean isAfresh) {
+  void advanceMatching(Reconciliation meeting, boolean isAfresh) {
+    LogSummary partner = meeting.partnersLog;
     Roll.Mode mode = isAfresh ? Roll.Mode.AFRESH : Roll.Mode.RESTARTED;
-    advance(Roll.of(mode, moves(), List.of(epochs.stamp(), partner.stamp()), ownKeys), partner);
+    advance(
+        Roll.of(
+            mode,
+            moves(),
+            List.of(epochs.stamp(), partner.stamp()),
+            meeting.showsLostPlacement,
+            ownKeys),
+        partner);
   }
 
   void stop() {

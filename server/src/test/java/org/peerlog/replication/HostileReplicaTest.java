@@ -17,7 +17,7 @@ import org.peerlog.store.Entry;
 /** The replica's host edits its disk or its messages, to get a write into the primary. */
 class HostileReplicaTest {
   private static final ReplicationMessage.Introduction REPLICA =
-      new ReplicationMessage.Introduction(0, "key1");
+      new ReplicationMessage.Introduction(0, "key1", 0);
 
   private final Pair pair = new Pair();
 

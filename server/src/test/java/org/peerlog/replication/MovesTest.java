@@ -293,6 +293,17 @@ class MovesTest {
     assertThat(reason(a)).contains("the directory does not say who has held the peer");
   }
 
+  @ParameterizedTest(name = "the emptied copy is the primary: {0}")
+  @ValueSource(booleans = {false, true})
+  void anEmptiedCopysRecordShowsAPlacementThatARestoredAuthorityHasLost(boolean isPrimary) {
+    place(a, c);
+    assertThat(takesAWrite()).isTrue();
+    a.crashOnto(Image.EMPTY);
+    peer.authority.loseLastDirectory();
+    place(isPrimary ? a : b, isPrimary ? b : a);
+    assertWaits("the directory does not say who has held the peer");
+  }
+
   @Test
   void aServingCopyThatHasMissedTheWholeHistoryWaitsUntilTheOthersAreSignedOff() {
     for (int count = 0; count < Roster.MOST; count++) {

@@ -30,7 +30,7 @@ class ReplicationFrameTest {
           Standing.WRITTEN,
           -3);
   private static final ReplicationMessage.Introduction FROM =
-      new ReplicationMessage.Introduction(1, "key1");
+      new ReplicationMessage.Introduction(1, "key1", 9);
   private static final List<ReplicationMessage> EVERY_KIND =
       List.of(
           new ReplicationMessage.Knock(),
