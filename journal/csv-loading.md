@@ -35,10 +35,24 @@ The first skeleton dropped all punctuation, which made `P-1-23` the same as `P-1
 Refusing every unlisted bill that came with `part.csv` was too strict. It refused a fault case's supplier, which lists 3 parts and has 5,000 other bills, as would a member that lists only what it sells to members.
 A misspelling is the exception among bills, so where over 200 are unlisted and they are most of the new ones, only those that are like a known name are refused.
 
-What is left: a misspelling that is like no known name gets only a warning there, and in a command with no `part.csv`. One that is listed in `part` too is not noticed.
+What is left: a misspelling that is like no known name gets only a warning there, and in a command with no `part.csv`.
 
 A revocation is judged when it is new, or when the peer's first certificates come. It may match a certificate that the same sync drops. One that ends nothing is watched, in case its certificate comes back in another spelling.
 With no `issued`, a second certificate after a revocation can be read in two ways, so it is refused. A first one gets a warning, and the audit errs towards a finding. A revocation that ends something is never refused.
+
+An independent tester then found eight more false passes, on real nodes. All came of trusting something too early:
+
+| input | wrong guess | now |
+|---|---|---|
+| A night's `revoked.csv` with only its header | The guard on removals covers it. It starts at 100 rows | Dropping a revocation that still counts needs `--allow-removals` |
+| An ignored column `Status`, `Revoked on` or `Base quantity` | Only dates of validity change a row's meaning | Known names with telling values are refused. This is a list, and can't be whole |
+| `Hinge` in both `part.csv` and `bom.csv` | A listed name is meant. One export feeds both files | Refused if it is unused and a used part is like it. That costs a sort of `part` on a night with a new assembly |
+| `H-7713` for `H-7731`, in a bill alone | A warning will do | Refused where the peer lists its products |
+| Others' parts inside a member's part | The member answers for them, so a warning will do | Refused |
+| A site certificate that comes after a misspelt revocation | Only parts' certificates can escape one | Refused |
+| The guide's `raw { skip { Type = assembly } }` | It is the same as naming the raw type. It made every new type raw | The guide uses `only` |
+
+The eighth was the pair of stray quotes, below.
 
 ## What is read without being told
 

@@ -2,6 +2,8 @@ package org.peerlog.feed;
 
 import java.text.Normalizer;
 import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Says when two different names were probably meant to be one. */
 public final class Spelling {
@@ -9,6 +11,8 @@ public final class Spelling {
   private static final String LOOK_ALIKES = "OILАВЕКМНОРСТХУІΑΒΕΖΗΙΚΜΝΟΡΤΥΧ";
 
   private static final String LOOK_LIKE = "011ABEKMH0PCTXY1ABEZH1KMN0PTYX";
+
+  private static final Pattern STANDARDS_NUMBER = Pattern.compile("\\d{4,}");
 
   private Spelling() {}
 
@@ -71,6 +75,15 @@ public final class Spelling {
         && shorter.charAt(at) == longer.charAt(at + 1)
         && shorter.charAt(at + 1) == longer.charAt(at)
         && longer.startsWith(shorter.substring(at + 2), at + 2);
+  }
+
+  /** Whether one name holds the other, or both have one long number, as AS9100 and EN 9100 do. */
+  public static boolean mayBeOneStandard(String one, String other) {
+    Matcher number = STANDARDS_NUMBER.matcher(one);
+    Matcher otherNumber = STANDARDS_NUMBER.matcher(other);
+    return skeleton(one).contains(skeleton(other))
+        || skeleton(other).contains(skeleton(one))
+        || (number.find() && otherNumber.find() && number.group().equals(otherNumber.group()));
   }
 
   /** Zeros with no other digit after them may be the letter O. */

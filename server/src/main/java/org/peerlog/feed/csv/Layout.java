@@ -51,8 +51,12 @@ record Layout(
   /** The first day on which a row is not valid. */
   static final String VALID_BEFORE = "valid_before";
 
+  /** How many of the assembly a line's quantity is for. */
+  static final String PER = "per";
+
   /** The columns that say something about a row, and are not stored. */
-  static final List<String> ROLES = List.of(LEVEL, OUTLINE, VALID_FROM, VALID_TO, VALID_BEFORE);
+  static final List<String> ROLES =
+      List.of(LEVEL, OUTLINE, VALID_FROM, VALID_TO, VALID_BEFORE, PER);
 
   boolean isIndented() {
     return columns.containsKey(LEVEL) || columns.containsKey(OUTLINE);

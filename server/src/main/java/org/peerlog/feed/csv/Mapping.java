@@ -21,6 +21,7 @@ import org.apache.commons.io.FilenameUtils;
 import org.apache.commons.io.IOCase;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Declaration.Column;
+import org.peerlog.value.Type;
 
 /**
  * A mapping file, which is HOCON: settings for all files, and a section for each relation or table.
@@ -117,6 +118,11 @@ final class Mapping {
     }
     if (!name.equals("bom") && !layout.repeated().isEmpty()) {
       throw wrong(section, "repeated", "is only for bom");
+    }
+    if (layout.columns().containsKey(Layout.PER)
+        && !names.contains(Layout.PER)
+        && !columns.contains(new Column("quantity", Type.DECIMAL))) {
+      throw wrong(section, "columns", "has per, which is only for a relation with a quantity");
     }
     if (layout.isIndented() && !names.containsAll(List.of("assembly", "part"))) {
       throw wrong(section, "columns", "has levels, which are only for a bill of materials");

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -15,6 +17,7 @@ import org.peerlog.feed.Identifiers;
 import org.peerlog.http.format.Utf8;
 import org.peerlog.language.ast.Declaration.Column;
 import org.peerlog.value.Date;
+import org.peerlog.value.Numeric;
 import org.peerlog.value.Text;
 import org.peerlog.value.Type;
 import org.peerlog.value.Value;
@@ -25,6 +28,7 @@ final class RowReader {
   private final List<Column> columns;
   private final CsvFile csv;
   private final Validity validity;
+  private final UnreadColumns unread;
   private final boolean isStandard;
   private final boolean[] isIdentifier;
 
@@ -39,6 +43,7 @@ final class RowReader {
   private final int namedWidth;
   private final int leastWidth;
   private int levelPlace = -1;
+  private int perPlace = -1;
 
   private record Filter(int place, Set<String> values, boolean keeps) {}
 
@@ -49,6 +54,7 @@ final class RowReader {
     this.isStandard = StandardRules.RELATIONS.contains(relation);
     this.csv = csv;
     this.validity = new Validity(csv, layout, today);
+    this.unread = new UnreadColumns(csv, sheet);
     this.places = new int[columns.size()];
     this.isIdentifier = new boolean[columns.size()];
     for (int i = 0; i < places.length; i++) {
@@ -67,6 +73,7 @@ final class RowReader {
         ignored.add(name);
         if (isStandard) {
           validity.suspect(place);
+          unread.add(place);
         }
       }
     }
@@ -117,7 +124,11 @@ final class RowReader {
       }
     }
     checkWidth();
-    return !validity.holds();
+    if (!validity.holds()) {
+      return true;
+    }
+    unread.check();
+    return false;
   }
 
   /** The row's values, with null for each that is absent or blank. */
@@ -180,8 +191,33 @@ final class RowReader {
       case TEXT ->
           Value.of(isIdentifier[i] ? Normalizer.normalize(text, Normalizer.Form.NFC) : text);
       case DATE -> layout.dates().read(nameOf(i), text);
-      case INT, DECIMAL -> layout.numbers().read(nameOf(i), text, type, csv.separator());
+      case INT, DECIMAL -> {
+        Value number = layout.numbers().read(nameOf(i), text, type, csv.separator());
+        yield perPlace >= 0 && columns.get(i).name().equals("quantity") ? forOne(number) : number;
+      }
     };
+  }
+
+  /** Divides a quantity by the number of assemblies that it is for, as {@code ratio} does. */
+  private Value forOne(Value quantity) {
+    String column = csv.header().get(perPlace);
+    String field = csv.text(perPlace);
+    if (field.isEmpty() || layout.blanks().contains(field)) {
+      return quantity;
+    }
+    BigDecimal per =
+        ((Numeric) layout.numbers().read(column, field, Type.DECIMAL, csv.separator()))
+            .toBigDecimal();
+    if (per.signum() > 0
+        && Numeric.exactly(
+                ((Numeric) quantity)
+                    .toBigDecimal()
+                    .divide(per, Numeric.MAX_PLACES, RoundingMode.HALF_EVEN))
+            instanceof Numeric each) {
+      return each;
+    }
+    throw new BadFieldException(
+        "%s is \"%s\", by which no quantity can be divided".formatted(column, field));
   }
 
   /** A separator inside a field that has no quotes moves all later fields to the wrong column. */
@@ -220,6 +256,8 @@ final class RowReader {
       if (!isStored && layout.columns().get(role) instanceof String name) {
         if (role.equals(Layout.LEVEL) || role.equals(Layout.OUTLINE)) {
           levelPlace = use(name);
+        } else if (role.equals(Layout.PER)) {
+          perPlace = use(name);
         } else {
           validity.add(use(name), role);
         }

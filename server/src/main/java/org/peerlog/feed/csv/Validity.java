@@ -12,12 +12,14 @@ import org.peerlog.value.Date;
 final class Validity {
   private static final String VALID = "(valid|validity|effective|effectivity|eff)";
   private static final Pattern START =
-      Pattern.compile(VALID + "(from|start|in)?(date)?|(start|from)date|datefrom|g.ltig(ab|von)");
+      Pattern.compile(
+          VALID
+              + "(from|start|in)?(date|dt)?|issued?(date|on)|date(ofissue|issued)|(start|from)(date|dt)|datefrom|g.ltig(ab|von)");
   private static final Pattern END =
       Pattern.compile(
           VALID
-              + "(to|until|till|thru|through|end|out|before)(date)?|g.ltigbis|dateto"
-              + "|(end|to|disable|obsolete|inactive|discontinue|expiry|expiration)date");
+              + "(to|until|till|thru|through|end|out|before)(date|dt)?|g.ltigbis|dateto"
+              + "|(end|to|disable|obsolete|inactive|discontinue|expiry|expiration)(date|dt)");
 
   private final CsvFile csv;
   private final Layout layout;

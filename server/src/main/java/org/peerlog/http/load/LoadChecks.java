@@ -7,6 +7,7 @@ final class LoadChecks {
   static final List<LoadCheck> ALL =
       List.of(
           new RemovalGuard(),
+          new DroppedRevocationCheck(),
           new ImportedLinesCheck(),
           new IdentifierCheck(),
           new QuantityCheck(),

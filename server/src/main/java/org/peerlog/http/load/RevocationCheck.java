@@ -33,7 +33,7 @@ import org.peerlog.value.Value;
 final class RevocationCheck implements LoadCheck {
   private static final int STANDARD = 1;
   private static final int DAY = 2;
-  private static final int EXPIRES = 2;
+  static final int EXPIRES = 2;
   private static final int ISSUED = 3;
   private static final Value UNDATED = Date.of(LocalDate.of(1, 1, 1));
   private static final int MOST_IDLE = 50_000;
@@ -125,13 +125,11 @@ final class RevocationCheck implements LoadCheck {
       }
       refuseUnbought();
       refuseRespeltCertificates();
+      refuseRespeltSites();
     }
 
     private void readSites() {
-      if (!tables
-          .columns(SITE_CERTIFICATE)
-          .toString()
-          .startsWith("[holder: text, standard: text")) {
+      if (!tables.hasSiteCertificates()) {
         return;
       }
       for (RowCursor sites = staged.after(SITE_CERTIFICATE); sites.next(); ) {
@@ -211,15 +209,36 @@ final class RevocationCheck implements LoadCheck {
       }
     }
 
+    private void refuseRespeltSites() {
+      if (idle.isEmpty() || !tables.hasSiteCertificates()) {
+        return;
+      }
+      for (RowCursor added = staged.added(SITE_CERTIFICATE); added.next(); ) {
+        Value[] site = asCertificate(added.row());
+        if (!site[0].equals(self)) {
+          continue;
+        }
+        for (List<Value[]> revocations : idle.values()) {
+          for (Value[] revocation : revocations) {
+            if (!isFor(revocation, site) && escapes(revocation, site)) {
+              notes.problem(
+                  added,
+                  ("standard \"%s\" is spelt \"%s\" in the revocation of %s on %s, which would not"
+                          + " end this certificate for that part; spell them alike")
+                      .formatted(
+                          site[STANDARD], revocation[STANDARD], revocation[0], revocation[DAY]));
+            }
+          }
+        }
+      }
+    }
+
     /** A certificate that comes back in another spelling would escape its revocation. */
     private void refuseRespeltCertificates() {
       for (RowCursor added = staged.added(CERTIFICATE); !idle.isEmpty() && added.next(); ) {
         Value[] row = added.row();
-        String standard = skeleton(row[STANDARD]);
         for (Value[] revocation : idle.getOrDefault(skeleton(row[0]), List.of())) {
-          String revoked = skeleton(revocation[STANDARD]);
-          if ((standard.contains(revoked) || revoked.contains(standard))
-              && heldOn(revocation, row)) {
+          if (escapes(revocation, row)) {
             notes.problem(
                 added,
                 ("part \"%s\" and standard \"%s\" are spelt \"%s\" and \"%s\" in the revocation of"
@@ -236,6 +255,18 @@ final class RevocationCheck implements LoadCheck {
     }
   }
 
+  /** A site certificate in the columns of a part's, with its holder for the part. */
+  static Value[] asCertificate(Value[] site) {
+    return new Value[] {site[0], site[STANDARD], site[5], site[4]};
+  }
+
+  /** Whether the revocation would end the certificate if their standards were spelt alike. */
+  private static boolean escapes(Value[] revocation, Value[] certificate) {
+    return heldOn(revocation, certificate)
+        && Spelling.mayBeOneStandard(
+            revocation[STANDARD].toString(), certificate[STANDARD].toString());
+  }
+
   private static boolean isFor(Value[] revocation, Value[] certificate) {
     return revocation[STANDARD].equals(certificate[STANDARD]);
   }
@@ -245,7 +276,7 @@ final class RevocationCheck implements LoadCheck {
         && certificate[EXPIRES].compareTo(revocation[DAY]) >= 0;
   }
 
-  private static boolean ends(Value[] revocation, Value[] certificate) {
+  static boolean ends(Value[] revocation, Value[] certificate) {
     return isFor(revocation, certificate) && heldOn(revocation, certificate);
   }
 

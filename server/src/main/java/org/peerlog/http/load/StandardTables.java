@@ -54,6 +54,14 @@ final class StandardTables {
             .anyMatch(section -> section.options().containsKey(SectionOptions.REPEATED));
   }
 
+  boolean hasSiteCertificates() {
+    return columns(SITE_CERTIFICATE)
+        .toString()
+        .startsWith(
+            "[holder: text, standard: text, number: text, issuer: text, issued: date, expires:"
+                + " date");
+  }
+
   /** None if the relation is not stored. */
   List<Column> columns(String name) {
     return stored.program().relation(name) instanceof Relation relation

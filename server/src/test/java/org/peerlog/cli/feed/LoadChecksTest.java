@@ -98,8 +98,54 @@ class LoadChecksTest {
   }
 
   @Test
-  void anOwnPartInsideAMembersPartIsRefused() throws IOException {
-    assertThat(acme.file("bom.csv", BOM + "LATCH,00417,acme,1\n").refusal("load"))
+  void aMisspeltAssemblyThatIsListedTooIsRefusedUnlessItIsAProduct() throws IOException {
+    String bills = DOOR + "417,PIN,rivet-co,1\n";
+    assertThat(acme.file("part.csv", PARTS + "417\n").file("bom.csv", bills).refusal("sync"))
+        .contains("bom.csv:5: assembly \"417\" goes into nothing, but \"00417\" does");
+    acme.file("part.csv", PARTS + "417\n").file("bom.csv", bills);
+    acme.file("product.csv", "id\nDOOR\n417\n").run("sync").expect(0);
+  }
+
+  @Test
+  void anUnlistedBillIsRefusedWhereProductsAreListed() throws IOException {
+    acme.file("product.csv", "id\nDOOR\n").run("sync").expect(0);
+    assertThat(acme.file("bom.csv", DOOR + "00471,PIN,rivet-co,1\n").refusal("sync"))
+        .contains("bom.csv:5: assembly \"00471\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void droppingARevocationThatStillCountsNeedsTheFlag(boolean isOfASite) throws IOException {
+    if (isOfASite) {
+      certifySites();
+    }
+    acme.file("revoked.csv", REVOKED + "HINGE,AS9100,2026-05-04\n").run("sync").expect(0);
+    acme.file("revoked.csv", REVOKED + "HINGE,AS9100,2026-05-05\n").run("sync").expect(0);
+    assertThat(acme.file("revoked.csv", REVOKED).refusal("sync"))
+        .contains("the revocation of HINGE", "--allow-removals");
+    acme.file("revoked.csv", REVOKED).run("sync", "--allow-removals").expect(0);
+    assertThat(acme.audit("DOOR")).containsEntry("HINGE", "certified");
+  }
+
+  @Test
+  void aRevocationMayGoWithItsCertificate() throws IOException {
+    acme.file("revoked.csv", REVOKED + "HINGE,AS9100,2026-05-04\n").run("sync").expect(0);
+    acme.file("revoked.csv", REVOKED).file("certificate.csv", CERTIFICATE).run("sync").expect(0);
+    assertThat(acme.audit("DOOR")).containsEntry("HINGE", "no certificate");
+  }
+
+  @Test
+  void aLaterSiteCertificateCannotEscapeARevocationInAnotherSpelling() throws IOException {
+    acme.file("part.csv", "id\nCLIP\n").file("revoked.csv", REVOKED + "CLIP,AS9100D,2026-05-04\n");
+    acme.run("load").expect(0);
+    acme.file("site_certificate.csv", Workshop.SITES + "acme,EN 9100,7,BSI,2024-01-01,2099-01-01");
+    assertThat(acme.refusal("load")).contains("site_certificate.csv:2:", "\"AS9100D\"", "CLIP");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"00417,acme", "PIN,rivet-co", "TAPE,Alder"})
+  void aLineInsideAMembersPartIsRefused(String part) throws IOException {
+    assertThat(acme.file("bom.csv", BOM + "LATCH," + part + ",1\n").refusal("load"))
         .contains("bom.csv:2: assembly \"LATCH\" is bought from rivet-co");
   }
 

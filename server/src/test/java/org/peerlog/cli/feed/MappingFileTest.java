@@ -149,6 +149,13 @@ class MappingFileTest {
   }
 
   @Test
+  void aQuantityForManyAssembliesIsDivided() throws IOException {
+    acme.file("bom.csv", "assembly,part,supplier,quantity,Base\nDOOR,PIN,rivet-co,250,100\n");
+    acme.map("bom.columns.per = Base").run("load").expect(0);
+    assertThat(acme.totals("DOOR")).containsEntry("PIN", "2.5");
+  }
+
+  @Test
   void oneFileFillsSeveralRelations() throws IOException {
     acme.map(
         """

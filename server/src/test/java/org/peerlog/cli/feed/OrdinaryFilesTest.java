@@ -132,6 +132,33 @@ class OrdinaryFilesTest {
     assertThat(acme.totals("DOOR")).containsEntry("PIN", "2");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "certificate, Status, Valid, REVOKED",
+    "certificate, Cert status, active, R",
+    "certificate, Revoked on, '', 2026-01-01",
+    "certificate, Suspended, no, yes",
+    "certificate, Issue date, 2020-01-01, 2098-01-01",
+    "bom, Status, Released, Obsolete",
+    "bom, Deletion flag, '', X",
+    "bom, Base quantity, 1, 100"
+  })
+  void anIgnoredColumnThatMayChangeARowsMeaningIsRefused(
+      String relation, String column, String harmless, String telling) throws IOException {
+    boolean isBill = relation.equals("bom");
+    String start =
+        (isBill ? BOM : CERTIFICATE).strip()
+            + ","
+            + column
+            + (isBill ? "\nDOOR,PIN,rivet-co,2," : "\nDOOR,AS9100,2098-12-31,");
+    assertThat(acme.file(relation + ".csv", start + telling).refusal("load"))
+        .contains(":2: " + column + " is \"" + telling);
+    acme.file(relation + ".csv", start + harmless).run("load").expect(0);
+    acme.file(relation + ".csv", start + telling)
+        .map("%s.ignore = \"%s\"".formatted(relation, column));
+    acme.run("load").expect(0);
+  }
+
   @Test
   void aWorkbookIsToBeSavedAsCsv() throws IOException {
     assertThat(acme.file("bom.xlsx", "PK\3\4\24\0\"").refusal("load"))

@@ -69,7 +69,8 @@ final class Workshop implements BeforeEachCallback {
     file("part.csv", PARTS).file("raw.csv", "part\n00417\n").file("bom.csv", DOOR);
     file("certificate.csv", CERTIFICATES)
         .file("revoked.csv", REVOKED)
-        .file("site_certificate.csv", SITES);
+        .file("site_certificate.csv", SITES)
+        .file("product.csv", "id\n");
     file("outside.csv", "supplier\nAlder\nZenith\n").run("sync", "--allow-removals").expect(0);
   }
 
