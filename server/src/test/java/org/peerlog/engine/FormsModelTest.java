@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.peerlog.client.StandardRules;
 
 /**
- * The four forms on random consortia, against a model that shares no code with them. {@code
+ * The forms on random consortia, against a model that shares no code with them. {@code
  * -Dforms.seeds=5000} tries more than the usual few.
  */
 class FormsModelTest {
@@ -102,7 +102,18 @@ class FormsModelTest {
     var sought = new Part(pick(NAMES, random), pick(MEMBERS, random));
     checkWhereUsed(forms, sought);
     checkTotals(whole(forms.ask("quantities", "part", "p")));
+    checkPortfolio();
     checkThatNoFailureEarnsAPass(random);
+  }
+
+  /** {@link PortfolioTest} has many products. */
+  private void checkPortfolio() {
+    programs.merge("a", "product(p).", String::concat);
+    Map<Part, List<String>> found = whole(forms().ask("portfolio"));
+    assertThat(found.keySet())
+        .hasSameElementsAs(audited().stream().filter(part -> !passes(part, 0)).toList());
+    assertThat(found.values())
+        .allMatch(row -> row.subList(3, 6).equals(List.of("1", "p", "finding")));
   }
 
   /** Member b shares its catalogue with a. */
