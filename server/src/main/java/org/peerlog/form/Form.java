@@ -122,7 +122,7 @@ public final class Form {
 
   /** Null if the form's rows are those of its query. */
   public @Nullable Summary summary(Text origin, Date today, MemoryAccount memory) {
-    Predicate<Value> isMember = supplier -> members.peer(supplier) != null;
+    Predicate<Value> isMember = new MemberNames(members);
     if (evidence == null) {
       return has("totals")
           ? new QuantityTotals(value(saved.at("/totals/root").asText()), origin, isMember, memory)

@@ -2,6 +2,7 @@ package org.peerlog.form;
 
 import static java.util.Comparator.comparing;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static org.peerlog.form.Evidence.BLANK;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -32,6 +33,7 @@ final class WhereUsed implements Findings {
   private static final Text PART = Value.of("part");
   private static final Text ASSEMBLY = Value.of("assembly");
   private static final Text CONTAINS = Value.of("contains the part");
+  private static final String RESOLD = "it has that number, and a non-member may have resold it";
   private static final int NONE = -1;
 
   /** For each part and each use: a few ints, and a place in the sort. */
@@ -139,7 +141,14 @@ final class WhereUsed implements Findings {
         causes[each] = each;
       }
     }
-    spread(unknown.stream().flatMap(each -> bills.usesOf(each).intStream()), unknown);
+    spread(
+        IntStream.range(0, bills.uses())
+            .filter(use -> unknown.get(bills.componentOf(use)) || mayBeResold(use)),
+        new BitSet());
+  }
+
+  private boolean mayBeResold(int use) {
+    return bills.nonMemberOf(use) != null && part.equals(judgement.nameOf(bills.componentOf(use)));
   }
 
   private boolean isOfSought(int use, int sought) {
@@ -204,7 +213,10 @@ final class WhereUsed implements Findings {
     Value status =
         sought >= 0
             ? judgement.judge(sought).status()
-            : Value.of(judgement.isMember(maker) ? "no evidence from its maker" : outsider);
+            : Value.of(
+                judgement.isMember(maker)
+                    ? "no evidence from its maker; check the spelling"
+                    : outsider);
     return new Value[] {part, maker, status, PART, BLANK, Result.FINDING.text()};
   }
 
@@ -218,7 +230,7 @@ final class WhereUsed implements Findings {
                     .formatted(
                         judgement.nameOf(cause),
                         judgement.makerOf(cause),
-                        judgement.unknownContents(cause)));
+                        requireNonNullElse(judgement.unknownContents(cause), RESOLD)));
     int use = through[assembly];
     Value line =
         use == NONE

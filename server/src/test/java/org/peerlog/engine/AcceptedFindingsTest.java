@@ -121,6 +121,42 @@ class AcceptedFindingsTest {
         .startsWith("no total");
   }
 
+  @Test
+  void aMemberInOutsideIsKnownUnderAnotherSpellingToo() {
+    String buyer =
+        assembly("door", "pin", "\"B.\"")
+            + "outside(\"B.\")."
+            + site("\"B.\"", "AS9100", "2030-01-01");
+    assertThat(door(buyer, EXPIRED).of("pin").getFirst()).startsWith("bought from member B.,");
+  }
+
+  @Test
+  void aRevocationEndsCertificatesUnderEveryNameOfItsStandard() {
+    String pin =
+        assembly("door", "pin", "a") + "part(pin). raw(pin). revoked(pin, \"AS9100\", 2026-06-01).";
+    String own = "certificate(pin, \"EN 9100\", 2030-01-01, 2020-01-01).";
+    for (String certificate : List.of(own, site("a", "JIS Q 9100", "2030-01-01"))) {
+      assertThat(door(pin + certificate).of("pin")).startsWith("revoked on 2026-06-01");
+    }
+    assertThat(door(pin + own.replace("EN 9100", "ISO") + "standard(\"ISO\").").of("pin"))
+        .contains("pass");
+  }
+
+  @Test
+  void aRenewedSiteCertificateDoesNotUndoAPartsRevocation() {
+    String renewed = site("a", "AS9100", "2030-01-01").replace("2024-01-01", "2027-01-01");
+    String pin =
+        assembly("door", "pin", "a")
+            + "part(pin). raw(pin). revoked(pin, \"AS9100\", 2026-06-01)."
+            + renewed;
+    assertThat(door(pin).of("pin")).startsWith("revoked on 2026-06-01");
+    assertThat(door(pin + "certificate(pin, \"AS9100\", 2030-01-01, 2026-07-01).").of("pin"))
+        .contains("pass");
+    String bought =
+        DOOR + "revoked(diode, \"AS9100\", 2026-06-01)." + renewed.replace("(a,", "(zenith,");
+    assertThat(door(bought).of("diode")).contains("finding");
+  }
+
   private static String site(String holder, String standard, String expires) {
     return "site_certificate(%s, \"%s\", n1, issuer, 2024-01-01, %s)."
         .formatted(holder, standard, expires);

@@ -37,6 +37,26 @@ class PortfolioTest {
   }
 
   @Test
+  void withNoneListedAPartThatHasLostItsBillIsStillAudited() {
+    String bills = assembly("door", "pin", "a") + raw("pin") + made("hatch");
+    assertThat(new Forms(bills).ask("portfolio").columns(0, 2, 6))
+        .containsExactly("hatch|no bill of materials, and not listed as raw|hatch");
+  }
+
+  @Test
+  void withNoneListedALoopThatGoesIntoNoProductIsStillAudited() {
+    String loop =
+        made("hatch")
+            + made("core")
+            + "bom(hatch, core, a, 1). bom(core, hatch, a, 1). bom(hatch, seal, a, 1). part(seal)."
+            + " raw(seal).";
+    String bills = assembly("door", "pin", "a") + raw("pin") + loop;
+    assertThat(new Forms(bills).ask("portfolio").columns(0, 6)).containsExactly("seal|core, hatch");
+    assertThat(new Forms(bills + "bom(door, core, a, 1).").ask("portfolio").columns(0, 6))
+        .containsExactly("seal|door");
+  }
+
+  @Test
   void aPeerWithNoProductsDoesNotPass() {
     assertThat(new Forms(RULES).ask("portfolio").columns(2, 7))
         .containsExactly("there is no product to audit|finding");

@@ -16,6 +16,16 @@ class WhereUsedTest {
       assembly("jet", "gearbox", "b") + made("trolley") + "bom(trolley, bolt, c, 8).";
   private static final String BOLTS = RULES + raw("bolt") + raw("nut");
 
+  private static final String RESOLD = "it has that number, and a non-member may have resold it";
+
+  @Test
+  void thatNumberFromANonMemberMayBeThePart() {
+    String door = assembly("door", "bolt", "wesco") + "outside(wesco).";
+    assertThat(bolt(new Forms(door, RULES, BOLTS)).of("door"))
+        .startsWith(
+            "may contain the part, in bolt from a: " + RESOLD, "product", "bolt from wesco");
+  }
+
   @Test
   void itListsThePartWithItsOwnStatusAndThenTheAskersAssemblies() {
     String revoked = BOLTS + "revoked(bolt, \"AS9100\", 2026-06-01).";
@@ -75,7 +85,10 @@ class WhereUsedTest {
     String gearbox = assembly("gearbox", "tape", "tapeco") + "outside(tapeco).";
     var forms = new Forms(BUYER + "bom(box, tape, other, 1). outside(other).", gearbox, BOLTS);
     assertThat(forms.ask("where-used", "part", "tape", "maker", "tapeco").columns(0, 2))
-        .containsExactly("tape|its maker is not a member", "jet|contains the part");
+        .containsExactly(
+            "tape|its maker is not a member",
+            "jet|contains the part",
+            "box|may contain the part, in tape from a: " + RESOLD);
     assertThat(forms.ask("where-used", "part", "tape", "maker", "Tapeco").of("tape").getFirst())
         .endsWith("check the spelling");
   }

@@ -1,0 +1,39 @@
+package org.peerlog.form;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Directory;
+import org.peerlog.feed.Spelling;
+import org.peerlog.value.Value;
+
+/**
+ * Whether a supplier's name is a member's, in any spelling. A buyer may have listed Hydrax in
+ * {@code outside} before hydrax joined.
+ */
+final class MemberNames implements Predicate<Value> {
+  private final Directory members;
+
+  /** Made on first need, since most audits meet no other name than a member's own. */
+  private @Nullable Set<String> skeletons;
+
+  MemberNames(Directory members) {
+    this.members = members;
+  }
+
+  @Override
+  public boolean test(Value name) {
+    if (members.peer(name) != null) {
+      return true;
+    }
+    if (skeletons == null) {
+      skeletons =
+          members.peers().stream()
+              .map(peer -> Spelling.skeleton(peer.name().toString()))
+              .collect(toSet());
+    }
+    return skeletons.contains(Spelling.skeleton(name.toString()));
+  }
+}
