@@ -144,8 +144,10 @@ class Scheduler:
     def room_for(self, cores: int) -> tuple[float, int]:
         """When so many cores are expected to be free, and how many more will be then."""
         free = len(self.free)
-        for job in sorted(self.running, key=lambda job: job.expected_end):
-            free += len(job.cores)
+        # A job that is overdue is expected to need as long again. Otherwise a wide part would wait for just that job.
+        ends = sorted((now() + abs(job.expected_end - now()), len(job.cores)) for job in self.running)
+        for end, released in ends:
+            free += released
             if free >= cores:
-                return job.expected_end, free - cores
+                return end, free - cores
         raise AssertionError(f"the machine has no {cores} cores")
