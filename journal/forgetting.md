@@ -25,9 +25,13 @@ The interface says that `forget` makes no version. So it can't be a log entry, a
 | Each copy takes the higher of the two oldest versions at a meeting | A replica's host, or just its short `store.retention`, would erase the primary's past. |
 | **The order is a record of its own, with the primary's MAC** | Taken (b2f5d4f8). |
 
-Each copy sends its order before an epoch opens, so neither serves before it has the other's. The primary takes one back only under its own MAC, or while its log ends in another node's write, when it has to believe its replica about the facts too.
+Each copy sends its order before an epoch opens, so neither serves before it has the other's. The primary takes one back only under its own MAC, or when it has to believe its replica about the facts too:
+while its log ends in another node's write, or the peer has had another primary since its store was stamped.
+
+That last case was missing at first. A primary was moved away, the owner forgot, and it was moved back with no write in between. Its log still ended in its own work, so it refused the order and served the forgotten row.
+Widening the condition was not enough, since the order arrived after the store had been stamped anew, and a kill in between would have lost it for good. So the replica's order rides in its `Welcome`, and is saved before the stamp.
+
 It signs the order again at each meeting, so a new primary's MAC is at the replica before its first write. The MAC covers the version's epoch, so an order of one history means nothing in another.
-A peer that has never forgotten sends no new frame.
 
 Reading stops at once, by the `oldestVersion` that retention already had. A mark at that version makes the next pass sweep, and a crash in between repeats it. `retainFrom` had to become monotonic, or a sweep under way would have lowered the floor again.
 

@@ -41,21 +41,24 @@ final class Forgetting {
     saveAndSend(Math.max(before, store.forgotten().before()));
   }
 
-  /** Goes once the logs match. A new primary thereby puts its own code on a former one's order. */
-  void remindReplica() {
+  /**
+   * Goes once the logs match, and gives both copies the later of their orders. A new primary
+   * thereby puts its own code on a former one's.
+   */
+  void match(Forgotten theirs, boolean mustBelieve) {
     long before = store.forgotten().before();
+    if (theirs.before() > before
+        && theirs.before() <= store.lastVersion()
+        && (mustBelieve || theirs.equals(signed(theirs.before())))) {
+      before = theirs.before();
+    }
     if (before > 0) {
       saveAndSend(before);
     }
   }
 
   /** The replica has this order on its disk. */
-  void heard(Forgotten theirs, boolean mustBelieve) {
-    if (theirs.before() > store.forgotten().before()
-        && theirs.before() <= store.lastVersion()
-        && (mustBelieve || theirs.equals(signed(theirs.before())))) {
-      saveAndSend(theirs.before());
-    }
+  void confirmed(Forgotten theirs) {
     for (Waiting order : List.copyOf(waiting)) {
       if (order.before <= theirs.before()) {
         waiting.remove(order);

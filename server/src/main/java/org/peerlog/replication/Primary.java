@@ -74,7 +74,7 @@ final class Primary extends Replicator {
       case Confirm confirm when current.phase == Phase.OPEN -> confirmed(current, confirm.end());
       case ReplicationMessage.Forget(Forgotten order)
           when current.phase == Phase.OPENING || current.phase == Phase.OPEN ->
-          forgetting.heard(order, current.phase == Phase.OPENING && !isOwnWork(summary()));
+          forgetting.confirmed(order);
       default -> catchUp(current, message);
     }
   }
@@ -86,6 +86,7 @@ final class Primary extends Replicator {
   private void compareLogs(Reconciliation current, Welcome welcome) {
     LogSummary theirs = welcome.summary();
     meet(current, theirs, welcome.introduction());
+    current.partnersOrder = welcome.forgotten();
     if (theirs.end().isIn(store) && !theirs.lacksKnown() && !theirs.known().isIn(store)) {
       // Or the code of a write that this copy still has would pass for proof that it lost one.
       throw new MalformedException("the replica claims a place that its own log can't have");
@@ -252,10 +253,12 @@ final class Primary extends Replicator {
   }
 
   private void open(Reconciliation current) {
+    // First, since the new stamp erases the reason to believe an order of another primary's.
+    forgetting.match(
+        current.partnersOrder, !isOwnWork(summary()) || mayLackAnotherPrimarysWrites());
     epochs.open(current.partnersLog.ends(), stamping.present());
     current.phase = Phase.OPENING;
     sendKeptVersions();
-    forgetting.remindReplica();
     send(new ReplicationMessage.Open(Position.endOf(store)));
   }
 

@@ -1,6 +1,7 @@
 package org.peerlog.replication;
 
 import org.jspecify.annotations.Nullable;
+import org.peerlog.store.Forgotten;
 import org.peerlog.store.Store;
 
 /** All that a copy knows of one reconciliation. Dropping it drops whatever was under way. */
@@ -28,6 +29,9 @@ final class Reconciliation implements AutoCloseable {
   LogSummary partnersLog = LogSummary.UNKNOWN;
 
   Position partnersEnd = Position.START;
+
+  /** As the replica gave it at the start. Only the primary keeps this. */
+  Forgotten partnersOrder = Forgotten.NOTHING;
 
   /** Whether the partner has served with the present placement's stamp. */
   boolean isPartnerStamped;

@@ -87,7 +87,9 @@ final class Replica extends Replicator {
   private void welcome(long reconciliationId, ReplicationMessage.Hello hello) {
     Reconciliation current = convene(reconciliationId, Phase.MATCHING);
     meet(current, hello.summary(), hello.introduction());
-    send(new ReplicationMessage.Welcome(summary(), epochs.covers(hello.summary()), introduction()));
+    send(
+        new ReplicationMessage.Welcome(
+            summary(), epochs.covers(hello.summary()), introduction(), store.forgotten()));
   }
 
   private void requireMatch(Position end) {
@@ -106,9 +108,6 @@ final class Replica extends Replicator {
     current.partnersEnd = open.end();
     secure(open.end().version());
     sendKeptVersions();
-    if (store.forgotten().before() > 0) {
-      send(new ReplicationMessage.Forget(store.forgotten()));
-    }
     send(new ReplicationMessage.Opened());
   }
 

@@ -89,8 +89,12 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
           case Knock _ -> out.putByte(KNOCK);
           case Hello(LogSummary summary, Introduction from) ->
               put(put(out.putByte(HELLO), summary), from);
-          case Welcome(LogSummary summary, boolean holdsYours, Introduction from) ->
-              put(put(put(out.putByte(WELCOME), summary), holdsYours), from);
+          case Welcome(
+                  LogSummary summary,
+                  boolean holdsYours,
+                  Introduction from,
+                  Forgotten order) ->
+              put(put(put(put(out.putByte(WELCOME), summary), holdsYours), from), order);
           case Show(long version) -> out.putByte(SHOW).putVarint(version);
           case Shown(long version) -> out.putByte(SHOWN).putVarint(version);
           case Readers(List<OpenQuery> queries) -> putQueries(out.putByte(READERS), queries);
@@ -98,8 +102,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
               put(out.putByte(KEPT_VERSIONS), versions);
           case ReaderLosses(long version, List<ReaderLoss> losses) ->
               putLosses(out.putByte(READER_LOSSES).putVarint(version), losses);
-          case Forget(Forgotten order) ->
-              out.putByte(FORGET).putVarint(order.before()).putLong(order.mac());
+          case Forget(Forgotten order) -> put(out.putByte(FORGET), order);
           case Call(long placement) -> out.putByte(CALL).putLong(placement);
           case Present(String key, RollAnswer answer) ->
               put(out.putByte(PRESENT).putString(key), answer);
@@ -159,13 +162,13 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
       case KNOCK -> new Knock();
       case HELLO -> new Hello(summary(in), new Introduction(number(in), key(in), number(in)));
       case WELCOME ->
-          new Welcome(summary(in), flag(in), new Introduction(number(in), key(in), number(in)));
+          new Welcome(summary(in), flag(in), new Introduction(number(in), key(in), number(in)), forgotten(in));
       case SHOW -> new Show(number(in));
       case SHOWN -> new Shown(number(in));
       case READERS -> new Readers(queries(in));
       case KEPT_VERSIONS -> new KeptVersions(versions(in));
       case READER_LOSSES -> new ReaderLosses(number(in), losses(in));
-      case FORGET -> new Forget(new Forgotten(number(in), in.getLong()));
+      case FORGET -> new Forget(forgotten(in));
       case CALL -> new Call(in.getLong());
       case PRESENT -> new Present(key(in), answer(in));
       case STAMPED -> new Stamped();
@@ -196,6 +199,14 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
       }
     }
     return bytes;
+  }
+
+  private static ByteWriter put(ByteWriter out, Forgotten order) {
+    return out.putVarint(order.before()).putLong(order.mac());
+  }
+
+  private static Forgotten forgotten(ByteReader in) {
+    return new Forgotten(number(in), in.getLong());
   }
 
   private static ByteWriter put(ByteWriter out, boolean flag) {

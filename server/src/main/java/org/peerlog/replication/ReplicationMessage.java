@@ -55,8 +55,10 @@ sealed interface ReplicationMessage {
 
   /**
    * @param holdsYours whether the replica {@link Epochs#covers} the primary's log
+   * @param forgotten the last order to forget that the replica has
    */
-  record Welcome(LogSummary summary, boolean holdsYours, Introduction introduction)
+  record Welcome(
+      LogSummary summary, boolean holdsYours, Introduction introduction, Forgotten forgotten)
       implements ReplicationMessage {}
 
   record Fetch(Position end) implements ReplicationMessage {}

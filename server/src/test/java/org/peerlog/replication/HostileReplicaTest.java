@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.replication.SimulatedStore.Image;
 import org.peerlog.store.Entry;
+import org.peerlog.store.Forgotten;
 
 /** The replica's host edits its disk or its messages, to get a write into the primary. */
 class HostileReplicaTest {
@@ -50,7 +51,9 @@ class HostileReplicaTest {
             true, new Position(9, 99), 0, 9, List.of(), Position.START, false, Standing.WRITTEN, 1);
     pair.replica.inFlight.add(
         new ReplicationFrame(
-                SimulatedNode.PEER, id, new ReplicationMessage.Welcome(claimed, true, REPLICA))
+                SimulatedNode.PEER,
+                id,
+                new ReplicationMessage.Welcome(claimed, true, REPLICA, Forgotten.NOTHING))
             .encode());
     pair.deliver(pair.replica);
     assertThat(isSending(pair.primary, ReplicationMessage.Fetch.class)).isFalse();
@@ -77,7 +80,7 @@ class HostileReplicaTest {
     var forged = new Entry(3, 99, "forged".getBytes(UTF_8));
     for (ReplicationMessage message :
         List.of(
-            new ReplicationMessage.Welcome(claimed, true, REPLICA),
+            new ReplicationMessage.Welcome(claimed, true, REPLICA, Forgotten.NOTHING),
             new ReplicationMessage.Entries(List.of(forged)))) {
       byte[] frame = new ReplicationFrame(SimulatedNode.PEER, id, message).encode();
       pair.primary.event(copy -> copy.received(frame));
@@ -110,7 +113,9 @@ class HostileReplicaTest {
             true, end, genuine.mac(), 2, List.of(), Position.START, false, Standing.WRITTEN, 1);
     pair.replica.inFlight.add(
         new ReplicationFrame(
-                SimulatedNode.PEER, id, new ReplicationMessage.Welcome(claimed, true, REPLICA))
+                SimulatedNode.PEER,
+                id,
+                new ReplicationMessage.Welcome(claimed, true, REPLICA, Forgotten.NOTHING))
             .encode());
     pair.deliver(pair.replica);
     assertThat(isSending(pair.primary, ReplicationMessage.Fetch.class)).isFalse();

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -16,6 +18,9 @@ import org.peerlog.directory.Roster;
 import org.peerlog.membership.OwnerChoices;
 import org.peerlog.replication.MovingPeer.Host;
 import org.peerlog.replication.SimulatedStore.Image;
+import org.peerlog.store.Forgotten;
+import org.peerlog.store.Pin;
+import org.peerlog.store.Reading;
 
 /**
  * Scripted moves, with none of the authority's checks. The peer begins on a and b, with one write.
@@ -41,6 +46,78 @@ class MovesTest {
     place(c, d);
     place(c, b);
     assertThat(takesAWrite()).isTrue();
+  }
+
+  /** An order to forget makes no entry, so the log that comes back still ends in its own work. */
+  @ParameterizedTest(name = "to its {0} disk, through node {1}")
+  @CsvSource({"old, 1", "old, 2", "empty, 1", "empty, 2"})
+  void aPrimaryThatComesBackTakesAnOrderToForgetWhereverItIsKilled(String disk, int other) {
+    for (int killedAt = 0, syncs = 1; killedAt <= syncs; killedAt++) {
+      var fresh = new MovesTest();
+      fresh.takeAFirstWrite();
+      syncs =
+          Math.max(syncs, fresh.forgetElsewhereAndComeBack(disk.equals("empty"), other, killedAt));
+    }
+  }
+
+  /** Returns how many syncs the way back took. */
+  private int forgetElsewhereAndComeBack(boolean isEmptied, int other, int killedAt) {
+    assertThat(takesAWrite()).isTrue();
+    Image old = a.copy.disk();
+    place(peer.host(other), other == b.node ? a : b);
+    settle();
+    var order = new CompletableFuture<Long>();
+    peer.host(other).copy.event(copy -> copy.forget(2, Pair.receipt(order)));
+    settle();
+    assertThat(order).isCompletedWithValue(2L);
+
+    a.crashOnto(isEmptied ? Image.EMPTY : old);
+    var syncs = new AtomicInteger();
+    a.copy.diskHazard =
+        () -> {
+          if (syncs.incrementAndGet() == killedAt) {
+            throw new SimulatedNode.Crash();
+          }
+        };
+    place(a, b);
+    settle();
+    a.copy.diskHazard = () -> {};
+    assertThat(takesAWrite()).isTrue();
+    assertThat(a.copy.open(new Pin.AsOf(1))).isInstanceOf(Reading.VersionGone.class);
+    assertThat(a.copy.open(new Pin.AsOf(2))).isInstanceOf(Reading.Ready.class);
+    return syncs.get();
+  }
+
+  @ParameterizedTest(name = "the replica''s disk is emptied: {0}")
+  @ValueSource(booleans = {true, false})
+  void twoCopiesThatBothLackAnOrderToForgetTakeItFromAFormerCopy(boolean isEmptied) {
+    assertThat(takesAWrite()).isTrue();
+    place(c, b);
+    settle();
+    Image old = b.copy.disk();
+    var order = new CompletableFuture<Long>();
+    c.copy.event(copy -> copy.forget(2, Pair.receipt(order)));
+    settle();
+    assertThat(order).isCompletedWithValue(2L);
+
+    b.crashOnto(isEmptied ? Image.EMPTY : old);
+    place(a, b);
+    assertThat(takesAWrite()).isTrue();
+    assertThat(a.copy.open(new Pin.AsOf(1))).isInstanceOf(Reading.VersionGone.class);
+    assertThat(b.copy.open(new Pin.AsOf(1))).isInstanceOf(Reading.VersionGone.class);
+  }
+
+  @Test
+  void aReplicasHostCannotEraseThePastOfAPrimaryThatHasComeBackAndOpenedAnEpoch() {
+    assertThat(takesAWrite()).isTrue();
+    place(c, b);
+    settle();
+    place(a, b);
+    settle();
+    a.crash();
+    b.crashOnto(b.copy.disk().with(new Forgotten(2, 12345)));
+    assertThat(takesAWrite()).isTrue();
+    assertThat(a.copy.open(new Pin.AsOf(1))).isInstanceOf(Reading.Ready.class);
   }
 
   @Test

@@ -35,7 +35,7 @@ class ReplicationFrameTest {
       List.of(
           new ReplicationMessage.Knock(),
           new ReplicationMessage.Hello(SUMMARY, FROM),
-          new ReplicationMessage.Welcome(SUMMARY, true, FROM),
+          new ReplicationMessage.Welcome(SUMMARY, true, FROM, new Forgotten(5, -6)),
           new ReplicationMessage.Show(300),
           new ReplicationMessage.Shown(300),
           new ReplicationMessage.Adopt(new Position(300, 7)),
