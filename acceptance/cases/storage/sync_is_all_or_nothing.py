@@ -3,12 +3,13 @@
 
 Each night's files change every row of four relations, and every row names its night. So any mix of two nights shows:
 in the customer's audit, whose lines lie at both ends of the bill, or in a count through each index at each copy.
-A node is killed, or its ext4 disk drops all that was not synced. That needs root, and namespaces of its own.
+A node is killed, paused or emptied, or its ext4 disk drops all that was not synced. That needs root, and namespaces of its own.
 """
 
 import contextlib
 import json
 import os
+import shutil
 import signal
 import sys
 import tempfile
@@ -36,6 +37,8 @@ FAULTS = [
     ("saving", "power", [REPLICA]),
     ("saving", "power", [PRIMARY, REPLICA]),
     ("saving", "term", [REPLICA]),
+    ("saving", "pause", [REPLICA]),
+    ("saving", "wipe", [PRIMARY]),
     ("last part", "kill", [PRIMARY]),
     ("last part", "power", [REPLICA]),
     ("acknowledged", "power", [PRIMARY, REPLICA]),
@@ -134,7 +137,15 @@ class Check:
             return share == 1 if moment == "last part" else share > 0.4
         return False
 
+    def pause(self, node):
+        self.machines.signal(node, signal.SIGSTOP)
+        time.sleep(3)
+        self.machines.signal(node, signal.SIGCONT)
+
     def strike(self, how, nodes):
+        if how == "pause":
+            self.pause(*nodes)
+            return
         for node in nodes:
             if how == "power":
                 self.machines.cut_power(node)
@@ -142,6 +153,8 @@ class Check:
         for node in nodes:
             need(self.machines.await_exit(node), f"{node} did not stop")
             need(how != "power" or self.machines.remount(node), "the power cut lost nothing")
+            if how == "wipe":
+                shutil.rmtree(self.machines.data(node) / "peers")
         time.sleep(0.5)  # Audits read the other copy alone.
         for node in nodes:
             self.machines.start(node)

@@ -300,6 +300,10 @@ class RoutesTest {
 
     try (var stores = new RocksStores(new StoreSettings(16 << 20, true, Duration.ofDays(1), 1))) {
       Store store = stores.open(folder);
+      Write same = new Write.Rules(api.copy.programAtItsVersion.source());
+      while (store.lastVersion() < api.copy.version()) {
+        store.append(List.of(store.prepare(same, api.copy.epoch())));
+      }
       for (String columns :
           List.of(
               "b: text, a: text, n: int = 1",
@@ -309,6 +313,8 @@ class RoutesTest {
         assertThatThrownBy(() -> store.prepare(upload, 1))
             .hasMessageContaining("the columns of e were changed");
       }
+      long last = store.prepare(same, 1).version();
+      assertThat(store.prepare(upload, 1).version()).isEqualTo(last + 1);
     }
   }
 
