@@ -30,6 +30,7 @@ while its log ends in another node's write, or the peer has had another primary 
 
 That last case was missing at first. A primary was moved away, the owner forgot, and it was moved back with no write in between. Its log still ended in its own work, so it refused the order and served the forgotten row.
 Widening the condition was not enough, since the order arrived after the store had been stamped anew, and a kill in between would have lost it for good. So the replica's order rides in its `Welcome`, and is saved before the stamp.
+If the replica's disk was lost during such a move, only the former copy had the order. So an answer in a roll call carries it too.
 
 It signs the order again at each meeting, so a new primary's MAC is at the replica before its first write. The MAC covers the version's epoch, so an order of one history means nothing in another.
 

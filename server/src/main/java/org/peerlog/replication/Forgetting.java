@@ -42,15 +42,19 @@ final class Forgetting {
   }
 
   /**
-   * Goes once the logs match, and gives both copies the later of their orders. A new primary
-   * thereby puts its own code on a former one's.
+   * Goes once the logs match, and gives both copies the latest order. A new primary thereby puts
+   * its own code on a former one's.
+   *
+   * @param atFormerCopies the latest that a roll call has heard of
    */
-  void match(Forgotten theirs, boolean mustBelieve) {
+  void match(Forgotten theirs, long atFormerCopies, boolean mustBelieve) {
     long before = store.forgotten().before();
-    if (theirs.before() > before
-        && theirs.before() <= store.lastVersion()
+    if (theirs.before() <= store.lastVersion()
         && (mustBelieve || theirs.equals(signed(theirs.before())))) {
-      before = theirs.before();
+      before = Math.max(before, theirs.before());
+    }
+    if (mustBelieve && atFormerCopies <= store.lastVersion()) {
+      before = Math.max(before, atFormerCopies);
     }
     if (before > 0) {
       saveAndSend(before);

@@ -72,8 +72,7 @@ final class Primary extends Replicator {
       case ReplicationMessage.PartTaken(long index) when current.phase == Phase.OPEN ->
           pipeline.partTaken(index);
       case Confirm confirm when current.phase == Phase.OPEN -> confirmed(current, confirm.end());
-      case ReplicationMessage.Forget(Forgotten order)
-          when current.phase == Phase.OPENING || current.phase == Phase.OPEN ->
+      case ReplicationMessage.Forget(Forgotten order) when current.phase != Phase.CALLING ->
           forgetting.confirmed(order);
       default -> catchUp(current, message);
     }
@@ -229,6 +228,11 @@ final class Primary extends Replicator {
     if (end.equals(current.partnersEnd) && !awaitsRollCall(current)) {
       current.close();
       store.abandonPrepared();
+      // Before the new stamp, which ends the reason to believe an order of another primary's.
+      forgetting.match(
+          current.partnersOrder,
+          stamping.forgottenBefore(),
+          !isOwnWork(summary()) || mayLackAnotherPrimarysWrites());
       if (end.version() > Math.max(summary().reached(), current.partnersLog.reached())) {
         current.phase = Phase.ADOPTING;
         send(new ReplicationMessage.Adopt(end));
@@ -253,9 +257,6 @@ final class Primary extends Replicator {
   }
 
   private void open(Reconciliation current) {
-    // First, since the new stamp erases the reason to believe an order of another primary's.
-    forgetting.match(
-        current.partnersOrder, !isOwnWork(summary()) || mayLackAnotherPrimarysWrites());
     epochs.open(current.partnersLog.ends(), stamping.present());
     current.phase = Phase.OPENING;
     sendKeptVersions();

@@ -162,7 +162,11 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
       case KNOCK -> new Knock();
       case HELLO -> new Hello(summary(in), new Introduction(number(in), key(in), number(in)));
       case WELCOME ->
-          new Welcome(summary(in), flag(in), new Introduction(number(in), key(in), number(in)), forgotten(in));
+          new Welcome(
+              summary(in),
+              flag(in),
+              new Introduction(number(in), key(in), number(in)),
+              forgotten(in));
       case SHOW -> new Show(number(in));
       case SHOWN -> new Shown(number(in));
       case READERS -> new Readers(queries(in));
@@ -225,11 +229,11 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
 
   static ByteWriter put(ByteWriter out, RollAnswer answer) {
     out.putLong(answer.process()).putLong(answer.stamp());
-    return put(put(out, answer.reach()), answer.tellsLog());
+    return put(put(out, answer.reach()).putVarint(answer.forgottenBefore()), answer.tellsLog());
   }
 
   static RollAnswer answer(ByteReader in) {
-    return new RollAnswer(in.getLong(), in.getLong(), reach(in), flag(in));
+    return new RollAnswer(in.getLong(), in.getLong(), reach(in), number(in), flag(in));
   }
 
   private static Reach reach(ByteReader in) {

@@ -98,7 +98,7 @@ final class Stamping {
       }
     } else if (partner != null) {
       // The two meet only under the same placement, and the meeting compares their logs.
-      call.take(now.partnerKey(), new RollAnswer(0, partner.stamp(), Reach.NONE, true));
+      call.take(now.partnerKey(), new RollAnswer(0, partner.stamp(), Reach.NONE, 0, true));
     }
   }
 
@@ -152,6 +152,17 @@ final class Stamping {
     return moves().since(epochs.stamp()).stream()
         .flatMap(roster -> roster.keys().stream().limit(1))
         .anyMatch(key -> !ownKeys.contains(key));
+  }
+
+  /** The latest order to forget that the roll call has heard of, from keys that are believed. */
+  long forgottenBefore() {
+    Map<String, RollAnswer> answers = call == null ? null : call.answers();
+    return answers == null
+        ? 0
+        : answers.values().stream()
+            .filter(RollAnswer::tellsLog)
+            .mapToLong(RollAnswer::forgottenBefore)
+            .reduce(0, Math::max);
   }
 
   boolean isCalling() {
