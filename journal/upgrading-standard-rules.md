@@ -20,7 +20,7 @@ A member that struck out `AS9100` does not get `EN 9100`. Deriving one from the 
 
 The check is in the store's `Preparer`, so it sees the rules just before the write. The command line always asks for it.
 
-The first plan was to refuse every widening over HTTP. The conformance checks rule that out: with a plain `PUT`, at a peer with facts, they export a private relation to a peer, change a list of readers, and drop a mode, and expect 200.
-They also replace whole programs between checks, after removing the facts. So a request with no flag is refused only at a peer with facts, and only if its rules are built on the standard ones or a list of readers is opened to all. `?widen=false` asks for the whole check.
+The first plan was to refuse every widening over HTTP. The conformance checks rule that out: with a plain `PUT`, at a peer with facts, they export a private relation to a peer and swap a reader (`a_change_of_exports_holds_at_once`), and drop a mode (`a_mode_makes_a_rule_safe_and_refuses_a_dump`), and expect 200. The case of `as_of` reading what was never exported likewise opens a private relation to all.
+They also replace whole programs between checks, after removing the facts. So a request with no flag is refused only at a peer with facts, and only if its rules are built on the standard ones or a list of readers grows or is opened to all. `?widen=false` asks for the whole check.
 
 A relation that the peer does not yet have is not counted as widened, since there was no choice about it to undo.

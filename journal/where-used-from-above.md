@@ -34,9 +34,17 @@ A member that its buyer lists in `outside` is a finding that nothing closes. Fol
 
 ## What still shows
 
+A number that is guessed is known. With ten facts for the digits and `concat`, one query tried `K-00000` to `K-99999` and read 500 of 500 products in 1.1 s. A budget of misses for each caller was rejected, since it does nothing where numbers are dense, and a shared fault could fail honest audits.
+What would stop it is a secret for each part that travels with a buyer's line, or suppliers that pass on findings and no names. Both change what an audit is. Until then an owner can narrow `source` and `component`, and the documents say so.
+
 `status` reads the lines that name a part, to see whether one is from a non-member. So `facts_read` tells about how many there are. Starting from `outside` instead would hide that, at one lookup for each non-member and part: millions for a real member. No name shows either way.
 
 The product's own row must stay `certified` and `pass` by the interface, so only its `Note` says that it contains findings.
+
+## What a first user found
+
+Five passes that were not earned, each now a test. With no products listed, a part that had lost its bill was no product, and nor was a loop. A recall left out the same number from a distributor. `Hydrax` in `outside` was not known for the member `hydrax`.
+A revocation of AS9100 left an EN 9100 certificate standing, and the routine renewal of a site's certificate undid a part's revocation.
 
 ## Figures
 
@@ -48,7 +56,14 @@ Six members on two nodes with 2 GiB heaps, four cores shared with other work; 5,
 | `where-used`, 8,921 assemblies affected | 7.2, 7.4, 7.7 | 636,000 |
 | `where-used`, 12 affected | 6.3, 7.8, 6.3 | 636,000 |
 
-100 products drawn at random had exactly the findings of their own audits. A rare part costs as much as a hub, which is the price of walking from above.
+The whole command, with a record, while the machine had a load of about 100 on 32 cores, and with no table of products:
+
+| products | `peerlog audit --all`, seconds | `where-used`, seconds |
+|---|---|---|
+| 10 | 1.8 (cold), 1.0, 1.0 | 1.0, 1.0, 0.8 |
+| 5,000 | 18.8 (cold), 7.5, 6.9 | 9.2, 9.9, 9.7 |
+
+In the first runs, 100 products drawn at random had exactly the findings of their own audits. A rare part costs as much as a hub, which is the price of walking from above.
 
 Two mistakes showed only in counts. `not product(_)` inside a relation that was called for each line read 39 million facts; as the first step of an unbound rule, the form reads 1.5 million.
 And one more layer of rules under `objection` doubled the form's allocation, because the planner evaluates rules on the spot only up to six deep, and `evidence` was already at six. Two rules were flattened.

@@ -19,8 +19,8 @@ public enum Widening {
   REFUSED,
 
   /**
-   * For a client that does not say. At a peer with facts, a list of readers may not be opened to
-   * all, and a program that is built on the standard rules may not be widened in any way.
+   * For a client that does not say. At a peer with facts, a list of readers may not grow or be
+   * opened to all, and a program that is built on the standard rules may not be widened in any way.
    */
   GUARDED;
 
@@ -56,7 +56,9 @@ public enum Widening {
   }
 
   private static boolean isOpened(Relation was, Relation now) {
-    return was.export() instanceof Export.To && now.export() instanceof Export.Public;
+    return was.export() instanceof Export.To
+        && now.export().includes(was.export())
+        && !was.export().includes(now.export());
   }
 
   private static boolean isWider(Relation was, Relation now) {

@@ -1,5 +1,6 @@
 package org.peerlog.engine;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -121,7 +122,11 @@ class FormsModelTest {
     Map<Part, List<String>> used =
         whole(forms.ask("where-used", "part", sought.name, "maker", sought.maker));
     assertThat(used.values()).allMatch(row -> row.getLast().equals("finding"));
-    assertThat(used.remove(sought)).isNotNull();
+    boolean isCertified = requireNonNull(used.remove(sought)).getFirst().equals("certified");
+    if (isCertified || secretive.isEmpty()) {
+      assertThat(isCertified)
+          .isEqualTo(hasEvidence(sought, 0) && (!secretive.isEmpty() || hasKnownContents(sought)));
+    }
     List<Part> catalogue =
         Stream.of("a", "b")
             .flatMap(member -> NAMES.stream().map(name -> new Part(name, member)))

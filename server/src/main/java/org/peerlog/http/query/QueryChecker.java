@@ -78,6 +78,11 @@ public final class QueryChecker {
       return Query.parse(request.queryFor(program), program, call.isOwner(), request.parameters());
     } catch (InvalidException e) {
       if (request.form() instanceof Form form) {
+        if (request.asOf().get(call.peer().name().toString()) instanceof Long version) {
+          throw Refusal.invalid(
+              "the form `%s` does not fit the rules that %s had at version %d, so it can't be asked of that version. A record made then is of an earlier form, and can't be verified: %s"
+                  .formatted(form.name(), call.peer().name(), version, e.diagnostic().problem()));
+        }
         throw Refusal.invalid(
             "the form `%s` does not fit the rules of %s (its owner gets those that the standard forms need with `peerlog rules upgrade`): %s"
                 .formatted(form.name(), call.peer().name(), e.diagnostic().problem()));

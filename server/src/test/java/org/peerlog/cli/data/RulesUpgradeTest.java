@@ -102,6 +102,8 @@ class RulesUpgradeTest {
     own.write(new Changes().add("n", 1, 2));
     assertThatThrownBy(() -> own.installRules(declared + ".export n. .mode n(+, ?)."))
         .hasMessageContaining("more be read of n");
+    assertThatThrownBy(() -> own.installRules(declared + ".export n to old, rival. .mode n(+, ?)."))
+        .hasMessageContaining("more be read of n");
     Path file = scratch.resolve("own.dl");
     for (String wider : List.of(".export n to old.", ".export n to old, rival. .mode n(+, ?).")) {
       cluster.run("own", "rules", "install", Files.writeString(file, declared + wider)).expect(2);
