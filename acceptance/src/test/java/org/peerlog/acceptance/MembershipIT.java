@@ -29,6 +29,7 @@ import org.peerlog.client.Query;
 import org.peerlog.membership.Allowance;
 import org.peerlog.membership.AuthorityFolder;
 import org.peerlog.membership.MemberFolder;
+import org.peerlog.membership.OwnerChoices;
 import org.peerlog.membership.OwnerFolder;
 import org.peerlog.trust.Claims;
 import org.peerlog.trust.Endpoint;
@@ -111,7 +112,14 @@ class MembershipIT {
         List<LocalNode> nodes = List.of(cluster.node(0), cluster.node(1), heir);
         List<Placement> placements =
             Stream.of(1, 2, 4, 5)
-                .map(i -> sign(cluster, "p" + i, nodes.get(i % 3), nodes.get((i + 1) % 3)))
+                .map(
+                    i ->
+                        sign(
+                            cluster,
+                            "p" + i,
+                            nodes.get(i % 3),
+                            nodes.get((i + 1) % 3),
+                            /* formerIsOff= */ true))
                 .toList();
         admin.admit(
             List.of(member.lastRequest()),
@@ -179,12 +187,21 @@ class MembershipIT {
 
   private static Placement sign(
       LocalCluster cluster, String peer, LocalNode primary, LocalNode replica) {
+    return sign(cluster, peer, primary, replica, /* formerIsOff= */ false);
+  }
+
+  private static Placement sign(
+      LocalCluster cluster,
+      String peer,
+      LocalNode primary,
+      LocalNode replica,
+      boolean formerIsOff) {
     return new OwnerFolder(cluster.folder().resolve("owners").resolve(peer))
         .place(
             peer,
             new MemberFolder(primary.folder()).lastRequest(),
             new MemberFolder(replica.folder()).lastRequest(),
-            true);
+            new OwnerChoices(false, formerIsOff, List.of()));
   }
 
   private static boolean takesAWrite(PeerClient peer) {

@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
  * Any thread may read, and one at a time may save for any one peer.
  *
  * <p>A file is one line, written twice so that it survives damage to either: a checksum, and then
- * the record's standing, whether it ends in another's write, and when it was in step. A record goes
- * by the peer's name, so it outlives a removal.
+ * the record's standing, whether it ends in another's write, and its two placements' times. A
+ * record goes by the peer's name, so it outlives a removal.
  */
 final class CopyRecords {
   private static final Logger LOG = LoggerFactory.getLogger(CopyRecords.class);
@@ -57,7 +57,14 @@ final class CopyRecords {
   void save(Peer peer, CopyRecord record) {
     String name = HostedCopy.nameOf(peer);
     String line =
-        seal(record.standing() + " " + record.endsInOthersWrite() + " " + record.inStepAtMillis())
+        seal(
+                record.standing()
+                    + " "
+                    + record.endsInOthersWrite()
+                    + " "
+                    + record.inStepAtMillis()
+                    + " "
+                    + record.lastSeenAtMillis())
             + "\n";
     Path file = folder.resolve(name);
     Path draft = folder.resolve(name + DRAFT);
@@ -88,6 +95,7 @@ final class CopyRecords {
                     Standing.valueOf(words[0]),
                     Boolean.parseBoolean(words[1]),
                     Long.parseLong(words[2]),
+                    Long.parseLong(words[words.length - 1]),
                     0));
         return;
       }
@@ -117,6 +125,7 @@ final class CopyRecords {
         standing,
         hasLeft || Boolean.parseBoolean(rest[3]),
         Math.max(Long.parseLong(words[3]), Long.parseLong(rest[2])),
+        0,
         isSettled ? Long.parseLong(rest[4]) : 0);
   }
 

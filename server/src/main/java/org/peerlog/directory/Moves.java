@@ -2,6 +2,8 @@ package org.peerlog.directory;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * What a peer's owner has signed of where the peer has been. Times are those of placements.
@@ -14,6 +16,8 @@ import java.util.Set;
  * @param history the latest placements that were in force, ending with the present one. The earlier
  *     ones are the authority's word.
  * @param hasWholeHistory whether that names every machine that has held the peer
+ * @param listedFormers the owner's former copies that are still nodes, whatever the authority says
+ *     of them. Only the owner may remember a placement that a restored authority has lost.
  */
 public record Moves(
     long placedAtMillis,
@@ -21,7 +25,8 @@ public record Moves(
     List<FormerCopy> formerCopies,
     List<String> removedKeys,
     List<Roster> history,
-    boolean hasWholeHistory) {
+    boolean hasWholeHistory,
+    List<FormerCopy> listedFormers) {
   private static final List<Roster> UNSIGNED = List.of(new Roster(1, 0, List.of(), false, null));
 
   public static final Moves NONE = new Moves(0, 0, List.of());
@@ -30,16 +35,23 @@ public record Moves(
     formerCopies = List.copyOf(formerCopies);
     removedKeys = List.copyOf(removedKeys);
     history = List.copyOf(history);
+    listedFormers = List.copyOf(listedFormers);
   }
 
   public Moves(long placedAtMillis, long signedOffAtMillis, List<FormerCopy> formerCopies) {
-    this(placedAtMillis, signedOffAtMillis, formerCopies, List.of(), UNSIGNED, true);
+    this(placedAtMillis, signedOffAtMillis, formerCopies, List.of(), UNSIGNED, true, formerCopies);
   }
 
   /** See {@link #removedKeys}. */
   public Moves withRemoved(List<String> keys) {
     return new Moves(
-        placedAtMillis, signedOffAtMillis, formerCopies, keys, history, hasWholeHistory);
+        placedAtMillis,
+        signedOffAtMillis,
+        formerCopies,
+        keys,
+        history,
+        hasWholeHistory,
+        listedFormers);
   }
 
   /** The same, less the former copies with these keys. */
@@ -50,7 +62,27 @@ public record Moves(
         formerCopies.stream().filter(copy -> !keys.contains(copy.key())).toList(),
         removedKeys,
         history,
-        hasWholeHistory);
+        hasWholeHistory,
+        listedFormers);
+  }
+
+  /** See {@link #listedFormers}. */
+  public Moves withListed(Predicate<String> isListed) {
+    List<FormerCopy> listed =
+        listedFormers.stream().filter(copy -> isListed.test(copy.key())).toList();
+    return new Moves(
+        placedAtMillis,
+        signedOffAtMillis,
+        formerCopies,
+        removedKeys,
+        history,
+        hasWholeHistory,
+        listed);
+  }
+
+  /** Those of the {@link #listedFormers} that the owner says have left since this placement. */
+  public Stream<FormerCopy> listedFormersAfter(Roster placement) {
+    return listedFormers.stream().filter(copy -> copy.leftAtMillis() > placement.placedAtMillis());
   }
 
   /** The history is whole unless it has been cut short, or the owner knows of other machines. */
@@ -60,7 +92,13 @@ public record Moves(
         rosters.size() < Roster.MOST
             && formerCopies.stream().map(FormerCopy::key).allMatch(named::contains);
     return new Moves(
-        placedAtMillis, signedOffAtMillis, formerCopies, removedKeys, rosters, isWhole);
+        placedAtMillis,
+        signedOffAtMillis,
+        formerCopies,
+        removedKeys,
+        rosters,
+        isWhole,
+        listedFormers);
   }
 
   public Roster present() {
@@ -85,8 +123,10 @@ public record Moves(
 
   /** Whether the peer has left this key {@link #since} that stamp. */
   public boolean hasLeft(String key, long stamp) {
+    List<Roster> rosters = since(stamp);
     return !present().keys().contains(key)
-        && since(stamp).stream().anyMatch(roster -> roster.keys().contains(key));
+        && (rosters.stream().anyMatch(roster -> roster.keys().contains(key))
+            || listedFormersAfter(rosters.getFirst()).anyMatch(copy -> copy.key().equals(key)));
   }
 
   /** Whether the owner has signed that all others are off, since the peer last left this key. */

@@ -1,5 +1,6 @@
 package org.peerlog.replication;
 
+import org.peerlog.directory.Moves;
 import org.peerlog.store.Store;
 
 /**
@@ -9,6 +10,8 @@ import org.peerlog.store.Store;
  *
  * @param endsInOthersWrite whether another machine made the last write that this copy secured
  * @param inStepAtMillis the last placement under which this copy opened an epoch, or 0
+ * @param lastSeenAtMillis the same, or a later placement that did not name this node. It shows if a
+ *     restored authority has lost that one.
  * @param format3SettledAtMillis only in a record that was written beside store format 3: the
  *     placement under which the two copies were in step with no former one left. Otherwise 0.
  */
@@ -16,6 +19,7 @@ public record CopyRecord(
     Standing standing,
     boolean endsInOthersWrite,
     long inStepAtMillis,
+    long lastSeenAtMillis,
     long format3SettledAtMillis) {
 
   /** For a node that has none. A store that has served is from another machine, or outlived it. */
@@ -23,13 +27,24 @@ public record CopyRecord(
     Standing standing =
         store.lastVersion() > 0 || store.lostVersion() > 0 ? Standing.WRITTEN : Standing.UNWRITTEN;
     return new CopyRecord(
-        RestoredStore.hasNoPast(store) ? Standing.FOUNDING : standing, false, 0, 0);
+        RestoredStore.hasNoPast(store) ? Standing.FOUNDING : standing, false, 0, 0, 0);
   }
 
   /** The copy is about to serve. A peer that has had writes never again passes for new. */
   CopyRecord served(boolean hasWrites, boolean isOthersWrite, long placedAtMillis) {
     boolean isWritten = hasWrites || standing == Standing.WRITTEN;
     return new CopyRecord(
-        isWritten ? Standing.WRITTEN : Standing.UNWRITTEN, isOthersWrite, placedAtMillis, 0);
+        isWritten ? Standing.WRITTEN : Standing.UNWRITTEN,
+        isOthersWrite,
+        placedAtMillis,
+        placedAtMillis,
+        0);
+  }
+
+  /** The peer is on other nodes. A placement that the history has lost stays in the record. */
+  public CopyRecord left(Moves moves) {
+    long seen = moves.hasLost(lastSeenAtMillis) ? lastSeenAtMillis : moves.placedAtMillis();
+    return new CopyRecord(
+        standing, endsInOthersWrite, inStepAtMillis, seen, format3SettledAtMillis);
   }
 }

@@ -258,7 +258,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
   private static ByteWriter put(ByteWriter out, Introduction from) {
     return out.putVarint(from.placedAtMillis())
         .putString(from.key())
-        .putVarint(from.inStepAtMillis());
+        .putVarint(from.lastSeenAtMillis());
   }
 
   private static ByteWriter put(ByteWriter out, List<Entry> entries) {

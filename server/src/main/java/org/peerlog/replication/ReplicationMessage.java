@@ -47,9 +47,9 @@ sealed interface ReplicationMessage {
   /**
    * Who is speaking, and under which placement.
    *
-   * @param inStepAtMillis see {@link CopyRecord}
+   * @param lastSeenAtMillis see {@link CopyRecord}
    */
-  record Introduction(long placedAtMillis, String key, long inStepAtMillis) {}
+  record Introduction(long placedAtMillis, String key, long lastSeenAtMillis) {}
 
   record Hello(LogSummary summary, Introduction introduction) implements ReplicationMessage {}
 

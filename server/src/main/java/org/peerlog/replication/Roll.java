@@ -5,7 +5,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.FormerCopy;
 import org.peerlog.directory.LogPlace;
 import org.peerlog.directory.Moves;
 import org.peerlog.directory.Roster;
@@ -54,12 +56,19 @@ record Roll(
     boolean isListed = since >= 0 || (isUnstamped && !isPlacementLost && moves.hasWholeHistory());
     // A serving copy need not ask a newcomer, which can't be serving under an earlier placement.
     boolean skipsNewcomers = mode == Mode.SERVING && isListed;
-    List<String> keys =
+    Stream<String> named =
         rosters.subList(0, rosters.size() - (skipsNewcomers ? 1 : 0)).stream()
             .flatMap(roster -> roster.keys().stream())
-            .distinct()
-            .filter(key -> !ownKeys.contains(key) && !(believesOff && moves.isSignedOff(key)))
-            .toList();
+            .filter(key -> !(believesOff && moves.isSignedOff(key)));
+    // A serving copy's own stamp would show a placement that the history has lost.
+    Stream<String> ownersOnly =
+        moves
+            .listedFormersAfter(rosters.getFirst())
+            .filter(former -> mode == Mode.RESTARTED && !(believesOff && former.isOff()))
+            .map(FormerCopy::key)
+            .filter(key -> rosters.stream().noneMatch(roster -> roster.keys().contains(key)));
+    List<String> keys =
+        Stream.concat(named, ownersOnly).distinct().filter(key -> !ownKeys.contains(key)).toList();
     boolean isExcused = believesOff && moves.present().othersAreOff();
     return new Roll(
         mode, List.copyOf(rosters), keys, !isListed && !isExcused, moves.hasNeverMoved());

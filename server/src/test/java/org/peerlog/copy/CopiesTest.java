@@ -478,6 +478,23 @@ class CopiesTest {
   }
 
   @Test
+  void aNodeThatHasLeftRemembersThatPlacementThoughTheAuthorityLosesIt() throws IOException {
+    var moved = new Peer(ACME.id(), ACME.name(), 0, 2);
+    rack.start(2, folder.resolve("n2"));
+    rack.place(moved);
+    rack.awaitPaired();
+    assertThat(rack.copy(0, moved).write(add(0, 1)).join()).isEqualTo(2);
+    List.of(0, 1, 2).forEach(rack::stop);
+    Files.delete(folder.resolve("home0/copies/acme"));
+
+    rack.loseLastPlacement(ACME);
+    rack.place(ACME);
+    rack.start(0, folder.resolve("emptied"));
+    rack.start(1, folder.resolve("n1"));
+    assertWaits(rack.copy(0, ACME), "the directory does not say who has held the peer");
+  }
+
+  @Test
   void aRemovedPeerDoesNotComeBackOnABackupWithoutWhatItsFormerCopyHad() throws IOException {
     Path old = backUpInto("old");
     save(add(0, 1));

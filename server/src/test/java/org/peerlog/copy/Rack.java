@@ -183,6 +183,11 @@ final class Rack implements AutoCloseable {
     publish(List.of(peer), Map.of(peer.id(), moves));
   }
 
+  /** As an authority does that is restored without the latest directory. */
+  void loseLastPlacement(Peer peer) {
+    Objects.requireNonNull(histories.get(peer.name())).removeLast();
+  }
+
   private Moves sign(Peer peer, boolean isOff, @Nullable LogPlace goOnFrom) {
     long now = directory.serial() + 1;
     List<Roster> history = histories.computeIfAbsent(peer.name(), _ -> new ArrayList<>());

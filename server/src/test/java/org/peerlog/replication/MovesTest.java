@@ -382,6 +382,17 @@ class MovesTest {
   }
 
   @Test
+  void aFormerCopyThatOnlyTheOwnerRemembersIsAskedToo() {
+    place(a, c);
+    assertThat(takesAWrite()).isTrue();
+    a.crashOnto(Image.EMPTY);
+    a.copy.record = null;
+    peer.authority.loseLastDirectory();
+    place(a, b);
+    assertWaits("a copy had reached version 2");
+  }
+
+  @Test
   void aServingCopyThatHasMissedTheWholeHistoryWaitsUntilTheOthersAreSignedOff() {
     for (int count = 0; count < Roster.MOST; count++) {
       place(a, b);
