@@ -38,6 +38,9 @@ public final class ImportPlan {
   public record Outcome(
       Edits edits, int parts, List<Line> lines, int added, int removed, List<String> notes) {}
 
+  /** So many new products are compared with every stored part, for a slip or a revision. */
+  private static final int MOST_COMPARED = 200;
+
   private final Import request;
   private final Tables tables;
   private final String owner;
@@ -102,6 +105,7 @@ public final class ImportPlan {
       remarks.note("These lines would be added: %s.", added);
     }
     editLists();
+    listProducts();
     provenance.update(
         given.products(), given.bills(), given.givers(), removed, request.force(), edits);
     noteWhatStays();
@@ -165,12 +169,18 @@ public final class ImportPlan {
             .collect(groupingBy(each -> Spelling.skeleton(each.name())));
     bySkeleton.values().forEach(all -> all.forEach(each -> compare.accept(each, each.name())));
     if (!bySkeleton.isEmpty()) {
+      List<Product> first =
+          bySkeleton.values().stream().flatMap(List::stream).limit(MOST_COMPARED).toList();
       stored.forEachKey(
           tables.parts(),
-          known ->
-              bySkeleton
-                  .getOrDefault(Spelling.skeleton(known), List.of())
-                  .forEach(product -> compare.accept(product, known)));
+          known -> {
+            bySkeleton
+                .getOrDefault(Spelling.skeleton(known), List.of())
+                .forEach(product -> compare.accept(product, known));
+            first.stream()
+                .filter(product -> Spelling.isOneSlipApart(product.name(), known))
+                .forEach(product -> compare.accept(product, known));
+          });
     }
     return found;
   }
@@ -289,6 +299,26 @@ public final class ImportPlan {
         edits.remove("raw", Value.of(id));
       }
     }
+  }
+
+  /** Where the peer lists its products, an audit of all of them would pass over one that is not. */
+  private void listProducts() {
+    if (!isStandard || !tables.hasBom() || !stored.listsAny("product")) {
+      return;
+    }
+    Set<String> used =
+        given.lines().filter(given::leadsToBillHere).map(Line::part).collect(toSet());
+    List<String> unlisted =
+        given.products().stream()
+            .filter(id -> !used.contains(id) && !stored.lists("product", id))
+            .filter(
+                id ->
+                    stored.usesOf(id).stream()
+                        .noneMatch(line -> given.leadsToBillHere(line) && !removed.contains(line)))
+            .toList();
+    unlisted.forEach(id -> list("product", id));
+    remarks.note(
+        "These go into product, so add them to any product.csv that you sync: %s.", unlisted);
   }
 
   private void list(String relation, String key) {

@@ -87,6 +87,15 @@ final class NewBills {
       notEmptied.add(id);
       return;
     }
+    // The owner has listed it and not called it raw, so its missing bill stays a finding.
+    if (bill.isEmpty()
+        && !id.equals(product.id())
+        && isListed(id)
+        && stored.billOf(id).isEmpty()
+        && !stored.lists("raw", id)
+        && !cameFromADocument(id)) {
+      return;
+    }
     Set<Line> lines = new LinkedHashSet<>();
     for (Line line : bill) {
       lines.add(isStandard ? line : new Line(id, line.part(), line.supplier(), BigDecimal.ONE));
@@ -95,6 +104,16 @@ final class NewBills {
       throw new ImportRefusedException("There are different bills for '%s'.".formatted(id));
     }
     givers.computeIfAbsent(id, _ -> new LinkedHashSet<>()).add(product.id());
+  }
+
+  private boolean cameFromADocument(String id) {
+    return stored.usesOf(id).stream()
+        .flatMap(use -> stored.rows(Provenance.RELATION, 0, use.assembly()).stream())
+        .anyMatch(
+            row ->
+                row.length == 5
+                    && row[1].toString().equals(id)
+                    && !row[4].toString().equals(Provenance.OTHER_SOURCE));
   }
 
   /** Whether the peer lists the number as its own. Other parts' relations share {@code bom}. */

@@ -46,6 +46,19 @@ final class StoredFacts {
     return !rows(relation, 0, key).isEmpty();
   }
 
+  /** Whether a relation of one column is stored and has a row. */
+  boolean listsAny(String relation) {
+    List<Index> indexes = indexesOf(relation);
+    if (indexes.isEmpty() || indexes.getFirst().columns().size() != 1) {
+      return false;
+    }
+    Page page = snapshot.read(indexes.getFirst(), Value.NONE);
+    while (page.rows() == 0 && page.rest() != null) {
+      page = page.rest().get();
+    }
+    return page.rows() > 0;
+  }
+
   /** The rows with this value in a column. A relation that is not stored has none. */
   List<Value[]> rows(String relation, int column, String key) {
     List<Index> indexes = indexesOf(relation);

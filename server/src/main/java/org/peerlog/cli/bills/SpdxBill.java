@@ -27,6 +27,7 @@ import org.spdx.library.model.v2.ExternalSpdxElement;
 import org.spdx.library.model.v2.Relationship;
 import org.spdx.library.model.v2.SpdxDocument;
 import org.spdx.library.model.v2.SpdxElement;
+import org.spdx.library.model.v2.SpdxFile;
 import org.spdx.library.model.v2.SpdxNoAssertionElement;
 import org.spdx.library.model.v2.SpdxNoneElement;
 import org.spdx.library.model.v2.SpdxPackage;
@@ -57,6 +58,7 @@ final class SpdxBill {
   private final Set<String> products = new LinkedHashSet<>();
   private final Set<Dependency> links = new LinkedHashSet<>();
   private final Set<String> notShipped = new LinkedHashSet<>();
+  private final Set<String> linkedByFiles = new HashSet<>();
   private final Set<String> statedEmpty = new HashSet<>();
   private final Set<String> doubted = new HashSet<>();
 
@@ -86,6 +88,9 @@ final class SpdxBill {
       packages.put(part.getId(), component(part));
       elements.add(part);
     }
+    for (JsonNode each : json.path("files")) {
+      elements.add(new SpdxFile(store, NAMESPACE, each.path("SPDXID").asText(), copier, false));
+    }
     for (SpdxElement element : elements) {
       for (Relationship relationship : element.getRelationships()) {
         add(element, relationship);
@@ -101,6 +106,7 @@ final class SpdxBill {
     }
     String product = products.iterator().next();
     notShipped.remove(product);
+    notShipped.removeAll(linkedByFiles);
     links.forEach(link -> notShipped.remove(link.used()));
     links.removeIf(link -> notShipped.contains(link.user()));
     doubted.removeAll(notShipped);
@@ -187,6 +193,9 @@ final class SpdxBill {
 
   private void link(SpdxElement assembly, SpdxElement part) {
     if (!(assembly instanceof SpdxPackage)) {
+      if (!(assembly instanceof SpdxDocument) && part instanceof SpdxPackage) {
+        linkedByFiles.add(part.getId());
+      }
       return;
     }
     switch (part) {

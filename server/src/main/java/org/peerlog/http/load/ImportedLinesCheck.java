@@ -1,13 +1,16 @@
 package org.peerlog.http.load;
 
 import java.util.Arrays;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.peerlog.bills.Provenance;
+import org.peerlog.http.exchange.Refusal;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.load.Comparison;
 import org.peerlog.store.load.Origin;
 import org.peerlog.store.load.RowCursor;
+import org.peerlog.store.load.RowSorter;
 import org.peerlog.store.load.Section;
 import org.peerlog.store.load.Staging;
 import org.peerlog.value.Value;
@@ -19,9 +22,10 @@ import org.peerlog.value.Value;
 final class ImportedLinesCheck implements LoadCheck {
   private static final String BOM = "bom";
   private static final int LINE_COLUMNS = 4;
+  private static final Section KEPT =
+      new Section(BOM, Section.Mode.ADD, Map.of(), "imported documents", Map.of());
   private static final Value OTHER_SOURCE = Value.of(Provenance.OTHER_SOURCE);
 
-  /** Records that a file gives a line of a component's bill too. */
   @Override
   public void rewrite(LoadRequest request, Staging staging) {
     Snapshot stored = request.call().latest();
@@ -31,6 +35,53 @@ final class ImportedLinesCheck implements LoadCheck {
         || !Provenance.isDeclaredIn(stored.program())) {
       return;
     }
+    recordSharedLines(staging, stored);
+    if (!request.isForced()
+        && request.sections().stream().anyMatch(ImportedLinesCheck::replacesAllBills)) {
+      keepBillsOfDocuments(staging, stored);
+    }
+  }
+
+  private static boolean replacesAllBills(Section section) {
+    return section.relation().equals(BOM)
+        && section.mode() == Section.Mode.REPLACE
+        && section.where().isEmpty();
+  }
+
+  /** Keeps the imported lines of each assembly for which the files have no line at all. */
+  private static void keepBillsOfDocuments(Staging staging, Snapshot stored) {
+    RowCursor imported = staging.stored(Provenance.RELATION, stored);
+    var tables = new StandardTables(stored);
+    RowSorter kept = staging.newSorter();
+    KeyGroups bills = null;
+    Value[] last = Value.NONE;
+    boolean isInFiles = false;
+    while (imported.next()) {
+      Value[] row = imported.row();
+      Value[] line = Arrays.copyOf(row, LINE_COLUMNS);
+      if (row[LINE_COLUMNS].equals(OTHER_SOURCE) || Arrays.equals(line, last)) {
+        continue;
+      }
+      if (last.length == 0 || !last[0].equals(line[0])) {
+        bills = bills == null ? new KeyGroups(staging.given(BOM)) : bills;
+        isInFiles = !bills.take(imported.sortKey(1)).isEmpty();
+      }
+      last = line;
+      if (!isInFiles) {
+        tables.rows(BOM, line).forEach(whole -> kept.add(whole, null));
+      }
+    }
+    RowCursor lines = kept.sorted();
+    if (lines.next()) {
+      staging.begin(KEPT);
+      do {
+        staging.add(lines.row(), 0);
+      } while (lines.next());
+    }
+  }
+
+  /** Records that a file gives a line of a component's bill too. */
+  private static void recordSharedLines(Staging staging, Snapshot stored) {
     forEachMatch(
         staging.stored(Provenance.RELATION, stored),
         () -> staging.given(BOM),
@@ -52,6 +103,13 @@ final class ImportedLinesCheck implements LoadCheck {
         || section == request.sections().size()
         || !Provenance.isDeclaredIn(staged.before().program())) {
       return;
+    }
+    int kept = request.sections().indexOf(KEPT);
+    for (RowCursor added = staged.added(BOM); kept >= 0 && added.next(); ) {
+      if (added.origin() instanceof Origin origin && origin.section() == kept) {
+        throw Refusal.unavailable(
+            "an import changed the bills meanwhile, and nothing was saved; send it again");
+      }
     }
     forEachMatch(
         staged.after(Provenance.RELATION),

@@ -8,9 +8,9 @@ final class LoadChecks {
       List.of(
           new RemovalGuard(),
           new DroppedRevocationCheck(),
-          new ImportedLinesCheck(),
           new IdentifierCheck(),
           new QuantityCheck(),
+          new ImportedLinesCheck(), // After the sums, which are only of the files.
           new AssemblyCheck(),
           new RevocationCheck(),
           new SupplierCheck());

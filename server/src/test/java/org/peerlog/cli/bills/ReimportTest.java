@@ -113,6 +113,42 @@ class ReimportTest extends ImportFixture {
   }
 
   @Test
+  void aSyncLeavesAnImportedBillThatItsFileDoesNotMention() throws IOException {
+    imports(product("FIRMWARE", part("PIN").from("rivet-co")));
+    for (int night = 0; night < 2; night++) {
+      acme.load(bom(Section.replace("bom"), "A FIRMWARE acme"));
+    }
+    assertThat(rows("bom")).containsOnly("A FIRMWARE acme 1", "FIRMWARE PIN rivet-co 1");
+
+    acme.load(bom(Section.replace("bom"), "A FIRMWARE acme").force(true));
+    acme.load(bom(Section.replace("bom"), "A FIRMWARE acme"));
+    assertThat(rows("bom")).containsOnly("A FIRMWARE acme 1");
+  }
+
+  @Test
+  void anEmptyEntryDoesNotMakeAListedPartRaw() throws IOException {
+    add("part HINGE");
+    imports(product("A", part("HINGE"), part("SHIM")).dependency("HINGE").dependency("SHIM"));
+    assertThat(rows("raw")).containsOnly("SHIM");
+  }
+
+  @Test
+  void aNewProductJoinsTheListOfProductsButAComponentDoesNot() throws IOException {
+    imports(product("DOOR", part("HINGE")));
+    assertThat(rows("product")).isEmpty();
+    add("product DOOR");
+    imports(product("HINGE", rivet()));
+    imports(product("HATCH", rivet()));
+    assertThat(rows("product")).containsOnly("DOOR", "HATCH");
+  }
+
+  @Test
+  void aProductUnderARevisionsNameIsRefused() throws IOException {
+    imports(product("DOOR", rivet()));
+    assertThat(refuses(product("DOOR rev B", rivet()))).contains("DOOR rev B beside DOOR");
+  }
+
+  @Test
   void aSyncMayDropALineThatItsDocumentHasDropped() throws IOException {
     add("part GEAR", "part B", "bom B GEAR acme 1", "bom GEAR RIVET rivet-co 1");
     imports(product("A", part("GEAR", rivet())));

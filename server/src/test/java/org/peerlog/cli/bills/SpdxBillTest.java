@@ -71,6 +71,12 @@ class SpdxBillTest {
   }
 
   @Test
+  void aTestDependencyThatAFileLinksIsInTheProduct() {
+    read("", DESCRIBES, "PIN TEST_DEPENDENCY_OF DOOR", "FILE STATIC_LINK PIN");
+    assertThat(bill.lines()).containsOnly("DOOR HINGE acme 1", "DOOR PIN acme 1");
+  }
+
+  @Test
   void onlyALinkToNoneMakesAPartRaw() {
     read("", DESCRIBES, "PIN CONTAINS NONE", "HINGE CONTAINS FILE");
     assertThat(bill.raw()).containsOnly("PIN");
