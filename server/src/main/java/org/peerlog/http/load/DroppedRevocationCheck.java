@@ -57,10 +57,10 @@ final class DroppedRevocationCheck implements LoadCheck {
       covering.removeIf(
           certificate ->
               certificate[RevocationCheck.EXPIRES].compareTo(today) < 0
-                  || others.stream().anyMatch(other -> ends(other.row(), certificate)));
+                  || others.stream().anyMatch(other -> ends(tables, other.row(), certificate)));
       for (Line line : dropped.take(key)) {
         Value[] revocation = line.row();
-        if (covering.stream().anyMatch(certificate -> ends(revocation, certificate))) {
+        if (covering.stream().anyMatch(certificate -> ends(tables, revocation, certificate))) {
           notes.needs("allow_removals");
           notes.problem(
               new Origin(section, 0),

@@ -10,9 +10,15 @@ import org.peerlog.http.exchange.Refusal;
  * The parameters in a load's address.
  *
  * @param id the client's name for the load, by which it finds its progress
+ * @param guardsATenth whether it needs {@code allowsRemovals} to drop over a tenth of a relation
  */
 public record LoadOptions(
-    OptionalLong ifVersion, boolean isDryRun, boolean allowsRemovals, boolean isForced, String id) {
+    OptionalLong ifVersion,
+    boolean isDryRun,
+    boolean allowsRemovals,
+    boolean isForced,
+    String id,
+    boolean guardsATenth) {
   private static final String FLAG = "true|false";
   private static final Map<String, String> FORMS =
       Map.of(
@@ -46,10 +52,11 @@ public record LoadOptions(
         Boolean.parseBoolean(parameters.get("dry_run")),
         Boolean.parseBoolean(parameters.get("allow_removals")),
         Boolean.parseBoolean(parameters.get("force")),
-        parameters.getOrDefault("id", ""));
+        parameters.getOrDefault("id", ""),
+        true);
   }
 
-  LoadOptions allowingRemovals() {
-    return new LoadOptions(ifVersion, isDryRun, true, isForced, id);
+  LoadOptions removingAnyShare() {
+    return new LoadOptions(ifVersion, isDryRun, allowsRemovals, isForced, id, false);
   }
 }

@@ -117,7 +117,7 @@ public final class LoadRoutes {
             onProgress.accept(staging.rows());
           }
         };
-    return start(call, optionsOf(call).allowingRemovals(), () -> rules, reader);
+    return start(call, optionsOf(call).removingAnyShare(), () -> rules, reader);
   }
 
   private static void readLines(InputStream body, Staging staging, LongConsumer onProgress)

@@ -9,7 +9,7 @@ final class RemovalGuard implements LoadCheck {
 
   @Override
   public void check(LoadRequest request, Comparison staged, LoadNotes notes) {
-    if (request.allowsRemovals()) {
+    if (request.allowsRemovals() || !request.options().guardsATenth()) {
       return;
     }
     for (String relation : staged.relations()) {

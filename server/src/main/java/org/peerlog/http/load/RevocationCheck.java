@@ -102,12 +102,12 @@ final class RevocationCheck implements LoadCheck {
         boolean isListed = !newParts.take(key).isEmpty() || tables.has(PART, part);
         boolean isKnown = isListed || !certificates.after.isEmpty();
         for (Line revocation : ofPart) {
-          Value standard = revocation.row()[STANDARD];
+          Value standard = tables.family(revocation.row()[STANDARD]);
           boolean isUnjudged = !hadCertificates || contains(newOnes, revocation.row());
-          if (certificates.after.stream().anyMatch(row -> isFor(revocation.row(), row))) {
+          if (certificates.after.stream().anyMatch(row -> isFor(tables, revocation.row(), row))) {
             checkIssued(revocation.row(), isUnjudged, certificates);
           } else if (!isUnjudged
-              || certificates.before.stream().anyMatch(row -> isFor(revocation.row(), row))
+              || certificates.before.stream().anyMatch(row -> isFor(tables, revocation.row(), row))
               || (isKnown && ownSites.contains(standard))) {
             letPass(revocation.row());
           } else if (otherSites.contains(standard)
@@ -136,7 +136,7 @@ final class RevocationCheck implements LoadCheck {
         Value[] row = sites.row();
         Set<Value> standards = row[0].equals(self) ? ownSites : otherSites;
         if (standards.size() < StandardTables.MOST_ROWS_OF_A_KEY) {
-          standards.add(row[STANDARD]);
+          standards.add(tables.family(row[STANDARD]));
         }
       }
     }
@@ -184,12 +184,12 @@ final class RevocationCheck implements LoadCheck {
     /** A certificate with no day of issue counts as issued before every revocation. */
     private void checkIssued(Value[] revocation, boolean isUnjudged, Certificates certificates) {
       for (Line added : certificates.added) {
-        if (!added.row()[ISSUED].equals(UNDATED) || !ends(revocation, added.row())) {
+        if (!added.row()[ISSUED].equals(UNDATED) || !ends(tables, revocation, added.row())) {
           continue;
         }
         boolean endsAnother =
             Stream.concat(certificates.before.stream(), certificates.after.stream())
-                .anyMatch(row -> ends(revocation, row) && !Arrays.equals(row, added.row()));
+                .anyMatch(row -> ends(tables, revocation, row) && !Arrays.equals(row, added.row()));
         String message =
             ("issued is not given, so the revocation of %s on %s ends this certificate too; give"
                     + " the day on which it was issued")
@@ -220,7 +220,7 @@ final class RevocationCheck implements LoadCheck {
         }
         for (List<Value[]> revocations : idle.values()) {
           for (Value[] revocation : revocations) {
-            if (!isFor(revocation, site) && escapes(revocation, site)) {
+            if (!isFor(tables, revocation, site) && escapes(revocation, site)) {
               notes.problem(
                   added,
                   ("standard \"%s\" is spelt \"%s\" in the revocation of %s on %s, which would not"
@@ -255,9 +255,12 @@ final class RevocationCheck implements LoadCheck {
     }
   }
 
-  /** A site certificate in the columns of a part's, with its holder for the part. */
+  /**
+   * A site certificate in the columns of a part's, with its holder for the part. A revocation ends
+   * it whenever it was issued.
+   */
   static Value[] asCertificate(Value[] site) {
-    return new Value[] {site[0], site[STANDARD], site[5], site[4]};
+    return new Value[] {site[0], site[STANDARD], site[5], UNDATED};
   }
 
   /** Whether the revocation would end the certificate if their standards were spelt alike. */
@@ -267,8 +270,8 @@ final class RevocationCheck implements LoadCheck {
             revocation[STANDARD].toString(), certificate[STANDARD].toString());
   }
 
-  private static boolean isFor(Value[] revocation, Value[] certificate) {
-    return revocation[STANDARD].equals(certificate[STANDARD]);
+  private static boolean isFor(StandardTables tables, Value[] revocation, Value[] certificate) {
+    return tables.family(revocation[STANDARD]).equals(tables.family(certificate[STANDARD]));
   }
 
   private static boolean heldOn(Value[] revocation, Value[] certificate) {
@@ -276,8 +279,8 @@ final class RevocationCheck implements LoadCheck {
         && certificate[EXPIRES].compareTo(revocation[DAY]) >= 0;
   }
 
-  static boolean ends(Value[] revocation, Value[] certificate) {
-    return isFor(revocation, certificate) && heldOn(revocation, certificate);
+  static boolean ends(StandardTables tables, Value[] revocation, Value[] certificate) {
+    return isFor(tables, revocation, certificate) && heldOn(revocation, certificate);
   }
 
   private static boolean contains(List<Line> lines, Value[] row) {

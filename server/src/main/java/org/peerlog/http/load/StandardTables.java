@@ -35,6 +35,10 @@ final class StandardTables {
           REVOKED, "part: text, standard: text, day: date",
           OUTSIDE, "supplier: text");
 
+  private static final Value AS9100 = Value.of("AS9100");
+  private static final List<Value> OTHER_NAMES =
+      List.of(Value.of("EN 9100"), Value.of("JIS Q 9100"));
+
   private final Snapshot stored;
 
   StandardTables(Snapshot stored) {
@@ -60,6 +64,15 @@ final class StandardTables {
         .startsWith(
             "[holder: text, standard: text, number: text, issuer: text, issued: date, expires:"
                 + " date");
+  }
+
+  /**
+   * One name for all the standards that the rules take for the same, as {@code same_standard} does.
+   */
+  Value family(Value standard) {
+    return OTHER_NAMES.contains(standard) && stored.program().relation("same_standard") != null
+        ? AS9100
+        : standard;
   }
 
   /** None if the relation is not stored. */

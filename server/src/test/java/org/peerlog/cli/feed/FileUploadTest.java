@@ -50,6 +50,21 @@ class FileUploadTest {
   }
 
   @Test
+  void aPutThatDropsARevocationNeedsTheFlagToo() throws Exception {
+    acme.file("revoked.csv", Workshop.REVOKED + "HINGE,AS9100,2026-05-04\n").run("load").expect(0);
+    assertThat(
+            send("PUT", "facts/revoked", "text/csv", Workshop.REVOKED, 400)
+                .at("/error/needs")
+                .asText())
+        .isEqualTo("allow_removals");
+    assertThat(
+            send("PUT", "facts/revoked?allow_removals=true", "text/csv", Workshop.REVOKED, 200)
+                .path("removed")
+                .asInt())
+        .isOne();
+  }
+
+  @Test
   void modeLoadOnlyAdds() throws Exception {
     var _ = post("mode=load", part("file", "bom.csv", BOM + "DOOR,PIN,rivet-co,1") + END, 200);
     assertThat(acme.bill()).hasSize(4);
@@ -117,16 +132,21 @@ class FileUploadTest {
 
   private JsonNode post(String query, String body, int status)
       throws IOException, InterruptedException {
+    return send("POST", "files?" + query, "multipart/form-data; boundary=cut", body, status);
+  }
+
+  private JsonNode send(String method, String path, String type, String body, int status)
+      throws IOException, InterruptedException {
     var json = new ObjectMapper();
     JsonNode cluster = json.readTree(acme.clusterFolder().resolve("cluster.json").toFile());
     JsonNode peer = cluster.at("/peers/acme");
     String url = cluster.path("nodes").path(peer.path("primary").asText()).path("url").asText();
     HttpRequest request =
-        HttpRequest.newBuilder(URI.create(url + "/v1/peers/acme/files?" + query))
+        HttpRequest.newBuilder(URI.create(url + "/v1/peers/acme/" + path))
             .version(HttpClient.Version.HTTP_1_1)
             .header("Authorization", "Bearer " + peer.path("owner_token").asText())
-            .header("Content-Type", "multipart/form-data; boundary=cut")
-            .POST(HttpRequest.BodyPublishers.ofString(body))
+            .header("Content-Type", type)
+            .method(method, HttpRequest.BodyPublishers.ofString(body))
             .build();
     try (HttpClient http = HttpClient.newHttpClient()) {
       HttpResponse<String> reply = http.send(request, HttpResponse.BodyHandlers.ofString());

@@ -128,6 +128,15 @@ class LoadChecksTest {
   }
 
   @Test
+  void aRevocationUnderAStandardsOtherNameCountsAndIsKeptBesideARenewedSite() throws IOException {
+    acme.file("revoked.csv", REVOKED + "HINGE,EN 9100,2026-05-04\n").run("sync").expect(0);
+    assertThat(acme.audit("DOOR")).containsEntry("HINGE", "revoked on 2026-05-04");
+    acme.file("site_certificate.csv", Workshop.SITES + "acme,AS9100,7,BSI,2026-06-01,2099-01-01");
+    acme.file("certificate.csv", CERTIFICATE).file("revoked.csv", REVOKED);
+    assertThat(acme.refusal("sync")).contains("the revocation of HINGE", "--allow-removals");
+  }
+
+  @Test
   void aRevocationMayGoWithItsCertificate() throws IOException {
     acme.file("revoked.csv", REVOKED + "HINGE,AS9100,2026-05-04\n").run("sync").expect(0);
     acme.file("revoked.csv", REVOKED).file("certificate.csv", CERTIFICATE).run("sync").expect(0);
