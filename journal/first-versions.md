@@ -13,6 +13,7 @@ The brief outranks our own promise that one copy is enough (P34), so such a retr
 **The survivor holds its version.** A write needs both copies. So from a copy's death until its return, its partner is still at the version that the dead one read. When an origin loses a node, each of its open queries
 sends `Hold` to the partners, for those peers that one of its routes put on that node and that it has no version of. The partner reads the peer as a call would, and the existing mechanism keeps that version.
 The peer has then received the query before any write, in both of the proof's runs. The retry may come to it as late as it likes.
+A retry under a directory that has moved one copy does the same at the copy that stays.
 
 **Each copy remembers its losses.** A `ReaderLoss` says that one copy forgot readers of one version, by some time, perhaps only of one origin. A restart is one, and so are a full node, a reader beyond its share, and
 a kept version that is pushed out while its query may be open. Copies tell each other at each meeting and before each write, and save the list with the kept versions.

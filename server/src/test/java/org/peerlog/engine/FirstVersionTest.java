@@ -7,6 +7,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.directory.Directory;
+import org.peerlog.directory.Peer;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
@@ -225,6 +227,32 @@ class FirstVersionTest {
     assertThat(answer.verdict().versions()).containsEntry("b", 1L);
     peers.pass(100);
     assertThat(peers.memory(3).heldBytes()).isZero();
+  }
+
+  @Test
+  void theCopyThatStaysHoldsItsVersionWhenTheOtherIsMoved() {
+    peers = new Peers("", ONE, ONE, ONE);
+    peers.hold((from, to) -> from == 2 && to == 0);
+    Peers.Answer answer = peers.start("?- p@c(X), p@b(X).", true, false);
+    peers.pass(20);
+    peers.loseWhatIsHeld();
+    peers.hold((_, to) -> to / 2 == 2); // The retry gets no further than c.
+    peers.useDirectoryAt(_ -> true, old -> withPrimaryOfB(old, 7));
+    peers.restartUnnoticed(2);
+    peers.origin().lost(4);
+    peers.pass(20);
+    peers.write();
+    peers.origin().suspected(7);
+    peers.release();
+
+    assertThat(peers.finish(answer).missing()).isEmpty();
+    assertThat(answer.verdict().versions()).containsEntry("b", 1L);
+  }
+
+  private static Directory withPrimaryOfB(Directory old, int node) {
+    List<Peer> placed = new ArrayList<>(old.peers());
+    placed.set(1, new Peer(1, placed.get(1).name(), node, 3));
+    return new Directory(2, old.nodes(), placed);
   }
 
   /** No process can tell this run from one in which the query never reached the first copy. */

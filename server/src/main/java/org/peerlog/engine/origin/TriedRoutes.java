@@ -105,4 +105,19 @@ final class TriedRoutes {
     }
     return byPartner;
   }
+
+  /** The wanted peers that have one copy elsewhere now, by the node of the copy that has stayed. */
+  static Int2ObjectMap<List<Integer>> movedPeers(
+      Directory before, Directory now, Predicate<Peer> isWanted) {
+    Int2ObjectMap<List<Integer>> byStayer = new Int2ObjectLinkedOpenHashMap<>(2);
+    for (Peer peer : now.peers()) {
+      if (before.peer(peer.id()) instanceof Peer then
+          && then.livesOn(peer.primary()) != then.livesOn(peer.replica())
+          && isWanted.test(peer)) {
+        int stayer = then.livesOn(peer.primary()) ? peer.primary() : peer.replica();
+        byStayer.computeIfAbsent(stayer, _ -> new ArrayList<>()).add(peer.id());
+      }
+    }
+    return byStayer;
+  }
 }
