@@ -13,16 +13,18 @@ The brief outranks our own promise that one copy is enough (P34), so such a retr
 **The survivor holds its version.** A write needs both copies. So from a copy's death until its return, its partner is still at the version that the dead one read. When an origin loses a node, each of its open queries
 sends `Hold` to the partners, for those peers that one of its routes put on that node and that it has no version of. The partner reads the peer as a call would, and the existing mechanism keeps that version.
 The peer has then received the query before any write, in both of the proof's runs. The retry may come to it as late as it likes.
+If both copies were down, the origin sends `Hold` to each as its link comes back, or when it says that a copy is not serving, and a copy that is not serving yet keeps the first version that it serves. We had left that out, and `WideFaultsIT` then had
+6 of 184,306 queries end as incomplete, most of them asked while all the nodes were starting: the origin can't tell a node that was dead from one that read the query and then died.
 A retry under a directory that has moved one copy does the same at the copy that stays.
 
 **Each copy remembers its losses.** A `ReaderLoss` says that one copy forgot readers of one version, by some time, perhaps only of one origin. A restart is one, and so are a full node, a reader beyond its share, and
 a kept version that is pushed out while its query may be open. Copies tell each other at each meeting and before each write, and save the list with the kept versions.
-A restarted copy does not know which version its dead process served. A serving partner does. If both restarted, it is the later of the two versions that they knew to be on both disks.
+A restarted copy does not know which version its dead process served. A serving partner does. If both restarted, it is where that copy's log ended: it saves its readers before it logs a write, so any reader that it lost came after those writes were sent.
 
 **The origin decides.** In a retry, a site reports with each unpinned version how long ago each copy last lost readers of an earlier one. The origin doubts the version only if an attempt that was given up with work outstanding
 was routed to that same copy, and began before the loss. It then ends the query before it applies that report, so no row rests on the version. The reason is `version_gone`, since the interface fixes the list of reasons.
 
-So a kill costs an answer only if the origin reaches neither copy from the death until after the next write: it is paused or cut off for a whole restart, or both copies die.
+So a kill costs an answer only if the origin reaches neither copy from the death until after the next write: it is paused or cut off for a whole restart. If both copies die with a write on the primary's disk alone, and adopt it on their return, that is the next write for a query that was routed to the replica.
 
 ## What we rejected
 
@@ -34,10 +36,17 @@ So a kill costs an answer only if the origin reaches neither copy from the death
 - **A mapped file of readers, written before each read.** After SIGKILL the restarted copy would know its readers exactly. After a power cut or with a copied disk it would believe a short list, and all of the above would still be needed.
 - **Every pushed-out version as a loss.** Nothing says when a kept version's query ends, so a busy peer pushes them out all the time. A query that was not named before the last two writes is over, or is a loss already.
 
+## What it costs
+
+Four nodes on four shared cores, with two peers written all the time, at a median of 309 and at most 837 writes a second, which was all that the busy machine gave. Their two nodes were killed in turn, 9 times in 150 s, and restarted at once.
+Of 14,992 answers none was incomplete; 53 more queries got 429. 179 of them counted 400,000 rows between their calls to the two peers.
+
+A report has one more byte for each peer. A lost node costs each open query a `Hold` and a `Finish` for each of that node's partners.
+
 ## Limits
 
 - The saved times are by the wall clock. If both copies restart twice within one query, and a clock is set forward in between, the first loss can look too old.
-- A write that was on both disks, and not yet acknowledged, when the query arrived counts as before it, whichever copy answers.
+- A write that was under way, and not yet acknowledged, when the query arrived counts as before it, whichever copy answers.
 - A member that fills a node's memory in an origin's name can make that origin's retries incomplete at peers that are being written. It can't make one wrong.
 
 ## Tests

@@ -113,19 +113,21 @@ public final class ReaderLosses {
    * Takes the partner's {@link #takeNews}. No write passes one copy alone, so a copy that has been
    * serving is still at the version that its partner's lost readers had read.
    *
-   * @param version the one that this copy serves, or else the latest known to be on both disks
+   * @param ownVersion what the readers had read that this copy lost when it started
+   * @param partnersVersion the same for the partner
    */
-  public synchronized void hear(List<ReaderLoss> news, boolean isServing, long version) {
+  public synchronized void hear(
+      List<ReaderLoss> news, boolean isServing, long ownVersion, long partnersVersion) {
     long now = clockMillis.getAsLong();
     for (ReaderLoss told : news) {
       ReaderLoss loss = told.withMillis(now - told.millis());
       if (!isServing || !loss.isOwn()) {
         boolean isKnown = !isServing && loss.version() != ReaderLoss.UNKNOWN_VERSION;
-        var _ = add(isKnown ? loss : loss.withVersion(version));
+        var _ = add(isKnown ? loss : loss.withVersion(partnersVersion));
       }
     }
     for (ReaderLoss loss : start) {
-      var _ = add(loss.withVersion(version));
+      var _ = add(loss.withVersion(ownVersion));
     }
     start = List.of();
   }

@@ -116,7 +116,7 @@ final class KeptVersions {
     try (MemoryAccount memory = accounts.open(query, asker, _ -> {})) {
       memory.causedBy(originNode, originNode);
       for (Peer peer : peers) {
-        var _ = entry.versions.open(peer, memory);
+        entry.versions.hold(peer, memory);
       }
     } catch (MemoryLimitException _) {
       // Nothing rests on the others yet. At worst, a retry will end as incomplete.

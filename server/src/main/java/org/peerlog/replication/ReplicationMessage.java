@@ -124,7 +124,7 @@ sealed interface ReplicationMessage {
   /**
    * The readers that either copy has forgotten, as the receiver sees them.
    *
-   * @param version the one that the sender serves, or else the latest that it knows to be secure
+   * @param version the one that the sender serves, or else where its log ended when it started
    */
   record ReaderLosses(long version, List<ReaderLoss> losses) implements ReplicationMessage {}
 

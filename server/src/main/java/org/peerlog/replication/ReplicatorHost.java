@@ -67,9 +67,11 @@ public interface ReplicatorHost {
   /**
    * The partner's {@link #takeReaderLosses}, which are saved.
    *
-   * @param version the one that this copy serves, or else the latest known to be on both disks
+   * @param ownVersion what the readers had read that this copy lost when it started
+   * @param partnersVersion the same for the partner
    */
-  void heardReaderLosses(List<ReaderLoss> losses, boolean isServing, long version);
+  void heardReaderLosses(
+      List<ReaderLoss> losses, boolean isServing, long ownVersion, long partnersVersion);
 
   /** The store has just been opened or replaced. Only the versions that it has saved count. */
   void recallKeptVersions();

@@ -32,7 +32,7 @@ public final class ReaderPair {
       List<OpenQuery> named = copies[from].list(version);
       var _ = copies[from].keep(named, version);
       var _ = copies[1 - from].keep(named, version);
-      copies[1 - from].losses().hear(copies[from].losses().takeNews(false), true, version);
+      copies[1 - from].losses().hear(copies[from].losses().takeNews(false), true, version, version);
     }
   }
 
@@ -49,8 +49,8 @@ public final class ReaderPair {
 
   private void meet(int started, long version) {
     Readers partner = copies[1 - started];
-    partner.losses().hear(copies[started].losses().takeNews(true), true, version);
-    copies[started].losses().hear(partner.losses().takeNews(true), false, version);
+    partner.losses().hear(copies[started].losses().takeNews(true), true, version, version);
+    copies[started].losses().hear(partner.losses().takeNews(true), false, version, version);
     var _ = partner.keep(partner.list(version), version);
     var _ = copies[started].adopt(partner.versions());
   }

@@ -249,6 +249,49 @@ class FirstVersionTest {
     assertThat(answer.verdict().versions()).containsEntry("b", 1L);
   }
 
+  @Test
+  void aCopyThatComesBackAfterBothWereDownHoldsTheFirstVersionThatItServes() {
+    peers.hold((_, to) -> to / 2 == 1);
+    Peers.Answer answer = peers.start("?- p@b(X).", true, false);
+    peers.pass(5);
+    peers.origin().lost(2);
+    peers.pass(5);
+    peers.origin().lost(3);
+    peers.pass(500);
+    peers.loseWhatIsHeld();
+
+    peers.stopServing();
+    peers.restartUnnoticed(2);
+    peers.restartUnnoticed(3);
+    peers.origin().restored(2);
+    peers.origin().restored(3);
+    peers.deliver();
+    peers.resumeServing();
+    peers.write();
+
+    assertThat(peers.finish(answer).missing()).isEmpty();
+    assertThat(answer.verdict().versions()).containsEntry("b", 1L);
+    peers.pass(100);
+    assertThat(peers.readers(2).list(2)).isEmpty();
+    assertThat(peers.readers(3).list(2)).isEmpty();
+  }
+
+  @Test
+  void aNodeThatWasStartingWhenItWasCalledHoldsTheFirstVersionsThatItServes() {
+    peers.hold((_, to) -> to / 2 == 1);
+    Peers.Answer answer = peers.start("?- p@b(X).", true, false);
+    peers.pass(50);
+    peers.stopServing();
+    peers.restartUnnoticed(2);
+    peers.release();
+    peers.pass(20);
+    peers.resumeServing();
+    peers.write();
+
+    assertThat(peers.finish(answer).missing()).isEmpty();
+    assertThat(answer.verdict().versions()).containsEntry("b", 1L);
+  }
+
   private static Directory withPrimaryOfB(Directory old, int node) {
     List<Peer> placed = new ArrayList<>(old.peers());
     placed.set(1, new Peer(1, placed.get(1).name(), node, 3));

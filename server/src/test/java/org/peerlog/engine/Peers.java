@@ -567,6 +567,10 @@ final class Peers {
     othersServe = false;
   }
 
+  void resumeServing() {
+    othersServe = true;
+  }
+
   /** The versions before the latest are removed, also from under the queries that read them. */
   void sweep() {
     oldestVersion = latestVersion;

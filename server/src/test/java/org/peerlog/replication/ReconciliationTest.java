@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.peerlog.replication.SimulatedStore.Image;
 import org.peerlog.store.OpenQuery;
+import org.peerlog.store.ReaderLoss;
 
 class ReconciliationTest {
   private final Pair pair = new Pair();
@@ -123,6 +124,36 @@ class ReconciliationTest {
     var _ = pair.strand("a");
 
     assertThat(pair.primary.keptVersions).containsEntry(query(7), 0L);
+  }
+
+  /**
+   * A reader of the primary that it had not saved came after the write. The replica's may not have.
+   */
+  @Test
+  void afterBothRestartAnUnconfirmedWriteIsLaterOnlyForTheReadersOfACopyThatLackedIt() {
+    pair.save("a");
+    tellOfLostReaders();
+    pair.restartBoth(pair.strand("b"), pair.replica.disk());
+    pair.settle();
+
+    assertThat(pair.primary.lostReadersVersions).containsExactly(2L, 1L);
+    assertThat(pair.replica.lostReadersVersions).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void aServingCopyTakesItsPartnersLostReadersToHaveReadItsOwnVersion() {
+    pair.save("a");
+    tellOfLostReaders();
+    pair.restart(pair.primary, pair.strand("b"));
+    pair.settle();
+
+    assertThat(pair.replica.lostReadersVersions).containsExactly(1L, 1L);
+  }
+
+  private void tellOfLostReaders() {
+    var start = new ReaderLoss(false, ReaderLoss.ANY_ORIGIN, 0, ReaderLoss.UNKNOWN_VERSION);
+    pair.primary.readerLosses = List.of(start);
+    pair.replica.readerLosses = List.of(start);
   }
 
   private static OpenQuery query(long id) {

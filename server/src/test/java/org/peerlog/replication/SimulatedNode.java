@@ -48,6 +48,11 @@ final class SimulatedNode implements ReplicatorHost {
   CopyRole role;
   boolean congested;
   List<OpenQuery> readers = List.of();
+  List<ReaderLoss> readerLosses = List.of();
+
+  /** This copy's and its partner's, as last heard. */
+  List<Long> lostReadersVersions = List.of();
+
   final Map<OpenQuery, Long> keptVersions = new HashMap<>();
   long windowBytes = Long.MAX_VALUE / 2;
 
@@ -230,11 +235,14 @@ final class SimulatedNode implements ReplicatorHost {
 
   @Override
   public List<ReaderLoss> takeReaderLosses(boolean isMeeting) {
-    return List.of();
+    return isMeeting ? readerLosses : List.of();
   }
 
   @Override
-  public void heardReaderLosses(List<ReaderLoss> losses, boolean isServing, long version) {}
+  public void heardReaderLosses(
+      List<ReaderLoss> losses, boolean isServing, long ownVersion, long partnersVersion) {
+    lostReadersVersions = List.of(ownVersion, partnersVersion);
+  }
 
   @Override
   public void recallKeptVersions() {}

@@ -96,14 +96,25 @@ final class TriedRoutes {
   Int2ObjectMap<List<Integer>> peersOn(int node, Directory directory, Predicate<Peer> isWanted) {
     Int2ObjectMap<List<Integer>> byPartner = new Int2ObjectLinkedOpenHashMap<>(2);
     for (Peer peer : directory.peers()) {
-      if (peer.livesOn(node)
-          && isWanted.test(peer)
-          && (unlistedSince != Long.MAX_VALUE
-              || tried.stream().anyMatch(each -> each.uses(peer.id(), node)))) {
+      if (peer.livesOn(node) && isWanted.test(peer) && mayHaveUsed(peer, node)) {
         byPartner.computeIfAbsent(peer.partnerOf(node), _ -> new ArrayList<>()).add(peer.id());
       }
     }
     return byPartner;
+  }
+
+  /** The wanted peers with a copy on this node that may have been read at either copy. */
+  List<Integer> peersToHoldAt(int node, Directory directory, Predicate<Peer> isWanted) {
+    return directory.peers().stream()
+        .filter(peer -> peer.livesOn(node) && isWanted.test(peer))
+        .filter(peer -> mayHaveUsed(peer, node) || mayHaveUsed(peer, peer.partnerOf(node)))
+        .map(Peer::id)
+        .toList();
+  }
+
+  private boolean mayHaveUsed(Peer peer, int node) {
+    return unlistedSince != Long.MAX_VALUE
+        || tried.stream().anyMatch(each -> each.uses(peer.id(), node));
   }
 
   /** The wanted peers that have one copy elsewhere now, by the node of the copy that has stayed. */

@@ -2,6 +2,8 @@ package org.peerlog.engine.site;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Snapshots;
 import org.peerlog.memory.MemoryAccount;
@@ -25,6 +27,9 @@ public final class FirstVersions {
   private final OpenQuery query;
   private final Int2ObjectMap<First> byPeer = new Int2ObjectOpenHashMap<>(4);
 
+  /** Those that were not serving when they were held, and that have the query as a reader. */
+  private final Set<Peer> awaited = new LinkedHashSet<>(0);
+
   private record First(Peer peer, long version, long epoch) {}
 
   public FirstVersions(Snapshots snapshots, OpenQuery query) {
@@ -37,7 +42,7 @@ public final class FirstVersions {
    *
    * @param memory of the site that asks
    */
-  public Reading open(Peer peer, MemoryAccount memory) {
+  Reading open(Peer peer, MemoryAccount memory) {
     First first = byPeer.get(peer.id());
     if (first == null) {
       return openFirst(peer, memory);
@@ -46,6 +51,17 @@ public final class FirstVersions {
     return reading instanceof Reading.Ready(Snapshot snapshot) && snapshot.epoch() != first.epoch
         ? new Reading.VersionGone("it went back to an older history while the query ran; ask again")
         : reading;
+  }
+
+  /**
+   * Makes the query a reader of this copy before any call reaches it. A copy that is not serving
+   * yet keeps the first version that it serves.
+   */
+  public void hold(Peer peer, MemoryAccount memory) {
+    if (open(peer, memory) instanceof Reading.Unavailable && awaited.add(peer)) {
+      var _ = snapshots.addReader(peer, query);
+      memory.reserve(VERSION_BYTES);
+    }
   }
 
   private Reading openFirst(Peer peer, MemoryAccount memory) {
@@ -67,6 +83,8 @@ public final class FirstVersions {
   public void release() {
     byPeer.values().forEach(first -> snapshots.removeReader(first.peer, query));
     byPeer.clear();
+    awaited.forEach(peer -> snapshots.removeReader(peer, query));
+    awaited.clear();
   }
 
   /** The node has no memory for these, though the query may go on. */
@@ -75,8 +93,8 @@ public final class FirstVersions {
     byPeer.clear();
   }
 
-  /** Zero if no copy has been read. */
+  /** Zero if no copy has been read or held. */
   public long memoryBytes() {
-    return (long) VERSION_BYTES * byPeer.size();
+    return (long) VERSION_BYTES * (byPeer.size() + awaited.size());
   }
 }

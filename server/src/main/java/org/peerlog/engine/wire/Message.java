@@ -199,8 +199,8 @@ public sealed interface Message {
   }
 
   /**
-   * From the origin, which has lost the node of these peers' other copies: keep your present
-   * versions for this query. If that node has died, no write can have passed since, so they are the
+   * From the origin, which has lost sight of a copy of each of these peers: keep your present
+   * versions for this query. If that copy has died, no write can have passed since, so they are the
    * versions that it may have read without saying so.
    */
   record Hold(long query, int originPeer, String token, long millisLeft, List<Integer> peers)

@@ -136,7 +136,8 @@ public final class Checker {
     findings.check(
         Promise.NAMED,
         !read.missing().isEmpty()
-            && read.span().length().plus(ROUNDING).compareTo(read.deadline()) >= 0,
+            && (read.span().length().plus(ROUNDING).compareTo(read.deadline()) >= 0
+                || read.missing().stream().allMatch(Checker::isLostFirstVersion)),
         () -> read + " gave up early, or named nobody: " + read.missing());
   }
 
@@ -186,6 +187,11 @@ public final class Checker {
     }
   }
 
+  /** Waiting would not bring it back. {@link #checkExcuses} judges whether a fault explains it. */
+  private static boolean isLostFirstVersion(Verdict.Missing missing) {
+    return missing.reason().equals("version_gone") && missing.detail().contains("first had");
+  }
+
   /** One copy that stays up, and in reach of a live origin, keeps the version for the retry. */
   private boolean mayHaveLostFirstVersion(Read read, Verdict.Missing missing, List<String> copies) {
     List<String> hit =
@@ -193,8 +199,7 @@ public final class Checker {
             .filter(fault -> fault.span().overlaps(read.span()))
             .flatMap(fault -> fault.nodes().stream())
             .toList();
-    return missing.reason().equals("version_gone")
-        && missing.detail().contains("first had")
+    return isLostFirstVersion(missing)
         && (hit.containsAll(copies)
             || (hit.contains(read.node()) && copies.stream().anyMatch(hit::contains)));
   }
