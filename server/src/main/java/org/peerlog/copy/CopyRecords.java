@@ -115,17 +115,13 @@ final class CopyRecords {
         (words.length % 3 == 2 ? words[words.length - 1] : "0:0:0:false").split(":", -1);
     boolean hasLeft = words[1].equals("LEFT");
     Standing standing = hasLeft ? Standing.WRITTEN : Standing.valueOf(words[1]);
-    boolean isSettled =
-        !hasLeft
-            && standing != Standing.FOUNDING
-            && machines == 1
-            && rest[0].equals("0")
-            && rest.length > 4;
+    boolean isMoving = hasLeft || machines > 1 || !rest[0].equals("0");
+    boolean isSettled = !isMoving && standing != Standing.FOUNDING && rest.length > 4;
     return new CopyRecord(
         standing,
         hasLeft || Boolean.parseBoolean(rest[3]),
         Math.max(Long.parseLong(words[3]), Long.parseLong(rest[2])),
-        0,
+        isMoving ? CopyRecord.UNLISTED_PLACEMENT : 0,
         isSettled ? Long.parseLong(rest[4]) : 0);
   }
 

@@ -22,6 +22,9 @@ public record CopyRecord(
     long lastSeenAtMillis,
     long format3SettledAtMillis) {
 
+  /** For {@link #lastSeenAtMillis}: the peer has been under a placement that no history has. */
+  public static final long UNLISTED_PLACEMENT = Long.MAX_VALUE / 2;
+
   /** For a node that has none. A store that has served is from another machine, or outlived it. */
   static CopyRecord inferredFrom(Store store) {
     Standing standing =
@@ -41,9 +44,19 @@ public record CopyRecord(
         0);
   }
 
+  /** A history that began at an upgrade lacks the placement of a folder that was then behind. */
+  long lastSeenAtMillis(Moves moves) {
+    boolean isBehind =
+        format3SettledAtMillis > 0
+            && moves.history().stream()
+                .noneMatch(roster -> roster.placedAtMillis() == format3SettledAtMillis);
+    return isBehind ? UNLISTED_PLACEMENT : lastSeenAtMillis;
+  }
+
   /** The peer is on other nodes. A placement that the history has lost stays in the record. */
   public CopyRecord left(Moves moves) {
-    long seen = moves.hasLost(lastSeenAtMillis) ? lastSeenAtMillis : moves.placedAtMillis();
+    long last = lastSeenAtMillis(moves);
+    long seen = moves.hasLost(last) ? last : moves.placedAtMillis();
     return new CopyRecord(
         standing, endsInOthersWrite, inStepAtMillis, seen, format3SettledAtMillis);
   }

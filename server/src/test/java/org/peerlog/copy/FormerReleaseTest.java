@@ -18,6 +18,8 @@ import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.LogPlace;
 import org.peerlog.directory.Moves;
@@ -100,6 +102,23 @@ class FormerReleaseTest {
     assertWholeAndWritable(acme);
   }
 
+  /** A restored owner's folder lists no former copy, and the history begins with its placement. */
+  @ParameterizedTest(name = "node {0}")
+  @ValueSource(ints = {1, 2})
+  void aFolderThatWasBeingMovedBackToAtTheUpgradeIsNotServedBesideAnEmptiedCopy(int node)
+      throws IOException {
+    Files.delete(folder.resolve("home0/copies/acme"));
+    var back = new Peer(acme.id(), acme.name(), 0, node);
+    long now = directory.moves(acme).placedAtMillis() + 1;
+    var only = new Roster(7, now, List.of(directory.keyOf(0), directory.keyOf(node)), false, null);
+    publish(back, new Moves(now, 0, List.of()).withHistory(List.of(only)));
+    rack.start(0, folder.resolve("emptied"));
+    rack.start(node, folder.resolve("n" + node));
+    Copy primary = rack.copy(0, back);
+    await(() -> primary.status().serving() || primary.status().reason().contains("--go-on-from"));
+    assertThat(primary.status().serving()).isFalse();
+  }
+
   private Path restore(String peer) throws IOException {
     Path data = folder.resolve("restored");
     try (Store store = rack.stores.open(Copies.folderOf(data, peer))) {
@@ -113,15 +132,19 @@ class FormerReleaseTest {
     long now = last.placedAtMillis() + 1;
     var history = new ArrayList<>(last.history());
     history.add(new Roster(7, now, last.present().keys(), true, place));
+    publish(acme, new Moves(now, now, last.formerCopies()).withHistory(history));
+  }
+
+  private void publish(Peer peer, Moves moves) {
     rack.publish(
         new Directory(
             directory.serial() + 1,
             directory.nodes(),
-            List.of(acme),
+            List.of(peer),
             directory.nodes().stream()
                 .map(NodeAddress::id)
                 .collect(toMap(id -> id, directory::keyOf)),
-            Map.of(acme.id(), new Moves(now, now, last.formerCopies()).withHistory(history))));
+            Map.of(peer.id(), moves)));
   }
 
   private void assertWholeAndWritable(Peer peer) {

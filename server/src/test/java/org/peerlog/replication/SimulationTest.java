@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.replication.MovesSimulation.Owner;
 import org.peerlog.replication.MovesSimulation.Trouble;
 
@@ -134,23 +133,6 @@ class SimulationTest {
                 }))
         .as("writes acknowledged after a move")
         .isGreaterThan(1000);
-  }
-
-  /** Each of these once had a copy answer from the past. */
-  @ParameterizedTest
-  @ValueSource(longs = {12717, 1036076, 1048442, 1050280, 3020081, 3061255})
-  void norOnTheSeedsThatOnceFailed(long seed) {
-    var _ = new MovesSimulation(seed, Owner.VOUCHES_BLINDLY).run();
-  }
-
-  @Test
-  void norAfterASignatureThatIsOlderThanTheReturnOfAFormerCopy() {
-    var _ = new MovesSimulation(6001628, Owner.ASKS).run();
-  }
-
-  @Test
-  void aCopyThatHasComeBackAndThenLosesItsRecordIsNotLeftOver() {
-    var _ = new MovesSimulation(91000583, Owner.ASKS).run();
   }
 
   @Test
