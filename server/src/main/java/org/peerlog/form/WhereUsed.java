@@ -33,7 +33,7 @@ final class WhereUsed implements Findings {
   private static final Text PART = Value.of("part");
   private static final Text ASSEMBLY = Value.of("assembly");
   private static final Text CONTAINS = Value.of("contains the part");
-  private static final String RESOLD = "it has that number, and a non-member may have resold it";
+  private static final String RESOLD = "it has that number, and may have been resold";
   private static final int NONE = -1;
 
   /** For each part and each use: a few ints, and a place in the sort. */
@@ -148,7 +148,9 @@ final class WhereUsed implements Findings {
   }
 
   private boolean mayBeResold(int use) {
-    return bills.nonMemberOf(use) != null && part.equals(judgement.nameOf(bills.componentOf(use)));
+    int component = bills.componentOf(use);
+    return part.equals(judgement.nameOf(component))
+        && (bills.nonMemberOf(use) != null || !bills.hasLines(component));
   }
 
   private boolean isOfSought(int use, int sought) {

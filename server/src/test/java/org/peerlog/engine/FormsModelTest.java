@@ -139,7 +139,12 @@ class FormsModelTest {
       String status = used.getOrDefault(each, List.of("absent")).getFirst();
       boolean contains = inside(each).contains(sought);
       if (secretive.isEmpty()) {
-        boolean isKnown = withInside(each).stream().allMatch(this::hasKnownContents);
+        boolean isKnown =
+            withInside(each).stream().allMatch(this::hasKnownContents)
+                && inside(each).stream()
+                    .noneMatch(
+                        part ->
+                            part.name.equals(sought.name) && !hasBill(part) && !part.equals(each));
         assertThat(status)
             .as("%s", each)
             .startsWith(contains ? "contains" : isKnown ? "absent" : "may contain");

@@ -16,7 +16,7 @@ class WhereUsedTest {
       assembly("jet", "gearbox", "b") + made("trolley") + "bom(trolley, bolt, c, 8).";
   private static final String BOLTS = RULES + raw("bolt") + raw("nut");
 
-  private static final String RESOLD = "it has that number, and a non-member may have resold it";
+  private static final String RESOLD = "it has that number, and may have been resold";
 
   @Test
   void thatNumberFromANonMemberMayBeThePart() {
@@ -24,6 +24,15 @@ class WhereUsedTest {
     assertThat(bolt(new Forms(door, RULES, BOLTS)).of("door"))
         .startsWith(
             "may contain the part, in bolt from a: " + RESOLD, "product", "bolt from wesco");
+  }
+
+  @Test
+  void thatNumberFromAnotherMemberMayBeThePartUnlessItsBillSaysOtherwise() {
+    String door = assembly("door", "bolt", "b");
+    assertThat(bolt(new Forms(door, RULES + raw("bolt"), BOLTS)).of("door"))
+        .startsWith("may contain the part, in bolt from b: " + RESOLD);
+    assertThat(bolt(new Forms(door, assembly("bolt", "nut", "c"), BOLTS)).columns(0))
+        .containsExactly("bolt");
   }
 
   @Test
