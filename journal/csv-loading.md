@@ -54,6 +54,13 @@ An independent tester then found eight more false passes, on real nodes. All cam
 
 The eighth was the pair of stray quotes, below.
 
+Two inputs still pass: a bill for a member's part that is also listed in `part`, and one part in two units. The first needs a scan of all bills for each new assembly. The second needs units in the data.
+
+## Beside imported documents
+
+At first a sync was refused if it would remove any imported line. So one imported firmware bill stopped an ERP's feed every night, and the only way on was `--force`, which deleted that bill.
+Now a sync leaves the imported bill of an assembly that its files do not mention, with its product's and non-members' listings. It does not keep `part` or `raw`: losing a row there makes a finding, and keeping one could hide it.
+
 ## What is read without being told
 
 Only what has one meaning. `31.03.2024` does and `03/04/2027` does not. `2,5` between semicolons does, and that is why `1.000` there does not. No encoding is detected: a file that is not UTF-8 gets a message with the line to put in the mapping file.
@@ -92,3 +99,5 @@ One run, with two nodes (2 GiB heaps) and the command (64 MiB heap) on the same 
 |---|---|---|---|
 | first sync, at a new peer | 120 s | 16 s | 137 MB |
 | second, with 0.1% of the lines changed | 33 s | 17 s | 129 MB |
+
+With all the checks, at a5286764 and on a quieter machine, one run each: 120 s for the first, 31 s for the second, 31 s with a new assembly too, and 37 s to refuse an unlisted one. The command used 14 to 16 s of CPU, and at most 150 MB.

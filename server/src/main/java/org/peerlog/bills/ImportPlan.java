@@ -317,8 +317,7 @@ public final class ImportPlan {
                         .noneMatch(line -> given.leadsToBillHere(line) && !removed.contains(line)))
             .toList();
     unlisted.forEach(id -> list("product", id));
-    remarks.note(
-        "These go into product, so add them to any product.csv that you sync: %s.", unlisted);
+    remarks.note("These go into product: %s.", unlisted);
   }
 
   private void list(String relation, String key) {

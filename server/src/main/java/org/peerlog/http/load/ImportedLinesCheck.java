@@ -2,7 +2,9 @@ package org.peerlog.http.load;
 
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.peerlog.bills.Provenance;
 import org.peerlog.http.exchange.Refusal;
@@ -22,30 +24,79 @@ import org.peerlog.value.Value;
 final class ImportedLinesCheck implements LoadCheck {
   private static final String BOM = "bom";
   private static final int LINE_COLUMNS = 4;
-  private static final Section KEPT =
-      new Section(BOM, Section.Mode.ADD, Map.of(), "imported documents", Map.of());
   private static final Value OTHER_SOURCE = Value.of(Provenance.OTHER_SOURCE);
 
   @Override
   public void rewrite(LoadRequest request, Staging staging) {
     Snapshot stored = request.call().latest();
-    if (!staging.relations().contains(BOM)
-        || staging.relations().contains(Provenance.RELATION)
+    if (staging.relations().contains(Provenance.RELATION)
         || !Provenance.isDeclaredIn(staging.program())
         || !Provenance.isDeclaredIn(stored.program())) {
       return;
     }
-    recordSharedLines(staging, stored);
-    if (!request.isForced()
-        && request.sections().stream().anyMatch(ImportedLinesCheck::replacesAllBills)) {
+    if (staging.relations().contains(BOM)) {
+      recordSharedLines(staging, stored);
+    }
+    if (request.isForced()) {
+      return;
+    }
+    if (replacesAll(request, BOM)) {
       keepBillsOfDocuments(staging, stored);
+    }
+    if (replacesAll(request, StandardTables.PRODUCT)) {
+      keepListed(
+          StandardTables.PRODUCT, staging, stored, row -> row[0].equals(row[LINE_COLUMNS]), 0);
+    }
+    if (replacesAll(request, StandardTables.OUTSIDE)) {
+      Set<Value> members = request.members();
+      keepListed(StandardTables.OUTSIDE, staging, stored, row -> !members.contains(row[2]), 2);
     }
   }
 
-  private static boolean replacesAllBills(Section section) {
-    return section.relation().equals(BOM)
-        && section.mode() == Section.Mode.REPLACE
-        && section.where().isEmpty();
+  private static boolean replacesAll(LoadRequest request, String relation) {
+    return request.sections().stream()
+        .anyMatch(
+            section ->
+                section.relation().equals(relation)
+                    && section.mode() == Section.Mode.REPLACE
+                    && section.where().isEmpty());
+  }
+
+  /**
+   * Keeps the rows of a list that name a column of one of these imported lines, if it is stored.
+   */
+  private static void keepListed(
+      String list, Staging staging, Snapshot stored, Predicate<Value[]> counts, int column) {
+    var tables = new StandardTables(stored);
+    RowSorter kept = staging.newSorter();
+    Value last = null;
+    for (RowCursor imported = staging.stored(Provenance.RELATION, stored); imported.next(); ) {
+      Value[] row = imported.row();
+      if (!row[column].equals(last)
+          && !row[LINE_COLUMNS].equals(OTHER_SOURCE)
+          && counts.test(row)
+          && tables.has(BOM, Arrays.copyOf(row, LINE_COLUMNS))) {
+        last = row[column];
+        tables.rows(list, last).forEach(listed -> kept.add(listed, null));
+      }
+    }
+    add(kept, keptIn(list), staging);
+  }
+
+  private static Section keptIn(String relation) {
+    return new Section(relation, Section.Mode.ADD, Map.of(), "imported documents", Map.of());
+  }
+
+  private static void add(RowSorter kept, Section section, Staging staging) {
+    Value[] last = null;
+    for (RowCursor rows = kept.sorted(); rows.next(); last = rows.row()) {
+      if (last == null) {
+        staging.begin(section);
+      }
+      if (!Arrays.equals(last, rows.row())) {
+        staging.add(rows.row(), 0);
+      }
+    }
   }
 
   /** Keeps the imported lines of each assembly for which the files have no line at all. */
@@ -71,13 +122,7 @@ final class ImportedLinesCheck implements LoadCheck {
         tables.rows(BOM, line).forEach(whole -> kept.add(whole, null));
       }
     }
-    RowCursor lines = kept.sorted();
-    if (lines.next()) {
-      staging.begin(KEPT);
-      do {
-        staging.add(lines.row(), 0);
-      } while (lines.next());
-    }
+    add(kept, keptIn(BOM), staging);
   }
 
   /** Records that a file gives a line of a component's bill too. */
@@ -104,7 +149,7 @@ final class ImportedLinesCheck implements LoadCheck {
         || !Provenance.isDeclaredIn(staged.before().program())) {
       return;
     }
-    int kept = request.sections().indexOf(KEPT);
+    int kept = request.sections().indexOf(keptIn(BOM));
     for (RowCursor added = staged.added(BOM); kept >= 0 && added.next(); ) {
       if (added.origin() instanceof Origin origin && origin.section() == kept) {
         throw Refusal.unavailable(

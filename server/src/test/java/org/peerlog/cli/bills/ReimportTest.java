@@ -126,6 +126,20 @@ class ReimportTest extends ImportFixture {
   }
 
   @Test
+  void aSyncLeavesAnImportedProductAndItsSuppliersListed() throws IOException {
+    add("product OLD", "outside Alder");
+    imports(product("HATCH", part("TAPE").from("Zenith")));
+    acme.load(
+        Load.of(
+            out -> {
+              out.section(Section.replace("product"));
+              out.section(Section.replace("outside"));
+            }));
+    assertThat(rows("product")).containsOnly("HATCH");
+    assertThat(rows("outside")).containsOnly("Zenith");
+  }
+
+  @Test
   void anEmptyEntryDoesNotMakeAListedPartRaw() throws IOException {
     add("part HINGE");
     imports(product("A", part("HINGE"), part("SHIM")).dependency("HINGE").dependency("SHIM"));
