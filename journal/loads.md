@@ -52,7 +52,20 @@ Writes do wait while parts are applied, since the parts already bear the next ve
 
 An upload's turn was first taken at its start, as before. On a small node a member has one turn, so a revocation in a CSV file would have waited for that member's whole sync. A load now needs a turn only from its 10,000th row.
 
+## Figures
+
+[Storage](../docs/storage.md#uploads) has the table, from 57d4052b: 34 to 48 s for a night of 20 million rows, against a target of 60 and a stretch of 20. An earlier run, at 3d506ae1, took 138 s for the first sync and 37 s for the one night that it reached.
+Of a night's 34 s, 2 are the command's start, 18 are receiving and sorting, 8 comparing, 5.5 the checks and 0.4 saving. The primary's core is busy throughout, and the command uses 12 s of its own.
+The slowest night spent 23 s comparing, and the primary's resident memory rose by 550 MiB. We did not find out why; a hash index may have been built meanwhile.
+The tables grew by 2 MiB a night, of 772.
+
+A load first yielded its virtual thread every 4 ms. On one core the scheduler often ran it again at once, so audits waited up to 2.5 s to be parsed. Parking for 50 µs instead brought their longest wait on a night of 2 million rows from 2.0 s to 0.1 s.
+
+A first sync of 20 million rows keeps other writes waiting for 98 s, and that is the design's weak point. With heaps of 192 MiB, on cores that other work shared, the sync succeeded but a waiting write got its 503. A way out that needs no change to the stamps: let other relations' writes take the versions in between, and record that readers
+of the load's own indexes must treat those versions as the one before the parts. Snapshots, hash indexes, sweeps and transfers would all have to honour that record.
+
 ## Tests
 
 `StagedLoadTest` checks random loads against a model at every version, and cuts them off between parts. The replication simulation has a mode in which a third of the writes have parts.
 `storage/sync_is_all_or_nothing.py` kills nodes and cuts the power of their ext4 disks in the middle of a sync, under audits and small writes.
+With the erasing taken out, that case and `StagedLoadTest` both fail. With the entry sent before the last part is confirmed, the simulation does.
