@@ -46,6 +46,7 @@ class SimulationTest {
   }
 
   @Test
+  @Tag("long")
   void aWriteInPartsSurvivesFaultsAimedAtItsLastMessages() {
     for (int turns : new int[] {4, 8}) {
       assertThat(
@@ -90,6 +91,7 @@ class SimulationTest {
 
   @ParameterizedTest
   @EnumSource(names = {"ASKS", "VOUCHES_IF_SERVING"})
+  @Tag("long")
   void norIfTheOwnerTakesOnlyTheStepsThatTheAuthorityAllows(Owner owner) {
     assertThat(runEach(1000, seed -> new MovesSimulation(seed, owner).run()))
         .as("writes acknowledged after a move")
@@ -98,6 +100,7 @@ class SimulationTest {
 
   @ParameterizedTest
   @EnumSource(names = {"OLD_DISKS", "RETURNS"})
+  @Tag("long")
   void norIfADiskGoesBackDuringAMoveOrARemovedPeerReturns(Trouble trouble) {
     assertThat(runEach(1000, seed -> new MovesSimulation(seed, Owner.ASKS, trouble).run()))
         .as("writes acknowledged after a move")
@@ -122,6 +125,7 @@ class SimulationTest {
 
   @ParameterizedTest(name = "{0}, with stolen keys: {1}")
   @CsvSource({"EVERYTHING, false", "EVERYTHING, true", "EMPTIED_DISKS, false"})
+  @Tag("long")
   void theRollCallAloneLosesNoWriteToOldEmptiedOrCopiedDisksOrALostHistory(
       Trouble trouble, boolean areKeysStolen) {
     assertThat(

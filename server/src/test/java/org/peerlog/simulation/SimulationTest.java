@@ -22,6 +22,7 @@ class SimulationTest {
   }
 
   @Test
+  @Tag("long")
   void aTrueRowHasAProofThatIsTrueAndShowsNothingPrivate() {
     Coverage coverage =
         LongStream.range(0, 150)
@@ -44,6 +45,7 @@ class SimulationTest {
   }
 
   @Test
+  @Tag("long")
   void aMemberThatLiesNeverGetsACompleteAnswerThatIsWrong() {
     Coverage coverage =
         LongStream.range(0, 300)
@@ -58,6 +60,7 @@ class SimulationTest {
   }
 
   @Test
+  @Tag("long")
   void everyPromiseHoldsWhenNodesAreBusy() {
     Coverage coverage =
         LongStream.range(0, 200)

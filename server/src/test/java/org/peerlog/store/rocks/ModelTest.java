@@ -49,6 +49,7 @@ class ModelTest {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
+  @Tag("long")
   void everyRetainedVersionReadsAsItWasWritten(long seed, @TempDir Path folder) throws IOException {
     // No cache, one that is always evicting, and one with room for everything.
     long memory = seed % 3 == 1 ? 256 << 10 : 32 << 20;
