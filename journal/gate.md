@@ -35,11 +35,14 @@ Rejected: running the simulations at idle priority on all cores, where they woul
 
 The design page proposed running the 20 cases of `import` and `verify` on one cluster. Sixteen became a JUnit class of 7 s instead.
 
+The first full run of this layout took 22.2 minutes and held 667 core-minutes, beside other builds and with seven parts failing. `faults-wide` had about three of its eight cores, and took 109 core-minutes in place of 30. While it was overdue, the scheduler kept expecting its cores, and let short cases overtake the wide parts for ten minutes. An overdue part is now expected to need as long again.
+
 ## The promise check
 
 `crash`, `disk`, `power`, `network` and `move` run with fixed seeds. The design page proposed new seeds for each run. Those find more, but then a change can fail for a bug that it did not make.
 
 Twelve of sixteen earlier runs had broken some promise about time or refusals. Excusing every promise that an open bug names would have excused P14 and P4, that is, stale answers and lost writes. So `expected.py` lists kinds of violation, all of them late replies or refusals, each with its bugs. A kind gates again once its bugs are closed. Which bug is named is a guess from the symptom.
+A review pointed out that this would excuse a failover that had broken altogether, so missed deadlines and slow failovers are excused only up to 10 and 20 in a run. Late refusals have no such cap.
 
 **The Java fault test stays.** It was to go once the promise check was shown to catch all that it does, and that has not been shown. It drives the Java client and the command line through a failover, which the promise check does not. In CI it is also the only run of faults beside the relay or a crowd. It holds about 60 core-minutes.
 
