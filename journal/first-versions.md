@@ -41,6 +41,8 @@ So a kill costs an answer only if the origin reaches neither copy from the death
 Four nodes on four shared cores, with two peers written all the time, at a median of 309 and at most 837 writes a second, which was all that the busy machine gave. Their two nodes were killed in turn, 9 times in 150 s, and restarted at once.
 Of 14,992 answers none was incomplete; 53 more queries got 429. 179 of them counted 400,000 rows between their calls to the two peers.
 
+`FaultsIT`, which kills both copies of some peers under writes, had 25 such verdicts before starting copies held their versions, and 2 after, in one run each.
+
 A report has one more byte for each peer. A lost node costs each open query a `Hold` and a `Finish` for each of that node's partners.
 
 ## Limits

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.peerlog.acceptance.faults.history.History;
 import org.peerlog.acceptance.faults.history.Read;
 import org.peerlog.acceptance.faults.history.Read.Ending;
@@ -31,6 +32,9 @@ public final class Checker {
 
   /** On a slow machine, a query with so little time may be late by itself. It is only counted. */
   private static final Duration HURRIED = Duration.ofSeconds(3);
+
+  /** In the name of a fault. */
+  private static final Pattern ENDS_A_PROCESS = Pattern.compile("kill|restart|interrupt");
 
   private final History history;
   private final Findings findings = new Findings();
@@ -194,14 +198,21 @@ public final class Checker {
 
   /** One copy that stays up, and in reach of a live origin, keeps the version for the retry. */
   private boolean mayHaveLostFirstVersion(Read read, Verdict.Missing missing, List<String> copies) {
-    List<String> hit =
-        history.faults.stream()
-            .filter(fault -> fault.span().overlaps(read.span()))
-            .flatMap(fault -> fault.nodes().stream())
-            .toList();
-    return isLostFirstVersion(missing)
-        && (hit.containsAll(copies)
-            || (hit.contains(read.node()) && copies.stream().anyMatch(hit::contains)));
+    if (!isLostFirstVersion(missing) || read.asOf().containsKey(missing.peer())) {
+      return false;
+    }
+    List<History.Fault> faults =
+        history.faults.stream().filter(fault -> fault.span().overlaps(read.span())).toList();
+    List<String> hit = faults.stream().flatMap(fault -> fault.nodes().stream()).toList();
+    boolean hasRestarted =
+        faults.stream()
+            .filter(fault -> ENDS_A_PROCESS.matcher(fault.name()).find())
+            .anyMatch(fault -> copies.stream().anyMatch(fault.nodes()::contains));
+    boolean wasWritten =
+        history.writes.stream()
+            .anyMatch(
+                write -> write.peer().equals(missing.peer()) && write.span().overlaps(read.span()));
+    return hasRestarted && wasWritten && (hit.containsAll(copies) || hit.contains(read.node()));
   }
 
   private void checkUnread(History.Absence absence) {
