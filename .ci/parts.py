@@ -167,9 +167,9 @@ def required_parts() -> list[Part]:
 
 
 def quick_parts() -> list[Part]:
-    """What follows QUICK_BUILD: the costs, a first audit on real nodes, and the core of the conformance checks."""
-    nodes = [*MAVEN, *FAILSAFE.split(), "-Dci.part=quick", "-Dfailsafe.includes=**/CostIT.java,**/FirstAuditIT.java"]
-    parts = [Part("quick-nodes", 2, nodes)]
+    """What follows QUICK_BUILD: the costs, and the core of the conformance checks."""
+    cost = [*MAVEN, *FAILSAFE.split(), "-Dci.part=quick", "-Dfailsafe.includes=**/CostIT.java"]
+    parts = [Part("quick-cost", 2, cost)]
     if CONFORMANCE.exists():
         parts.append(Part("quick-conformance", 2, [*BUILT_PYTHON, str(CONFORMANCE), "--programs=10"]))
     return parts

@@ -37,6 +37,10 @@ The design page proposed running the 20 cases of `import` and `verify` on one cl
 
 The first full run of this layout took 22.2 minutes and held 667 core-minutes, beside other builds and with seven parts failing. `faults-wide` had about three of its eight cores, and took 109 core-minutes in place of 30. While it was overdue, the scheduler kept expecting its cores, and let short cases overtake the wide parts for ten minutes. An overdue part is now expected to need as long again.
 
+`WideFaultsIT`'s first test failed twice on cores that other work shared, each time with "can't connect in time" at one cold node, before any fault. Its stream of writes is an open loop, so starved nodes fall ever further behind. It looks like B107 or B194, which was not proved. The test was left as it is.
+
+`mvn verify` took 11.3 minutes on two cores once the day's tests had landed, so eight more simulations were tagged `long`. `.ci/run quick` took 7.4 minutes in a fresh clone on four cores, two of them shared, and `FirstAuditIT` was then taken out of it. Compiling with Error Prone is about a quarter of either.
+
 ## The promise check
 
 `crash`, `disk`, `power`, `network` and `move` run with fixed seeds. The design page proposed new seeds for each run. Those find more, but then a change can fail for a bug that it did not make.
