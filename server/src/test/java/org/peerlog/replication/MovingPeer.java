@@ -107,6 +107,9 @@ final class MovingPeer {
   /** Where the longest history ends that any client has been shown. */
   Position seen = Position.START;
 
+  /** The same, or a later place that is on both disks, and so may be shown at any moment. */
+  Position secured = Position.START;
+
   private final SplittableRandom random;
   private final int logEntries;
   private final Witness witness = new Witness();
@@ -372,6 +375,9 @@ final class MovingPeer {
   /** Throws if a copy answers from the past, or the stamp's invariant is broken. */
   void observe() {
     for (Host host : hosts) {
+      if (host.copy.status().safeVersion() > secured.version()) {
+        secured = Position.at(host.copy.status().safeVersion(), host.copy.store());
+      }
       if (host.copy.status().stamp() == host.edition.moves.present().stamp()) {
         stampedSerial = Math.max(stampedSerial, host.edition.serial);
       }
@@ -383,6 +389,9 @@ final class MovingPeer {
         witness.saw(latest);
         if (latest.size() > seen.version()) {
           seen = Position.at(latest.size(), host.copy.store());
+          if (secured.version() <= seen.version()) {
+            secured = seen;
+          }
         }
         check(
             host.edition.serial >= stampedSerial,

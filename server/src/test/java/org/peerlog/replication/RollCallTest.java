@@ -53,6 +53,14 @@ class RollCallTest {
     assertThat(call.due()).containsExactly("b");
   }
 
+  @Test
+  void aFormerCopyAnswersOnlyUnderThePlacementThatItHasSaved() {
+    byte[] asked =
+        new ReplicationFrame(SimulatedNode.PEER, 5, new ReplicationMessage.Call(7)).encode();
+    assertThat(from(1).replyTo(asked, 7, "a")).isNotNull();
+    assertThat(from(1).replyTo(asked, 9, "a")).isNull();
+  }
+
   private static RollCall callOf(String... keys) {
     var roll = new Roll(Roll.Mode.SERVING, List.of(), List.of(keys), false, false);
     return new RollCall(roll, new SplittableRandom(1)::nextLong);
