@@ -16,6 +16,8 @@ The copy has all that the original had, so it looks like a machine that has only
 
 A copy that has a new key and is not serving counts as a new machine, and waits for its old key (`Holders.doubtNewKey`). Only a process that was serving under the old key answers for it.
 
+[The roll call](../roll-call.md) has since taken the place of the copies' part in this.
+
 ## Test
 
 `operator/copied_machine_passes_for_its_original.py`, and `operator/copied_machine_leaves_its_original_serving.py`, in which no disk is lost or old.

@@ -16,6 +16,8 @@ The copy takes its new key for its first, but does not add the old one to the ma
 
 That of [B236](B236-copied-machine-passes-for-its-original.md): the copy itself waits for its old key, so the partner's record is not needed.
 
+[The roll call](../roll-call.md) has since taken the place of the copies' part in this.
+
 ## Test
 
 `operator/copied_folder_does_not_wait_for_its_original.py`.

@@ -16,6 +16,8 @@ A directory names one newcomer, which is here the new node. `MoveRules.checkRetu
 
 The authority judges a return on one of the last two nodes as it judges a move, and refuses one that rests on a newcomer that was never seen to be filled.
 
+[The roll call](../roll-call.md) has since taken the place of the copies' part in this.
+
 ## Test
 
 `operator/left_over_newcomer_returns_with_a_third_node.py`.

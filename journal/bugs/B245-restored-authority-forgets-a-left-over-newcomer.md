@@ -16,6 +16,8 @@ Only the authority's `removed/` folder remembers the newcomer. The latest direct
 
 The removal's line in the directory names the newcomer, so a restored authority gets it back with the directory.
 
+[The roll call](../roll-call.md) has since taken the place of the copies' part in this.
+
 ## Test
 
 `operator/restored_authority_forgets_a_left_over_newcomer.py`.
