@@ -36,10 +36,10 @@ One holder's disk at a time was emptied, or replaced by a snapshot, another node
 
 | runs | rounds | placements | disk faults | acknowledged writes | complete answers | revocations | orders to forget |
 |---|---|---|---|---|---|---|---|
-| 17 | 205 | 286 | 128 | 3,893 | 15,482 | 714 | 199 |
+| 18 | 215 | 312 | 130 | 3,936 | 17,204 | 761 | 199 |
 
-The seeds were 1 to 6, 9 to 15, 18, 19, 21 and 22, on builds from just before fb8620c2 to 2d57e071. A seed fixes the draws, but not the timing.
-The printed command was signed 23 times, and the authority never refused it. It always ended the roll call, but at least twice a wait for tokens followed.
+The seeds were 1 to 6, 9 to 15 and 18 to 22, on builds from just before fb8620c2 to 2d57e071. A seed fixes the draws, but not the timing.
+The printed command was signed 29 times, and the authority never refused it. It always ended the roll call, but at least twice a wait for tokens followed.
 Nine runs ended early: eight at a wait or conflict that the driver could not settle, and one at the unacknowledged write above.
 
 **Large loads.** Five of those runs also replaced 200,000 rows again and again, and 60 such loads were acknowledged. Another driver aimed at the saving of 300,000 rows, with moves, swaps, kills of both nodes, new rules and `forget`.
