@@ -9,7 +9,19 @@ At 8997f7a2, CI took 38 minutes on 32 cores, and `mvn verify` took 34 on two. Ev
 - Nineteen attacks write frames by hand. A node drops a frame that it can't parse, so a change of format could turn any of them into a test of nothing.
 - Closing a bug meant editing five lists.
 
-All times below were taken on a machine that seven other builds shared, with a load average of 20 to 120 on 32 cores. They rank things, and are high.
+## The result
+
+One run of `.ci/run` in a fresh clone, on 32 otherwise quiet cores, passed all 115 required parts in 17.7 minutes. They held 527 core-minutes, and kept them busy for 302. Within it, `mvn verify` took 8.9 minutes on two cores. No time was left for any of the 23 cases of open bugs. The changes were not timed one at a time, but for these parts:
+
+| part | before, beside other builds | now | what changed |
+|---|---|---|---|
+| build | 2.3 minutes | 0.7 | no Error Prone or formatter |
+| `load` | 16.3 | 7.7 | its tests run side by side, with the parallel collector |
+| `unit` | 11.6 | 5.5 | three JVMs |
+
+What the trained cache gains the cases was not measured.
+
+All other times on this page were taken on a machine that seven other builds shared, with a load average of 20 to 120 on 32 cores. They rank things, and are high.
 
 ## Where the time went
 
@@ -28,7 +40,7 @@ A run of the old layout was stopped after 19 minutes, when all but the cases had
 - **Each case is a part,** and parts start longest first, from recorded times. A short part may overtake a wide one that waits, if that does not delay it.
 - **Error Prone and the format check moved** into a part that runs the README's `mvn verify` on two cores, in a copy of the sources. So CI also proves that command. It repeats about 18 core-minutes of tests.
 - **The operators' cases have two cores, and the others keep four.** The first kind waits for states. The second judges deadlines under attack.
-- **Open bugs' cases only fill spare time,** in a shuffled order. They never gated. The price is that most runs reach few of them, so they can rot unseen until someone runs `.ci/run open`.
+- **Open bugs' cases only fill spare time,** in a shuffled order. They never gated. The price is that a run may reach none of them, so they can rot unseen until someone runs `.ci/run open`.
 - **A small machine runs what fits in 65 minutes,** and names the rest. The whole needs over four hours of two cores, so the choice was between that and never passing.
 
 Rejected: running the simulations at idle priority on all cores, where they would use what the cases leave. That would save about 80 core-minutes. But each part is a session of its own, and the kernel's autogroups share a core equally between sessions whatever their priority. It was not tried, since a gate that fails now and then costs more than three minutes.
@@ -37,7 +49,7 @@ The design page proposed running the 20 cases of `import` and `verify` on one cl
 
 The first full run of this layout took 22.2 minutes and held 667 core-minutes, beside other builds and with seven parts failing. `faults-wide` had about three of its eight cores, and took 109 core-minutes in place of 30. While it was overdue, the scheduler kept expecting its cores, and let short cases overtake the wide parts for ten minutes. An overdue part is now expected to need as long again.
 
-`WideFaultsIT`'s first test failed twice on cores that other work shared, each time with "can't connect in time" at one cold node, before any fault. Its stream of writes is an open loop, so starved nodes fall ever further behind. It looks like B107 or B194, which was not proved. The test was left as it is.
+`WideFaultsIT`'s first test failed twice on cores that other work shared, each time with "can't connect in time" at one cold node, before any fault. Its stream of writes is an open loop, so starved nodes fall ever further behind. It looks like B107 or B194, which was not proved. The test was left as it is, and passed on quiet cores.
 
 `mvn verify` took 11.3 minutes on two cores once the day's tests had landed, so eight more simulations were tagged `long`. `.ci/run quick` took 7.4 minutes in a fresh clone on four cores, two of them shared, and `FirstAuditIT` was then taken out of it. Compiling with Error Prone is about a quarter of either.
 
