@@ -11,4 +11,4 @@ figure belongs to the commit that it names, and losing designs can be run from t
 | the edge | [HTTP and CSV](http-edge.md), [budgets](budgets.md), [limits on sizes](size-limits.md), [fairness](fairness.md), [tokens and the disclosure log](access.md), [safe defaults](safe-defaults.md), [old versions and forgetting](forgetting.md), [an owner's key](owners-key.md), [the authority's key and revocation](authority.md), [the client and command line](client-and-command-line.md), [the console](console.md), [what looks like a pass](only-a-pass-is-green.md), [one token beside another's attack](isolation.md) |
 | what was wrong | [each bug, by its number](bugs), [limits for which we know no fix](limits-without-a-fix.md), [what the review of the language left without a case](language-review.md), [suspicions about tokens and operations](membership-suspicions.md), [what became of every suspicion](suspicions.md), [the final review](final-review.md) |
 | reading the code | [names](names.md) |
-| knowing that it works | [the workload](workload.md), [the baseline](baseline.md), [what the safe defaults cost](cost-of-safe-defaults.md), [Neo4j as a rival](rivals.md), [the simulation](simulation.md), [the fault test](fault-test.md), [the gate](gate.md), [trying to break it](attacks.md), [trying to lose a write](trying-to-lose-a-write.md), [leaks and false passes](member-trial.md), [400 machines](full-size.md) |
+| knowing that it works | [the workload](workload.md), [the baseline](baseline.md), [what the safe defaults cost](cost-of-safe-defaults.md), [Neo4j as a rival](rivals.md), [the simulation](simulation.md), [the fault test](fault-test.md), [the promise check after the roll call](promise-check-after-the-roll-call.md), [the gate](gate.md), [trying to break it](attacks.md), [trying to lose a write](trying-to-lose-a-write.md), [leaks and false passes](member-trial.md), [400 machines](full-size.md) |
