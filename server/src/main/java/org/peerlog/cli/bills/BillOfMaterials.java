@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.peerlog.bills.Remarks;
 import org.peerlog.cli.bills.Document.Completeness;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.feed.Identifiers;
+import org.peerlog.feed.UnitNames;
 
 /**
  * Some documents as one peer's facts: the parts that it makes, and what goes into them.
@@ -36,6 +38,11 @@ final class BillOfMaterials {
 
   /** Members answer for their own bills, but two of their parts must not get one number either. */
   private final Descriptions ofMembers = new Descriptions();
+
+  /** By a part's number, and the maker under which totals count it. */
+  private final Map<List<String>, Use> firstUses = new HashMap<>();
+
+  private record Use(String document, Item item) {}
 
   BillOfMaterials(Naming naming) {
     this.naming = naming;
@@ -58,6 +65,9 @@ final class BillOfMaterials {
     boolean mayBeAnExcerpt = completeness.mayBeAnExcerpt() && !complete.contains(root);
     Set<Part> parts = new LinkedHashSet<>();
     for (Item item : graph.kept()) {
+      if (!item.hasNumberAndMakerOf(root)) {
+        checkUnit(document, item);
+      }
       if (!naming.keepsBillOf(item)) {
         ofMembers.add(document.name(), item, null);
         continue;
@@ -81,6 +91,26 @@ final class BillOfMaterials {
                 .map(naming::number)
                 .collect(toSet())));
     remarkOn(graph);
+  }
+
+  /** Units are not stored, so totals would add grams to kilograms. */
+  private void checkUnit(Document document, Item item) {
+    String maker = naming.keepsBillOf(item) ? naming.owner() : item.maker();
+    Use first =
+        firstUses.computeIfAbsent(List.of(item.id(), maker), _ -> new Use(document.name(), item));
+    if (!UnitNames.canonical(item.unit()).equals(UnitNames.canonical(first.item.unit()))) {
+      throw Failure.badInput(
+          ("'%s' has the unit '%s' as %s in %s, and '%s' as %s in %s, so its total would be wrong;"
+                  + " give it one unit")
+              .formatted(
+                  item.id(),
+                  first.item.unit(),
+                  first.item.label(),
+                  first.document,
+                  item.unit(),
+                  item.label(),
+                  document.name()));
+    }
   }
 
   /** Refuses documents that are ambiguous when they are taken together. Call it after the last. */

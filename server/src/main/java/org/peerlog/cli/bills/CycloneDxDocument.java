@@ -18,6 +18,7 @@ import org.peerlog.cli.bills.Document.Completeness;
 import org.peerlog.cli.bills.Document.Component;
 import org.peerlog.cli.bills.Document.Dependency;
 import org.peerlog.cli.output.Failure;
+import org.peerlog.feed.UnitNames;
 
 /**
  * Reads a CycloneDX document.
@@ -209,6 +210,7 @@ final class CycloneDxDocument {
                 null,
                 null,
                 null,
+                "",
                 List.of()));
       }
       if (isExcluded && text(component, "bom-ref") instanceof String reference) {
@@ -251,7 +253,19 @@ final class CycloneDxDocument {
         manufacturer != null ? manufacturer : company(node, "supplier"),
         publisher(node),
         quantities.isEmpty() ? null : String.join(" and ", quantities),
+        unit(node),
         partsIn(node));
+  }
+
+  /** CycloneDX has no field for it, so tools use a property of their own, like {@code erp:uom}. */
+  private String unit(JsonNode component) {
+    List<JsonNode> properties = list(component, "properties").toList();
+    int found =
+        UnitNames.find(
+            properties.stream()
+                .map(each -> tidy(text(each, "name")).replaceFirst(".*:", ""))
+                .toList());
+    return found < 0 ? "" : tidy(text(properties.get(found), "value"));
   }
 
   private @Nullable String publisher(JsonNode component) {

@@ -31,6 +31,7 @@ record Document(
    * @param company its manufacturer, or else its supplier
    * @param publisher its publisher, or else its authors
    * @param quantity as it is written
+   * @param unit of the quantity, or empty
    */
   record Component(
       String name,
@@ -41,10 +42,11 @@ record Document(
       @Nullable String company,
       @Nullable String publisher,
       @Nullable String quantity,
+      String unit,
       List<Component> components) {
     Component withoutPublisher() {
       return new Component(
-          name, group, version, purl, reference, company, null, quantity, components);
+          name, group, version, purl, reference, company, null, quantity, unit, components);
     }
   }
 

@@ -41,6 +41,10 @@ final class Item {
     return component.version();
   }
 
+  String unit() {
+    return component.unit();
+  }
+
   boolean hasQuantity() {
     return component.quantity() != null;
   }

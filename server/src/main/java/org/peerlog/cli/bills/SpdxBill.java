@@ -5,6 +5,7 @@ import static org.peerlog.cli.bills.Document.tidy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -57,8 +58,11 @@ final class SpdxBill {
   private final Map<String, Component> packages = new LinkedHashMap<>();
   private final Set<String> products = new LinkedHashSet<>();
   private final Set<Dependency> links = new LinkedHashSet<>();
-  private final Set<String> notShipped = new LinkedHashSet<>();
-  private final Set<String> linkedByFiles = new HashSet<>();
+  private final Set<String> tools = new HashSet<>();
+
+  /** What goes directly into each package or file. */
+  private final Map<String, List<String>> contents = new LinkedHashMap<>();
+
   private final Set<String> statedEmpty = new HashSet<>();
   private final Set<String> doubted = new HashSet<>();
 
@@ -78,6 +82,10 @@ final class SpdxBill {
   }
 
   private Document read(ObjectNode json) throws InvalidSPDXAnalysisException {
+    for (JsonNode each : json.path("packages")) {
+      each.path("hasFiles")
+          .forEach(file -> contentsOf(each.path("SPDXID").asText()).add(file.asText()));
+    }
     var store = new InMemSpdxStore();
     var copier = new ModelCopyManager();
     new JacksonDeSerializer(store, copier, Format.JSON).storeDocument(NAMESPACE, billOnly(json));
@@ -105,9 +113,7 @@ final class SpdxBill {
               .formatted(name, products.size()));
     }
     String product = products.iterator().next();
-    notShipped.remove(product);
-    notShipped.removeAll(linkedByFiles);
-    links.forEach(link -> notShipped.remove(link.used()));
+    Set<String> notShipped = notShipped(product);
     links.removeIf(link -> notShipped.contains(link.user()));
     doubted.removeAll(notShipped);
     return new Document(
@@ -119,6 +125,30 @@ final class SpdxBill {
         packages.values().stream().filter(each -> notShipped.contains(each.reference())).toList(),
         statedEmpty,
         new Completeness(Set.of(), doubted, false, false));
+  }
+
+  /** What only builds or tests the product, with all that only those lead to. */
+  private Set<String> notShipped(String product) {
+    Set<String> ofTools = within(tools);
+    Set<String> others = new HashSet<>(contents.keySet());
+    others.removeAll(ofTools);
+    others.add(product);
+    ofTools.removeAll(within(others));
+    return ofTools;
+  }
+
+  private List<String> contentsOf(String element) {
+    return contents.computeIfAbsent(element, _ -> new ArrayList<>());
+  }
+
+  /** The elements, and all that goes into them at any depth. */
+  private Set<String> within(Set<String> elements) {
+    Set<String> found = new HashSet<>(elements);
+    var next = new ArrayDeque<>(elements);
+    while (next.poll() instanceof String element) {
+      contents.getOrDefault(element, List.of()).stream().filter(found::add).forEach(next::add);
+    }
+    return found;
   }
 
   /** Without licences and the like, whose mistakes would get a sound bill refused. */
@@ -180,7 +210,7 @@ final class SpdxBill {
           DEV_TOOL_OF,
           TEST_TOOL_OF,
           TEST_OF ->
-          notShipped.add(from.getId());
+          tools.add(from.getId());
       default -> {} // It says nothing of what is in a part.
     }
   }
@@ -192,10 +222,10 @@ final class SpdxBill {
   }
 
   private void link(SpdxElement assembly, SpdxElement part) {
+    if (!(assembly instanceof SpdxDocument)) {
+      contentsOf(assembly.getId()).add(part.getId());
+    }
     if (!(assembly instanceof SpdxPackage)) {
-      if (!(assembly instanceof SpdxDocument) && part instanceof SpdxPackage) {
-        linkedByFiles.add(part.getId());
-      }
       return;
     }
     switch (part) {
@@ -217,6 +247,7 @@ final class SpdxBill {
         maker != null ? maker : company(part.getSupplier()),
         null,
         null,
+        "",
         List.of());
   }
 

@@ -45,6 +45,7 @@ public final class Feed {
   private final Notes mistakes = new Notes();
   private final Notes remarks = new Notes();
   private final Map<String, IndentedBills> indented = new HashMap<>();
+  private final PartUnits units = new PartUnits();
 
   /**
    * @param rules the peer's, of which only the declarations matter
@@ -211,7 +212,7 @@ public final class Feed {
             ? indented.computeIfAbsent(sheet.relation(), _ -> new IndentedBills(mistakes))
             : null;
     RowSink sink = output.start(sheet.relation(), file, options);
-    long leftOut = new SheetReader(sheet, reader, sink, tables, bills).readAll(mistakes);
+    long leftOut = new SheetReader(sheet, reader, sink, tables, bills, units).readAll(mistakes);
     if (leftOut > 0) {
       remarks.add(
           file,

@@ -16,6 +16,7 @@ import java.util.Set;
  * @param skips by the file's column, the values whose rows are left out
  * @param kept by the file's column, the only values whose rows are taken
  * @param ignored the file's columns that are known not to matter
+ * @param conversions by the canonical name of a unit
  * @param repeated {@code sum}, {@code one}, or empty if repeated lines are a mistake
  * @param productLevel the level of the lines that name a product, in an indented bill
  */
@@ -33,6 +34,7 @@ record Layout(
     Map<String, Set<String>> skips,
     Map<String, Set<String>> kept,
     Set<String> ignored,
+    Map<String, Conversion> conversions,
     String repeated,
     int productLevel,
     boolean skipsInsideMembersParts) {
@@ -54,9 +56,12 @@ record Layout(
   /** How many of the assembly a line's quantity is for. */
   static final String PER = "per";
 
+  /** The unit of a line's quantity. */
+  static final String UNIT = "unit";
+
   /** The columns that say something about a row, and are not stored. */
   static final List<String> ROLES =
-      List.of(LEVEL, OUTLINE, VALID_FROM, VALID_TO, VALID_BEFORE, PER);
+      List.of(LEVEL, OUTLINE, VALID_FROM, VALID_TO, VALID_BEFORE, PER, UNIT);
 
   boolean isIndented() {
     return columns.containsKey(LEVEL) || columns.containsKey(OUTLINE);

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.apache.commons.io.FilenameUtils;
 import org.apache.commons.io.IOCase;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.feed.UnitNames;
 import org.peerlog.language.ast.Declaration.Column;
 import org.peerlog.value.Type;
 
@@ -41,7 +42,7 @@ final class Mapping {
       ConfigFactory.parseString(
           """
           file = "", header = [], columns {}, defaults {}, skip {}, only {}, ignore = []
-          repeated = "", product_level = 0, skip_inside_members_parts = false
+          units {}, repeated = "", product_level = 0, skip_inside_members_parts = false
           """);
 
   private static final int MOST_WILDCARDS = 3;
@@ -124,6 +125,10 @@ final class Mapping {
         && !columns.contains(new Column("quantity", Type.DECIMAL))) {
       throw wrong(section, "columns", "has per, which is only for a relation with a quantity");
     }
+    boolean mapsUnit = layout.columns().containsKey(Layout.UNIT) && !names.contains(Layout.UNIT);
+    if ((mapsUnit || !layout.conversions().isEmpty()) && !Sheet.dropsUnits(name, columns)) {
+      throw wrong(section, mapsUnit ? "columns" : "units", "has a unit, which is only for bom");
+    }
     if (layout.isIndented() && !names.containsAll(List.of("assembly", "part"))) {
       throw wrong(section, "columns", "has levels, which are only for a bill of materials");
     }
@@ -152,9 +157,25 @@ final class Mapping {
         entries(section.getConfig("skip"), Mapping::texts),
         entries(section.getConfig("only"), Mapping::texts),
         texts(section, "ignore").stream().map(CsvFile::canonical).collect(toSet()),
+        conversions(section.getConfig("units")),
         read(section, "repeated", text -> text.matches("|sum|one") ? text : null, "sum or one"),
         section.getInt("product_level"),
         section.getBoolean("skip_inside_members_parts"));
+  }
+
+  private static Map<String, Conversion> conversions(Config units) {
+    Map<String, Conversion> all = new TreeMap<>();
+    for (String unit : keys(units)) {
+      Conversion conversion = Conversion.parse(text(units, unit));
+      if (conversion == null) {
+        throw wrong(units, unit, "must be a number and a unit, such as \"0.001 kg\"");
+      }
+      Conversion earlier = all.put(UnitNames.canonical(unit), conversion);
+      if (earlier != null && !earlier.equals(conversion)) {
+        throw wrong(units, unit, "is another spelling of a unit that is converted otherwise");
+      }
+    }
+    return all;
   }
 
   private static @Nullable Charset charset(String name) {

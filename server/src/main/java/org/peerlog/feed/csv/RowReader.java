@@ -14,6 +14,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.client.StandardRules;
 import org.peerlog.feed.Identifiers;
+import org.peerlog.feed.UnitNames;
 import org.peerlog.http.format.Utf8;
 import org.peerlog.language.ast.Declaration.Column;
 import org.peerlog.value.Date;
@@ -44,6 +45,7 @@ final class RowReader {
   private final int leastWidth;
   private int levelPlace = -1;
   private int perPlace = -1;
+  private int unitPlace = -1;
 
   private record Filter(int place, Set<String> values, boolean keeps) {}
 
@@ -65,11 +67,14 @@ final class RowReader {
     }
     findRoles();
     this.leastWidth = used.length();
+    if (unitPlace < 0 && Sheet.dropsUnits(relation, columns)) {
+      findUnit(sheet.input());
+    }
     int named = 0;
     for (int place = 0; place < csv.header().size(); place++) {
       String name = csv.header().get(place);
       named = name.isEmpty() ? named : place + 1;
-      if (!used.get(place) && !name.isEmpty() && !isDisowned(name)) {
+      if (!used.get(place) && !name.isEmpty() && !isDisowned(name) && place != unitPlace) {
         ignored.add(name);
         if (isStandard) {
           validity.suspect(place);
@@ -106,6 +111,25 @@ final class RowReader {
   /** The field that gives the row's depth in an indented bill. */
   String level() {
     return csv.text(levelPlace);
+  }
+
+  /** The unit of the quantity that {@link #values} gives, or null if the file has no units. */
+  @Nullable String unit() {
+    if (unitPlace < 0) {
+      return null;
+    }
+    return conversion() instanceof Conversion conversion ? conversion.unit() : givenUnit();
+  }
+
+  private String givenUnit() {
+    String field = csv.text(unitPlace);
+    return layout.blanks().contains(field) ? "" : field;
+  }
+
+  private @Nullable Conversion conversion() {
+    return layout.conversions().isEmpty()
+        ? null
+        : layout.conversions().get(UnitNames.canonical(givenUnit()));
   }
 
   /** Whether the mapping file leaves this row out, by a value or by its dates. */
@@ -161,7 +185,10 @@ final class RowReader {
           "%s is blank; fill it in, or give defaults.%s in the mapping file"
               .formatted(nameOf(i), column.name()));
     }
-    return requireNonNull(column.byDefault());
+    Value byDefault = requireNonNull(column.byDefault());
+    return column.name().equals("quantity") && byDefault instanceof Numeric
+        ? converted(byDefault)
+        : byDefault;
   }
 
   private @Nullable Value value(int i, byte[] field) {
@@ -193,18 +220,30 @@ final class RowReader {
       case DATE -> layout.dates().read(nameOf(i), text);
       case INT, DECIMAL -> {
         Value number = layout.numbers().read(nameOf(i), text, type, csv.separator());
-        yield perPlace >= 0 && columns.get(i).name().equals("quantity") ? forOne(number) : number;
+        yield columns.get(i).name().equals("quantity") ? forOne(converted(number)) : number;
       }
     };
   }
 
+  private Value converted(Value quantity) {
+    if (!(conversion() instanceof Conversion conversion)) {
+      return quantity;
+    }
+    BigDecimal exact = ((Numeric) quantity).toBigDecimal().multiply(conversion.factor());
+    if (Numeric.exactly(exact.setScale(Numeric.MAX_PLACES, RoundingMode.HALF_EVEN))
+        instanceof Numeric number) {
+      return number;
+    }
+    throw new BadFieldException("the quantity is too large in " + conversion.unit());
+  }
+
   /** Divides a quantity by the number of assemblies that it is for, as {@code ratio} does. */
   private Value forOne(Value quantity) {
-    String column = csv.header().get(perPlace);
-    String field = csv.text(perPlace);
+    String field = perPlace < 0 ? "" : csv.text(perPlace);
     if (field.isEmpty() || layout.blanks().contains(field)) {
       return quantity;
     }
+    String column = csv.header().get(perPlace);
     BigDecimal per =
         ((Numeric) layout.numbers().read(column, field, Type.DECIMAL, csv.separator()))
             .toBigDecimal();
@@ -258,6 +297,8 @@ final class RowReader {
           levelPlace = use(name);
         } else if (role.equals(Layout.PER)) {
           perPlace = use(name);
+        } else if (role.equals(Layout.UNIT)) {
+          unitPlace = use(name);
         } else {
           validity.add(use(name), role);
         }
@@ -265,6 +306,18 @@ final class RowReader {
     }
     layout.skips().forEach((name, values) -> filters.add(new Filter(use(name), values, false)));
     layout.kept().forEach((name, values) -> filters.add(new Filter(use(name), values, true)));
+  }
+
+  /** Only a mapping file that ignores the column by its name turns the comparison off. */
+  private void findUnit(Input file) {
+    List<String> names = new ArrayList<>(csv.header());
+    names.replaceAll(name -> layout.ignored().contains(CsvFile.canonical(name)) ? "" : name);
+    used.stream().forEach(place -> names.set(place, ""));
+    unitPlace = UnitNames.find(names);
+    if (unitPlace < 0 && !layout.conversions().isEmpty()) {
+      throw new BadFileException(
+          file.name(), 0, "no column of units was found; give columns.unit in the mapping file");
+    }
   }
 
   private int use(String name) {

@@ -4,4 +4,12 @@ import java.util.List;
 import org.peerlog.language.ast.Declaration.Column;
 
 /** One file, to be read as one relation or one of the mapping file's tables. */
-record Sheet(Input input, String relation, List<Column> columns, Layout layout) {}
+record Sheet(Input input, String relation, List<Column> columns, Layout layout) {
+  /** Whether a relation is a bill that stores quantities, and not their units. */
+  static boolean dropsUnits(String relation, List<Column> columns) {
+    List<String> names = columns.stream().map(Column::name).toList();
+    return relation.equals("bom")
+        && names.containsAll(List.of("part", "quantity"))
+        && !names.contains(Layout.UNIT);
+  }
+}

@@ -16,6 +16,7 @@ final class SheetReader {
   private final RowSink sink;
   private final CrossReference tables;
   private final @Nullable IndentedBills bills;
+  private final PartUnits units;
   private final int assembly;
   private final int part;
   private final int supplier;
@@ -25,7 +26,9 @@ final class SheetReader {
       RowReader reader,
       RowSink sink,
       CrossReference tables,
-      @Nullable IndentedBills bills) {
+      @Nullable IndentedBills bills,
+      PartUnits units) {
+    this.units = units;
     this.tables = tables;
     this.sheet = sheet;
     this.reader = reader;
@@ -120,6 +123,12 @@ final class SheetReader {
     }
     if (SizeLimits.textBytes(row, row.length) > SizeLimits.ROW_TEXT_BYTES) {
       throw new BadFieldException(SizeLimits.LONG_ROW + "; shorten the row");
+    }
+    if (reader.unit() instanceof String unit) {
+      // Totals count a non-member's part as its buyer's.
+      boolean isMembers = supplier >= 0 && tables.isAnotherMember(row[supplier]);
+      Value maker = isMembers ? row[supplier] : CrossReference.BLANK;
+      units.check(row[part], maker, unit, sheet.input().name(), reader.line());
     }
     return row;
   }

@@ -38,6 +38,20 @@ class AmbiguousBillTest {
   }
 
   @Test
+  void onePartInTwoUnitsIsRefused() {
+    String resin = "{name: 'X', 'bom-ref': '%s', properties: [{name: 'erp:uom', value: '%s'}]}";
+    String both = resin.formatted("x1", "g") + ", " + resin.formatted("x2", "kg");
+    assertThatThrownBy(() -> read("components: [" + both + "]"))
+        .hasMessageContainingAll("'g' as 'x1'", "'kg' as 'x2'");
+  }
+
+  @Test
+  void aQuantityWithAUnitInItIsRefused() {
+    String resin = "{name: 'X', properties: [{name: 'cdx:device:quantity', value: '500 g'}]}";
+    assertThatThrownBy(() -> read("components: [" + resin + "]")).hasMessageContaining("'500 g'");
+  }
+
+  @Test
   void onePartMayBeDescribedOnceAndNamedAgain() {
     read(
         """

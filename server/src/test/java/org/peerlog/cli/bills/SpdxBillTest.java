@@ -64,6 +64,27 @@ class SpdxBillTest {
     assertThat(bill.lines()).containsOnly("DOOR HINGE acme 1");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"HINGE DEPENDS_ON PIN", "PIN DEPENDENCY_OF HINGE", "FILE STATIC_LINK PIN"})
+  void whatOnlyAToolNeedsIsNotInTheProduct(String need) {
+    read("", DESCRIBES, "HINGE BUILD_TOOL_OF DOOR", need, "PIN CONTAINS NOASSERTION");
+    assertThat(bill.lines()).isEmpty();
+    assertThat(bill.partial()).isEmpty();
+  }
+
+  @Test
+  void toolsThatNeedEachOtherAreNotInTheProduct() {
+    read("", DESCRIBES, "HINGE DEV_TOOL_OF DOOR", "HINGE DEPENDS_ON PIN", "PIN DEPENDS_ON HINGE");
+    assertThat(bill.lines()).isEmpty();
+  }
+
+  @Test
+  void whatBothAToolAndTheProductNeedIsInTheProduct() {
+    read("", DESCRIBES, "HINGE BUILD_TOOL_OF DOOR", "HINGE DEPENDS_ON PIN", "DOOR DEPENDS_ON PIN");
+    assertThat(bill.lines()).containsOnly("DOOR PIN acme 1");
+  }
+
   @Test
   void aToolThatIsAlsoShippedIsInTheProduct() {
     read("", DESCRIBES, "PIN BUILD_TOOL_OF DOOR", "HINGE CONTAINS PIN");

@@ -41,8 +41,8 @@ class OrdinaryFilesTest {
 
   @Test
   void ignoredColumnsAreNamed() throws IOException {
-    acme.file("bom.csv", "Plant,assembly,part,supplier,quantity,Unit\n1,DOOR,PIN,rivet-co,2,EA\n");
-    assertThat(acme.run("load").expect(0).err()).contains("ignoring the columns Plant, Unit");
+    acme.file("bom.csv", "Plant,assembly,part,supplier,quantity,Bin\n1,DOOR,PIN,rivet-co,2,A7\n");
+    assertThat(acme.run("load").expect(0).err()).contains("ignoring the columns Plant, Bin");
   }
 
   @Test

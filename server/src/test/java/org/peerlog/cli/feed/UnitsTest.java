@@ -1,0 +1,88 @@
+package org.peerlog.cli.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class UnitsTest {
+  @RegisterExtension final Workshop acme = new Workshop();
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Unit", "UoM", "U/M", "Unit of Measure", "UnitMeasureCode", "Einheit"})
+  void onePartInTwoUnitsIsRefusedWithBothLines(String column) throws IOException {
+    assertThat(acme.file("bom.csv", bill(column, "g", "kg")).refusal("sync"))
+        .containsPattern("bom.csv.*4.*GLUE.* \"kg\" here and \"g\" on line 3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Measured in, bom.columns.unit = Measured in", "UoM, bom.ignore = \"*\""})
+  void unitsAreComparedUnderAMappingFile(String column, String mapping) throws IOException {
+    acme.map(mapping).file("bom.csv", bill(column, "", "kg"));
+    assertThat(acme.refusal("sync")).contains("\"kg\" here and \"\" on line 3");
+  }
+
+  @Test
+  void unitsAreComparedAcrossIndentedFiles() throws IOException {
+    String header = "Level,part,supplier,quantity,UoM\n";
+    acme.map("bom { file = \"*.txt\", columns.level = Level }");
+    acme.file("door.txt", header + "0,DOOR,,,EA\n1,GLUE,Alder,500,g\n");
+    acme.file("hinge.txt", header + "0,HINGE,,,EA\n1,GLUE,Alder,1,kg\n");
+    assertThat(acme.refusal("load")).contains("\"g\" on line 3 of door.txt");
+  }
+
+  @Test
+  void theMappingFileConvertsUnits() throws IOException {
+    acme.map("bom.units { g = \"0.001 kg\" }").file("bom.csv", bill("UoM", "G", "KG"));
+    acme.run("sync").expect(0);
+    assertThat(acme.totals("DOOR")).containsEntry("GLUE", "2.5").containsEntry("HINGE", "2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"kg, KG", "EA, pcs.", "'', Each"})
+  void spellingsOfOneUnitAreAddedUp(String first, String second) throws IOException {
+    acme.file("bom.csv", bill("Unit", first, second)).run("sync").expect(0);
+    assertThat(acme.totals("DOOR")).containsEntry("GLUE", "502");
+  }
+
+  @Test
+  void twoMakersPartsOfOneNumberMayDifferInUnit() throws IOException {
+    acme.file("bom.csv", bill("Unit", "g", "kg").replace("Zenith", "rivet-co"));
+    acme.run("sync").expect(0);
+    assertThat(acme.bill()).hasSize(3);
+  }
+
+  @Test
+  void aColumnThatIsIgnoredByNameHoldsNoUnits() throws IOException {
+    acme.map("bom.ignore = [Unit]").file("bom.csv", bill("Unit", "North", "South"));
+    acme.run("sync").expect(0);
+    assertThat(acme.totals("DOOR")).containsEntry("GLUE", "502");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "UoM, bom.units.g = kg, must be a number and a unit",
+    "UoM, bom.units.g = \"0 kg\", must be a number and a unit",
+    "UoM, part.units.g = \"0.001 kg\", only for bom",
+    "Measured in, bom.units.g = \"0.001 kg\", give columns.unit"
+  })
+  void aConversionThatCannotBeAppliedIsRefused(String column, String mapping, String cause)
+      throws IOException {
+    acme.map(mapping).file("bom.csv", bill(column, "g", "kg"));
+    assertThat(acme.refusal("sync")).contains(cause);
+  }
+
+  private static String bill(String column, String first, String second) {
+    return """
+    assembly,part,supplier,quantity,%s
+    DOOR,HINGE,acme,2,EA
+    DOOR,GLUE,Alder,500,%s
+    HINGE,GLUE,Zenith,1,%s
+    """
+        .formatted(column, first, second);
+  }
+}
