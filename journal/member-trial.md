@@ -40,7 +40,7 @@ That meaning is written twice, in `standard.dl` and in Java, so a change to one 
 ## What is left
 
 - Units are not read, so 500 g and 1 kg of one part total 501.
-- Lines inside a part that is bought from a member are not audited if the buyer also lists that number in `part`.
+- Lines inside a part that is bought from a member were not audited if the buyer also listed that number in `part`. See [B350](bugs/B350-lines-inside-a-listed-bought-part.md).
 - A `sync` of `part` or `raw` removes the rows that an import put there, which makes those parts findings.
 - In SPDX, a build tool's own dependency counts as a part of the product.
 

@@ -1,6 +1,7 @@
 package org.peerlog.feed.csv;
 
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,9 @@ final class SheetReader {
   private final int assembly;
   private final int part;
   private final int supplier;
+
+  /** The depths at which the last row was a part from another member. */
+  private final BitSet boughtAt = new BitSet();
 
   SheetReader(
       Sheet sheet,
@@ -94,11 +98,19 @@ final class SheetReader {
       bills.keep(tables.number(reader.valueOf(part)));
       return true;
     }
+    if (boughtAt.get(depth - 1)) {
+      throw new BadFieldException(
+          ("this line is inside \"%s\", which you buy from a member, so audits never read it; move"
+                  + " what you add to one of your assemblies, and leave out the rest with"
+                  + " skip_inside_members_parts = true in the mapping file")
+              .formatted(bills.parent()));
+    }
     @Nullable Value[] given = reader.values();
     given[assembly] = bills.parent();
     Value[] row = finish(given);
     bills.add(reader.line(), row);
     boolean isMembers = supplier >= 0 && tables.isAnotherMember(row[supplier]);
+    boughtAt.set(depth, isMembers);
     if (!isMembers || !sheet.layout().skipsInsideMembersParts()) {
       bills.keep(row[part]);
     }

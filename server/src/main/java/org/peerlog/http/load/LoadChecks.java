@@ -12,6 +12,7 @@ final class LoadChecks {
           new QuantityCheck(),
           new ImportedLinesCheck(), // After the sums, which are only of the files.
           new AssemblyCheck(),
+          new BoughtPartCheck(),
           new RevocationCheck(),
           new SupplierCheck());
 

@@ -6,12 +6,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.peerlog.feed.SectionOptions;
 import org.peerlog.language.ast.Declaration;
 import org.peerlog.language.ast.Declaration.Column;
+import org.peerlog.language.ast.Index;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.store.Page;
 import org.peerlog.store.Snapshot;
+import org.peerlog.store.load.Comparison;
+import org.peerlog.store.load.RowCursor;
 import org.peerlog.value.Value;
 
 /** The standard relations as they are stored before a load, for the checks that know them. */
@@ -93,15 +97,33 @@ final class StandardTables {
     return rows(relation, key, MOST_ROWS_OF_A_KEY);
   }
 
+  /** Whether a stored line for that part passes the test. True also if that is costly to tell. */
+  boolean mayHaveLineFor(Value part, Predicate<Value[]> test) {
+    return indexes(BOM).stream()
+        .filter(index -> index.columns().getFirst() == 1)
+        .findFirst()
+        .map(byPart -> rows(byPart, new Value[] {part}, MOST_ROWS_OF_A_KEY))
+        .map(lines -> lines.size() == MOST_ROWS_OF_A_KEY || lines.stream().anyMatch(test))
+        .orElse(true);
+  }
+
+  /** The products that a load would leave. Earlier standard rules have no such relation. */
+  RowCursor productsAfter(Comparison staged) {
+    return columns(PRODUCT).size() == 1 ? staged.after(PRODUCT) : staged.newSorter().sorted();
+  }
+
+  private List<Index> indexes(String name) {
+    return requireNonNull(requireNonNull(stored.program().relation(name)).declaration()).indexes();
+  }
+
   private List<Value[]> rows(String name, Value[] key, int most) {
+    return columns(name).isEmpty() ? new ArrayList<>() : rows(indexes(name).getFirst(), key, most);
+  }
+
+  private List<Value[]> rows(Index index, Value[] key, int most) {
     List<Value[]> rows = new ArrayList<>();
-    int width = columns(name).size();
-    if (width == 0) {
-      return rows;
-    }
-    Declaration declaration =
-        requireNonNull(requireNonNull(stored.program().relation(name)).declaration());
-    Page page = stored.read(declaration.indexes().getFirst(), key);
+    int width = columns(index.relation()).size();
+    Page page = stored.read(index, key);
     while (true) {
       for (int i = 0; i < page.rows() && rows.size() < most; i++) {
         rows.add(Arrays.copyOfRange(page.cells(), i * width, (i + 1) * width));

@@ -158,6 +158,40 @@ class LoadChecksTest {
         .contains("bom.csv:2: assembly \"LATCH\" is bought from rivet-co");
   }
 
+  @Test
+  void aLineInsideAMembersPartIsRefusedThoughTheBuyerListsThatNumber() throws IOException {
+    acme.file("part.csv", PARTS + "LATCH\n").file("bom.csv", DOOR + "LATCH,PIN,rivet-co,1\n");
+    assertThat(acme.refusal("sync")).contains("bom.csv:5: assembly \"LATCH\" is bought from");
+
+    acme.file("part.csv", PARTS + "LATCH\n").file("bom.csv", DOOR + "LATCH,PIN,rivet-co,1\n");
+    acme.file("certificate.csv", CERTIFICATES + "LATCH,AS9100,2099-06-30\n");
+    assertThat(acme.file("product.csv", "id\nDOOR\n").refusal("sync"))
+        .contains("bom.csv:5: assembly \"LATCH\" is bought from");
+  }
+
+  @Test
+  void buyingAPartWhoseBillCameEarlierIsRefused() throws IOException {
+    acme.file("part.csv", "id\nLOCK\n").file("bom.csv", BOM + "LOCK,PIN,rivet-co,1\n");
+    acme.run("load").expect(0);
+    assertThat(acme.file("bom.csv", BOM + "DOOR,LOCK,rivet-co,1\n").refusal("load"))
+        .contains("bom.csv:2: assembly \"LOCK\" is bought from rivet-co");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"used", "resold", "product", "certified"})
+  void aBuyerMayMakeAPartOfTheSameNumberAsOneThatItBuys(String sign) throws IOException {
+    String bills = DOOR + "LATCH,00417,acme,1\n";
+    switch (sign) {
+      case "used" -> bills += "HINGE,LATCH,acme,1\n";
+      case "resold" -> bills += "LATCH,LATCH,rivet-co,1\n";
+      case "product" -> acme.file("product.csv", "id\nDOOR\nLATCH\n");
+      default -> acme.file("certificate.csv", CERTIFICATES + "LATCH,AS9100,2099-06-30\n");
+    }
+    acme.file("part.csv", PARTS + "LATCH\n").file("bom.csv", bills);
+    assertThat(acme.run("sync").expect(0).err().contains("taken for a product of your own"))
+        .isEqualTo(sign.equals("certified"));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"bcopr+", "+rpocb", "pc+bro", "c+obpr", "pr+cob"})
   void firstFilesLoadOneByOneInAnyOrder(String order) throws IOException {

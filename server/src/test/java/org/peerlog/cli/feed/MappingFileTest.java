@@ -128,6 +128,8 @@ class MappingFileTest {
     String bill = LEVELS + "0,DOOR,,\n1,LATCH,rivet-co,1\n2,SPRING,,1\n";
     assertThat(acme.file("bom.csv", bill).map(INDENTED).refusal("sync"))
         .contains("bom.csv:4:", "skip_inside_members_parts");
+    acme.file("product.csv", "id\nDOOR\nLATCH\n").file("bom.csv", bill).map(INDENTED);
+    assertThat(acme.refusal("sync")).contains("bom.csv:4:", "skip_inside_members_parts");
     acme.file("bom.csv", bill).map(INDENTED + "bom.skip_inside_members_parts = true");
     acme.run("sync").expect(0);
     assertThat(acme.bill()).containsExactly("DOOR,LATCH,rivet-co,1");

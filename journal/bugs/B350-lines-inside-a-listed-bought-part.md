@@ -1,0 +1,34 @@
+# B350: lines inside a member's part were loaded and never audited, if the buyer listed that number
+
+- Status: mended
+- Promises: P72
+- Tests: LoadChecksTest, MappingFileTest
+
+## How it showed
+
+DOOR has a LATCH from rivet-co, and the buyer's own file puts an expired PIN inside the LATCH. An item master lists bought parts too, so LATCH was in `part.csv`. The load was taken, and DOOR passed.
+It was also taken, listed or not, if the bill came first and the purchase in a later load.
+
+## Cause
+
+The check took a row in `part` as proof that the buyer makes a part of that number, and looked only at new bills.
+
+## Fix
+
+`BoughtPartCheck` looks at each number that a load leaves both bought from a member and with a bill, if a line of either kind is new. It wants a better sign that the buyer makes one too ([the list](../../docs/loading.md#what-is-refused)).
+An indented bill needs no guess, so its reader refuses any line below a member's part.
+
+A finding at audit time was rejected. The stored facts of an honest supplier that sells its own "100" and buys another's are the same, and it could not close the finding in its customers' audits.
+
+## What is left
+
+A flat file whose owner lists no products, and has both a row in `part` and a certificate of its own for the bought number, can't be told from that honest supplier's. It gets a warning.
+Its portfolio audits those lines as a product's, but DOOR's own audit does not. Lines that are already stored are judged only when one is added beside them.
+
+## Test
+
+`LoadChecksTest.aLineInsideAMembersPartIsRefusedThoughTheBuyerListsThatNumber` and `buyingAPartWhoseBillCameEarlierIsRefused` fail without the fix. `aBuyerMayMakeAPartOfTheSameNumberAsOneThatItBuys` has the four honest cases.
+
+## Cost
+
+Two more passes over the added lines, and a lookup for each added bill and purchase. The stored bills are read only if some number may be both.

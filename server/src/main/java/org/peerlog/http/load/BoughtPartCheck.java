@@ -1,0 +1,181 @@
+package org.peerlog.http.load;
+
+import static org.peerlog.http.load.StandardTables.BOM;
+import static org.peerlog.http.load.StandardTables.CERTIFICATE;
+import static org.peerlog.http.load.StandardTables.PART;
+
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.store.load.Comparison;
+import org.peerlog.store.load.Origin;
+import org.peerlog.store.load.RowCursor;
+import org.peerlog.store.load.RowSorter;
+import org.peerlog.value.Value;
+
+/**
+ * Refuses lines inside a part that is bought from a member. Audits ask that member what is in the
+ * part, so they would pass without those lines. Either the lines or the purchase may be what is
+ * new.
+ *
+ * <p>Two members may use one number. The bill is taken for the peer's own part of that number if
+ * another of its bills uses that part, if it is in {@code product}, or if it is listed and contains
+ * the member's part. A peer that lists no products has a weaker sign, which gets a warning: it
+ * lists the number and holds a certificate for it. Its portfolio then audits the bill as a
+ * product's.
+ */
+final class BoughtPartCheck implements LoadCheck {
+  private static final int FILTER_BITS = 1 << 25;
+
+  /** What a sorted tuple says of its number: (number, role, supplier). */
+  private static final Value HAS_LINE = Value.of("has a line");
+
+  private static final Value BOUGHT = Value.of("bought");
+  private static final Value RESOLD = Value.of("resold");
+  private static final Value USED = Value.of("used, and ours");
+
+  @Override
+  public void check(LoadRequest request, Comparison staged, LoadNotes notes) {
+    var tables = new StandardTables(staged.before());
+    if (!request.isForced() && tables.areStandard() && staged.relations().contains(BOM)) {
+      new Run(request, staged, tables, notes).checkAll();
+    }
+  }
+
+  /** What the bills say of one number. */
+  private static final class Uses {
+    final Value number;
+    final byte[] key;
+    boolean hasBill;
+    boolean isUsed;
+    boolean isResold;
+    @Nullable Value member;
+    @Nullable Origin newLine;
+    @Nullable Origin newPurchase;
+
+    Uses(Value number, byte[] key) {
+      this.number = number;
+      this.key = key;
+    }
+  }
+
+  private record Run(
+      LoadRequest request, Comparison staged, StandardTables tables, LoadNotes notes) {
+    void checkAll() {
+      BitSet suspects = suspects();
+      if (suspects.isEmpty()) {
+        return;
+      }
+      var parts = new KeyGroups(staged.after(PART));
+      var certificates = new KeyGroups(staged.after(CERTIFICATE));
+      var products = new KeyGroups(tables.productsAfter(staged));
+      boolean listsProducts = products.hasNext();
+      RowCursor sorted = rolesOf(suspects);
+      for (boolean hasRow = sorted.next(); hasRow; ) {
+        var uses = new Uses(sorted.row()[0], sorted.sortKey(1));
+        for (; hasRow && sorted.row()[0].equals(uses.number); hasRow = sorted.next()) {
+          note(uses, sorted);
+        }
+        Origin cause = uses.newLine != null ? uses.newLine : uses.newPurchase;
+        boolean isOurs = uses.isUsed || !products.take(uses.key).isEmpty();
+        if (cause == null || !uses.hasBill || uses.member == null || isOurs) {
+          continue;
+        }
+        boolean isListed = !parts.take(uses.key).isEmpty();
+        if (isListed && uses.isResold) {
+          continue;
+        }
+        if (isListed && !listsProducts && !certificates.take(uses.key).isEmpty()) {
+          notes.warning(cause, takenForAProduct(uses));
+        } else {
+          notes.problem(cause, neverRead(uses));
+        }
+      }
+    }
+
+    /** A Bloom filter of the numbers that this load may leave both bought and with a bill. */
+    private BitSet suspects() {
+      boolean hasStored = tables.has(BOM);
+      var bought = new BitSet();
+      var suspects = new BitSet();
+      for (RowCursor lines = staged.added(BOM); lines.next(); ) {
+        Value[] line = lines.row();
+        if (isFromAMember(line)) {
+          bought.set(bitOf(line[1]));
+          if (hasStored && tables.has(BOM, line[1])) {
+            suspects.set(bitOf(line[1]));
+          }
+        }
+      }
+      for (var bills = new KeyGroups(staged.added(BOM)); bills.hasNext(); ) {
+        Value assembly = bills.take(bills.key()).getFirst().row()[0];
+        if (bought.get(bitOf(assembly))
+            || (hasStored && tables.mayHaveLineFor(assembly, this::isFromAMember))) {
+          suspects.set(bitOf(assembly));
+        }
+      }
+      return suspects;
+    }
+
+    /** A tuple has an origin only if its line is new in more than its quantity. */
+    private RowCursor rolesOf(BitSet suspects) {
+      RowSorter roles = staged.newSorter();
+      for (RowCursor lines = staged.after(BOM); lines.next(); ) {
+        Value[] line = lines.row();
+        boolean isInSuspect = suspects.get(bitOf(line[0]));
+        boolean isOfSuspect = suspects.get(bitOf(line[1]));
+        if (!isInSuspect && !isOfSuspect) {
+          continue;
+        }
+        Origin origin = lines.origin();
+        if (origin != null && tables.has(BOM, line[0], line[1], line[2])) {
+          origin = null;
+        }
+        if (isInSuspect) {
+          roles.add(new Value[] {line[0], HAS_LINE, line[2]}, origin);
+        }
+        boolean isOfItself = line[0].equals(line[1]);
+        if (isOfSuspect && isFromAMember(line)) {
+          roles.add(new Value[] {line[1], isOfItself ? RESOLD : BOUGHT, line[2]}, origin);
+        } else if (isOfSuspect && !isOfItself) {
+          roles.add(new Value[] {line[1], USED, line[2]}, null);
+        }
+      }
+      return roles.sorted();
+    }
+
+    private static void note(Uses uses, RowCursor tuple) {
+      Value role = tuple.row()[1];
+      uses.isUsed |= role.equals(USED);
+      uses.isResold |= role.equals(RESOLD);
+      if (role.equals(HAS_LINE)) {
+        uses.hasBill = true;
+        uses.newLine = uses.newLine == null ? tuple.origin() : uses.newLine;
+      } else if (role.equals(BOUGHT)) {
+        uses.member = tuple.row()[2];
+        uses.newPurchase = uses.newPurchase == null ? tuple.origin() : uses.newPurchase;
+      }
+    }
+
+    private boolean isFromAMember(Value[] line) {
+      return !line[2].equals(request.self()) && request.members().contains(line[2]);
+    }
+  }
+
+  private static String neverRead(Uses uses) {
+    return ("assembly \"%s\" is bought from %s, so audits ask that member what is in it, and never"
+            + " read its lines here; move what you add to one of your assemblies and delete the"
+            + " rest, or if you also make and sell a part of that number, list it in product.csv")
+        .formatted(uses.number, uses.member);
+  }
+
+  private static String takenForAProduct(Uses uses) {
+    return ("assembly \"%s\" has your certificate, so it is taken for a product of your own, and"
+            + " not for the part of that number that you buy from %s; list your products in"
+            + " product.csv to be sure")
+        .formatted(uses.number, uses.member);
+  }
+
+  private static int bitOf(Value number) {
+    return number.hashCode() & (FILTER_BITS - 1);
+  }
+}
