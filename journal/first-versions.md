@@ -22,7 +22,7 @@ a kept version that is pushed out while its query may be open. Copies tell each 
 A restarted copy does not know which version its dead process served. A serving partner does. If both restarted, it is where that copy's log ended: it saves its readers before it logs a write, so any reader that it lost came after those writes were sent.
 
 **The origin decides.** In a retry, a site reports with each unpinned version how long ago each copy last lost readers of an earlier one. The origin doubts the version only if an attempt that was given up with work outstanding
-was routed to that same copy, and began before the loss. It then ends the query before it applies that report, so no row rests on the version. The reason is `version_gone`, since the interface fixes the list of reasons.
+was routed to that same copy, and began before the loss. It does not apply that report, so no row rests on the version. It asks those copies' nodes what they read, since [a move leaves them running](bugs/B320-move-loses-a-first-version.md), and ends the query unless all remember. The reason is `version_gone`, since the interface fixes the list of reasons.
 
 So a kill costs an answer only if the origin reaches neither copy from the death until after the next write: it is paused or cut off for a whole restart. If both copies die with a write on the primary's disk alone, and adopt it on their return, that is the next write for a query that was routed to the replica.
 

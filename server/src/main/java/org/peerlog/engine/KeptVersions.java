@@ -4,11 +4,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Snapshots;
 import org.peerlog.engine.schedule.TimerQueue;
 import org.peerlog.engine.site.FirstVersions;
+import org.peerlog.engine.wire.Message;
 import org.peerlog.fairness.Asker;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.memory.MemoryLimitException;
@@ -29,6 +31,10 @@ final class KeptVersions {
   private final Accounts accounts;
   private final TimerQueue timers;
   private final Map<Key, Entry> entries = new HashMap<>();
+  private final LongSupplier clockMillis;
+
+  /** When versions were last lost here, as they are when a process starts. */
+  private long forgotAt;
 
   /** Only the origin's node can end a query, so a member that names itself gets another entry. */
   private record Key(long query, int originNode) implements Comparable<Key> {
@@ -65,7 +71,10 @@ final class KeptVersions {
     }
   }
 
-  KeptVersions(Snapshots snapshots, Accounts accounts, TimerQueue timers) {
+  KeptVersions(
+      Snapshots snapshots, Accounts accounts, TimerQueue timers, LongSupplier clockMillis) {
+    this.clockMillis = clockMillis;
+    this.forgotAt = clockMillis.getAsLong();
     this.snapshots = snapshots;
     this.accounts = accounts;
     this.timers = timers;
@@ -109,7 +118,7 @@ final class KeptVersions {
   /**
    * Notes the present version of each of these peers, as a call would.
    *
-   * @see org.peerlog.engine.wire.Message.Hold
+   * @see Message.Hold
    */
   void hold(long query, int originNode, Asker asker, List<Peer> peers, long expiresAt, long now) {
     Entry entry = join(query, originNode, originNode);
@@ -136,6 +145,15 @@ final class KeptVersions {
     return attempts;
   }
 
+  Message.Recalled recall(int originNode, Message.Recall asked) {
+    long knownMillis = clockMillis.getAsLong() - forgotAt;
+    return entries.get(new Key(asked.query(), originNode)) instanceof Entry entry
+            && entry.versions.of(asked.peer()) instanceof FirstVersions.First first
+        ? new Message.Recalled(
+            asked.query(), asked.peer(), true, first.version(), first.epoch(), knownMillis)
+        : new Message.Recalled(asked.query(), asked.peer(), false, 0, 0, knownMillis);
+  }
+
   void queryEnded(long query, int originNode) {
     if (entries.get(new Key(query, originNode)) instanceof Entry entry) {
       drop(entry);
@@ -149,6 +167,7 @@ final class KeptVersions {
   }
 
   private void forget(Entry entry) {
+    forgotAt = clockMillis.getAsLong();
     entry.versions.forget();
     drop(entry);
   }

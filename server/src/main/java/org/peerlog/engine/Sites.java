@@ -138,7 +138,7 @@ final class Sites {
       Finisher finisher) {
     this.accounts = accounts;
     this.finisher = finisher;
-    this.keptVersions = new KeptVersions(context.snapshots(), accounts, timers);
+    this.keptVersions = new KeptVersions(context.snapshots(), accounts, timers, host::nowMillis);
     this.context = context;
     this.host = host;
     this.sink = sink;
@@ -232,6 +232,10 @@ final class Sites {
       var asker = new Asker(asking.id(), hold.token());
       keptVersions.hold(hold.query(), origin, asker, peers, expiresAt, now);
     }
+  }
+
+  void recall(int origin, Message.Recall recall) {
+    sink.send(origin, keptVersions.recall(origin, recall));
   }
 
   void renew(int origin, Message.Renew renew) {

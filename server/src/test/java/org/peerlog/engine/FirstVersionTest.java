@@ -249,6 +249,58 @@ class FirstVersionTest {
     assertThat(answer.verdict().versions()).containsEntry("b", 1L);
   }
 
+  @ParameterizedTest(name = "the copy that left had read the query: {0}")
+  @ValueSource(booleans = {false, true})
+  void aMoveAndAWriteBeforeTheOriginHearsOfEitherCostNoAnswer(boolean hadRead) {
+    Peers.Answer answer = askThenMoveAndWrite(hadRead);
+    peers.origin().lost(4);
+
+    assertThat(peers.finish(answer).missing()).isEmpty();
+    assertThat(answer.verdict().versions()).containsEntry("b", hadRead ? 1L : 2L);
+  }
+
+  @Test
+  void aRetryAfterAMoveIsIncompleteIfTheFormerNodeHasRestarted() {
+    Peers.Answer answer = askThenMoveAndWrite(true);
+    peers.restartUnnoticed(2);
+    peers.origin().lost(4);
+
+    assertThat(peers.finish(answer).missing()).containsExactly("b version_gone");
+  }
+
+  @Test
+  void aRetryAfterAMoveIsIncompleteIfTheFormerNodeHasBeenFull() {
+    Peers.Answer answer = askThenMoveAndWrite(true);
+    peers.node(2).lost(0);
+    peers.takeAllMemory(2);
+
+    assertThat(peers.finish(answer).missing()).containsExactly("b version_gone");
+  }
+
+  @Test
+  void aRetryAfterAMoveIsIncompleteIfTheFormerNodeIsSilent() {
+    Peers.Answer answer = askThenMoveAndWrite(true);
+    peers.hold((_, to) -> to == 2);
+    peers.origin().lost(4);
+
+    assertThat(peers.finish(answer).missing()).containsExactly("b version_gone");
+    assertThat(answer.verdict().versions()).doesNotContainKey("b");
+  }
+
+  private Peers.Answer askThenMoveAndWrite(boolean hadRead) {
+    peers = new Peers(1 << 20, "", ONE, ONE, ONE);
+    peers.pass(50); // The nodes are older than the query.
+    peers.hold((from, to) -> hadRead ? from == 2 : to == 2);
+    Peers.Answer answer = peers.start(BOTH, true, false);
+    peers.pass(20);
+    peers.loseWhatIsHeld();
+    peers.useDirectoryAt(_ -> true, old -> withPrimaryOfB(old, 7));
+    peers.origin().suspected(7); // So the retry reads the copy that stayed.
+    peers.replaceCopy(2);
+    peers.write();
+    return answer;
+  }
+
   @Test
   void aCopyThatComesBackAfterBothWereDownHoldsTheFirstVersionThatItServes() {
     peers.hold((_, to) -> to / 2 == 1);

@@ -234,6 +234,11 @@ final class Peers {
   /** The same, while the origin hears nothing of it. */
   void restartUnnoticed(int node) {
     engines.set(node, newEngine(node));
+    replaceCopy(node);
+  }
+
+  /** A copy with no readers takes the place of that node's, as in a move. The engine goes on. */
+  void replaceCopy(int node) {
     requireNonNull(readers.get(node / 2)).restart(node % 2, latestVersion);
   }
 

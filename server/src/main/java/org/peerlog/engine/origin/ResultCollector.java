@@ -16,6 +16,7 @@ import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
+import org.peerlog.engine.wire.Route;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.store.LossAges;
 import org.peerlog.value.Row;
@@ -40,7 +41,7 @@ final class ResultCollector {
   private long bytes;
   private CriticalPath criticalPath = CriticalPath.START;
   private OptionalInt restoredPeer = OptionalInt.empty();
-  private OptionalInt doubtedPeer = OptionalInt.empty();
+  private @Nullable DoubtedVersion doubted;
 
   private static final class Share {
     final long version;
@@ -65,9 +66,9 @@ final class ResultCollector {
     }
   }
 
-  /** See {@link TriedRoutes#doubts}. */
+  /** See {@link TriedRoutes#doubt}. */
   interface Doubts {
-    boolean about(Peer peer, int node, LossAges losses);
+    @Nullable DoubtedVersion about(Peer peer, int node, Message.PeerWork work);
   }
 
   ResultCollector(MemoryAccount memory, Doubts doubts) {
@@ -85,8 +86,8 @@ final class ResultCollector {
       if (!work.losses().equals(LossAges.NONE)
           && !hasVersionOf(work.peer())
           && directory.peer(work.peer()) instanceof Peer peer
-          && doubts.about(peer, node, work.losses())) {
-        doubtedPeer = OptionalInt.of(work.peer());
+          && doubts.about(peer, node, work) instanceof DoubtedVersion doubt) {
+        doubted = doubt;
         return false;
       }
       Share share = shareOf(work.peer(), work.version(), work.epoch(), node);
@@ -152,9 +153,16 @@ final class ResultCollector {
     return shares.containsKey(peer);
   }
 
-  /** A peer whose first version for this query can't be known, so that no attempt can succeed. */
-  OptionalInt doubtedPeer() {
-    return doubtedPeer;
+  /** No attempt can succeed while there is one. */
+  @Nullable DoubtedVersion doubted() {
+    return doubted;
+  }
+
+  /** Every witness has replied, so later attempts pin the first version. */
+  void settle(DoubtedVersion doubt) {
+    doubted = null;
+    Message.PeerWork first = doubt.first();
+    shareOf(first.peer(), first.version(), first.epoch(), Route.NOWHERE).isConfirmed = true;
   }
 
   /** A peer whose pinned version has come to mean other facts, so that no attempt can succeed. */

@@ -5,8 +5,10 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
+import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Route;
 import org.peerlog.store.LossAges;
 
@@ -68,10 +70,12 @@ final class TriedRoutes {
     return isLastRunning ? tried.subList(0, tried.size() - 1) : tried;
   }
 
-  /** Whether the version that this node reports may be later than one that was read unheard. */
-  boolean doubts(Peer peer, int node, LossAges losses, long now) {
+  /** Null unless the version that this node reports may be later than one that was read unheard. */
+  @Nullable DoubtedVersion doubt(Peer peer, int node, Message.PeerWork work, long now) {
+    LossAges losses = work.losses();
+    var doubted = new DoubtedVersion(work);
     if (unlistedSince != Long.MAX_VALUE && isSince(unlistedSince, losses.eitherMillis(), now)) {
-      return true;
+      doubted.addWitness(Route.NOWHERE, unlistedSince);
     }
     for (Tried each : abandoned()) {
       if (each.directory.peer(peer.id()) instanceof Peer then
@@ -81,14 +85,14 @@ final class TriedRoutes {
                 ? losses.eitherMillis()
                 : each.route.nodeOf(then) == node ? losses.ownMillis() : losses.partnersMillis();
         if (isSince(each.startedAt, age, now)) {
-          return true;
+          doubted.addWitness(each.route.nodeOf(then), each.startedAt);
         }
       }
     }
-    return false;
+    return doubted.witnesses().isEmpty() ? null : doubted;
   }
 
-  private static boolean isSince(long startedAt, long ageMillis, long now) {
+  static boolean isSince(long startedAt, long ageMillis, long now) {
     return ageMillis <= now - startedAt + ROUNDING_MILLIS;
   }
 

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Snapshots;
 import org.peerlog.memory.MemoryAccount;
@@ -30,7 +31,7 @@ public final class FirstVersions {
   /** Those that were not serving when they were held, and that have the query as a reader. */
   private final Set<Peer> awaited = new LinkedHashSet<>(0);
 
-  private record First(Peer peer, long version, long epoch) {}
+  public record First(Peer peer, long version, long epoch) {}
 
   public FirstVersions(Snapshots snapshots, OpenQuery query) {
     this.snapshots = snapshots;
@@ -77,6 +78,11 @@ public final class FirstVersions {
         snapshots.removeReader(peer, query);
       }
     }
+  }
+
+  /** Null if the query has not read that peer here. */
+  public @Nullable First of(int peer) {
+    return byPeer.get(peer);
   }
 
   /** No site will use these again. */

@@ -40,6 +40,8 @@ public final class Codec {
   private static final int FINISH_ATTEMPT = 15;
   private static final int RENEW = 20;
   private static final int HOLD = 21;
+  private static final int RECALL = 30;
+  private static final int RECALLED = 31;
 
   private static final List<Missing.Reason> REASONS = List.of(Missing.Reason.values());
 
@@ -94,6 +96,11 @@ public final class Codec {
         out.putVarint(hold.millisLeft()).putVarint(hold.peers().size());
         hold.peers().forEach(out::putVarint);
       }
+      case Message.Recall recall -> out.putByte(RECALL).putVarint(recall.peer());
+      case Message.Recalled reply -> {
+        out.putByte(RECALLED).putVarint(reply.peer()).putByte(reply.hasRead() ? 1 : 0);
+        out.putVarint(reply.version()).putVarint(reply.epoch()).putVarint(reply.knownMillis());
+      }
       case Message.Poll poll -> out.putByte(POLL).putVarint(poll.peer());
       case Message.Serving _ -> out.putByte(SERVING);
     }
@@ -143,6 +150,15 @@ public final class Codec {
       case FINISH_ATTEMPT -> new Message.Finish(query, attempt, /* mayRetry= */ true);
       case HOLD ->
           new Message.Hold(query, in.getInt(), in.getName(), in.getInt(), list(in, in::getInt));
+      case RECALL -> new Message.Recall(query, in.getInt());
+      case RECALLED ->
+          new Message.Recalled(
+              query,
+              in.getInt(),
+              in.getInt(1) == 1,
+              in.getVarint(),
+              in.getVarint(),
+              in.getVarint());
       case POLL -> new Message.Poll(query, attempt, in.getInt());
       case SERVING -> new Message.Serving(query, attempt);
       default -> throw new MalformedException("unknown kind of message");

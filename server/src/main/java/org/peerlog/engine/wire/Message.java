@@ -212,6 +212,31 @@ public sealed interface Message {
   }
 
   /**
+   * From the origin, between attempts: which version of this peer did the query first read on your
+   * node? A node still knows that when the copy has left it.
+   */
+  record Recall(long query, int peer) implements Message {
+    @Override
+    public long attempt() {
+      return 0;
+    }
+  }
+
+  /**
+   * To the origin, in reply to a {@link Recall}.
+   *
+   * @param hasRead if not, the version and its epoch mean nothing
+   * @param knownMillis for how long the node has forgotten no query's versions
+   */
+  record Recalled(long query, int peer, boolean hasRead, long version, long epoch, long knownMillis)
+      implements Message {
+    @Override
+    public long attempt() {
+      return 0;
+    }
+  }
+
+  /**
    * From the origin, between attempts: is your copy of this peer serving? Silence means no.
    *
    * @param attempt here only a number for the reply to repeat
