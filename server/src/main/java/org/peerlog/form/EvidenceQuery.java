@@ -144,7 +144,7 @@ record EvidenceQuery(
         + (withinDays == null
             ? ""
             : "form_days(" + withinDays + ").\n" + STANDARD_RULES + LATER_RULES)
-        + (withinDays == null || root == null ? "" : LATER_LINE_RULES)
+        + (withinDays == null || !followsBills() ? "" : LATER_LINE_RULES)
         + "?- form_row(Kind, Part, Maker, Status, Basis, Count, Standard, From, Until, Counts).";
   }
 

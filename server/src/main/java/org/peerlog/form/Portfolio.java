@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.memory.MemoryAccount;
+import org.peerlog.value.Date;
 import org.peerlog.value.Row;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
@@ -21,7 +22,9 @@ import org.peerlog.value.Value;
 /**
  * One row for each finding in any of the origin's products, accepted or not, with the products that
  * it affects. Those are found by climbing the bills from the finding, so a part that many products
- * share is fetched and judged once.
+ * share is fetched and judged once. If the query has a number of days, a part that will be a
+ * finding within so many has a row too, and each row says until when its part passes or is
+ * accepted.
  *
  * <p>Invariant: a product is affected by exactly the findings of its own audit. So a number that is
  * bought from several non-members has a row for each of them.
@@ -32,6 +35,7 @@ final class Portfolio implements Findings {
   private static final int PRODUCT_BYTES = 96;
 
   private final Judgement judgement;
+  private final @Nullable Long withinDays;
   private final MemoryAccount memory;
 
   /** The products' names in order, as they are shown. */
@@ -42,6 +46,7 @@ final class Portfolio implements Findings {
 
   Portfolio(Judgement judgement, MemoryAccount memory) {
     this.judgement = judgement;
+    this.withinDays = judgement.query().withinDays();
     this.memory = memory;
   }
 
@@ -51,8 +56,8 @@ final class Portfolio implements Findings {
         "Part",
         "Maker",
         "Status",
-        "Standard",
-        "Expires",
+        withinDays == null ? "Standard" : "Expires",
+        withinDays == null ? "Expires" : "DaysLeft",
         "Affected",
         "Products",
         Result.COLUMN,
@@ -122,7 +127,7 @@ final class Portfolio implements Findings {
   /** What is wrong with the part, and the places of the products that each thing affects. */
   private Map<Outcome, BitSet> findings(int part) {
     Outcome own = judgement.judgeEvidence(part);
-    if (own.result() == Result.PASS) {
+    if (!isListed(own)) {
       return Map.of();
     }
     // A product's own audit finds fault with the other parts of its loop, and not with itself.
@@ -130,8 +135,8 @@ final class Portfolio implements Findings {
     Map<Outcome, BitSet> found = new LinkedHashMap<>();
     Bills bills = judgement.bills();
     for (Bills.Supply supply : judgement.supplies(part)) {
-      BitSet affected =
-          found.computeIfAbsent(judgement.judge(part, own, supply), _ -> new BitSet());
+      Outcome outcome = own.result() == Result.PASS ? own : judgement.judge(part, own, supply);
+      BitSet affected = found.computeIfAbsent(outcome, _ -> new BitSet());
       BitSet above = bills.above(supply.uses());
       if (supply.nonMember() == null) {
         above.set(part);
@@ -141,7 +146,22 @@ final class Portfolio implements Findings {
           .forEach(each -> affected.set(places[each]));
     }
     found.values().removeIf(affected -> isExempt && affected.isEmpty());
+    if (isExempt && withinDays != null) {
+      found
+          .computeIfAbsent(Outcome.pass(own.basis(), own.lastDay()), _ -> new BitSet())
+          .set(places[part]);
+    }
+    found.keySet().removeIf(outcome -> !isListed(outcome));
     return found;
+  }
+
+  private boolean isListed(Outcome outcome) {
+    if (withinDays == null) {
+      return outcome.result() != Result.PASS;
+    }
+    return outcome.result() == Result.FINDING
+        || !(outcome.lastDay() instanceof Date last)
+        || last.epochDay() - judgement.today() <= withinDays;
   }
 
   private Value[] row(int part, Map.Entry<Outcome, BitSet> finding) {
@@ -152,12 +172,16 @@ final class Portfolio implements Findings {
   private Value[] row(Value part, Value maker, Outcome outcome, BitSet affected) {
     boolean isUnplaced = affected.isEmpty() && !products.isEmpty();
     String where = isUnplaced ? "no bill that could be read says which products have it" : "";
+    Value daysLeft =
+        outcome.lastDay() instanceof Date last
+            ? Value.of(last.epochDay() - judgement.today())
+            : BLANK;
     return new Value[] {
       part,
       maker,
       outcome.status(),
-      outcome.certificate().standard(),
-      outcome.certificate().until(),
+      withinDays == null ? outcome.certificate().standard() : outcome.lastDay(),
+      withinDays == null ? outcome.certificate().until() : daysLeft,
       Value.of(affected.cardinality()),
       Value.of(affected.stream().mapToObj(products::get).collect(joining(", "))),
       outcome.result().text(),

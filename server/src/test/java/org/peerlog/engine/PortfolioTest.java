@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,6 +93,37 @@ class PortfolioTest {
           .filteredOn(row -> !row.endsWith("|pass"))
           .hasSameElementsAs(found);
     }
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void eachProductHasTheExpiringPartsOfItsOwnForm(int seed) {
+    var random = new SplittableRandom(seed);
+    var forms =
+        new Forms(
+            MEMBERS.stream()
+                .map(member -> Pattern.compile("2030-01-01").matcher(drawMember(member, random)))
+                .map(dates -> dates.replaceAll(_ -> "2027-0%d-15".formatted(random.nextInt(1, 9))))
+                .toArray(String[]::new));
+    Forms.Result all = forms.ask("portfolio-expiring", "days", "90");
+    assertThat(all.missing()).isEmpty();
+    for (String product : NAMES) {
+      assertThat(all.rows())
+          .as(product)
+          .filteredOn(row -> List.of(row.get(6).split(", ", -1)).contains(product))
+          .map(row -> row.get(0) + "|" + row.get(1))
+          .hasSameElementsAs(forms.ask("expiring", "part", product, "days", "90").columns(0, 1));
+    }
+  }
+
+  @Test
+  void aPartThatPassesIsListedWithItsLastDayOnlyIfThatIsNear() {
+    String maker =
+        RULES + "part(pin). raw(pin). certificate(pin, \"AS9100\", 2027-01-14, 2020-01-01).";
+    var forms = new Forms(assembly("jet", "pin", "b"), maker);
+    assertThat(forms.ask("portfolio-expiring", "days", "10").columns(0, 3, 4, 6, 7))
+        .containsExactly("pin|2027-01-14|10|jet|pass");
+    assertThat(forms.ask("portfolio-expiring", "days", "9").rows()).isEmpty();
   }
 
   private static String drawMember(String member, SplittableRandom random) {
