@@ -116,9 +116,10 @@ class LoadAndImportIT {
              "components": [{"name": "hook"}],
              "compositions": [{"aggregate": "incomplete", "assemblies": ["c"]}]}
             """);
-    assertThat(run("a", "import", partial).expect(2).err()).contains("crane", "--force");
+    assertThat(run("a", "import", partial).expect(2).err())
+        .contains("crane", "--skip-check incomplete");
     assertThat(rows("?- bom(crane, P, _, _).")).isEmpty();
-    run("a", "import", partial, "--force").expect(0);
+    run("a", "import", partial, "--skip-check", "incomplete").expect(0);
     assertThat(rows("?- bom(crane, P, _, _).")).containsOnly("[hook]");
   }
 
@@ -179,7 +180,7 @@ class LoadAndImportIT {
             "4 mistakes");
     assertThat(cluster.owner("fresh").status().version()).isZero();
 
-    Object[] piped = arguments("fresh", "load", "-", "--into", "bom", "--force");
+    Object[] piped = arguments("fresh", "load", "-", "--into", "bom", "--skip-check", "quantities");
     Launcher.Result forced = Launcher.run(Launcher.command(piped).redirectInput(bom.toFile()));
     assertThat(forced.expect(0).err()).contains("negative");
     assertThat(cluster.owner("fresh").ask("?- bom(A, P, S, Q).").rows()).hasSize(3);

@@ -2,6 +2,7 @@ package org.peerlog.client;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ public final class Load {
   private boolean isDryRun;
   private boolean allowsRemovals;
   private boolean isForced;
+  private Set<Check> skipped = Set.of();
   private @Nullable Long ifVersion;
   private @Nullable Consumer<Progress> onProgress;
 
@@ -47,7 +49,14 @@ public final class Load {
     return this;
   }
 
-  /** Lets rows pass that the node's checks take for mistakes. */
+  /** Lets rows pass that these checks take for mistakes. */
+  @CanIgnoreReturnValue
+  public Load skip(Set<Check> checks) {
+    skipped = Set.copyOf(checks);
+    return this;
+  }
+
+  /** Lets it remove what imported documents gave. */
   @CanIgnoreReturnValue
   public Load force(boolean isOn) {
     isForced = isOn;
@@ -78,6 +87,7 @@ public final class Load {
 
   String parameters() {
     return "dry_run=%s&allow_removals=%s&force=%s".formatted(isDryRun, allowsRemovals, isForced)
+        + (skipped.isEmpty() ? "" : "&skip_check=" + Check.join(skipped))
         + (ifVersion == null ? "" : "&if_version=" + ifVersion);
   }
 }

@@ -3,9 +3,11 @@ package org.peerlog.bills;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.client.Check;
 
 /** What some documents say about a peer's products, whatever their format was. */
-public record Import(List<Product> products, Tables tables, boolean force, boolean dryRun) {
+public record Import(
+    List<Product> products, Tables tables, boolean force, Set<Check> skipped, boolean dryRun) {
   /**
    * One document. It is known by its product, so a later one for that product takes its place.
    *

@@ -17,6 +17,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.peerlog.bills.Import.Part;
 import org.peerlog.bills.Import.Product;
+import org.peerlog.client.Check;
 import org.peerlog.feed.Spelling;
 import org.peerlog.language.Program;
 import org.peerlog.memory.Fuel;
@@ -50,12 +51,13 @@ public final class ImportPlan {
   private final Provenance provenance;
   private final NewBills given;
   private final Set<Line> removed = new LinkedHashSet<>();
-  private final Remarks remarks = new Remarks();
+  private final Remarks remarks;
   private final Edits edits = new Edits();
 
   private ImportPlan(Import request, Snapshot snapshot, String owner, Set<String> members) {
     Program rules = snapshot.program();
     this.request = request;
+    this.remarks = new Remarks(request.force(), request.skipped());
     this.tables = request.tables();
     this.owner = owner;
     this.isStandard = tables.areStandardIn(rules);
@@ -88,9 +90,12 @@ public final class ImportPlan {
                     .filter(line -> !bill.contains(line))
                     .forEach(removed::add));
     check();
-    if (!remarks.objections().isEmpty() && !request.force()) {
+    if (!remarks.missingOptions().isEmpty()) {
       throw new ImportRefusedException(
-          String.join("\n", remarks.objections()) + "\nTo import it as it is, use --force.");
+          String.join("\n", remarks.objections())
+              + "\nTo import it as it is, use "
+              + remarks.missingOptions()
+              + ".");
     }
     remarks.note(
         "This replaces the earlier bills of: %s. They lose "
@@ -143,10 +148,12 @@ public final class ImportPlan {
                 .filter(line -> given.products().contains(line.assembly()))
                 .filter(line -> given.billAfter(line.assembly()).isEmpty())));
     remarks.object(
+        Check.ASSEMBLIES,
         "These would be new products, and an audit by the stored number would still be of the old"
             + " bill: %s.",
         renamedProducts());
     remarks.object(
+        Check.EXCLUDED,
         "The document says that these components are not in its product, but bills that it does not"
             + " give have them: %s. Say what is in those assemblies, or that nothing is.",
         request.products().stream()

@@ -4,7 +4,10 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
+import org.peerlog.client.Check;
 
 /**
  * What an import has to tell its user. Each remark is about some names, and is left out if none.
@@ -14,6 +17,15 @@ public final class Remarks {
 
   private final List<String> notes = new ArrayList<>();
   private final List<String> objections = new ArrayList<>();
+  private final Set<Check> failed = EnumSet.noneOf(Check.class);
+  private final boolean isForced;
+  private final Set<Check> skipped;
+  private boolean needsForce;
+
+  public Remarks(boolean isForced, Set<Check> skipped) {
+    this.isForced = isForced;
+    this.skipped = skipped;
+  }
 
   /**
    * @param template has one {@code %s}, for the names
@@ -24,11 +36,29 @@ public final class Remarks {
     }
   }
 
-  /** As {@link #note}, for what refuses the import unless it is forced. */
+  /** As {@link #note}, for what overrules another source or product, and so needs force. */
   public void object(String template, Collection<?> names) {
     if (!names.isEmpty()) {
       objections.add(template.formatted(list(names)));
+      needsForce = !isForced;
     }
+  }
+
+  /** As {@link #note}, for what refuses the import unless that check is skipped. */
+  public void object(Check check, String template, Collection<?> names) {
+    if (!names.isEmpty()) {
+      objections.add(template.formatted(list(names)));
+      if (!skipped.contains(check)) {
+        failed.add(check);
+      }
+    }
+  }
+
+  /** The options without which the objections refuse the import. Empty if they do not. */
+  public String missingOptions() {
+    return ((needsForce ? "--force " : "")
+            + (failed.isEmpty() ? "" : "--skip-check " + Check.join(failed)))
+        .strip();
   }
 
   public List<String> notes() {

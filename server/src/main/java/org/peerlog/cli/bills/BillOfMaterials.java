@@ -19,6 +19,7 @@ import org.peerlog.bills.Line;
 import org.peerlog.bills.Remarks;
 import org.peerlog.cli.bills.Document.Completeness;
 import org.peerlog.cli.output.Failure;
+import org.peerlog.client.Check;
 import org.peerlog.feed.Identifiers;
 import org.peerlog.feed.UnitNames;
 
@@ -32,7 +33,7 @@ final class BillOfMaterials {
   private final Naming naming;
   private final List<Product> products = new ArrayList<>();
   private final Set<String> partial = new LinkedHashSet<>();
-  private final Remarks remarks = new Remarks();
+  private final Remarks remarks;
   private final Descriptions own = new Descriptions();
   private final Descriptions ofNonMembers = new Descriptions();
 
@@ -44,7 +45,8 @@ final class BillOfMaterials {
 
   private record Use(String document, Item item) {}
 
-  BillOfMaterials(Naming naming) {
+  BillOfMaterials(Naming naming, Set<Check> skipped) {
+    this.remarks = new Remarks(/* isForced= */ false, skipped);
     this.naming = naming;
   }
 
@@ -118,6 +120,7 @@ final class BillOfMaterials {
     own.checkNoneBorrowsABill();
     ofNonMembers.checkNoneBorrowsABill();
     remarks.object(
+        Check.INCOMPLETE,
         "The document calls these bills incomplete, or reports vulnerabilities and does not call"
             + " them complete. An audit would take them for whole: %s. Complete the bills.",
         partial);
@@ -175,6 +178,7 @@ final class BillOfMaterials {
 
   private void remarkOn(PartGraph graph) {
     remarks.object(
+        Check.NAMES,
         "Some names are damaged: %s.",
         graph.kept().stream()
             .flatMap(item -> Stream.of(item.id(), item.maker()))
@@ -182,6 +186,7 @@ final class BillOfMaterials {
             .flatMap(name -> Stream.ofNullable(Identifiers.problem(name)))
             .toList());
     remarks.object(
+        Check.MAKERS,
         "These name no maker, and only other members' parts lead to them, so an audit would miss"
             + " them if they are yours: %s. Name their makers.",
         numbers(graph.ofUnknownMaker()));

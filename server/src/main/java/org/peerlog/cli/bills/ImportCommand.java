@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,6 +22,7 @@ import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Screen;
 import org.peerlog.cli.output.Table;
+import org.peerlog.client.Check;
 import org.peerlog.client.PeerClient;
 import org.peerlog.value.Value;
 import picocli.CommandLine.Command;
@@ -97,9 +99,17 @@ public final class ImportCommand implements Callable<Integer> {
   @Option(
       names = "--force",
       order = 6,
-      description =
-          "Save a bill that may be incomplete, or that overrules other sources or products.")
+      description = "Save a bill that overrules other sources or products.")
   boolean force;
+
+  @Option(
+      names = "--skip-check",
+      paramLabel = "CHECK",
+      split = ",",
+      order = 6,
+      description =
+          "Save what this check refuses: incomplete, assemblies, excluded, makers or names.")
+  Set<Check> skipped = EnumSet.noneOf(Check.class);
 
   @Mixin Target target = new Target();
 
@@ -111,8 +121,8 @@ public final class ImportCommand implements Callable<Integer> {
     Set<String> members = Set.copyOf(peer.members());
     var bill =
         new BillOfMaterials(
-            new Naming(
-                peer.peer(), members, isStandard, peersBySupplier, withVersions, withGroups));
+            new Naming(peer.peer(), members, isStandard, peersBySupplier, withVersions, withGroups),
+            skipped);
     for (Path file : files) {
       boolean isInput = file.toString().equals("-");
       bill.add(
@@ -122,10 +132,13 @@ public final class ImportCommand implements Callable<Integer> {
     }
     bill.finish();
     bill.remarks().objections().forEach(Screen::note);
-    if (!bill.remarks().objections().isEmpty() && !force) {
-      // The user should hear of all that --force would override, so the peer is asked as well.
+    if (!bill.remarks().missingOptions().isEmpty()) {
+      // The user should hear of every objection, so the peer is asked as well.
       var _ = send(peer, bill.products(), /* onlyChecks= */ true);
-      throw Failure.badInput("nothing was imported. To import it as it is, use --force.");
+      throw Failure.badInput(
+          "nothing was imported. To import it as it is, use "
+              + bill.remarks().missingOptions()
+              + ".");
     }
     JsonNode reply = send(peer, bill.products(), dryRun);
     report(peer, reply, isStandard ? 4 : 3);
@@ -159,11 +172,18 @@ public final class ImportCommand implements Callable<Integer> {
       throws IOException {
     Map<String, ?> request =
         Map.of(
-            "products", products.stream().map(ImportCommand::json).toList(),
-            "part_relation", partRelation,
-            "link_relation", linkRelation,
-            "force", force,
-            "dry_run", onlyChecks);
+            "products",
+            products.stream().map(ImportCommand::json).toList(),
+            "part_relation",
+            partRelation,
+            "link_relation",
+            linkRelation,
+            "force",
+            force,
+            "skip_check",
+            skipped.stream().map(Check::toString).toList(),
+            "dry_run",
+            onlyChecks);
     return peer.importBills(request);
   }
 

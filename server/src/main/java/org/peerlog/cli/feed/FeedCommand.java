@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -18,6 +19,7 @@ import org.peerlog.cli.input.Target;
 import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Screen;
+import org.peerlog.client.Check;
 import org.peerlog.client.Load;
 import org.peerlog.client.LoadReport;
 import org.peerlog.client.LoadWriter;
@@ -83,9 +85,19 @@ abstract class FeedCommand implements Callable<Integer> {
   // could pass wrongly. Use it once, if the files really mean what was refused. There is no gain to
   // measure. See journal/csv-loading.md.
   @Option(
-      names = "--force",
+      names = "--skip-check",
+      paramLabel = "CHECK",
+      split = ",",
       order = 6,
-      description = "Save rows that could make an audit wrong, such as a misspelt assembly.")
+      description =
+          "Save rows that this check refuses: names, quantities, assemblies, revocations or"
+              + " outside.")
+  Set<Check> skipped = EnumSet.noneOf(Check.class);
+
+  @Option(
+      names = "--force",
+      order = 7,
+      description = "Let sync remove what imported documents gave.")
   boolean isForced;
 
   @Mixin Target target = new Target();
@@ -115,6 +127,7 @@ abstract class FeedCommand implements Callable<Integer> {
                   .dryRun(isDryRun)
                   .allowRemovals(allowsRemovals())
                   .force(isForced)
+                  .skip(skipped)
                   .onProgress(now -> progress.show(now.phase(), now.done(), now.total())));
     } catch (IOException e) {
       throw explain(e);
@@ -239,7 +252,9 @@ abstract class FeedCommand implements Callable<Integer> {
           "nothing was changed. If the files are whole, give --allow-removals.");
     }
     if (mistakes > 0) {
-      return refusal(mistakes, ", or use --force to save them as they are");
+      String option = refusal.needs().replace('_', '-').replace('=', ' ');
+      return refusal(
+          mistakes, option.isEmpty() ? "" : ", or use --" + option + " to save them as they are");
     }
     String place =
         refusal.line().isPresent()

@@ -10,6 +10,7 @@ import org.peerlog.bills.Import.Part;
 import org.peerlog.bills.Import.Product;
 import org.peerlog.bills.Line;
 import org.peerlog.bills.Tables;
+import org.peerlog.client.Check;
 import org.peerlog.memory.Fuel;
 import org.peerlog.value.Numeric;
 import org.peerlog.value.Text;
@@ -37,6 +38,7 @@ public final class ImportRequest {
     String parts = Tables.USUAL.parts();
     String links = Tables.USUAL.links();
     boolean force = false;
+    List<Check> skipped = List.of();
     boolean dryRun = false;
     for (String field = in.nextKey(); field != null; field = in.nextKey()) {
       switch (field) {
@@ -44,6 +46,7 @@ public final class ImportRequest {
         case "part_relation" -> parts = name(in);
         case "link_relation" -> links = name(in);
         case "force" -> force = in.flag();
+        case "skip_check" -> skipped = list(in, ImportRequest::check);
         case "dry_run" -> dryRun = in.flag();
         default -> throw in.unknownField();
       }
@@ -51,7 +54,7 @@ public final class ImportRequest {
     if (products.isEmpty()) {
       throw in.invalid("the body has no products");
     }
-    return new Import(products, new Tables(parts, links), force, dryRun);
+    return new Import(products, new Tables(parts, links), force, Set.copyOf(skipped), dryRun);
   }
 
   private static Product product(JsonInput in) throws IOException {
@@ -105,6 +108,14 @@ public final class ImportRequest {
       bill.add(new Line(id, part.toString(), supplier.toString(), quantity.toBigDecimal()));
     }
     return new Part(id, maker, bill);
+  }
+
+  private static Check check(JsonInput in) throws IOException {
+    try {
+      return Check.named(name(in));
+    } catch (IllegalArgumentException e) {
+      throw in.invalid("skip_check: " + e.getMessage());
+    }
   }
 
   private static String name(JsonInput in) throws IOException {

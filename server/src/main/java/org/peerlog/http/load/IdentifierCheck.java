@@ -2,6 +2,7 @@ package org.peerlog.http.load;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.peerlog.client.Check;
 import org.peerlog.feed.Identifiers;
 import org.peerlog.language.ast.Declaration.Column;
 import org.peerlog.store.load.Comparison;
@@ -12,9 +13,14 @@ import org.peerlog.value.Value;
 /** Refuses a new row with a name that is blank, padded, or damaged by a spreadsheet. */
 final class IdentifierCheck implements LoadCheck {
   @Override
+  public Check name() {
+    return Check.NAMES;
+  }
+
+  @Override
   public void check(LoadRequest request, Comparison staged, LoadNotes notes) {
     var tables = new StandardTables(staged.before());
-    if (request.isForced() || !tables.areRowsChecked(request)) {
+    if (request.skips(name()) || !tables.areRowsChecked(request)) {
       return;
     }
     for (String relation : staged.relations()) {

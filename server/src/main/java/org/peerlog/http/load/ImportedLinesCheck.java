@@ -161,6 +161,7 @@ final class ImportedLinesCheck implements LoadCheck {
         () -> staged.removed(BOM),
         row -> {
           if (!row[LINE_COLUMNS].equals(OTHER_SOURCE)) {
+            notes.needs("force");
             notes.problem(
                 new Origin(section, 0),
                 ("this would remove %s from the bill of %s, where the document of %s put it; add"

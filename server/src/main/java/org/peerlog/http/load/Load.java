@@ -128,7 +128,10 @@ final class Load {
   private ObjectNode check(Comparison staged) {
     progress.begin(Phase.CHECKING, 0);
     var notes = new LoadNotes(request.sections());
-    LoadChecks.ALL.forEach(check -> check.check(request, staged, notes));
+    for (LoadCheck check : LoadChecks.ALL) {
+      notes.begin(check.name());
+      check.check(request, staged, notes);
+    }
     ObjectNode report = LoadReport.of(staged, reported);
     notes.conclude(report);
     return report;

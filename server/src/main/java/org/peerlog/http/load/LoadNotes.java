@@ -3,8 +3,11 @@ package org.peerlog.http.load;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.client.Check;
 import org.peerlog.http.exchange.Refusal;
 import org.peerlog.store.load.Origin;
 import org.peerlog.store.load.RowCursor;
@@ -47,15 +50,25 @@ public final class LoadNotes {
   private final List<Section> sections;
   private final Notes problems = new Notes();
   private final Notes warnings = new Notes();
+  private final Set<Check> failed = EnumSet.noneOf(Check.class);
+  private @Nullable Check current;
   private @Nullable String needs;
 
   LoadNotes(List<Section> sections) {
     this.sections = sections;
   }
 
+  /** The problems that follow are this check's. */
+  void begin(@Nullable Check check) {
+    current = check;
+  }
+
   /** Refuses the load. An origin with line 0 names only its section's source. */
   public void problem(@Nullable Origin origin, String message) {
     problems.add(origin, message);
+    if (current != null) {
+      failed.add(current);
+    }
   }
 
   public void problem(RowCursor at, String message) {
@@ -91,6 +104,8 @@ public final class LoadNotes {
     details.setAll(report.retain("relations", "warnings", "more_warnings"));
     if (needs != null) {
       details.put("needs", needs);
+    } else if (!failed.isEmpty()) {
+      details.put("needs", "skip_check=" + Check.join(failed));
     }
     throw Refusal.invalid(first.message).with(details);
   }

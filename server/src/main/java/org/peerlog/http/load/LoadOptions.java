@@ -1,14 +1,20 @@
 package org.peerlog.http.load;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.client.Check;
 import org.peerlog.http.exchange.Refusal;
 
 /**
  * The parameters in a load's address.
  *
+ * @param isForced whether it may remove what imported documents gave
  * @param id the client's name for the load, by which it finds its progress
  * @param guardsATenth whether it needs {@code allowsRemovals} to drop over a tenth of a relation
  */
@@ -17,16 +23,24 @@ public record LoadOptions(
     boolean isDryRun,
     boolean allowsRemovals,
     boolean isForced,
+    Set<Check> skipped,
     String id,
     boolean guardsATenth) {
   private static final String FLAG = "true|false";
   private static final Map<String, String> FORMS =
       Map.of(
-          "if_version", "[0-9]{1,18}",
-          "dry_run", FLAG,
-          "allow_removals", FLAG,
-          "force", FLAG,
-          "id", "[\\w-]{1,64}");
+          "if_version",
+          "[0-9]{1,18}",
+          "dry_run",
+          FLAG,
+          "allow_removals",
+          FLAG,
+          "force",
+          FLAG,
+          "skip_check",
+          "[a-z,]{1,200}",
+          "id",
+          "[\\w-]{1,64}");
 
   /**
    * A misspelt parameter must not turn a dry run, or a write with a condition, into a plain one.
@@ -34,7 +48,7 @@ public record LoadOptions(
   static LoadOptions of(@Nullable String query) {
     Map<String, String> parameters = new HashMap<>();
     for (String each : query == null || query.isEmpty() ? new String[0] : query.split("&", -1)) {
-      String[] pair = each.split("=", 2);
+      String[] pair = each.replaceAll("%2[Cc]", ",").split("=", 2);
       String form = FORMS.get(pair[0]);
       if (form == null
           || pair.length < 2
@@ -42,7 +56,7 @@ public record LoadOptions(
           || parameters.put(pair[0], pair[1]) != null) {
         throw Refusal.invalid(
                 "the only parameters here are dry_run=true, if_version=7, allow_removals=true,"
-                    + " force=true and id=NAME, each at most once")
+                    + " force=true, skip_check=NAME,NAME and id=NAME, each at most once")
             .with("rows", 0);
       }
     }
@@ -52,11 +66,22 @@ public record LoadOptions(
         Boolean.parseBoolean(parameters.get("dry_run")),
         Boolean.parseBoolean(parameters.get("allow_removals")),
         Boolean.parseBoolean(parameters.get("force")),
+        checks(parameters.get("skip_check")),
         parameters.getOrDefault("id", ""),
         true);
   }
 
+  private static Set<Check> checks(@Nullable String names) {
+    try {
+      return names == null
+          ? Set.of()
+          : Stream.of(names.split(",", -1)).map(Check::named).collect(toSet());
+    } catch (IllegalArgumentException e) {
+      throw Refusal.invalid("skip_check: " + e.getMessage()).with("rows", 0);
+    }
+  }
+
   LoadOptions removingAnyShare() {
-    return new LoadOptions(ifVersion, isDryRun, allowsRemovals, isForced, id, false);
+    return new LoadOptions(ifVersion, isDryRun, allowsRemovals, isForced, skipped, id, false);
   }
 }

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import java.util.List;
 import java.util.Set;
+import org.peerlog.client.Check;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.http.exchange.Call;
@@ -43,6 +44,10 @@ public record LoadRequest(
 
   public boolean isForced() {
     return options.isForced();
+  }
+
+  boolean skips(Check check) {
+    return options.skipped().contains(check);
   }
 
   public boolean isDryRun() {

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.client.Check;
 import org.peerlog.feed.SectionOptions;
 import org.peerlog.http.exchange.Refusal;
 import org.peerlog.language.ast.Declaration.Column;
@@ -58,6 +59,11 @@ final class QuantityCheck implements LoadCheck {
   }
 
   @Override
+  public Check name() {
+    return Check.QUANTITIES;
+  }
+
+  @Override
   public void check(LoadRequest request, Comparison staged, LoadNotes notes) {
     var tables = new StandardTables(staged.before());
     List<String> names = tables.columns(BOM).stream().map(Column::name).toList();
@@ -65,14 +71,14 @@ final class QuantityCheck implements LoadCheck {
     if (quantity < 1 || !staged.relations().contains(BOM) || !tables.areRowsChecked(request)) {
       return;
     }
-    if (!request.isForced()) {
+    if (!request.skips(name())) {
       refuseRepeats(request, staged.given(BOM), quantity, notes);
     }
     boolean onlyAdds =
         request.sections().stream()
             .allMatch(
                 section -> !section.relation().equals(BOM) || section.mode() == Section.Mode.ADD);
-    boolean mayDouble = onlyAdds && !request.isForced() && tables.has(BOM);
+    boolean mayDouble = onlyAdds && !request.skips(name()) && tables.has(BOM);
     Value assembly = null;
     boolean hasBill = false;
     for (RowCursor added = staged.added(BOM); added.next(); ) {

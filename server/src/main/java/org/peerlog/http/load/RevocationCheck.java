@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.peerlog.client.Check;
 import org.peerlog.feed.Spelling;
 import org.peerlog.http.load.KeyGroups.Line;
 import org.peerlog.store.load.Comparison;
@@ -39,9 +40,14 @@ final class RevocationCheck implements LoadCheck {
   private static final int MOST_IDLE = 50_000;
 
   @Override
+  public Check name() {
+    return Check.REVOCATIONS;
+  }
+
+  @Override
   public void check(LoadRequest request, Comparison staged, LoadNotes notes) {
     var tables = new StandardTables(staged.before());
-    if (!request.isForced()
+    if (!request.skips(name())
         && tables.areStandard()
         && Stream.of(REVOKED, CERTIFICATE, SITE_CERTIFICATE)
             .anyMatch(staged.relations()::contains)) {

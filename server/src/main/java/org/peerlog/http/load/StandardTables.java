@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.peerlog.feed.SectionOptions;
 import org.peerlog.language.ast.Declaration;
@@ -95,6 +96,20 @@ final class StandardTables {
   /** The first rows that start with these values. */
   List<Value[]> rows(String relation, Value... key) {
     return rows(relation, key, MOST_ROWS_OF_A_KEY);
+  }
+
+  /** Gives the first value of every row. */
+  void forEachKey(String relation, Consumer<Value> action) {
+    int width = columns(relation).size();
+    Index index = indexes(relation).getFirst();
+    for (Page page = stored.read(index, Value.NONE); ; page = page.rest().get()) {
+      for (int i = 0; i < page.rows(); i++) {
+        action.accept(page.cells()[i * width]);
+      }
+      if (page.rest() == null) {
+        return;
+      }
+    }
   }
 
   /** Whether a stored line for that part passes the test. True also if that is costly to tell. */

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.client.Check;
 import org.peerlog.feed.Spelling;
 import org.peerlog.store.load.Comparison;
 import org.peerlog.store.load.Origin;
@@ -22,6 +23,11 @@ final class SupplierCheck implements LoadCheck {
   private static final int MOST_UNKNOWN = 50_000;
 
   @Override
+  public Check name() {
+    return Check.OUTSIDE;
+  }
+
+  @Override
   public void check(LoadRequest request, Comparison staged, LoadNotes notes) {
     if (!new StandardTables(staged.before()).areStandard()) {
       return;
@@ -29,7 +35,7 @@ final class SupplierCheck implements LoadCheck {
     Set<Value> members = request.members();
     Map<String, Value> bySkeleton = new HashMap<>();
     members.forEach(member -> bySkeleton.put(Spelling.skeleton(member.toString()), member));
-    if (staged.relations().contains(OUTSIDE) && !request.isForced()) {
+    if (staged.relations().contains(OUTSIDE) && !request.skips(name())) {
       for (RowCursor added = staged.added(OUTSIDE); added.next(); ) {
         Value supplier = added.row()[0];
         if (bySkeleton.get(Spelling.skeleton(supplier.toString())) instanceof Value member) {

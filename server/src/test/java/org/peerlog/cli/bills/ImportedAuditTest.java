@@ -142,7 +142,7 @@ class ImportedAuditTest extends ImportFixture {
     Json door = door(pin());
     door.node.withObject("/metadata/component").put("version", "B").put("group", "doors");
     assertThat(refuses(door, option)).contains("beside DOOR");
-    imports(door, option, "--force");
+    imports(door, option, "--force", "--skip-check", "assemblies");
     imports(door, option);
   }
 

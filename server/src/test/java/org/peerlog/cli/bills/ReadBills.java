@@ -12,7 +12,7 @@ final class ReadBills {
   private final BillOfMaterials bill;
 
   ReadBills(Naming naming) {
-    bill = new BillOfMaterials(naming);
+    bill = new BillOfMaterials(naming, Set.of());
   }
 
   void read(String name, String text) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.cli.InProcessCluster.Result;
 import org.peerlog.cli.output.CapturedScreen;
 import org.peerlog.client.Changes;
+import org.peerlog.client.Check;
 import org.peerlog.client.Load;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.Section;
@@ -271,7 +273,8 @@ class ReimportTest extends ImportFixture {
   @ParameterizedTest
   @ValueSource(strings = {"other", "joined"})
   void aBillGoesWithTheLastLineFromASupplierInOutside(String supplier) throws IOException {
-    add("outside Waves", "outside " + supplier, "part ONE", "part TWO", "bom ONE VALVE Waves 1");
+    listOutside(supplier);
+    add("outside Waves", "part ONE", "part TWO", "bom ONE VALVE Waves 1");
     add("bom TWO VALVE " + supplier + " 1", "bom VALVE RIVET rivet-co 1");
     imports(product("ONE", part("PIPE")));
     assertThat(audit("TWO")).containsKey("RIVET");
@@ -283,7 +286,7 @@ class ReimportTest extends ImportFixture {
   @ParameterizedTest
   @ValueSource(strings = {"other", "joined"})
   void aPartFromASupplierInOutsideBorrowsNoOtherSuppliersBill(String supplier) throws IOException {
-    add("outside " + supplier);
+    listOutside(supplier);
     imports(product("ONE", part("VALVE", rivet()).from("Waves")));
     refuses(product("TWO", part("VALVE").from(supplier)));
   }
@@ -404,5 +407,15 @@ class ReimportTest extends ImportFixture {
   private static Json vex(Json document) {
     document.node.putArray("vulnerabilities").addObject().put("id", "CVE-2027-1");
     return document;
+  }
+
+  /** As it was before that supplier joined, if it has. */
+  private void listOutside(String supplier) throws IOException {
+    Load.Rows rows =
+        out -> {
+          out.section(Section.add("outside"));
+          out.row(1, new Object[] {supplier});
+        };
+    acme.load(Load.of(rows).skip(Set.of(Check.OUTSIDE)));
   }
 }

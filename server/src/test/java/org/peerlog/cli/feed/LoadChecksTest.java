@@ -16,6 +16,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.client.Changes;
 import org.peerlog.client.RefusedException;
 
 /** Files after which an audit would pass wrongly are refused, and honest ones like them are not. */
@@ -349,9 +350,50 @@ class LoadChecksTest {
         .contains("bom.csv:3: PIN in DOOR has another quantity", "(rev)");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"--force", "--skip-check=names,quantities,outside"})
+  void aCheckThatIsNotNamedStillRefuses(String option) throws IOException {
+    acme.file("bom.csv", DOOR + "Hinge,PIN,rivet-co,1\n");
+    acme.file("revoked.csv", REVOKED + "417,AS9100,2025-01-01\n");
+    assertThat(acme.run("sync", option).expect(2).err())
+        .contains("ends nothing", "\"Hinge\"", "--skip-check assemblies,revocations");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "revoked, 417;AS9100;2025-01-01, revocations",
+    "revoked, HINGE rev B;AS9100;2025-01-01, revocations",
+    "revoked, HINGE;AS 9100D;2025-01-01, revocations",
+    "outside, Rivet Co, outside",
+    "bom, HINGE ;PIN;rivet-co;1, names"
+  })
+  void aSlipInASingleFactIsRefused(String relation, String row, String check) {
+    assertThatThrownBy(() -> addFact(relation, row))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("skip_check=" + check);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "revoked, HINGE;AS9100;2025-01-01",
+    "revoked, HINGE;EN 9100;2025-01-01",
+    "revoked, HINGE;ISO 14001;2025-01-01",
+    "revoked, NOT-YET-LISTED;AS9100;2025-01-01",
+    "outside, Tapeco",
+    "bom, NOT-YET-LISTED;PIN;rivet-co;1"
+  })
+  void aSingleFactThatIsNoSlipIsSavedInAnyOrder(String relation, String row) throws IOException {
+    long before = acme.owner("acme").status().version();
+    assertThat(addFact(relation, row)).isEqualTo(before + 1);
+  }
+
+  private long addFact(String relation, String row) throws IOException {
+    return acme.owner("acme").write(new Changes().add(relation, (Object[]) row.split(";", -1)));
+  }
+
   @Test
-  void aForcedRowIsSavedAndIsNotRefusedOnLaterNights() throws IOException {
-    acme.file("part.csv", PARTS + "3-Oct\n").run("sync", "--force").expect(0);
+  void aRowWhoseCheckIsSkippedIsSavedAndIsNotRefusedOnLaterNights() throws IOException {
+    acme.file("part.csv", PARTS + "3-Oct\n").run("sync", "--skip-check", "names").expect(0);
     acme.file("part.csv", PARTS + "3-Oct\nHATCH\n").run("sync").expect(0);
     assertThat(acme.rows("?- part(P).")).contains("3-Oct", "HATCH");
   }
