@@ -39,7 +39,7 @@ The design was first searched in a model of four machines, with up to three move
 5. **The old record held evidence that I took for clutter.** A tester lost a write on real nodes in three more ways, none of which the simulation draws. In each, the history lacked a move and a left-over folder met an emptied copy.
    With a restored authority, a node's record now shows the lost placement (c4c1dcc5), also at a node that had left, and a former copy that only the owner lists is asked (117f8c65). After an upgrade in mid-move, the old record's signs of a move count as a lost placement (33dce794).
    All three can only cause a wait. The lesson is that the invariant is only as good as the history, so every other trace of a placement should be held against that.
-   Two forms are left, as in 8997f7a2. Each needs a restored authority, a survivor rebuilt from an old folder, and a returning node that never saw the move. One loses a write if the lost node is not listed. The other, B300, revives a token, since `Keyrings` still leaves out the keys that the authority thinks never held the peer.
+   Two forms were left, as in 8997f7a2, until [the authority learnt to doubt itself](stale-authority.md). Each needs a restored authority, a survivor rebuilt from an old folder, and a returning node that never saw the move. One loses a write if the lost node is not listed. The other, B300, revives a token, since `Keyrings` still leaves out the keys that the authority thinks never held the peer.
 6. **The simulated owner's word was not always true.** At seed 200072263 it signed to go on from version 9 while the confirmation of 10 was on its way. That was shown, never acknowledged, and given up with the one disk that was left. The owner now names the last version that is on both disks.
    An operator takes the place from a copy that is not serving, so has no such race.
 

@@ -79,6 +79,14 @@ class World:
     def sign(self, primary, replica, *flags, peer="x", must=True):
         done = self.cli("owner", "place", self.c / "owners" / peer, peer, "--primary", self.dir(primary), "--replica", self.dir(replica), *flags, must=must)
         return self.c / "owners" / peer / "placement.txt" if must else done
+    def authority_step(self, running, step, *files):
+        """If the authority asks for a running node's directory, it is given that, and the step is repeated."""
+        done = self.cli("authority", step, self.auth, *files, must=False)
+        if "Copy a running node's directory.txt" in done.stderr:
+            shutil.copy(self.dir(running) / "directory.txt", self.auth)
+            self.cli("member", "request", self.dir(running))
+            self.cli("authority", "admit", self.auth, self.dir(running) / "request.pem", "--directory-is-latest")
+        if done.returncode: self.cli("authority", step, self.auth, *files)
     def asked_place(self, node):
         """The place in the last command that the node's log has asked the owner to sign, if any."""
         places = re.findall(r"--go-on-from ([0-9a-f-]+)", (self.top / f"{node}.log").read_text(errors="replace"))

@@ -1,11 +1,8 @@
 # B300: a move that a restored authority has forgotten revives a token
 
-- Status: open
+- Status: mended
 - Promises: P81
-- Tests: operator/forgotten_move_revives_a_token.py
-- Kind: security
-- Symptom: If the authority is restored without the latest directory, the replica is moved back to a node that was off since it left, and the primary is rebuilt from an old folder, a token that was revoked meanwhile works again.
-- Workaround: Copy a running node's `directory.txt` into a restored authority's folder before any other step. Otherwise list the tokens and revoke again.
+- Tests: operator/forgotten_move_revives_a_token.py, operator/forgotten_move_loses_a_write.py
 
 ## How it showed
 
@@ -17,8 +14,8 @@ The restored authority takes the node that it has forgotten for one that never h
 
 ## Fix
 
-None was tried. Keeping the keys that the directory still lists, as `Moves.listedFormers` does for the roll call, should mend it. A placement that was abandoned would then make tokens wait for a spare node that is off.
+[The authority refuses to sign](../stale-authority.md) when it may have forgotten a placement. That also mends the lost write of the same three accidents, which needs the forgotten node to be unlisted.
 
 ## Test
 
-`operator/forgotten_move_revives_a_token.py` is expected to fail.
+Both cases fail without the fix. In the first the folder is restored by copying. In the second it bears no sign of that, and the owner's placement gives it away.

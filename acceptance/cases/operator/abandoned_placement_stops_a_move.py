@@ -14,7 +14,7 @@ def case(abandons):
         if abandons:
             w.request("n9"); w.sign("n0", "n9")
         w.cli("authority", "admit", w.auth, w.request("n2")); w.install("n2", True)
-        w.cli("authority", "place", w.auth, w.sign("n0", "n2")); w.install("n2")
+        w.cli("authority", "place", w.auth, w.sign("n0", "n2"), *["--directory-is-latest"] * abandons); w.install("n2")
         w.stop("n0"); w.install("n0"); w.start("n0", "n2")
         version = eventually(lambda: w.write("n0", "b"), 30)
         print(f"abandons={abandons}: a write gets version {version}; queries get", {n: w.query(n)[0] for n in w.procs}, w.status("n0").get("reason"))

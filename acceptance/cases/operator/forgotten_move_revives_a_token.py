@@ -2,7 +2,7 @@
 """n1 is off, and never sees the move. The replica moves from n1 to n2, and a token is revoked. The authority's
 folder is restored without the latest directory, and the owner moves the replica back to n1. n0's machine is rebuilt
 from a backup of its node folder before n1 is filled. n2 runs, and knows of the revocation.
-The control does not restore the authority."""
+The administrator follows the advice in a refusal. The control does not restore the authority."""
 
 import shutil
 import sys
@@ -33,8 +33,8 @@ def case(trigger):
         if trigger:
             shutil.rmtree(w.auth)
             shutil.copytree(w.top / "backup", w.auth)
-        w.cli("authority", "admit", w.auth, w.request("n9", "y"))  # Another member joins, which uses up a serial.
-        w.cli("authority", "place", w.auth, w.sign("n0", "n1"))
+        w.authority_step("n2", "admit", w.request("n9", "y"))  # Another member joins, which uses up a serial.
+        w.authority_step("n2", "place", w.sign("n0", "n1"))
         w.stop("n0")
         shutil.rmtree(w.dir("n0"))
         shutil.copytree(w.top / "n0", w.dir("n0"))

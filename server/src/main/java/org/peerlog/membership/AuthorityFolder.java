@@ -44,9 +44,13 @@ public final class AuthorityFolder {
   private final Path root;
   private final IssuedCertificates issued;
   private final RemovedPeers removed;
+  private final StaleDirectory stale;
+  private final boolean isVouchedFor;
 
-  private AuthorityFolder(Path root) {
+  private AuthorityFolder(Path root, boolean isVouchedFor) {
     this.root = root;
+    this.isVouchedFor = isVouchedFor;
+    this.stale = new StaleDirectory(root);
     this.issued = new IssuedCertificates(root.resolve("issued"));
     this.removed = new RemovedPeers(root.resolve("removed"));
   }
@@ -60,17 +64,18 @@ public final class AuthorityFolder {
   }
 
   static AuthorityFolder create(Path root, Register founders) {
-    var folder = new AuthorityFolder(root);
+    var folder = new AuthorityFolder(root, false);
     var first = Authority.create(Instant.now());
     var chain = AuthorityChain.of(first.certificate());
     TextFiles.create(folder.certificateFile(), Pem.of(first.certificate()));
     TextFiles.createSecret(folder.keyFile(1), Pem.of(first.keys()));
     TextFiles.create(folder.directoryFile(), first.publish(founders, chain).text());
+    folder.stale.noteSigned(founders.serial() + 1);
     return folder;
   }
 
   public static AuthorityFolder open(Path root) {
-    var folder = new AuthorityFolder(root);
+    var folder = new AuthorityFolder(root, false);
     if (!Files.exists(folder.directoryFile())
         || !Files.exists(folder.keyFile(folder.directory().authorities().links().size()))) {
       throw new ConfigException(
@@ -79,6 +84,11 @@ public final class AuthorityFolder {
               + " DIR/authority after `peerlog cluster init DIR`.");
     }
     return folder;
+  }
+
+  /** The same folder, with the administrator's word that no node has a later directory. */
+  public AuthorityFolder vouchedToBeLatest() {
+    return new AuthorityFolder(root, true);
   }
 
   /**
@@ -95,7 +105,8 @@ public final class AuthorityFolder {
     change(
         before -> {
           Register register =
-              new DirectoryRules(issued, removed).admit(before, requests, placements, allowed);
+              new DirectoryRules(issued, removed, isVouchedFor)
+                  .admit(before, requests, placements, allowed);
           Authority authority = current();
           for (JoinRequest request : requests) {
             issued.replace(
@@ -111,7 +122,9 @@ public final class AuthorityFolder {
    * @param newOwner whether a listed peer may be given another owner's key
    */
   public void place(Placement placement, boolean newOwner) {
-    change(register -> new DirectoryRules(issued, removed).place(register, placement, newOwner));
+    change(
+        register ->
+            new DirectoryRules(issued, removed, isVouchedFor).place(register, placement, newOwner));
   }
 
   /** Removes a peer, and those of its present and former nodes that hold no other. */
@@ -349,7 +362,12 @@ public final class AuthorityFolder {
     Path lock = root.resolve("lock");
     try (var file = FileChannel.open(lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         var _ = file.lock()) {
-      step.take(directory());
+      SignedDirectory before = directory();
+      if (!isVouchedFor) {
+        stale.checkFolder(before.serial());
+      }
+      step.take(before);
+      stale.noteSigned(directory().serial());
     } catch (IOException e) {
       throw new ConfigException("cannot write in " + root + ": " + e.getMessage(), e);
     }

@@ -1,6 +1,7 @@
 package org.peerlog.membership;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.peerlog.config.ConfigException;
 import org.peerlog.directory.NodeAddress;
@@ -14,8 +15,10 @@ import org.peerlog.trust.Register;
 /**
  * Which changes to the directory the authority agrees to. Nothing here writes a file. {@link
  * MoveRules} sees that none loses a peer's facts or tokens.
+ *
+ * @param isLatest the administrator's word that no node has a later directory
  */
-record DirectoryRules(IssuedCertificates issued, RemovedPeers removed) {
+record DirectoryRules(IssuedCertificates issued, RemovedPeers removed, boolean isLatest) {
   Register admit(
       Register before,
       List<JoinRequest> requests,
@@ -55,7 +58,14 @@ record DirectoryRules(IssuedCertificates issued, RemovedPeers removed) {
   }
 
   private Register checkMoves(Register before, Register after) {
-    return MoveRules.check(before, after, removed).withHistoryAfter(before);
+    Register checked = MoveRules.check(before, after, removed);
+    for (Placement next : checked.placements().values()) {
+      Optional.ofNullable(before.placements().get(next.peer()))
+          .or(() -> removed.lastPlacement(next.peer()))
+          .filter(was -> !isLatest && !was.equals(next))
+          .ifPresent(was -> StaleDirectory.checkPlacement(was, checked));
+    }
+    return checked.withHistoryAfter(before);
   }
 
   /** A certificate for a host lets its holder pose as any node there, and collect its tokens. */

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.HashMap;
@@ -177,7 +178,7 @@ class JoiningTest {
         Duration.ofDays(1));
     admit(false, request("b1", "b1", "acme"));
     Placement earlier = sign("acme", "a1", "b1");
-    place("acme", "x2", "a1");
+    admin.vouchedToBeLatest().place(sign("acme", "x2", "a1"), false);
     assertRefused(() -> admin.place(earlier, false), "has signed a later placement");
     Placement impostor =
         new OwnerFolder(folder.resolve("impostor"))
@@ -427,11 +428,13 @@ class JoiningTest {
   }
 
   @Test
-  void aMachineThatWasOnlySignedForIsNoFormerCopy() {
+  void aMachineThatWasOnlySignedForIsNoFormerCopy() throws IOException {
     request("never", "never", "acme");
     sign("acme", "a1", "never");
     admit(false, request("b1", "b1", "acme"), request("b2", "b2", "acme", "other"));
-    place("acme", "a1", "b1");
+    Placement next = sign("acme", "a1", "b1");
+    assertRefused(() -> admin.place(next, false), "signed for a copy at https://never.example");
+    admin.vouchedToBeLatest().place(next, false);
     assertThat(formerKeys()).containsExactly(key("a2"));
     place("acme", "a1", "b2");
     assertThat(formerKeys()).containsExactly(key("a2"), key("b1"));
@@ -659,8 +662,53 @@ class JoiningTest {
     admit(false, request("b1", "b1", "bolt"));
     install(admin.directoryFile());
     Files.writeString(admin.directoryFile(), backup);
+    admin = admin.vouchedToBeLatest();
     admit(false, request("b2", "b2", "bolt"));
     assertRefused(() -> install(admin.directoryFile()), "restored from a backup");
+  }
+
+  @Test
+  void aRestoredAuthoritySignsNothingUntilItHasTheLatestDirectory() throws IOException {
+    AuthorityFolder restored = copyOfAuthority();
+    admit(false, request("b1", "b1", "bolt"));
+
+    assertRefused(() -> restored.removePeer("acme"), "has been restored or copied");
+    assertRefused(restored::rotateKey, "has been restored or copied");
+
+    Files.writeString(restored.directoryFile(), Files.readString(admin.directoryFile()));
+    restored.removeNode("b1");
+    restored.removePeer("acme");
+    assertThat(restored.directory().serial()).isEqualTo(admin.directory().serial() + 2);
+  }
+
+  @Test
+  void aMovedAuthorityNeedsItsAdministratorsWordOnce() throws IOException {
+    AuthorityFolder moved = copyOfAuthority();
+    moved.vouchedToBeLatest().rotateKey();
+    moved.retireFormerKey();
+    assertThat(moved.directory().serial()).isEqualTo(admin.directory().serial() + 2);
+  }
+
+  @Test
+  void aPlacementIsRefusedIfItsOwnerFoundANodeUnderALaterOneThanTheDirectorys() throws IOException {
+    long later = admin.directory().register().placement("acme").signedAtMillis() + 1;
+    sign("acme", "a1", "a2");
+    var seen = new OwnerChoices(false, false, List.of(new History.CompleteCopy(key("a1"), later)));
+    Placement next =
+        new OwnerFolder(folder.resolve("acme"))
+            .place("acme", member("a1").lastRequest(), member("a2").lastRequest(), seen);
+    assertRefused(() -> admin.place(next, false), "has a later placement than this directory");
+  }
+
+  private AuthorityFolder copyOfAuthority() throws IOException {
+    Path from = folder.resolve("admin");
+    try (var files = Files.walk(from)) {
+      for (Path file : files.toList()) {
+        Path copy = folder.resolve("copy").resolve(from.relativize(file));
+        Files.copy(file, copy, StandardCopyOption.COPY_ATTRIBUTES);
+      }
+    }
+    return AuthorityFolder.open(folder.resolve("copy"));
   }
 
   @Test

@@ -20,6 +20,7 @@ import org.peerlog.trust.Pem;
 import org.peerlog.trust.Placement;
 import org.peerlog.trust.Register;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -30,6 +31,24 @@ import picocli.CommandLine.Parameters;
 public final class AuthorityCommand {
   private static final String FOLDER = "The authority's folder.";
   private static final int LONGEST_DAYS = 825;
+
+  /** What every command that signs a directory takes. */
+  static final class Signing {
+    // It lets a folder that was moved or restored sign, and a placement follow one that was given
+    // up. It is off because a forgotten move can lose writes and revocations. Use it once you have
+    // compared the serial with a running node's. See journal/stale-authority.md.
+    @Option(
+        names = "--directory-is-latest",
+        description =
+            "Vouch that no node has a later directory than this folder. This is needed only if a"
+                + " step is refused.")
+    boolean isLatest;
+
+    AuthorityFolder open(Path folder) {
+      var admin = AuthorityFolder.open(folder);
+      return isLatest ? admin.vouchedToBeLatest() : admin;
+    }
+  }
 
   @Command(
       description = "Found a consortium: make its key, its certificate and an empty directory.")
@@ -82,12 +101,13 @@ public final class AuthorityCommand {
               defaultValue = "730",
               paramLabel = "N",
               description = "How long the certificates last (default: ${DEFAULT-VALUE}).")
-          int days) {
+          int days,
+      @Mixin Signing signing) {
     if (days < 1 || days > LONGEST_DAYS) {
       throw Failure.badInput(
           "--days must be from 1 to " + LONGEST_DAYS + ", which browsers accept");
     }
-    var admin = AuthorityFolder.open(folder);
+    var admin = signing.open(folder);
     long before = admin.directory().serial();
     var requests = new ArrayList<JoinRequest>();
     var placements = new ArrayList<Placement>();
@@ -130,8 +150,9 @@ public final class AuthorityCommand {
       // whoever holds the new key. Use it once the owner has confirmed that key by other means. Its
       // gain was not measured. See journal/bugs/B89-rejoining-member-cuts-off-others.md.
       @Option(names = "--new-owner", description = "Let a listed peer have a new owner's key.")
-          boolean newOwner) {
-    var admin = AuthorityFolder.open(folder);
+          boolean newOwner,
+      @Mixin Signing signing) {
+    var admin = signing.open(folder);
     long before = admin.directory().serial();
     Placement placement = TextFiles.parse(file, Placement::read);
     admin.place(placement, newOwner);
@@ -147,8 +168,9 @@ public final class AuthorityCommand {
       @Option(names = "--peer", paramLabel = "PEER", description = "The peer to remove.")
           @Nullable String peer,
       @Option(names = "--node", paramLabel = "NODE", description = "The node to remove.")
-          @Nullable String node) {
-    var admin = AuthorityFolder.open(folder);
+          @Nullable String node,
+      @Mixin Signing signing) {
+    var admin = signing.open(folder);
     Register before = admin.directory().register();
     if (peer != null && node == null) {
       admin.removePeer(peer);
@@ -168,8 +190,10 @@ public final class AuthorityCommand {
       description =
           "Change the authority's key, and issue every certificate again. The former key's are"
               + " believed until `retire`.")
-  void rotate(@Parameters(paramLabel = "FOLDER", description = FOLDER) Path folder) {
-    var admin = AuthorityFolder.open(folder);
+  void rotate(
+      @Parameters(paramLabel = "FOLDER", description = FOLDER) Path folder,
+      @Mixin Signing signing) {
+    var admin = signing.open(folder);
     long before = admin.directory().serial();
     admin.rotateKey();
     Screen.say(
@@ -187,8 +211,10 @@ public final class AuthorityCommand {
   @Command(
       description =
           "Finish a rotation. A node that still has a certificate from the former key is cut off.")
-  void retire(@Parameters(paramLabel = "FOLDER", description = FOLDER) Path folder) {
-    var admin = AuthorityFolder.open(folder);
+  void retire(
+      @Parameters(paramLabel = "FOLDER", description = FOLDER) Path folder,
+      @Mixin Signing signing) {
+    var admin = signing.open(folder);
     long before = admin.directory().serial();
     admin.retireFormerKey();
     published(admin, before);
