@@ -24,14 +24,6 @@ import org.peerlog.value.Value;
 
 /** One try at a query, along one route, from its first message until its ledger is settled. */
 final class Attempt {
-  /** How long the ledger may stand still before links are probed. Doubles while nothing moves. */
-  private static final long STALL_MILLIS = 250;
-
-  /** A node that owes a report at two looks in a row, this far apart, is probed. */
-  private static final long LOOK_MILLIS = 100;
-
-  private static final long MAX_STALL_MILLIS = 1000;
-  private static final long CHECK_ALL_MILLIS = 2500;
 
   /** Stands for the peer of a release, which is for a whole node. */
   private static final int ANY_PEER = -1;
@@ -45,6 +37,7 @@ final class Attempt {
   final long id;
   final Route route;
   final long startedAt;
+  final StallProbes probes;
 
   private final CoordinatorContext context;
   private final long query;
@@ -56,7 +49,6 @@ final class Attempt {
   private final PathChecks paths = new PathChecks();
   private final IntSet nodes = new IntLinkedOpenHashSet();
   private final IntSet checkedNodes = new IntLinkedOpenHashSet(0);
-  private final IntSet quietNodes = new IntLinkedOpenHashSet(0);
   private final MissingPeers missing = new MissingPeers();
   private final Map<Integer, Debt> absent = new LinkedHashMap<>();
 
@@ -65,11 +57,6 @@ final class Attempt {
 
   private boolean hasModeRefusal;
   private long nextId;
-  private long stallMillis = STALL_MILLIS;
-  private long movedAt;
-  private long checkAt;
-  private long lookAt;
-  private long allCheckedAt = Long.MIN_VALUE;
 
   Attempt(
       CoordinatorContext context, long query, Terms terms, long deadline, ResultCollector results) {
@@ -86,9 +73,9 @@ final class Attempt {
     this.nextId = context.freshId();
     this.route = terms.route();
     this.startedAt = context.nowMillis();
-    this.movedAt = startedAt;
-    this.checkAt = startedAt + stallMillis;
-    this.lookAt = startedAt + LOOK_MILLIS;
+    this.probes =
+        new StallProbes(
+            context, ledger, deadline, node -> send(node, new Message.Check(query, id)));
   }
 
   void start(Question question, Pinning pinning) {
@@ -117,7 +104,7 @@ final class Attempt {
     if (ledger.isDuplicate(node, report)) {
       return true;
     }
-    quietNodes.remove(node);
+    probes.heardFrom(node);
     if (report.consumed().length > 0 || !checkedNodes.contains(node)) {
       nodes.add(node);
     }
@@ -135,9 +122,7 @@ final class Attempt {
           blame.debts.heardFrom(work.peer());
         }
       }
-      stallMillis = STALL_MILLIS;
-      movedAt = context.nowMillis();
-      checkAt = movedAt + stallMillis;
+      probes.ledgerMoved();
       for (Message.Failure failure : applied.failures()) {
         Missing reported = blame.reported(failure.missing(), sender, route);
         missing.add(reported);
@@ -175,7 +160,7 @@ final class Attempt {
 
   long wakesAt() {
     long startsAt = paths.hasNews() ? batchRelay.roundEndsAt() : Long.MAX_VALUE;
-    return Math.min(Math.min(Math.min(checkAt, lookAt), startsAt), batchRelay.dueAt());
+    return Math.min(Math.min(probes.wakesAt(), startsAt), batchRelay.dueAt());
   }
 
   void relayBatches(long now) {
@@ -294,83 +279,8 @@ final class Attempt {
     return debts.values();
   }
 
-  /** The longest that any node at either end of an outstanding message has been suspected. */
-  long suspectedMillis(long now) {
-    NodeHealth health = context.health();
-    long longest = -1;
-    for (Ledger.Outstanding each : ledger.sample()) {
-      longest = Math.max(longest, health.suspectedMillis(each.sender(), now));
-      longest = Math.max(longest, health.suspectedMillis(each.message().node(), now));
-    }
-    return longest;
-  }
-
   boolean hasOutstanding(int sender, int receiver) {
     return ledger.hasOutstanding(sender, receiver);
-  }
-
-  long stalledMillis(long now) {
-    return now - movedAt;
-  }
-
-  /**
-   * A wide query goes on moving long after one node has stopped, so it does not wait for a stall.
-   * Once it has stalled, {@link #probeIfStalled} takes over, at its own slower pace.
-   */
-  void probeQuietNodes(long now) {
-    if (now < lookAt) {
-      return;
-    }
-    // It takes two looks to find a node quiet, and both must fit in the wait for a hedge.
-    lookAt = now + Math.max(LOOK_MILLIS, (now - startedAt) / Hedging.AGE_DIVISOR / 2);
-    IntSet owing = new IntLinkedOpenHashSet();
-    ledger.sample().forEach(each -> owing.add(each.message().node()));
-    owing.remove(context.node());
-    owing.intStream().filter(quietNodes::contains).forEach(context.links()::probe);
-    quietNodes.clear();
-    quietNodes.addAll(owing);
-  }
-
-  /**
-   * Finds out why nothing moves, if nothing does. A fault can only hide at one end of an
-   * outstanding message, or between them. Only a query that is kept waiting probes, so a healthy
-   * mesh carries no heartbeats.
-   */
-  void probeIfStalled(long now) {
-    if (now < checkAt) {
-      return;
-    }
-    stallMillis = Math.min(2 * stallMillis, MAX_STALL_MILLIS);
-    checkAt = now + stallMillis;
-    // A node that only has yet to answer is probably busy, and checks from all would swamp it.
-    boolean checksAll =
-        now - Math.max(movedAt, allCheckedAt)
-            >= Math.min(CHECK_ALL_MILLIS, (deadline - startedAt) / 4);
-    allCheckedAt = checksAll ? now : allCheckedAt;
-    IntSet senders = new IntOpenHashSet();
-    IntSet suspects = new IntLinkedOpenHashSet();
-    for (Ledger.Outstanding each : ledger.sample()) {
-      int node = each.message().node();
-      senders.add(each.sender());
-      suspects.add(each.sender());
-      // The other copy is probed as well, so that the next attempt need not stall to find that it
-      // too is gone.
-      if (suspects.add(node)
-          && context.directory().peer(each.message().peer()) instanceof Peer peer
-          && peer.partnerOf(node) != context.node()) {
-        context.links().probe(peer.partnerOf(node));
-      }
-    }
-    if (suspects.remove(context.node()) && checksAll) {
-      send(context.node(), new Message.Check(query, id));
-    }
-    suspects.forEach(
-        node -> {
-          if (checksAll || senders.contains(node)) {
-            send(node, new Message.Check(query, id));
-          }
-          context.links().probe(node);
-        });
   }
 
   /**
