@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.acceptance.harness.KeelworksCluster;
 import org.peerlog.bench.drive.Driver;
@@ -19,6 +20,7 @@ import org.peerlog.bench.report.Sample;
 import org.peerlog.keelworks.Audits;
 import org.peerlog.keelworks.Guard;
 import org.peerlog.keelworks.Keelworks;
+import org.peerlog.keelworks.Rules;
 import org.peerlog.keelworks.graph.Scale;
 
 /** The benchmark's questions on small consortia, judged by its independent checker. */
@@ -44,9 +46,11 @@ class KeelworksIT {
     }
   }
 
-  @Test
-  void soIsTheAuditUnderTheStandardRules(@TempDir Path scratch) throws Exception {
-    var world = new Keelworks(11, new Scale(12, 6_000), /* standardRules= */ true);
+  @ParameterizedTest
+  @EnumSource(names = {"STANDARD", "STANDARD_WITH_ADDITIONS"})
+  void formAndPlainQueryAreExactUnderTheStandardRules(Rules rules, @TempDir Path scratch)
+      throws Exception {
+    var world = new Keelworks(11, new Scale(12, 6_000), rules);
     try (var cluster = KeelworksCluster.start(scratch, world, 2)) {
       var audits = new Audits(world, Audits.Subjects.ZIPF, 0);
       Schedule schedule = Schedule.steady(audits::next, 15, Duration.ofSeconds(3), 0);
@@ -57,6 +61,7 @@ class KeelworksIT {
           .anyMatch(Sample::hit);
       assertThat(result.writing().waitMillis()).isNotEmpty();
       cluster.ask(Guard.AUDIT.ask(world, Guard.AIRFRAME_TIER, 0));
+      cluster.ask(Guard.AUDIT.ask(world, Guard.AIRFRAME_TIER, 0).asQuery(world));
     }
   }
 

@@ -12,6 +12,8 @@ public record Ask(Form form, int origin, long subject, long other) {
   /** The main job and the guards' questions, as an auditor would write them. */
   public enum Form {
     AUDIT("?- source@MAKER(SUBJECT, Part, Maker), status@Maker(Part, Status)."),
+    /** The audit as this query, even where {@link #AUDIT} would be asked as a form. */
+    PLAIN(AUDIT.template),
     LEFT_RECURSIVE(
         """
         upstream(X, M) :- component@MAKER(SUBJECT, X, M).
@@ -56,6 +58,11 @@ public record Ask(Form form, int origin, long subject, long other) {
   /** Under the standard rules, the main job is asked as auditors ask it: with this form. */
   public boolean isUpstreamForm(Keelworks world) {
     return form == Form.AUDIT && world.hasStandardRules();
+  }
+
+  /** The same question at the same peer, as a query if it would be a form. */
+  public Ask asQuery(Keelworks world) {
+    return isUpstreamForm(world) ? new Ask(Form.PLAIN, askedAt(world), subject, other) : this;
   }
 
   /** The form audits only the asked peer's own parts. */

@@ -34,13 +34,10 @@ public final class Facts {
     this.out = out;
   }
 
-  /** The stored relations that a peer declares. */
+  /** The stored relations that a peer loads. */
   public static List<Relation> relations(Keelworks world, int peer) {
-    if (world.hasStandardRules()) {
-      return List.of(Relation.PART, Relation.BOM, Relation.CERTIFICATE, Relation.RAW);
-    }
     return Arrays.stream(Relation.values())
-        .filter(relation -> relation.declaredUnder(world.practice(peer)))
+        .filter(relation -> relation.isLoadedAt(world, peer))
         .toList();
   }
 
@@ -69,17 +66,13 @@ public final class Facts {
           graph.products(part -> part(part).end());
         }
       }
-      case BOM ->
-          graph.parts(
-              peer,
-              programme,
-              world.hasStandardRules() ? this::standardBill : part -> bill(part, false));
+      case BOM -> graph.parts(peer, programme, part -> bill(part, false));
       case ROUTING -> graph.parts(peer, programme, part -> bill(part, true));
       case SUBSTITUTE -> graph.parts(peer, programme, substitutes());
       case SOLD -> graph.sales(peer, programme, (part, buyer) -> part(part).peer(buyer).end());
       case CERTIFICATE -> graph.parts(peer, programme, this::certificate);
       case RAW -> graph.parts(peer, programme, this::raw);
-      case WAIVER -> graph.parts(peer, programme, this::waiver);
+      case WAIVER, CONCESSION -> graph.parts(peer, programme, this::waiver);
       case APPROVAL -> {
         for (int client = 0; client < world.scale().peers(); client++) {
           if (client != peer && world.certifier(client) == peer) {
@@ -92,27 +85,28 @@ public final class Facts {
 
   private void bill(long assembly, boolean routing) {
     graph.components(assembly, components);
+    if (!world.keepsSubstitutesApart(peer)) {
+      addSubstitutes();
+    }
     for (int i = 0; i < components.size(); i++) {
       long component = components.getLong(i);
       boolean routed = world.practice(peer).routing() && Parts.maker(component) == peer;
       if (routed && routing) {
         part(assembly).part(component).end();
       } else if (!routed && !routing) {
-        part(assembly).part(component).peer(Parts.maker(component)).end();
+        part(assembly).part(component).peer(Parts.maker(component));
+        (world.hasStandardRules() ? text("1") : this).end();
       }
     }
   }
 
-  /** The components and their substitutes, each once. */
-  private void standardBill(long assembly) {
-    graph.components(assembly, components);
+  private void addSubstitutes() {
     for (int i = 0, listed = components.size(); i < listed; i++) {
       long other = graph.substitute(peer, components.getLong(i));
       if (other != Parts.NONE && !components.contains(other)) {
         components.add(other);
       }
     }
-    components.forEach(each -> part(assembly).part(each).peer(Parts.maker(each)).text("1").end());
   }
 
   private LongConsumer substitutes() {

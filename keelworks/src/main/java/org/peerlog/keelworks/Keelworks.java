@@ -17,7 +17,8 @@ import org.peerlog.keelworks.graph.SupplyGraph;
 public final class Keelworks {
   private final long seed;
   private final Scale scale;
-  private final boolean standardRules;
+  private final Rules rules;
+  private final int phase;
   private final List<String> names;
   private final int[] certifiers;
   private final List<Practice> practices;
@@ -25,16 +26,11 @@ public final class Keelworks {
   private final Paperwork paperwork;
 
   public Keelworks(long seed, Scale scale) {
-    this(seed, scale, /* standardRules= */ false);
+    this(seed, scale, Rules.BENCHMARK);
   }
 
-  /**
-   * @param standardRules whether every member uses Peerlog's standard rules. The parts, the links
-   *     between them and the certificates are the same. But each maker keeps its own certificates,
-   *     grants no waivers, and lists routings and substitutes on its bills.
-   */
-  public Keelworks(long seed, Scale scale, boolean standardRules) {
-    this.standardRules = standardRules;
+  public Keelworks(long seed, Scale scale, Rules rules) {
+    this.rules = rules;
     this.seed = seed;
     this.scale = scale;
     int peers = scale.peers();
@@ -42,12 +38,12 @@ public final class Keelworks {
         IntStream.range(0, peers).mapToObj(p -> String.format(Locale.ROOT, "m%03d", p)).toList();
     // The smallest members certify, so that their clients' records keep sizes within the range.
     int firstCertifier = peers - Math.ceilDiv(peers, 50);
-    int phase = dice("practices").below(Math.min(10, firstCertifier), 0, 0);
+    phase = dice("practices").below(Math.min(10, firstCertifier), 0, 0);
     certifiers =
         IntStream.range(0, peers)
             .map(
                 peer ->
-                    peer % 10 == phase && peer < firstCertifier && !standardRules
+                    asksCertifier(peer) && peer < firstCertifier
                         ? firstCertifier + peer / 10 % (peers - firstCertifier)
                         : peer)
             .toArray();
@@ -64,17 +60,19 @@ public final class Keelworks {
       }
       String certifier = certifiers[peer] == peer ? null : names.get(certifiers[peer]);
       boolean substitutes = turn % 5 == 1;
+      boolean certifies = peer >= firstCertifier && rules != Rules.STANDARD;
+      boolean routing = hasStandardRules() ? turn % 2 == 0 : turn % 11 % 4 == 2;
       chosen.add(
-          standardRules
+          hasStandardRules() && !addsRules(peer)
               ? new Practice(
-                  substitutes, false, List.of(Paperwork.USUAL_STANDARD), false, null, false)
+                  substitutes, false, List.of(Paperwork.USUAL_STANDARD), false, null, certifies)
               : new Practice(
                   substitutes,
-                  turn % 11 % 4 == 2,
+                  routing,
                   List.copyOf(standards),
                   turn % 13 % 5 == 3,
                   certifier,
-                  peer >= firstCertifier));
+                  certifies));
     }
     practices = List.copyOf(chosen);
     graph = new SupplyGraph(new Dice(seed), scale, peer -> chosen.get(peer).substitutes());
@@ -86,7 +84,17 @@ public final class Keelworks {
   }
 
   public boolean hasStandardRules() {
-    return standardRules;
+    return rules != Rules.BENCHMARK;
+  }
+
+  /** Whether a member changes how the standard rules treat its own parts. */
+  public boolean addsRules(int peer) {
+    return rules == Rules.STANDARD_WITH_ADDITIONS && (peer + phase) % 3 == 0;
+  }
+
+  /** Whether a member has substitutes in a relation of their own, and not on its bills. */
+  public boolean keepsSubstitutesApart(int peer) {
+    return practice(peer).substitutes() && (!hasStandardRules() || addsRules(peer));
   }
 
   public Scale scale() {
@@ -113,6 +121,11 @@ public final class Keelworks {
 
   public Paperwork paperwork() {
     return paperwork;
+  }
+
+  /** About one member in ten does. */
+  private boolean asksCertifier(int peer) {
+    return hasStandardRules() ? addsRules(peer) && (peer + phase) % 9 == 0 : peer % 10 == phase;
   }
 
   Dice dice(String purpose) {

@@ -12,7 +12,9 @@ public final class Paperwork {
   /** Stands for the expiry date of a document that does not exist. */
   public static final int ABSENT = 0;
 
-  static final String USUAL_STANDARD = "AS9100";
+  /** The standard that every member accepts. */
+  public static final String USUAL_STANDARD = "AS9100";
+
   static final String SPECIAL_STANDARD = "NADCAP";
   static final String GENERAL_STANDARD = "ISO9001";
 

@@ -13,6 +13,8 @@ public enum Relation {
   CERTIFICATE("part,standard,expires"),
   RAW("part"),
   WAIVER("part,expires"),
+  /** A maker's waiver under the standard rules, whose own {@code waiver} is the auditor's. */
+  CONCESSION("part,expires"),
   APPROVAL("part,expires");
 
   private final String header;
@@ -31,14 +33,17 @@ public enum Relation {
     return header;
   }
 
-  public boolean declaredUnder(Practice practice) {
+  boolean isLoadedAt(Keelworks world, int peer) {
+    Practice practice = world.practice(peer);
     return switch (this) {
-      case PART, PRODUCT, BOM, SOLD -> true;
+      case PART, BOM -> true;
+      case PRODUCT, SOLD -> !world.hasStandardRules();
       case ROUTING -> practice.routing();
-      case SUBSTITUTE -> practice.substitutes();
+      case SUBSTITUTE -> world.keepsSubstitutesApart(peer);
       case CERTIFICATE -> practice.certifier() == null;
-      case RAW -> false;
-      case WAIVER -> practice.waivers();
+      case RAW -> world.hasStandardRules();
+      case WAIVER -> practice.waivers() && !world.hasStandardRules();
+      case CONCESSION -> practice.waivers() && world.hasStandardRules();
       case APPROVAL -> practice.certifies();
     };
   }

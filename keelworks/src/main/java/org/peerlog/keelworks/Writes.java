@@ -217,21 +217,20 @@ public final class Writes {
     String component = Parts.name(amendment.component);
     int maker = Parts.maker(amendment.component);
     String supplier = world.peers().get(maker);
-    if (world.hasStandardRules()) {
-      return new Fact(Relation.BOM, List.of(assembly, component, supplier, 1));
+    if (world.practice(amendment.peer).routing() && maker == amendment.peer) {
+      return new Fact(Relation.ROUTING, List.of(assembly, component));
     }
-    return world.practice(amendment.peer).routing() && maker == amendment.peer
-        ? new Fact(Relation.ROUTING, List.of(assembly, component))
+    return world.hasStandardRules()
+        ? new Fact(Relation.BOM, List.of(assembly, component, supplier, 1))
         : new Fact(Relation.BOM, List.of(assembly, component, supplier));
   }
 
   private Fact certificate(Amendment amendment, int expires) {
     String name = Parts.name(amendment.part);
     String standard = String.valueOf(world.paperwork().standard(amendment.part));
+    Object day = world.hasStandardRules() ? Paperwork.iso(expires) : expires;
     return amendment.peer == Parts.maker(amendment.part)
-        ? new Fact(
-            Relation.CERTIFICATE,
-            List.of(name, standard, world.hasStandardRules() ? Paperwork.iso(expires) : expires))
-        : new Fact(Relation.APPROVAL, List.of(name, expires));
+        ? new Fact(Relation.CERTIFICATE, List.of(name, standard, day))
+        : new Fact(Relation.APPROVAL, List.of(name, day));
   }
 }

@@ -85,10 +85,15 @@ class FactsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, false", "true, false", "true, true"})
-  void everyWriteRemovesFactsThatAreThereAndAddsFactsThatAreNot(
-      boolean manyLoops, boolean standardRules) throws IOException {
-    var world = new Keelworks(7, new Scale(10, 5_000, 0, manyLoops), standardRules);
+  @CsvSource({
+    "false, BENCHMARK",
+    "true, BENCHMARK",
+    "true, STANDARD",
+    "true, STANDARD_WITH_ADDITIONS"
+  })
+  void everyWriteRemovesFactsThatAreThereAndAddsFactsThatAreNot(boolean manyLoops, Rules rules)
+      throws IOException {
+    var world = new Keelworks(7, new Scale(10, 5_000, 0, manyLoops), rules);
     var writes = new Writes(world);
     for (int peer = 0; peer < 10; peer++) {
       Set<String> stored = facts(world, peer);
@@ -104,14 +109,13 @@ class FactsTest {
   /** Old commits are compared on this data, so it must never change. */
   @ParameterizedTest
   @CsvSource({
-    "60, 100000, 1, false, 2656734285",
-    "12, 6000, 0, true, 1495170648",
-    "400, 2000000, 0, false, 3488691515"
+    "60, 100000, 1, BENCHMARK, 2656734285",
+    "12, 6000, 0, STANDARD, 1495170648",
+    "400, 2000000, 0, BENCHMARK, 3488691515"
   })
   void theMainJobsFactsWritesAndAuditsAreWhatTheyAlwaysWere(
-      int peers, long facts, int unrelated, boolean standardRules, long checksum)
-      throws IOException {
-    var world = new Keelworks(1, new Scale(peers, facts, unrelated), standardRules);
+      int peers, long facts, int unrelated, Rules rules, long checksum) throws IOException {
+    var world = new Keelworks(1, new Scale(peers, facts, unrelated), rules);
     var writes = new Writes(world);
     var audits = new Audits(world, Audits.Subjects.ZIPF, 0);
     var all = new CheckedOutputStream(OutputStream.nullOutputStream(), new CRC32());

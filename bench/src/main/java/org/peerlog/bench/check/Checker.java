@@ -7,6 +7,9 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.peerlog.keelworks.Ask;
 import org.peerlog.keelworks.Keelworks;
@@ -47,7 +50,8 @@ public final class Checker {
    * that was reachable throughout, may have one for a part that was reachable at times, and has no
    * others. Each status must be one that the part had in that time.
    */
-  public boolean admits(long subject, long[] rowHashes, int[] before, int[] after) {
+  public boolean admits(Ask ask, long[] rowHashes, int[] before, int[] after) {
+    long subject = ask.subject();
     var least =
         new Consortium(
             world, writes, each -> inForce(each, before, after, /* forMostParts= */ false));
@@ -58,16 +62,37 @@ public final class Checker {
     LongSet possible = Reach.from(LongSet.of(subject), most.upstream(), most).parts();
     var given = new LongOpenHashSet(rowHashes);
     var search = new Search(most);
+    List<Consortium> states = List.of(least, most);
+    boolean isForm = ask.isUpstreamForm(world);
+    int origin = ask.askedAt(world);
     int explained = 0;
+    int findings = 0;
     for (long part : possible.toLongArray()) {
-      if (given.contains(search.auditRow(part, least).takeRowHash())
-          || given.contains(search.auditRow(part, most).takeRowHash())) {
+      if (isForm && part == subject) {
+        continue;
+      }
+      Function<Consortium, Digest.Builder> row =
+          state -> isForm ? search.formRow(part, origin, state, 0) : search.auditRow(part, state);
+      Optional<Consortium> seen =
+          states.stream()
+              .filter(state -> given.contains(row.apply(state).takeRowHash()))
+              .findFirst();
+      if (seen.isPresent()) {
         explained++;
+        findings += isForm && !seen.get().passes(part, origin) ? 1 : 0;
       } else if (required.contains(part)) {
         return false;
       }
     }
-    return explained == rowHashes.length;
+    if (!isForm) {
+      return explained == rowHashes.length;
+    }
+    int inside = findings;
+    return explained + 1 == rowHashes.length
+        && states.stream()
+            .anyMatch(
+                state ->
+                    given.contains(search.formRow(subject, origin, state, inside).takeRowHash()));
   }
 
   /**
@@ -95,7 +120,7 @@ public final class Checker {
     Expected answer(Ask ask) {
       Reach reach =
           switch (ask.form()) {
-            case AUDIT, LEFT_RECURSIVE ->
+            case AUDIT, PLAIN, LEFT_RECURSIVE ->
                 ask.isUpstreamForm(world) ? form(ask.subject()) : audit(ask.subject());
             case WHERE_USED -> whereUsed(ask.subject());
             case TAINTED -> products(true);
@@ -124,20 +149,27 @@ public final class Checker {
       Reach reach = upstream(LongSet.of(subject));
       var parts = new LongOpenHashSet(reach.parts());
       parts.add(subject);
+      int origin = Parts.maker(subject);
       long inside =
-          parts.longStream().filter(part -> part != subject && !consortium.certified(part)).count();
-      String note =
-          inside == 0 ? "" : "contains " + inside + (inside == 1 ? " finding" : " findings");
+          parts
+              .longStream()
+              .filter(part -> part != subject && !consortium.passes(part, origin))
+              .count();
       parts.forEach(
           part -> {
-            auditRow(part, consortium);
-            consortium.evidence(part).forEach(digest::text);
-            digest.text(consortium.certified(part) ? "pass" : "finding");
-            digest.text(part == subject ? note : "");
-            digest.endRow();
+            formRow(part, origin, consortium, part == subject ? inside : 0).endRow();
             witnesses.set(Parts.maker(part));
           });
       return reach;
+    }
+
+    Digest.Builder formRow(long part, int origin, Consortium state, long findingsInside) {
+      partAndMaker(part);
+      state.judgement(part, origin).forEach(digest::text);
+      return digest.text(
+          findingsInside == 0
+              ? ""
+              : "contains " + findingsInside + (findingsInside == 1 ? " finding" : " findings"));
     }
 
     Digest.Builder auditRow(long part, Consortium state) {

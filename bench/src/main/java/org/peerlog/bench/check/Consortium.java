@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.keelworks.Keelworks;
 import org.peerlog.keelworks.Paperwork;
 import org.peerlog.keelworks.Practice;
@@ -51,7 +52,7 @@ final class Consortium {
       int facts = bill;
       for (int i = 0; i < bill; i++) {
         long substitute = graph.substitute(maker, into.getLong(i));
-        if (substitute != Parts.NONE && world.hasStandardRules()) {
+        if (substitute != Parts.NONE && !world.keepsSubstitutesApart(maker)) {
           facts += into.contains(substitute) ? 0 : 1; // It is one more line of this bill.
           into.add(substitute);
         } else if (substitute != Parts.NONE) {
@@ -90,16 +91,7 @@ final class Consortium {
   }
 
   boolean certified(long part) {
-    Practice practice = world.practice(Parts.maker(part));
-    Paperwork paperwork = world.paperwork();
-    String standard = paperwork.standard(part);
-    if (standard != null
-        && (practice.certifier() != null || practice.standards().contains(standard))) {
-      if (expires(part) >= Practice.TODAY) {
-        return true;
-      }
-    }
-    return practice.waivers() && paperwork.waiverExpires(part) >= Practice.TODAY;
+    return hasCertificateAcceptedBy(Parts.maker(part), part) || waivedUntil(part) >= Practice.TODAY;
   }
 
   /** What {@code status} says of a part. Every part is listed, and bought from a member. */
@@ -110,7 +102,7 @@ final class Consortium {
     if (!world.hasStandardRules()) {
       return "uncertified";
     }
-    String standard = world.paperwork().standard(part);
+    String standard = standard(part);
     if (standard == null) {
       return "no certificate";
     }
@@ -119,14 +111,50 @@ final class Consortium {
         : "standard not accepted: " + standard;
   }
 
-  /** The columns that follow the status in the upstream form. */
-  List<String> evidence(long part) {
+  /** Whether the upstream form passes a part, when it is asked at this origin. */
+  boolean passes(long part, int origin) {
+    return certified(part)
+        && (hasCertificateAcceptedBy(origin, part) || waivedUntil(part) >= Practice.TODAY);
+  }
+
+  /** The upstream form's columns from {@code Status} to {@code Result}. */
+  List<String> judgement(long part, int origin) {
+    String standard = standard(part);
+    int expires = expires(part);
+    boolean passes = passes(part, origin);
+    if (waivedUntil(part) >= Practice.TODAY
+        && !(hasCertificateAcceptedBy(origin, part) && expires > waivedUntil(part))) {
+      standard = Paperwork.USUAL_STANDARD;
+      expires = waivedUntil(part);
+    }
     var components = new LongArrayList();
     upstream().from(part, components);
-    String basis = components.isEmpty() ? "raw" : "bill";
-    return world.paperwork().standard(part) instanceof String standard
-        ? List.of(standard, Paperwork.iso(expires(part)), basis)
-        : List.of("", "", basis);
+    return List.of(
+        passes || !certified(part)
+            ? status(part)
+            : "standard not accepted by " + world.peers().get(origin) + ": " + standard,
+        standard == null ? "" : standard,
+        standard == null ? "" : Paperwork.iso(expires),
+        components.isEmpty() ? "raw" : "bill",
+        passes ? "pass" : "finding");
+  }
+
+  private boolean hasCertificateAcceptedBy(int peer, long part) {
+    return standard(part) instanceof String standard
+        && world.practice(peer).standards().contains(standard)
+        && expires(part) >= Practice.TODAY;
+  }
+
+  /** A certifier's approval counts as a certificate to the usual standard. */
+  private @Nullable String standard(long part) {
+    String standard = world.paperwork().standard(part);
+    return standard != null && asksCertifier(part) ? Paperwork.USUAL_STANDARD : standard;
+  }
+
+  private int waivedUntil(long part) {
+    return world.practice(Parts.maker(part)).waivers()
+        ? world.paperwork().waiverExpires(part)
+        : Paperwork.ABSENT;
   }
 
   private boolean hasRemoved(long assembly, long component) {
@@ -147,9 +175,7 @@ final class Consortium {
 
   /** How many facts list and certify a part. */
   int records(long part) {
-    boolean waived =
-        world.practice(Parts.maker(part)).waivers()
-            && world.paperwork().waiverExpires(part) != Paperwork.ABSENT;
+    boolean waived = waivedUntil(part) != Paperwork.ABSENT;
     return 1 + (world.paperwork().standard(part) == null ? 0 : 1) + (waived ? 1 : 0);
   }
 

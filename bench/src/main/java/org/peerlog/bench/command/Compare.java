@@ -38,6 +38,8 @@ public final class Compare implements Callable<Integer> {
           Map.entry("capacity", "saturated audits/s"),
           Map.entry("cpu_us_per_row", "  CPU us a row"),
           Map.entry("cache_hit_percent", "  cache hits, %"),
+          Map.entry("plain_capacity", "plain query: audits/s"),
+          Map.entry("plain_cpu_us_per_row", "  CPU us a row"),
           Map.entry("no_writes_capacity", "no writes: audits/s"),
           Map.entry("no_writes_cpu_us_per_row", "  CPU us a row"),
           Map.entry("fresh_capacity", "fresh subjects: audits/s"),

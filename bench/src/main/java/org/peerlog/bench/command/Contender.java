@@ -4,11 +4,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.peerlog.bench.drive.Driver;
 import org.peerlog.bench.drive.Shell;
 import org.peerlog.bench.report.Figures;
 import org.peerlog.bench.report.Outcome;
 import org.peerlog.bench.report.Result;
+import org.peerlog.keelworks.Ask;
 
 /** One system in a {@link Compare}, and what is measured in each of its turns. */
 final class Contender {
@@ -19,6 +21,9 @@ final class Contender {
 
   /** The rates that are tried for the peak, as shares of the capacity, from the top down. */
   private static final double[] SHARES = {0.95, 0.85, 0.72, 0.58, 0.42, 0.25};
+
+  /** The form and the plain query take turns, so that the compilers see both. */
+  private static final int WARM_UP_SLICES = 4;
 
   private static final String CACHE_HITS = "peerlog_query_cache_hits_total";
   private static final String CACHE_MISSES = "peerlog_query_cache_misses_total";
@@ -44,7 +49,12 @@ final class Contender {
 
   /** Uses subjects that are never measured. */
   void warmUp(Duration length) throws IOException, InterruptedException {
-    session.saturate(session.warmUpAsks(), clients(), length, session.conditions());
+    int slices = session.world().hasStandardRules() ? WARM_UP_SLICES : 1;
+    Supplier<Ask> asks = session.warmUpAsks();
+    for (int left = slices - 1; left >= 0; left--) {
+      session.setPlain(left % 2 == 1);
+      session.saturate(asks, clients(), length.dividedBy(slices), session.conditions());
+    }
   }
 
   /**
@@ -68,6 +78,11 @@ final class Contender {
     saturate("no_writes_", Workload.REPEATED, trial, quiet, figures);
     Result small = saturate("small_", Workload.SMALL, trial, writing, figures);
     figures.put("small_cpu_ms_per_audit", small.cpuSeconds() * 1e3 / small.count(Outcome.COMPLETE));
+    if (session.world().hasStandardRules()) {
+      session.setPlain(true);
+      saturate("plain_", Workload.REPEATED, trial, writing, figures);
+      session.setPlain(false);
+    }
     double capacity = saturate("", Workload.REPEATED, trial, writing, figures).throughput();
     findPeak(capacity, trial, figures);
     return figures;

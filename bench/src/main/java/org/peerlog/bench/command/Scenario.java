@@ -43,6 +43,9 @@ public abstract class Scenario implements Callable<Integer> {
       description = "Chooses the audits and their times. Default: new ones.")
   @Nullable Long stream;
 
+  @Option(names = "--plain", description = "Under the standard rules: the query, not the form.")
+  boolean plain;
+
   /** Runs the scenario, and adds its figures. */
   abstract void measure(Session session, Figures figures) throws IOException, InterruptedException;
 
@@ -65,9 +68,13 @@ public abstract class Scenario implements Callable<Integer> {
       long chosen = stream == null ? defaultStream() : stream;
       var conditions = new Driver.Conditions(writes, seconds(deadline));
       var session = new Session(testbed, target, conditions, chosen);
+      session.setPlain(plain);
       session.warmUp(warmUpRate, seconds(warmUp));
       Figures figures =
           Testbed.describe(getClass().getAnnotation(Command.class).name(), testbed.setup());
+      if (testbed.setup().standardRules()) {
+        figures.put("asked_as", plain ? "query" : "form");
+      }
       measure(session, figures.put("stream", chosen));
       testbed.network().impairment().ifPresent(now -> now.describeIn(figures));
       Printer.print(figures.put("wrong_in_all", session.wrong()), System.out);

@@ -35,6 +35,7 @@ final class Session {
   private long repeats;
   private int schedules;
   private long wrong;
+  private boolean isPlain;
 
   Session(Testbed testbed, Target target, Driver.Conditions conditions, long stream) {
     this.testbed = testbed;
@@ -89,7 +90,17 @@ final class Session {
   }
 
   Supplier<Ask> warmUpAsks() {
-    return new Audits(world(), Audits.Subjects.WARM_UP, stream)::next;
+    var audits = new Audits(world(), Audits.Subjects.WARM_UP, stream);
+    return () -> asAsked(audits.next());
+  }
+
+  /** Whether audits that are drawn from now on are plain queries, even under the standard rules. */
+  void setPlain(boolean isPlain) {
+    this.isPlain = isPlain;
+  }
+
+  private Ask asAsked(Ask ask) {
+    return isPlain ? ask.asQuery(world()) : ask;
   }
 
   /** Audits that this session has not drawn before. */
@@ -107,7 +118,7 @@ final class Session {
     return () -> {
       Ask ask = asks.get();
       repeats += subjects.add(ask.subject()) ? 0 : 1;
-      return ask;
+      return asAsked(ask);
     };
   }
 
@@ -147,7 +158,7 @@ final class Session {
   List<Sample> oneByOne(List<Ask> asks) throws IOException, InterruptedException {
     var samples = new ArrayList<Sample>();
     for (Ask ask : asks) {
-      samples.addAll(run(Schedule.atOnce(List.of(ask)), conditions).samples());
+      samples.addAll(run(Schedule.atOnce(List.of(asAsked(ask))), conditions).samples());
     }
     return samples;
   }

@@ -32,6 +32,9 @@ final class SetupOptions {
   @Option(names = "--standard-rules", description = "The same graph, under the standard rules.")
   boolean standardRules;
 
+  @Option(names = "--own-practices", description = "The standard rules, which a third add to.")
+  boolean ownPractices;
+
   @Option(names = "--many-loops", description = "Thousands of loops, which writes break and mend.")
   boolean manyLoops;
 
@@ -58,8 +61,11 @@ final class SetupOptions {
     if (cpus != null) {
       Shell.cores(cpus);
     }
-    if (standardRules && kind != Setup.Kind.PEERLOG) {
-      throw new IllegalArgumentException("only Peerlog has --standard-rules");
+    if (standardRules && kind == Setup.Kind.POSTGRES) {
+      throw new IllegalArgumentException("only Peerlog and Neo4j have --standard-rules");
+    }
+    if (ownPractices && kind != Setup.Kind.PEERLOG) {
+      throw new IllegalArgumentException("only Peerlog has --own-practices");
     }
     int count = kind != Setup.Kind.PEERLOG ? 1 : hosts.isEmpty() ? nodes : hosts.size();
     int first =
@@ -72,7 +78,8 @@ final class SetupOptions {
         peers,
         (long) facts,
         unrelated,
-        standardRules,
+        standardRules || ownPractices,
+        ownPractices,
         manyLoops,
         count,
         hosts,

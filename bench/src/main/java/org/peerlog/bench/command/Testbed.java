@@ -110,6 +110,9 @@ record Testbed(Path folder, Setup setup, Keelworks world, Deployment deployment)
     figures.put("system", setup.system().name().toLowerCase(Locale.ROOT));
     figures.put("seed", setup.seed()).put("peers", setup.peers());
     figures.put("facts", setup.facts()).put("unrelated", setup.unrelated());
+    if (setup.standardRules()) {
+      figures.put("standard_rules", true).put("own_practices", setup.ownPractices());
+    }
     if (setup.manyLoops()) {
       figures.put("many_loops", true);
     }

@@ -158,7 +158,7 @@ public final class Driver {
         Ask ask = exchange.due.ask();
         boolean isRight =
             writers.stalePeer(before, exchange.sentNanos) < 0
-                && checker.admits(ask.subject(), rows, before, after);
+                && checker.admits(ask, rows, before, after);
         String why = isRight ? "" : "rows that no writes of that time explain: " + ask.text(world);
         yield new Sample(
             timing,

@@ -7,6 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.bench.report.Json;
 import org.peerlog.keelworks.Keelworks;
+import org.peerlog.keelworks.Rules;
 import org.peerlog.keelworks.graph.Scale;
 
 /**
@@ -23,6 +24,7 @@ public record Setup(
     long facts,
     int unrelated,
     boolean standardRules,
+    boolean ownPractices,
     boolean manyLoops,
     int nodes,
     List<String> hosts,
@@ -54,7 +56,11 @@ public record Setup(
   }
 
   public Keelworks world() {
-    return new Keelworks(seed, new Scale(peers, facts, unrelated, manyLoops), standardRules);
+    Rules rules =
+        ownPractices
+            ? Rules.STANDARD_WITH_ADDITIONS
+            : standardRules ? Rules.STANDARD : Rules.BENCHMARK;
+    return new Keelworks(seed, new Scale(peers, facts, unrelated, manyLoops), rules);
   }
 
   public int cores() {
@@ -78,6 +84,7 @@ public record Setup(
             facts,
             unrelated,
             standardRules,
+            ownPractices,
             manyLoops,
             nodes,
             hosts,

@@ -10,6 +10,7 @@ import org.peerlog.keelworks.Keelworks;
 import org.peerlog.keelworks.Paperwork;
 import org.peerlog.keelworks.Practice;
 import org.peerlog.keelworks.graph.Parts;
+import org.peerlog.keelworks.graph.SupplyGraph;
 
 /**
  * Writes the consortium as CSV files for Neo4j's bulk importer, in the shape that suits a graph
@@ -40,7 +41,7 @@ final class ImportFiles {
         var parts = open(in(folder).get(1));
         var uses = open(in(folder).get(2))) {
       members.println("number:int,name,accepted:string[],writes:int");
-      parts.println(":ID,id,maker,standard,expires:int,approval:int,waiver:int");
+      parts.println(":ID,id,maker,standard,expires:int,approval:int,waiver:int,raw:boolean");
       uses.println(":START_ID,:END_ID");
       var files = new ImportFiles(world, parts, uses);
       for (int peer = 0; peer < world.scale().peers(); peer++) {
@@ -69,6 +70,8 @@ final class ImportFiles {
                 ? standard + "," + paperwork.expires(part) + ","
                 : ",," + paperwork.expires(part);
     int waiver = practice.waivers() ? paperwork.waiverExpires(part) : Paperwork.ABSENT;
+    world.graph().components(part, components);
+    boolean isRaw = world.hasStandardRules() && (components.isEmpty() || SupplyGraph.isScrap(part));
     parts.println(
         String.join(
             ",",
@@ -76,9 +79,9 @@ final class ImportFiles {
             Parts.name(part),
             world.peers().get(maker),
             certification,
-            waiver == Paperwork.ABSENT ? "" : Integer.toString(waiver)));
+            waiver == Paperwork.ABSENT ? "" : Integer.toString(waiver),
+            isRaw ? "true" : ""));
     facts += 1 + (standard == null ? 0 : 1) + (waiver == Paperwork.ABSENT ? 0 : 1);
-    world.graph().components(part, components);
     for (int i = 0; i < components.size(); i++) {
       link(part, components.getLong(i));
       link(part, world.graph().substitute(maker, components.getLong(i)));

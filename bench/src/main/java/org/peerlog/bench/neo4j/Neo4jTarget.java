@@ -21,6 +21,7 @@ import org.peerlog.bench.drive.Target;
 import org.peerlog.bench.report.Outcome;
 import org.peerlog.keelworks.Ask;
 import org.peerlog.keelworks.Keelworks;
+import org.peerlog.keelworks.Relation;
 import org.peerlog.keelworks.Writes;
 import org.peerlog.keelworks.graph.Parts;
 
@@ -54,7 +55,7 @@ final class Neo4jTarget implements Target {
 
   @Override
   public Reply ask(Ask ask, Duration deadline) {
-    if (ask.form() != Ask.Form.AUDIT) {
+    if (ask.form() != Ask.Form.AUDIT && ask.form() != Ask.Form.PLAIN) {
       return new Reply.Miss(Outcome.FAILED, "only audits are written for Neo4j");
     }
     try {
@@ -62,7 +63,7 @@ final class Neo4jTarget implements Target {
           readers,
           deadline,
           (out, in) -> {
-            out.writeByte('a');
+            out.writeByte(ask.isUpstreamForm(world) ? 'f' : world.hasStandardRules() ? 's' : 'a');
             out.writeUTF(Parts.name(ask.subject()));
             out.writeLong(deadline.toMillis());
             out.flush();
@@ -124,8 +125,15 @@ final class Neo4jTarget implements Target {
       out.writeUTF(fact.relation().id());
       out.writeUTF(fact.values().get(0).toString());
       out.writeUTF(fact.values().get(1).toString());
-      out.writeInt(fact.values().getLast() instanceof Integer expires ? expires : 0);
+      out.writeInt(expiry(fact));
     }
+  }
+
+  /** As a number such as 20270101, however the rules write it. Only paperwork has one. */
+  private static int expiry(Writes.Fact fact) {
+    return fact.relation() == Relation.CERTIFICATE || fact.relation() == Relation.APPROVAL
+        ? Integer.parseInt(fact.values().getLast().toString().replace("-", ""))
+        : 0;
   }
 
   private Reply readAnswer(DataInputStream in) throws IOException {

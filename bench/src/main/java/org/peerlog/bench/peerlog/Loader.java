@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.peerlog.client.Changes;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.StandardRules;
+import org.peerlog.keelworks.AddedRules;
 import org.peerlog.keelworks.Facts;
 import org.peerlog.keelworks.Keelworks;
 import org.peerlog.keelworks.Practice;
@@ -26,7 +27,7 @@ public final class Loader {
     long version =
         owner.installRules(
             world.hasStandardRules()
-                ? StandardRules.text() + Practice.BOOKKEEPING
+                ? StandardRules.text() + AddedRules.of(world, peer) + Practice.BOOKKEEPING
                 : world.practice(peer).rules());
     long rows = 0;
     for (Relation relation : Facts.relations(world, peer)) {
@@ -42,6 +43,9 @@ public final class Loader {
       version = Math.max(version, saved.version());
     }
     var last = new Changes().add("loaded", version + 1).ifVersion(version);
+    if (AddedRules.acceptsSuccessors(world, peer)) {
+      last.add("superseded", "OLD-A", "OLD-B").add("superseded", "OLD-B", "OLD-C");
+    }
     // Real members buy from non-members, so the rules must find `outside` in use.
     owner.write(world.hasStandardRules() ? last.add("outside", "Fasteners Inc.") : last);
     return rows;

@@ -40,7 +40,7 @@ final class Sql {
     String products = "SELECT id, '', '' FROM product WHERE maker = ?";
     String tainted = "SELECT part, '', '' FROM tainted(?)";
     return switch (ask.form()) {
-      case AUDIT, LEFT_RECURSIVE ->
+      case AUDIT, PLAIN, LEFT_RECURSIVE ->
           new Question(
               "SELECT s.part, s.maker, t.status FROM sources(?, ?) s, status(s.part, s.maker) t",
               3,
@@ -80,7 +80,7 @@ final class Sql {
           "INSERT INTO %s SELECT *, %s FROM %s".formatted(relation.id(), owner, source);
       case CERTIFICATE, WAIVER, APPROVAL ->
           "INSERT INTO %s SELECT * FROM %s".formatted(relation.id(), source);
-      case SOLD, RAW ->
+      case SOLD, RAW, CONCESSION ->
           throw new IllegalArgumentException("the warehouse keeps no " + relation.id());
     };
   }

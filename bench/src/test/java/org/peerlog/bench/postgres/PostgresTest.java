@@ -35,7 +35,8 @@ class PostgresTest {
       port = probe.getLocalPort();
     }
     var setup =
-        new Setup(Setup.Kind.POSTGRES, 2, 20, 20_000, 0, false, false, 1, List.of(), port, null);
+        new Setup(
+            Setup.Kind.POSTGRES, 2, 20, 20_000, 0, false, false, false, 1, List.of(), port, null);
     Keelworks world = setup.world();
     var postgres = new PostgresDeployment(folder, setup, world);
     postgres.init();

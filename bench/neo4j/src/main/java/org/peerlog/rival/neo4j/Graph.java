@@ -1,6 +1,5 @@
 package org.peerlog.rival.neo4j;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.neo4j.configuration.GraphDatabaseSettings.DEFAULT_DATABASE_NAME;
 
 import java.io.IOException;
@@ -31,17 +30,6 @@ import org.neo4j.graphdb.Transaction;
  * the standards that it accepts, and the number of writes that it has taken.
  */
 final class Graph {
-  /** With DISTINCT straight after it, the pattern is planned as a breadth-first search. */
-  private static final String AUDIT =
-      """
-      MATCH (:Part {id: $subject})-[:USES*1..]->(p)
-      WITH DISTINCT p
-      RETURN p.id AS part, p.maker AS maker,
-        CASE WHEN (p.expires >= 20270101 AND p.standard IN $accepted[p.maker])
-          OR p.approval >= 20270101 OR p.waiver >= 20270101
-        THEN 'certified' ELSE 'uncertified' END AS status
-      """;
-
   private static final Label PART = Label.label("Part");
   private static final RelationshipType USES = RelationshipType.withName("USES");
 
@@ -57,11 +45,6 @@ final class Graph {
    * @param text the component of a bill, or the standard of a certificate
    */
   record Change(boolean isAdded, String relation, String part, String text, int expires) {}
-
-  /** Takes each row as its cells, joined by commas. */
-  interface Rows {
-    void accept(byte[] row) throws IOException;
-  }
 
   Graph(Path home, long pageCacheBytes) {
     DatabaseManagementService service =
@@ -94,21 +77,12 @@ final class Graph {
     database.executeTransactionally("MATCH (p:Part)-[:USES]->(q) RETURN max(q.id)");
   }
 
-  void audit(String subject, Duration deadline, Rows rows) throws IOException {
+  void audit(Audit audit, String subject, Duration deadline, Audit.Lines lines) throws IOException {
     try (Transaction transaction = database.beginTx(deadline.toMillis(), TimeUnit.MILLISECONDS)) {
-      transaction
-          .execute(AUDIT, Map.of("subject", subject, "accepted", accepted))
-          .accept(
-              row -> {
-                String cells =
-                    row.getString("part")
-                        + ','
-                        + row.getString("maker")
-                        + ','
-                        + row.getString("status");
-                rows.accept(cells.getBytes(US_ASCII));
-                return true;
-              });
+      audit.send(
+          transaction.execute(audit.cypher, Map.of("subject", subject, "accepted", accepted)),
+          subject,
+          lines);
     }
   }
 

@@ -1,5 +1,7 @@
 package org.peerlog.rival.neo4j;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -64,7 +66,9 @@ public final class Server {
   private void answerRequests() throws IOException {
     while (true) {
       switch (in.readByte()) {
-        case 'a' -> audit(in.readUTF(), Duration.ofMillis(in.readLong()));
+        case 'a' -> audit(Audit.MAIN_JOB);
+        case 's' -> audit(Audit.STANDARD_QUERY);
+        case 'f' -> audit(Audit.UPSTREAM_FORM);
         case 'w' -> write(in.readInt(), in.readInt());
         case 't' -> out.writeInt(graph.writesCommitted()[in.readInt()]);
         default -> throw new IOException("an unknown request");
@@ -74,12 +78,16 @@ public final class Server {
   }
 
   /** Neo4j has no snapshots, so the reply says which writes the answer may or may not have seen. */
-  private void audit(String subject, Duration deadline) throws IOException {
+  private void audit(Audit audit) throws IOException {
+    String subject = in.readUTF();
+    Duration deadline = Duration.ofMillis(in.readLong());
     int[] before = graph.writesCommitted();
     graph.audit(
+        audit,
         subject,
         deadline,
-        row -> {
+        cells -> {
+          byte[] row = cells.getBytes(US_ASCII);
           out.writeByte(row.length);
           out.write(row);
         });
