@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
-import org.peerlog.transport.mesh.handshake.Hello;
+import org.peerlog.release.Release;
 
 /** The steps of an upgrade depend on the wire version, and are written down in one place. */
 class UpgradeDocumentsTest {
@@ -19,9 +19,17 @@ class UpgradeDocumentsTest {
   }
 
   @Test
+  void theBuildAndTheProgramHaveOneVersionNumber() {
+    assertThat(ROOT.resolve("pom.xml"))
+        .content()
+        .contains("\n  <version>" + Release.CURRENT.name() + "</version>\n");
+  }
+
+  @Test
   void theChangelogNamesTheWireVersionInUse() {
     assertThat(ROOT.resolve("CHANGELOG.md"))
         .content()
-        .containsPattern("Wire:\\*\\* (the )?version (is )?" + Hello.WIRE_VERSION + "\\b");
+        .containsPattern(
+            "Wire:\\*\\* (the )?version (is )?" + Release.CURRENT.wire().newest() + "\\b");
   }
 }

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.acceptance.harness.LocalCluster;
 import org.peerlog.acceptance.harness.LocalNode;
 import org.peerlog.config.NodeFolder;
-import org.peerlog.transport.mesh.handshake.Hello;
+import org.peerlog.release.Release;
 import org.peerlog.trust.Credentials;
 import org.peerlog.value.ByteWriter;
 
@@ -139,7 +139,11 @@ class GarbageIT {
       send(
           socket,
           HELLO,
-          new ByteWriter(32).putVarint(Hello.WIRE_VERSION).putString(lane).putLong(1).toArray());
+          new ByteWriter(32)
+              .putVarint(Release.CURRENT.wire().newest())
+              .putString(lane)
+              .putLong(1)
+              .toArray());
       send(socket, OFFER, noise(random, 16));
       readUntil(socket, ACCEPT);
       for (int i = 0; i < FRAMES; i++) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -43,6 +44,7 @@ public final class TokenFile {
       JsonMapper.builder()
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
           .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .build();
 
   /**
@@ -198,6 +200,11 @@ public final class TokenFile {
     }
     byte[] bytes = Files.readAllBytes(path);
     try {
+      JsonNode fields = JSON.readTree(bytes);
+      if (fields.size() == 1 && fields.path("tokens").isArray()) {
+        // Beside store format 1, the file had no checksum. Damage does not remove one so cleanly.
+        return List.of(JSON.treeToValue(fields.get("tokens"), Token[].class));
+      }
       Contents saved = JSON.readValue(bytes, Contents.class);
       if (saved.equals(Contents.of(saved.tokens()))) {
         return saved.tokens();

@@ -16,6 +16,7 @@ import org.peerlog.cli.cluster.ClusterCommand;
 import org.peerlog.cli.cluster.DemoCommand;
 import org.peerlog.cli.cluster.NodeCommand;
 import org.peerlog.cli.cluster.TrainCommand;
+import org.peerlog.cli.cluster.UpgradeCommand;
 import org.peerlog.cli.data.RulesCommand;
 import org.peerlog.cli.feed.LoadCommand;
 import org.peerlog.cli.feed.SyncCommand;
@@ -33,6 +34,7 @@ import org.peerlog.cli.query.ExplainCommand;
 import org.peerlog.cli.query.QueryCommand;
 import org.peerlog.cli.query.ShellCommand;
 import org.peerlog.cli.query.WhyCommand;
+import org.peerlog.release.Release;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -73,6 +75,7 @@ public final class Main {
           RestoreCommand.class,
           ClusterCommand.class,
           NodeCommand.class,
+          UpgradeCommand.class,
           TrainCommand.class,
           MemberCommand.class,
           OwnerCommand.class,
@@ -149,7 +152,7 @@ public final class Main {
   static final class Version implements IVersionProvider {
     @Override
     public String[] getVersion() {
-      return new String[] {"peerlog " + Main.class.getPackage().getImplementationVersion()};
+      return new String[] {"peerlog " + Release.CURRENT.name()};
     }
   }
 }

@@ -87,7 +87,9 @@ public final class KnownOwners {
 
   private void read() {
     String text = Files.exists(file) ? TextFiles.read(file) : "";
-    for (String line : text.lines().filter(line -> !line.isBlank()).toList()) {
+    for (String saved : text.lines().filter(line -> !line.isBlank()).toList()) {
+      // With store format 1, the peer's number followed its name.
+      String line = saved.replaceFirst("^(\\S+) \\d+( \\S+ \\S+ \\S+)$", "$1$2");
       if (!line.matches("\\S+ \\S+ -?\\d{1,18} \\S+")) {
         throw new ConfigException(file + " has a damaged line: " + line);
       }

@@ -104,11 +104,7 @@ public final class NodeFolder implements Supplier<Directory> {
    * @throws ConfigException if anything is missing or wrong
    */
   public static NodeFolder open(Path root) {
-    if (!Files.isRegularFile(root.resolve(CONFIGURATION))) {
-      throw new ConfigException(
-          "%s is not a node's folder: it has no %s. `peerlog cluster init DIR` makes DIR/nodes/n0."
-              .formatted(root, CONFIGURATION));
-    }
+    checkIsOne(root);
     if (!Files.exists(root.resolve(CERTIFICATE))) {
       throw new ConfigException(
           root
@@ -116,6 +112,17 @@ public final class NodeFolder implements Supplier<Directory> {
               + " give the reply to `peerlog member install`.");
     }
     return new NodeFolder(root);
+  }
+
+  /**
+   * @throws ConfigException if it is no node's folder at all
+   */
+  public static void checkIsOne(Path root) {
+    if (!Files.isRegularFile(root.resolve(CONFIGURATION))) {
+      throw new ConfigException(
+          "%s is not a node's folder: it has no %s. `peerlog cluster init DIR` makes DIR/nodes/n0."
+              .formatted(root, CONFIGURATION));
+    }
   }
 
   public Path root() {

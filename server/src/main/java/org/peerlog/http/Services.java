@@ -15,6 +15,7 @@ import org.peerlog.directory.NodeAddress;
 import org.peerlog.disclosure.DisclosureLog;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.memory.MemoryBudget;
+import org.peerlog.transport.Releases;
 
 /**
  * What the API serves.
@@ -30,6 +31,7 @@ public record Services(
     MemoryBudget memory,
     Access access,
     JsonNode savedQueries,
+    Releases releases,
     PrometheusMeterRegistry metrics) {
 
   /**

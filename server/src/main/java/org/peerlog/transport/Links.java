@@ -1,5 +1,7 @@
 package org.peerlog.transport;
 
+import org.peerlog.release.Release;
+
 /**
  * This node's links to all others on one {@link Lane}. Any thread may call; nothing blocks.
  *
@@ -32,6 +34,18 @@ public interface Links {
 
   default Seals seals() {
     return Seals.NONE;
+  }
+
+  /**
+   * The newest wire version in which a frame may be sent to the node. With no connection it is this
+   * release's oldest, since the frame then waits for whichever release answers.
+   */
+  default int wireVersion(int node) {
+    return Release.CURRENT.wire().newest();
+  }
+
+  default Releases releases() {
+    return Releases.UNKNOWN;
   }
 
   /** Called on I/O threads, and in order for any one node. Must not block. */

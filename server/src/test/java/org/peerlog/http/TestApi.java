@@ -46,6 +46,7 @@ import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.http.exchange.HttpLimits;
 import org.peerlog.memory.MemoryBudget;
+import org.peerlog.transport.Releases;
 
 /** The real server on a real port, in front of a fake copy and an engine that the test plays. */
 final class TestApi implements AutoCloseable {
@@ -121,6 +122,7 @@ final class TestApi implements AutoCloseable {
             new Services.Access(
                 tokens.at(0), Map.of("acme", Issuer.trusting(keys)), disclosures, clock),
             new JsonMapper().readTree("{\"queries\": []}"),
+            Releases.UNKNOWN,
             metrics);
     server = new ApiServer(services, limits);
     port = listen();

@@ -19,6 +19,7 @@ import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Screen;
 import org.peerlog.client.PeerClient;
 import org.peerlog.copy.Backup;
+import org.peerlog.release.Release;
 import org.peerlog.store.Store;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.StoreSettings;
@@ -107,7 +108,8 @@ public final class BackupCommand implements Callable<Integer> {
   /** Beside the backup, since the system's temporary folder may be small. */
   private static long epochOfUnpacked(Path backup, long version) throws IOException {
     Path scratch = Files.createTempDirectory(backup.toAbsolutePath().getParent(), ".unpacked");
-    try (Stores stores = new RocksStores(StoreSettings.defaults());
+    try (Stores stores =
+            new RocksStores(StoreSettings.defaults().inFormat(Release.DISK_FORMATS.newest()));
         Store store = stores.open(scratch)) {
       Backup.restore(backup, store);
       return store.lastVersion() < version ? 0 : store.epochAt(version);

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Screen;
+import org.peerlog.config.DiskFormat;
 import org.peerlog.config.KnownOwners;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.copy.Backup;
@@ -18,6 +19,7 @@ import org.peerlog.directory.Moves;
 import org.peerlog.directory.Peer;
 import org.peerlog.file.Durable;
 import org.peerlog.file.Ownership;
+import org.peerlog.release.Release;
 import org.peerlog.store.Store;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.StoreSettings;
@@ -124,7 +126,8 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   private void restore(Path folder, long version, Moves moves) throws IOException {
-    try (Stores stores = new RocksStores(StoreSettings.defaults());
+    int format = new DiskFormat(node, Release.DISK_FORMATS).confirmed();
+    try (Stores stores = new RocksStores(StoreSettings.defaults().inFormat(format));
         Store store = stores.open(folder)) {
       if (store.lastVersion() > 0) {
         throw Failure.badInput(

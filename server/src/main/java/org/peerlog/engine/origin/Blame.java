@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,7 @@ import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Wait;
 import org.peerlog.engine.origin.Debts.Debt;
 import org.peerlog.engine.wire.Route;
+import org.peerlog.transport.Releases;
 import org.peerlog.value.Value;
 
 /**
@@ -259,12 +262,30 @@ final class Blame {
               "its directory does not list %s yet, or differs on a move; both need the current one"
                   .formatted(nameOf(originPeer)));
     }
+    if (whoMustUpgrade(peer).orElse(null) instanceof String upgrade) {
+      missing = new Missing(missing.peer(), missing.reason(), missing.detail() + "; " + upgrade);
+    }
     IntStream witnesses =
         IntStream.of(peer.primary(), peer.replica()).flatMap(routePlanner::witnessesAgainst);
     for (int witness : witnesses.distinct().toArray()) {
       missing = attribute(missing, witness);
     }
     return missing;
+  }
+
+  /** A copy may share no wire version with the origin, or with a node that had to call it. */
+  private Optional<String> whoMustUpgrade(Peer peer) {
+    Releases releases = context.links().releases();
+    Directory directory = context.directory();
+    var clauses = new StringJoiner("; ");
+    for (int copy : new int[] {peer.primary(), peer.replica()}) {
+      IntStream.concat(IntStream.of(context.node()), routePlanner.witnessesAgainst(copy))
+          .mapToObj(caller -> releases.whoMustUpgrade(directory, caller, copy))
+          .flatMap(Optional::stream)
+          .findFirst()
+          .ifPresent(clauses::add);
+    }
+    return Optional.of(clauses.toString()).filter(text -> !text.isEmpty());
   }
 
   private Missing late(int peer) {

@@ -11,19 +11,24 @@ import org.peerlog.directory.Peer;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Json;
 import org.peerlog.language.StandardRelease;
+import org.peerlog.release.Release;
 import org.peerlog.replication.CopyState;
 import org.peerlog.replication.Status;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Snapshot;
+import org.peerlog.transport.Releases;
 
 /** How a peer's copies stand, and who the other peers are. */
 public final class StatusRoutes {
   private final int thisNode;
   private final Supplier<Directory> directory;
   private final Keyrings keyrings;
+  private final Releases releases;
 
-  public StatusRoutes(int thisNode, Supplier<Directory> directory, Keyrings keyrings) {
+  public StatusRoutes(
+      int thisNode, Supplier<Directory> directory, Keyrings keyrings, Releases releases) {
+    this.releases = releases;
     this.thisNode = thisNode;
     this.directory = directory;
     this.keyrings = keyrings;
@@ -36,7 +41,13 @@ public final class StatusRoutes {
         .putObject("caller")
         .put("name", call.caller().name())
         .put("role", call.caller().role().code());
+    reply.put("release", Release.CURRENT.name());
     ArrayNode warnings = reply.putArray("warnings");
+    for (NodeAddress node : directory.get().nodes()) {
+      if (call.peer().livesOn(node.id())) {
+        releases.whoMustUpgrade(directory.get(), thisNode, node.id()).ifPresent(warnings::add);
+      }
+    }
     if (call.copy().open(new Pin.Latest()) instanceof Reading.Ready(Snapshot latest)) {
       StandardRelease.warning(latest.program()).ifPresent(warnings::add);
     }

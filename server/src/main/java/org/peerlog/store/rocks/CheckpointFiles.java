@@ -20,7 +20,7 @@ record CheckpointFiles(Path scratch, long version, List<Path> files, Path epochs
   private static final String FOLDER = "checkpoint";
 
   /** No write may run meanwhile. */
-  static CheckpointFiles of(StoreState state, Path scratch) throws IOException {
+  static CheckpointFiles of(StoreState state, int format, Path scratch) throws IOException {
     Path folder = scratch.resolve(FOLDER);
     state.database().writeUnsynced(state.servedTimes()::writeTo); // No entry has saved the last.
     state.database().renewManifest();
@@ -34,7 +34,8 @@ record CheckpointFiles(Path scratch, long version, List<Path> files, Path epochs
                   }
                   return state.progress().lastVersion();
                 });
-    Files.writeString(folder.resolve(CONTENTS), describe(folder, version));
+    Files.writeString(
+        folder.resolve(CONTENTS), StoreFolder.formatLine(format) + describe(folder, version));
     Path epochs = scratch.resolve("epochs");
     state.log().writeEpochs(epochs);
     return new CheckpointFiles(scratch, version, list(folder), epochs, state.database());
@@ -55,7 +56,7 @@ record CheckpointFiles(Path scratch, long version, List<Path> files, Path epochs
   }
 
   static String describeFiles(Path folder) throws IOException {
-    var text = new StringBuilder(StoreFolder.FORMAT).append('\n');
+    var text = new StringBuilder();
     for (Path file : list(folder)) {
       if (!file.endsWith(CONTENTS) && Files.size(file) > 0) {
         text.append(file.getFileName()).append(' ').append(Files.size(file)).append('\n');

@@ -10,7 +10,9 @@ import java.nio.file.StandardOpenOption;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.peerlog.language.error.InvalidException;
+import org.peerlog.release.VersionRange;
 import org.peerlog.store.Installation;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.rocks.database.Database;
@@ -30,13 +32,16 @@ final class IncomingCheckpoint implements Installation {
   private static final int LAST_LINE_BYTES = 64;
 
   private final Path folder;
+  private final int format;
   private final Tuning tuning;
   private final StoreHealth health;
   private final Consumer<Path> adopt;
   private int fileCount;
 
-  IncomingCheckpoint(Path folder, Tuning tuning, StoreHealth health, Consumer<Path> adopt) {
+  IncomingCheckpoint(
+      Path folder, int format, Tuning tuning, StoreHealth health, Consumer<Path> adopt) {
     this.folder = folder;
+    this.format = format;
     this.tuning = tuning;
     this.health = health;
     this.adopt = adopt;
@@ -73,17 +78,35 @@ final class IncomingCheckpoint implements Installation {
     adopt.accept(folder);
   }
 
+  /** Empty unless the first line names a format that this store can take. */
+  private String afterFormat(String contents) {
+    VersionRange readable = StoreFolder.readableIn(format);
+    return IntStream.concat(
+            IntStream.of(FormatOne.NUMBER),
+            IntStream.rangeClosed(readable.oldest(), readable.newest()))
+        .mapToObj(StoreFolder::formatLine)
+        .filter(contents::startsWith)
+        .map(line -> contents.substring(line.length()))
+        .findFirst()
+        .orElse("");
+  }
+
   private void verify() throws IOException {
     Path list = folder.resolve(CheckpointFiles.CONTENTS);
     String files = CheckpointFiles.describeFiles(folder);
     boolean isPlausible =
-        Files.exists(list) && Files.size(list) <= files.length() + LAST_LINE_BYTES;
-    String contents = isPlausible ? new String(Files.readAllBytes(list), UTF_8) : "";
-    contents = contents.replaceFirst("^" + StoreFolder.PREVIOUS_FORMAT, StoreFolder.FORMAT);
+        Files.exists(list)
+            && Files.size(list)
+                <= StoreFolder.formatLine(format).length() + files.length() + LAST_LINE_BYTES;
+    String text = isPlausible ? new String(Files.readAllBytes(list), UTF_8) : "";
+    String contents = afterFormat(text);
     if (!contents.startsWith(files + "version ")) {
       throw new MalformedException("the checkpoint is incomplete, or of another disk format");
     }
     Files.delete(list);
+    if (text.startsWith(StoreFolder.formatLine(FormatOne.NUMBER))) {
+      convertFromFormatOne();
+    }
     try (var database = new Database(folder, tuning, new StoreHealth(folder))) {
       long version =
           database.call(
@@ -102,6 +125,17 @@ final class IncomingCheckpoint implements Installation {
       throw new MalformedException(
           "the checkpoint has rules that this release can't read (%s); use the release that made it"
               .formatted(e.getMessage()));
+    }
+  }
+
+  private void convertFromFormatOne() throws IOException {
+    Path old = Files.move(folder, folder.resolveSibling(folder.getFileName() + ".old"));
+    try {
+      new FormatOne(tuning, new StoreHealth(folder)).copy(old, Files.createDirectory(folder));
+    } catch (StoreFailedException e) {
+      throw new MalformedException("the checkpoint can't be converted: " + e.getMessage());
+    } finally {
+      StoreFolder.deleteScratch(old);
     }
   }
 

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.transport.FrameQuota;
 import org.peerlog.transport.Lane;
 import org.peerlog.transport.Links;
+import org.peerlog.transport.Releases;
 import org.peerlog.transport.Seals;
 import org.peerlog.transport.mesh.handshake.Handshaker;
 import org.peerlog.value.MalformedException;
@@ -85,6 +86,17 @@ final class LaneLinks implements Links, Seals {
   public boolean isCongested(int node) {
     Link link = links.get(node);
     return link != null && link.isCongested();
+  }
+
+  @Override
+  public int wireVersion(int node) {
+    int oldest = handshaker.release().wire().oldest();
+    return links.get(node) instanceof Link link ? link.wireVersionOr(oldest) : oldest;
+  }
+
+  @Override
+  public Releases releases() {
+    return handshaker.releases();
   }
 
   @Override

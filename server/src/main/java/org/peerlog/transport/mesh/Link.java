@@ -382,6 +382,11 @@ final class Link implements Dialler, Connection.Owner, IoThread.Watched {
     return thread;
   }
 
+  /** From any thread. */
+  int wireVersionOr(int unconnected) {
+    return session instanceof Session current ? current.wireVersion() : unconnected;
+  }
+
   boolean isUp() {
     return session != null;
   }

@@ -5,9 +5,12 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Collection;
 import java.util.Locale;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.peerlog.config.NodeFolder;
+import org.peerlog.directory.NodeAddress;
 import org.peerlog.transport.Lane;
+import org.peerlog.transport.Releases;
 import org.peerlog.transport.mesh.handshake.Handshaker;
 
 /** What operators see of the links. Nothing is labelled by node: 400 nodes would each have 400. */
@@ -37,6 +40,16 @@ record LinkMetrics(MeterRegistry registry, Handshaker.Meters handshakes) {
         new Handshaker.Meters(
             counter("handshakes", "Connections whose other end was proven").register(registry),
             counter("refusals", "Connections that were turned away").register(registry)));
+  }
+
+  void watchReleases(NodeFolder folder, Releases releases) {
+    Predicate<NodeAddress> isIncompatible =
+        node -> releases.whoMustUpgrade(folder.get(), folder.id(), node.id()).isPresent();
+    Gauge.builder(
+            "peerlog.links.incompatible",
+            () -> folder.get().nodes().stream().filter(isIncompatible).count())
+        .description("Nodes that share no wire version with this one")
+        .register(registry);
   }
 
   OfLane register(Lane lane, Collection<Link> links) {

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.config.Settings;
 import org.peerlog.process.Failures;
+import org.peerlog.release.Release;
 import org.peerlog.transport.FrameQuota;
 import org.peerlog.transport.Jobs;
 import org.peerlog.transport.Lane;
@@ -49,6 +50,10 @@ public final class Mesh implements Jobs, AutoCloseable {
   private final AtomicInteger jobs = new AtomicInteger();
 
   public Mesh(NodeFolder folder, MeterRegistry registry) {
+    this(folder, registry, Release.CURRENT);
+  }
+
+  Mesh(NodeFolder folder, MeterRegistry registry, Release release) {
     this.folder = folder;
     flushers =
         IntStream.range(0, threads(folder))
@@ -56,7 +61,9 @@ public final class Mesh implements Jobs, AutoCloseable {
             .toList();
     LinkMetrics metrics = LinkMetrics.register(registry, folder);
     handshaker =
-        new Handshaker(folder, new Gossip(folder, housekeeper), metrics.handshakes(), this::admit);
+        new Handshaker(
+            folder, release, new Gossip(folder, housekeeper), metrics.handshakes(), this::admit);
+    metrics.watchReleases(folder, handshaker.releases());
     var quota = new FrameQuota(backlogBytes(folder));
     for (Lane lane : Lane.values()) {
       lanes.put(lane, new LaneLinks(lane, handshaker, flushers, quota, metrics));

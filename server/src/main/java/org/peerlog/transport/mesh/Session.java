@@ -30,6 +30,7 @@ final class Session implements Connection.Owner, IoThread.Watched {
   private final IoThread thread;
   private final Liveness liveness;
   private final Gossip.Exchange gossip;
+  private final int wireVersion;
   private boolean over;
 
   Session(Link link, LaneLinks lane, Candidate chosen, SendQueue sendQueue, AtomicBoolean probed) {
@@ -39,6 +40,7 @@ final class Session implements Connection.Owner, IoThread.Watched {
     this.renewals =
         new Renewals(chosen.connection().ownCertificate(), chosen.nodeIdentity().certificate());
     this.connection = chosen.connection();
+    this.wireVersion = chosen.wireVersion();
     this.sendQueue = sendQueue;
     this.probed = probed;
     this.thread = link.thread();
@@ -62,6 +64,10 @@ final class Session implements Connection.Owner, IoThread.Watched {
   void end(String why) {
     over = true;
     connection.abort(why);
+  }
+
+  int wireVersion() {
+    return wireVersion;
   }
 
   Connection connection() {

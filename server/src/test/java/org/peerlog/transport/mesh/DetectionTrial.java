@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import org.peerlog.release.Release;
 import org.peerlog.transport.mesh.TestMesh.Running;
 
 /**
@@ -35,7 +36,7 @@ public final class DetectionTrial {
 
   /** Says when it listens, starts spinning at the first byte of input, and ends with the input. */
   private static void beTheSubject(Path home) throws IOException {
-    new Running(home).mesh.start();
+    new Running(home, Release.CURRENT).mesh.start();
     System.out.println("listening");
     for (int i = System.in.read() < 0 ? SPINNING_THREADS : 0; i < SPINNING_THREADS; i++) {
       Thread.ofPlatform().daemon().start(DetectionTrial::spin);

@@ -22,6 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.config.TextFiles;
 import org.peerlog.membership.AuthorityFolder;
+import org.peerlog.release.Release;
+import org.peerlog.release.VersionRange;
 import org.peerlog.transport.Lane;
 import org.peerlog.transport.mesh.Intruder.Identity;
 import org.peerlog.transport.mesh.TestMesh.Lost;
@@ -37,7 +39,6 @@ import org.peerlog.trust.Keys;
 import org.peerlog.trust.Pem;
 import org.peerlog.trust.Placement;
 import org.peerlog.trust.Register;
-import org.peerlog.value.ByteWriter;
 
 /** Who is turned away by node 0, which shares peers with nodes 1 and 3 but not with node 2. */
 class RefusalTest {
@@ -162,10 +163,10 @@ class RefusalTest {
   @Test
   void anotherWireVersionIsToldWhy() throws Exception {
     Running victim = cluster.start(0);
-    byte[] future = new ByteWriter(8).putVarint(Hello.WIRE_VERSION + 1).toArray();
+    var future = new Hello(Lane.QUERY, 1, new Release("9.0.0", new VersionRange(99, 99)));
     try (var intruder = new Intruder(victim.folder, node2)) {
-      assertThat(intruder.tryWith(new Frame(Frame.Kind.HELLO, future)))
-          .contains("wire version " + (Hello.WIRE_VERSION + 1), "upgrade");
+      assertThat(intruder.tryWith(future.frame()))
+          .contains("wire version 99", "node n0 must be upgraded");
     }
   }
 

@@ -24,6 +24,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.membership.ClusterInit;
+import org.peerlog.release.Release;
 import org.peerlog.transport.Lane;
 import org.peerlog.transport.Links;
 
@@ -49,9 +50,9 @@ public final class TestMesh implements AutoCloseable {
     final Set<Integer> suspects = ConcurrentHashMap.newKeySet();
     final Mesh mesh;
 
-    Running(Path home) {
+    Running(Path home, Release release) {
       folder = NodeFolder.open(home);
-      mesh = new Mesh(folder, meters);
+      mesh = new Mesh(folder, meters, release);
     }
 
     Links links() {
@@ -143,7 +144,11 @@ public final class TestMesh implements AutoCloseable {
   }
 
   Running start(Path home) {
-    var node = new Running(home);
+    return start(home, Release.CURRENT);
+  }
+
+  Running start(Path home, Release release) {
+    var node = new Running(home, release);
     running.add(node);
     for (Lane lane : Lane.values()) {
       node.mesh.listen(lane, node);

@@ -133,7 +133,7 @@ public final class Database implements AutoCloseable {
   }
 
   /** Looks into a database that is not open, and changes none of its files. */
-  static <R> R readClosed(
+  public static <R> R readClosed(
       Path folder, DBOptions options, List<ColumnFamilyDescriptor> wanted, Call<RocksDB, R> call)
       throws RocksDBException {
     List<ColumnFamilyHandle> families = new ArrayList<>();

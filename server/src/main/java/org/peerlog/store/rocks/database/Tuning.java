@@ -201,7 +201,7 @@ public final class Tuning implements AutoCloseable {
   /**
    * The facts and records, then those of them with {@linkplain #isLong long keys}, then the log.
    */
-  List<ColumnFamilyDescriptor> families() {
+  public List<ColumnFamilyDescriptor> families() {
     return families;
   }
 

@@ -7,6 +7,11 @@ import org.peerlog.transport.mesh.socket.Connection;
  *
  * @param dialled by this node
  * @param sharedSerial of the directory that both ends had after the greeting
+ * @param wireVersion the newest that both ends know
  */
 public record Candidate(
-    Connection connection, NodeIdentity nodeIdentity, boolean dialled, long sharedSerial) {}
+    Connection connection,
+    NodeIdentity nodeIdentity,
+    boolean dialled,
+    long sharedSerial,
+    int wireVersion) {}

@@ -1,13 +1,18 @@
 package org.peerlog.transport.mesh.handshake;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.net.SocketAddress;
 import java.nio.channels.SocketChannel;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.OptionalInt;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.config.NodeFolder;
+import org.peerlog.directory.NodeAddress;
+import org.peerlog.release.Release;
 import org.peerlog.transport.FrameQuota;
 import org.peerlog.transport.Lane;
 import org.peerlog.transport.mesh.socket.Connection;
@@ -52,6 +57,8 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
   private Lane lane;
   private long ownSerial;
   private long theirSerial;
+  private int wireVersion;
+  private @Nullable Release theirRelease;
   private @Nullable RuntimeException refusal;
 
   /**
@@ -85,7 +92,7 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
   @Override
   public void secured(Connection which) {
     ownSerial = folder.hasStoppedServing() ? Hello.DISMISSED : folder.get().serial();
-    connection.send(new Hello(lane, ownSerial).frame());
+    connection.send(new Hello(lane, ownSerial, handshaker.release()).frame());
   }
 
   @Override
@@ -132,6 +139,7 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
   }
 
   private void greeted(Hello hello) {
+    agreeOnVersion(hello.release());
     theirSerial = hello.serial();
     if (dialler == null) {
       lane = hello.lane();
@@ -151,6 +159,32 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
       connection.chargeTo(share());
     } else {
       handOver();
+    }
+  }
+
+  private void agreeOnVersion(Release theirs) {
+    theirRelease = theirs;
+    Release own = handshaker.release();
+    OptionalInt shared = own.wire().newestSharedWith(theirs.wire());
+    if (shared.isPresent()) {
+      wireVersion = shared.getAsInt();
+      return;
+    }
+    NodeAddress other = listedNode();
+    if (other != null) {
+      handshaker.noteRelease(other.id(), theirs);
+    }
+    String name = other != null ? other.name() : "at " + connection.remoteAddress();
+    throw new MalformedException(
+        Release.whoMustUpgrade(folder.address().name(), own, name, theirs).orElseThrow());
+  }
+
+  /** Null for a newcomer, whose directory this node has yet to see. */
+  private @Nullable NodeAddress listedNode() {
+    try {
+      return folder.signedDirectory().identify(certificate(), Instant.now());
+    } catch (TrustException _) {
+      return null;
     }
   }
 
@@ -197,13 +231,15 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
     if (dialler != null && nodeIdentity.node() != dialler.node()) {
       throw new TrustException("another node answered at its address");
     }
+    handshaker.noteRelease(nodeIdentity.node(), requireNonNull(theirRelease));
     if (theirSerial < ownSerial) {
       connection.send(Frame.directory(directory.text()));
     }
     stage = Stage.OVER;
     connection.disown();
     long shared = Math.max(ownSerial, theirSerial);
-    handshaker.admit(this, new Candidate(connection, nodeIdentity, dialler != null, shared));
+    handshaker.admit(
+        this, new Candidate(connection, nodeIdentity, dialler != null, shared, wireVersion));
   }
 
   /** A node that is merely refused would go on answering its clients from the past. */

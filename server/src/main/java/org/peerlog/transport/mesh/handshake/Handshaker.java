@@ -12,12 +12,15 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.peerlog.config.ConfigException;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.config.Settings;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.process.OpenFiles;
+import org.peerlog.release.Release;
+import org.peerlog.transport.Releases;
 import org.peerlog.transport.mesh.socket.Acceptor;
 import org.peerlog.transport.mesh.socket.Connection;
 import org.peerlog.transport.mesh.socket.IoThread;
@@ -47,6 +50,8 @@ public final class Handshaker {
   public record Meters(Counter handshakes, Counter refusals) {}
 
   private final NodeFolder folder;
+  private final Release release;
+  private final Map<Integer, Release> othersReleases = new ConcurrentHashMap<>();
   private final IoThread thread;
   private final Gossip gossip;
   private final Meters metrics;
@@ -60,8 +65,13 @@ public final class Handshaker {
   private long quietUntil = System.nanoTime();
 
   public Handshaker(
-      NodeFolder folder, Gossip gossip, Meters metrics, Consumer<Candidate> admitted) {
+      NodeFolder folder,
+      Release release,
+      Gossip gossip,
+      Meters metrics,
+      Consumer<Candidate> admitted) {
     this.folder = folder;
+    this.release = release;
     this.thread = new IoThread("peerlog-handshakes");
     this.gossip = gossip;
     this.metrics = metrics;
@@ -175,6 +185,18 @@ public final class Handshaker {
 
   public NodeFolder folder() {
     return folder;
+  }
+
+  public Release release() {
+    return release;
+  }
+
+  void noteRelease(int node, Release theirs) {
+    othersReleases.put(node, theirs);
+  }
+
+  public Releases releases() {
+    return node -> node == folder.id() ? release : othersReleases.get(node);
   }
 
   public IoThread thread() {

@@ -1,5 +1,7 @@
 package org.peerlog.transport.mesh.handshake;
 
+import org.peerlog.release.Release;
+import org.peerlog.release.VersionRange;
 import org.peerlog.transport.Lane;
 import org.peerlog.transport.mesh.socket.Frame;
 import org.peerlog.value.ByteReader;
@@ -7,35 +9,50 @@ import org.peerlog.value.ByteWriter;
 import org.peerlog.value.MalformedException;
 
 /**
- * The first frame in each direction.
+ * The first frame in each direction. Both ends then use the newest wire version that they share.
+ *
+ * <p>Invariant: fields are only ever added at the end, and a reader ignores those that it does not
+ * know. So any two releases can read each other's hello, and say which of them is too old.
  *
  * @param lane counts only from the side that dialled
  * @param serial of the sender's directory, or {@link #DISMISSED}
  */
-public record Hello(Lane lane, long serial) {
-  /** Covers all that nodes say to each other, on every lane. */
-  public static final int WIRE_VERSION = 16;
-
+public record Hello(Lane lane, long serial, Release release) {
   /** The sender knows that its key is out of the directory, and has stopped serving. */
   static final long DISMISSED = -1;
 
+  public Hello(Lane lane, long serial) {
+    this(lane, serial, Release.CURRENT);
+  }
+
   public Frame frame() {
-    var bytes = new ByteWriter(32).putVarint(WIRE_VERSION).putString(lane.name()).putLong(serial);
+    var bytes =
+        new ByteWriter(64)
+            .putVarint(release.wire().newest())
+            .putString(lane.name())
+            .putLong(serial)
+            .putVarint(release.wire().oldest())
+            .putString(release.name());
     return new Frame(Frame.Kind.HELLO, bytes.toArray());
   }
 
   public static Hello read(byte[] payload) {
     var bytes = new ByteReader(payload);
-    int version = bytes.getInt();
-    if (version != WIRE_VERSION) {
-      throw new MalformedException(
-          "wire version %d cannot talk to wire version %d; upgrade Peerlog on the older node"
-              .formatted(version, WIRE_VERSION));
+    int newest = bytes.getInt();
+    Lane lane = laneNamed(bytes.getString());
+    long serial = bytes.getLong();
+    int oldest = bytes.remaining() > 0 ? bytes.getInt() : newest;
+    String name = bytes.remaining() > 0 ? bytes.getString() : Release.UNNAMED;
+    if (oldest > newest) {
+      throw new MalformedException("the range of wire versions is empty");
     }
-    String name = bytes.getString();
+    return new Hello(lane, serial, new Release(name, new VersionRange(oldest, newest)));
+  }
+
+  private static Lane laneNamed(String name) {
     for (Lane lane : Lane.values()) {
       if (lane.name().equals(name)) {
-        return new Hello(lane, bytes.getLong());
+        return lane;
       }
     }
     throw new MalformedException("the lane is unknown");

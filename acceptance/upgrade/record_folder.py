@@ -1,0 +1,31 @@
+#!/usr/bin/env python3
+"""Saves what a build's node writes, less its keys, and a backup, as a fixture for StoredFormatsTest."""
+
+import argparse
+import zipfile
+
+from small_cluster import run, small_cluster
+
+LEFT_OUT = {"node.key", "node.log", "LOG", "smelt", "forge", "scratch"}
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("launcher")
+    parser.add_argument("zip")
+    parser.add_argument("--base-port", default=7400)
+    options = parser.parse_args()
+    with small_cluster(options.launcher, options.base_port) as cluster:
+        node = cluster.folder / "nodes/n0"
+        cluster.call("smelt", "POST /query", {"query": "?- heavy@acme(I)."})
+        cluster.call("acme", "POST /tokens", {"name": "dana", "role": "auditor"})
+        run(options.launcher, "backup", "--cluster", cluster.folder, "--at", "acme", node / "backup.zip")
+        run(options.launcher, "cluster", "down", cluster.folder)
+        with zipfile.ZipFile(options.zip, "w", zipfile.ZIP_DEFLATED) as fixture:
+            for file in sorted(node.rglob("*")):
+                if file.is_file() and not LEFT_OUT & set(file.relative_to(node).parts):
+                    fixture.write(file, file.relative_to(node))
+
+
+if __name__ == "__main__":
+    main()
