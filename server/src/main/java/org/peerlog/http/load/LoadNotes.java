@@ -75,6 +75,11 @@ public final class LoadNotes {
     problem(at.origin(), message);
   }
 
+  /** Counts further problems that are like those already given. */
+  void moreProblems(long count) {
+    problems.more += count;
+  }
+
   public void warning(@Nullable Origin origin, String message) {
     warnings.add(origin, message);
   }

@@ -117,6 +117,7 @@ class ReimportTest extends ImportFixture {
   @Test
   void aSyncLeavesAnImportedBillThatItsFileDoesNotMention() throws IOException {
     imports(product("FIRMWARE", part("PIN").from("rivet-co")));
+    acme.write(new Changes().add("part", "A"));
     for (int night = 0; night < 2; night++) {
       acme.load(bom(Section.replace("bom"), "A FIRMWARE acme"));
     }

@@ -64,22 +64,56 @@ class LoadChecksTest {
   }
 
   @Test
-  void aMemberThatListsFewOfItsProductsIsWarnedButAMisspellingIsStillRefused() throws IOException {
+  void hundredsOfUnlistedBillsAreRefusedLikeOne() throws IOException {
     var bills = new StringBuilder(DOOR);
     for (int n = 0; n < 300; n++) {
-      bills.append("OTHER-").append(n).append(",PIN,rivet-co,1\n");
+      bills.append("AXLE-").append(n).append(",PIN,rivet-co,1\n");
     }
     acme.file("part.csv", PARTS).file("bom.csv", bills + "Hinge,PIN,rivet-co,1\n");
-    assertThat(acme.refusal("sync")).contains("bom.csv:305: assembly \"Hinge\"", "1 mistake.");
-    acme.file("part.csv", PARTS).file("bom.csv", bills.toString());
-    assertThat(acme.run("sync").expect(0).err()).contains("warning: assembly \"OTHER-");
+    assertThat(acme.refusal("sync")).contains("bom.csv:305: assembly \"Hinge\"", "301 mistakes");
+    acme.file("part.csv", PARTS).file("bom.csv", bills + "HNIGE,PIN,rivet-co,1\n");
+    assertThat(acme.refusal("sync")).contains("assembly \"AXLE-", "301 mistakes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"00471,PIN,rivet-co,1", "Scharnier,Scharnier,acme,1"})
+  void anUnlistedBillIsRefusedThoughItsFileComesAlone(String line) throws IOException {
+    assertThat(acme.file("bom.csv", DOOR + line).refusal("sync"))
+        .contains("bom.csv:5: assembly", "is not a listed part");
   }
 
   @Test
-  void aNewProductsBillMayComeBeforeItsListing() throws IOException {
+  void anUnlistedBillThatCameFirstIsRefusedWhenTheFirstPartsCome() throws IOException {
+    acme.empty();
+    acme.file("bom.csv", DOOR + "00471,PIN,rivet-co,1\n").run("load").expect(0);
+    assertThat(acme.file("part.csv", PARTS).refusal("load")).contains("assembly \"00471\"");
+    acme.file("part.csv", PARTS).file("bom.csv", DOOR).run("sync").expect(0);
+  }
+
+  @Test
+  void aRenamedAssemblyCannotLeaveALineUnderItsOldName() throws IOException {
+    acme.file("bom.csv", BOM + "HINGE,PIN,rivet-co,1\n").run("load").expect(0);
+    acme.file("part.csv", PARTS.replace("HINGE", "PIVOT")).run("sync").expect(0);
+    acme.file("bom.csv", DOOR.replace("HINGE", "PIVOT") + "HINGE,PIN,rivet-co,1\n");
+    assertThat(acme.refusal("sync")).contains("assembly \"HINGE\" is not a listed part");
+  }
+
+  @Test
+  void aForcedUnlistedBillIsRefusedAgainOnlyIfItChanges() throws IOException {
+    String bills = DOOR + "HATCH,PIN,rivet-co,1\n";
+    acme.file("bom.csv", bills).run("sync", "--skip-check", "assemblies").expect(0);
+    acme.file("bom.csv", bills + "DOOR,PIN,rivet-co,1\n").run("sync").expect(0);
+    assertThat(acme.file("bom.csv", bills + "HATCH,HINGE,acme,1\n").refusal("sync"))
+        .contains("bom.csv:6: assembly \"HATCH\"");
+  }
+
+  @Test
+  void aNewProductsBillLoadsOnceItIsListed() throws IOException {
     acme.file("bom.csv", DOOR + "HATCH,PIN,rivet-co,1\n");
-    assertThat(acme.run("sync").expect(0).err()).contains("bom.csv:5: warning: assembly \"HATCH\"");
-    assertThat(acme.file("part.csv", PARTS + "HATCH\n").run("sync").expect(0).err()).isEmpty();
+    assertThat(acme.refusal("sync")).contains("bom.csv:5: assembly \"HATCH\"");
+    acme.file("part.csv", PARTS + "HATCH\n").run("sync").expect(0);
+    acme.file("bom.csv", DOOR + "HATCH,PIN,rivet-co,1\n");
+    assertThat(acme.run("sync").expect(0).err()).isEmpty();
     assertThat(acme.audit("HATCH")).containsEntry("PIN", "expired on 2024-03-31");
   }
 
