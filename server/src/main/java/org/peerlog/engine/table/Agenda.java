@@ -1,11 +1,13 @@
 package org.peerlog.engine.table;
 
+import static java.util.stream.Collectors.partitioningBy;
+
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.peerlog.engine.collection.LevelCounts;
@@ -37,6 +39,7 @@ public final class Agenda {
   private int reservedTasks = 16;
   private long spent;
   private long allowed;
+  private long spentAtReordering;
 
   /** Only for peers that have been opened here, whose tables take far more memory. */
   private final Int2ObjectMap<Share> shares = new Int2ObjectLinkedOpenHashMap<>(4);
@@ -156,14 +159,23 @@ public final class Agenda {
         : shares.values().stream().filter(each -> each.tasks > 0).map(each -> each.peer).toList();
   }
 
-  /** If one peer's loop has had all the fuel since the last call, other peers' tasks go first. */
+  /**
+   * If one peer's loop has had all the fuel since the last call, other peers' tasks go first. That
+   * copies the agenda, so it waits until as much fuel has been spent as the agenda has tasks.
+   */
   public void giveWay() {
-    if (!hasAdvanced && ready.peek() instanceof Task loop && loop.share().tasks < size()) {
-      Predicate<Task> isOthers = task -> task.share() != loop.share();
-      List<Task> others = Stream.concat(ready.stream(), waiting.stream()).filter(isOthers).toList();
-      ready.removeIf(isOthers);
-      waiting.removeIf(isOthers);
-      others.reversed().forEach(ready::addFirst);
+    if (!hasAdvanced
+        && spent - spentAtReordering >= size()
+        && ready.peek() instanceof Task loop
+        && loop.share().tasks < size()) {
+      spentAtReordering = spent;
+      Map<Boolean, List<Task>> byIsLoops =
+          Stream.concat(ready.stream(), waiting.stream())
+              .collect(partitioningBy(task -> task.share() == loop.share()));
+      ready.clear();
+      waiting.clear();
+      waiting.addAll(byIsLoops.get(false));
+      waiting.addAll(byIsLoops.get(true));
     }
     hasAdvanced = false;
   }
