@@ -232,7 +232,7 @@ public final class Site {
     // A report must not show what a batch has led to before it shows that batch as consumed.
     if (!router.isInBatch() && (hasRest || !hasWork() || agenda.spent() >= flushAtFuel)) {
       if (!isFirstSlice) { // In that one, the exports have only just been read.
-        peers.confirmExports(paths.checkedCalls());
+        peers.confirmExports(paths.checkedCalls(), outbox.hasRest());
       }
       flushAtFuel = agenda.spent() + limits.flushFuel();
       int messages = peers.takeMessages();
