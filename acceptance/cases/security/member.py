@@ -23,13 +23,13 @@ from cluster import Refused, alive, running  # noqa: E402,F401
 
 HELLO, REFUSAL, DIRECTORY, SERIAL, OFFER, ACCEPT, PING, PONG, READING, DATA = range(10)
 WORK, RELEASE, REPORT, FAULT, CHECK, FINISH, POLL, SERVING, BUNDLE, PINS, START, WALK = range(1, 13)
-FINISH_ATTEMPT = 15
+FINISH_ATTEMPT, VISIT = 15, 22
 RENEW, LEASE_DUE = 20, 10  # An origin's reply to a fault with that cause.
 # What each frame that an attack sends is called in Java: Frame.Kind, and the classes of Message.
 KINDS = {DIRECTORY: "DIRECTORY", SERIAL: "SERIAL", DATA: "DATA"}
 MESSAGES = {WORK: "Work", RELEASE: "Release", REPORT: "Report", FAULT: "Fault", CHECK: "Check", FINISH: "Finish", FINISH_ATTEMPT: "Finish", POLL: "Poll",
             SERVING: "Serving", BUNDLE: "Bundle", PINS: "VersionPins", START: "Start", WALK: "Walk", RENEW: "Renew"}
-CALL, FORWARD = 0, 1
+CALL, FORWARD, OFFER_AND_FORWARD = 0, 1, 3
 BOUND, IGNORED = 0xFF, 0xFD
 MASK = (1 << 64) - 1
 
@@ -211,10 +211,23 @@ def continued(inbox, its_tag, digest, answer):
     return varint(4) + long(site) + varint((inbox - site) * 8 + 7) + tag(its_tag) + b"\1" + long(digest) + blob(answer)
 
 
-class Message:
-    """One frame that has come. `batch` is that of a Work or a Report."""
+def visit_as_batch(terms, visit, peer_names):
+    """`visit` is a reader at the visit's shape."""
+    route, shape, inbox, its_tag, calls = Reader(terms[8:]), Reader(visit.blob()), visit.long(), visit.long(), Reader(visit.blob())
+    its_goal = blob(shape.blob()) + blob(shape.blob()) + shape.raw(1)
+    address = varint(route.varint()) + varint(route.varint()) + long(inbox) + b"\0\x0c" + shape.data[shape.at:] + its_goal
+    batch, header = b"", bytes([OFFER_AND_FORWARD]) + blob(its_goal) + blob(address)
+    while calls.more():
+        _, callee, binding = calls.raw(1), calls.varint(), calls.blob()
+        batch += b"\0" + header + b"\0" + varint(callee) + tag(its_tag) + blob(binding + row(peer_names[callee]))
+        header = b""
+    return batch
 
-    def __init__(self, node, frame):
+
+class Message:
+    """One frame that has come. `batch` is that of a Work or a Report. A Visit is given as the Work that would make the same calls."""
+
+    def __init__(self, node, frame, peer_names=None):
         r = Reader(frame)
         self.node, self.frame, self.query, self.attempt = node, frame, r.long(), r.long()
         r.raw(7)
@@ -223,6 +236,10 @@ class Message:
             self.id, self.terms = r.long(), r.blob()
             [r.varint() for _ in range(4)]
             self.batch = r.blob()
+        elif self.kind == VISIT:
+            self.kind, self.id, self.terms = WORK, r.long(), r.blob()
+            [r.varint() for _ in range(5)]
+            self.batch = visit_as_batch(self.terms, r, peer_names)
         elif self.kind == REPORT:
             self.site, self.sequence = r.long(), r.varint()
             [r.varint() for _ in range(3)]
@@ -348,7 +365,7 @@ class Member:
                     time.sleep(0.001)
 
     def on_frame(self, node, frame):
-        message = Message(node, frame)
+        message = Message(node, frame, {number: name for name, number in self.peer_ids.items()})
         if message.kind == FAULT and frame[24] == LEASE_DUE:
             self.renewals += 1
             self.send(node, frame[:16] + bytes(7) + bytes([RENEW]))

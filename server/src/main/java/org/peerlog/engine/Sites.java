@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
@@ -22,6 +23,7 @@ import org.peerlog.engine.site.Site;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.site.SiteOpening;
 import org.peerlog.engine.table.Tags;
+import org.peerlog.engine.table.WalkStart;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.FaultCause;
 import org.peerlog.engine.wire.FaultException;
@@ -151,9 +153,9 @@ final class Sites {
   }
 
   /** Opens the origin's own site, which evaluates the query's text. */
-  void ask(Message.Work first, Question question) {
+  void ask(Message.Work first, Question question, @Nullable Consumer<WalkStart> walks) {
     if (open(context.node(), first) instanceof SiteSlot slot && slot.site != null) {
-      slot.site.ask(question);
+      slot.site.ask(question, walks);
       receive(context.node(), first);
     }
   }
@@ -165,6 +167,16 @@ final class Sites {
       deliver(slot, sender, message);
     } else if (slot != null) {
       reportFault(slot);
+    }
+  }
+
+  void receive(int origin, Message.Visit visit) {
+    if (findOrOpen(origin, visit) instanceof SiteSlot slot && slot.originNode == origin) {
+      reportFault(slot);
+      if (slot.site != null && visit.isWide()) {
+        slot.site.joinWideRound();
+      }
+      deliver(slot, origin, visit);
     }
   }
 
@@ -506,6 +518,8 @@ final class Sites {
         slot.site.receive(sender, message);
         if (message instanceof Message.Work work) {
           slot.turns.extendPath(work.criticalPath());
+        } else if (message instanceof Message.Visit visit) {
+          slot.turns.extendPath(visit.criticalPath());
         }
         slot.turns.ready();
         if (!slot.hasAsked

@@ -66,6 +66,15 @@ public final class Adornment {
     out.putBytes(columns);
   }
 
+  /** The same pattern, for values that differ from call to call. */
+  public Adornment unfixed() {
+    byte[] bound = columns.clone();
+    for (int i = 0; i < bound.length; i++) {
+      bound[i] = isGiven(i) ? BOUND : bound[i];
+    }
+    return new Adornment(bound);
+  }
+
   public int arity() {
     return columns.length;
   }

@@ -1,6 +1,7 @@
 package org.peerlog.plan;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.memory.MemoryLimitException;
@@ -17,6 +18,7 @@ public final class Projection {
   private final int[] columns;
 
   private final Row[] constants;
+  private final int constantBytes;
   private final List<Operand> operands;
 
   /** Whether the result is neighbouring columns of the source, in their order. */
@@ -33,6 +35,7 @@ public final class Projection {
       columns[i] = operands.get(i) instanceof Operand.Slot(int column) ? column : CONSTANT;
       constants[i] = columns[i] == CONSTANT ? Row.of(operands.get(i).in(Value.NONE)) : Row.EMPTY;
     }
+    constantBytes = Arrays.stream(constants).mapToInt(Row::length).sum();
     boolean follows = true;
     for (int i = 0; i < columns.length; i++) {
       follows &= columns[0] >= 0 && columns[i] == columns[0] + i;
@@ -74,9 +77,21 @@ public final class Projection {
     if (isRange) {
       view.wrap(source).dropFirst(columns.length == 0 ? 0 : columns[0]).keepFirst(columns.length);
     } else {
-      var out = new ByteWriter(source.length());
+      var out = new ByteWriter(source.length() + constantBytes);
+      Row rest = new Row().wrap(source);
+      int restColumn = 0;
       for (int i = 0; i < columns.length; i++) {
-        out.putRaw(columns[i] == CONSTANT ? constants[i] : source.columns(columns[i], 1));
+        if (columns[i] == CONSTANT) {
+          out.putRaw(constants[i]);
+          continue;
+        }
+        if (columns[i] < restColumn) {
+          rest.wrap(source);
+          restColumn = 0;
+        }
+        int from = rest.dropFirst(columns[i] - restColumn).from();
+        out.putRaw(rest.bytes(), from, rest.dropFirst(1).from() - from);
+        restColumn = columns[i] + 1;
       }
       view.wrap(out.array(), 0, out.size());
     }

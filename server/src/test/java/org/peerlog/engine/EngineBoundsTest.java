@@ -278,6 +278,7 @@ class EngineBoundsTest {
             new byte[0],
             List.of(),
             Message.PathNotes.NONE,
+            List.of(),
             List.of());
 
     assertThat(timeOf(() -> IntStream.range(0, 8).forEach(_ -> inject(4, 0, report))))
@@ -371,6 +372,7 @@ class EngineBoundsTest {
         new byte[0],
         sealedBatches,
         Message.PathNotes.NONE,
+        List.of(),
         List.of());
   }
 

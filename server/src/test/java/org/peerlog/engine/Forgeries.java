@@ -102,7 +102,14 @@ public final class Forgeries {
         kind,
         call.header.goal(),
         new ReturnAddress(
-            to.node(), to.peer(), to.inbox(), to.negated(), to.traced(), to.awaits(), next));
+            to.node(),
+            to.peer(),
+            to.inbox(),
+            to.negated(),
+            to.traced(),
+            to.awaits(),
+            next,
+            to.walk()));
   }
 
   /** An offer that its callee must decline, and so pass on to that call's continuation's inbox. */
@@ -143,6 +150,7 @@ public final class Forgeries {
     public final List<Message.PeerWork> peers = new ArrayList<>();
     public final List<Message.Failure> failures = new ArrayList<>();
     public final List<Message.SealedBatch> sealedBatches = new ArrayList<>();
+    public final List<Message.Visited> visited = new ArrayList<>();
     public int[] waiting = {};
     public byte[] batch = {};
     public Message.PathNotes paths = Message.PathNotes.NONE;
@@ -154,6 +162,7 @@ public final class Forgeries {
       copy.peers.addAll(honest.peers());
       copy.failures.addAll(honest.failures());
       copy.sealedBatches.addAll(honest.sealedBatches());
+      copy.visited.addAll(honest.visited());
       copy.waiting = honest.waiting();
       copy.batch = honest.batch();
       copy.paths = honest.paths();
@@ -177,6 +186,7 @@ public final class Forgeries {
           batch,
           sealedBatches,
           paths,
+          visited,
           List.of());
     }
   }

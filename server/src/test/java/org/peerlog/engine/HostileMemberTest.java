@@ -278,6 +278,7 @@ class HostileMemberTest {
         new byte[0],
         sealedBatches,
         Message.PathNotes.NONE,
+        List.of(),
         List.of());
   }
 

@@ -141,6 +141,7 @@ class OriginTest {
         report.batch(),
         report.sealedBatches(),
         report.paths(),
+        report.visited(),
         report.rows());
   }
 }

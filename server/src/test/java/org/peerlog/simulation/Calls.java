@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import org.peerlog.engine.WalkEntries;
 import org.peerlog.engine.wire.Batch;
 import org.peerlog.engine.wire.BatchReader;
 import org.peerlog.engine.wire.CallHeader;
@@ -35,8 +37,12 @@ final class Calls {
 
   void sent(int from, Message message) {
     switch (message) {
-      case Message.Work work -> note(work, work.id(), from, work.batch());
-      case Message.Report report -> note(report, 0, from, report.batch());
+      case Message.Work work -> note(work, work.id(), from, calleesIn(work.batch()));
+      case Message.Visit visit -> note(visit, visit.id(), from, peersIn(visit.calls()));
+      case Message.Report report -> {
+        note(report, 0, from, calleesIn(report.batch()));
+        report.visited().forEach(each -> note(report, 0, from, peersIn(each.entries())));
+      }
       case Message.Finish finish when finish.mayRetry() -> finishedAttempts.add(finish.attempt());
       default -> {}
     }
@@ -86,9 +92,15 @@ final class Calls {
     return sent.getOrDefault(audit.id, List.of());
   }
 
-  private void note(Message message, long id, int from, byte[] batch) {
+  private void note(Message message, long id, int from, Set<Integer> callees) {
     sent.computeIfAbsent(message.query(), _ -> new ArrayList<>())
-        .add(new Sent(message.attempt(), id, from, calleesIn(batch)));
+        .add(new Sent(message.attempt(), id, from, callees));
+  }
+
+  private static Set<Integer> peersIn(byte[] entries) {
+    return WalkEntries.read(entries).stream()
+        .map(WalkEntries.Entry::peer)
+        .collect(Collectors.toSet());
   }
 
   private static Set<Integer> calleesIn(byte[] batch) {

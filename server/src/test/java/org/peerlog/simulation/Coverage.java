@@ -20,6 +20,7 @@ record Coverage(SortedMap<String, Long> counts, long fingerprint) {
     run.count("seeds with 100 peers or more", peers >= 100 ? 1 : 0);
     run.count("seeds in " + weather.name().toLowerCase(Locale.ROOT) + " weather", 1);
     run.count("frames", wiretap.frames());
+    run.count("visits", wiretap.visits());
     run.count("parcels", wiretap.sealedBatches());
     run.count("parcels under a stale key", wiretap.unopened());
     run.count(

@@ -17,6 +17,7 @@ import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.Forgeries;
 import org.peerlog.engine.Forgeries.Call;
+import org.peerlog.engine.WalkEntries;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.path.Hints;
@@ -29,8 +30,11 @@ import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.FaultCause;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.ReturnAddress;
+import org.peerlog.engine.wire.Route;
 import org.peerlog.engine.wire.SubgoalId;
 import org.peerlog.engine.wire.Terms;
+import org.peerlog.engine.wire.WalkEntry;
+import org.peerlog.engine.wire.WalkShape;
 import org.peerlog.plan.Continuation;
 import org.peerlog.simulation.workload.Dice;
 import org.peerlog.store.Pin;
@@ -53,6 +57,10 @@ final class Liar {
   static final String WORDS = "the liar's own words";
 
   enum Lie {
+    /** Says that a subgoal of another's peer is answered, called, kept or refused. */
+    SPEAK_FOR_A_VISIT,
+    /** Visits a node as only the origin may. */
+    VISIT,
     /** Sends what only the origin may. */
     POSE_AS_ORIGIN,
     /** Reports failures and faults of others. */
@@ -87,6 +95,7 @@ final class Liar {
      */
     OWN_LINKS;
 
+    static final List<Lie> IN_WALKS = List.copyOf(EnumSet.range(SPEAK_FOR_A_VISIT, BREAK_SITE));
     static final List<Lie> WITHOUT_PATHS = List.copyOf(EnumSet.range(POSE_AS_ORIGIN, BREAK_SITE));
     static final List<Lie> ABOUT_PATHS = List.copyOf(EnumSet.range(HINT, OWN_LINKS));
   }
@@ -218,6 +227,8 @@ final class Liar {
     }
     if (message instanceof Message.Work work) {
       overhear(new Overheard(known, message, from, to, work.id()), work.batch());
+    } else if (message instanceof Message.Visit visit) {
+      overhear(new Overheard(known, message, from, to, visit.id()), asBatch(known, visit));
     } else if (message instanceof Message.Bundle bundle) {
       var checks = new Overheard(known, message, from, to, 0);
       if (lies.contains(Lie.REPLY_TO_CHECK) && !bundle.checks().isEmpty() && wantsToLie(checks)) {
@@ -287,6 +298,34 @@ final class Liar {
   /** Returns false if this batch gives no chance for that lie. */
   private boolean tell(Lie lie, Overheard heard, List<Call> calls) {
     switch (lie) {
+      case SPEAK_FOR_A_VISIT -> {
+        return speakForOthers(heard, calls);
+      }
+      case VISIT -> {
+        if (!(heard.message instanceof Message.Visit visit)) {
+          return false;
+        }
+        var madeUp =
+            new WalkEntries.Entry(
+                WalkEntry.OFFER,
+                WalkEntries.read(visit.calls()).getFirst().peer(),
+                madeUp(1),
+                Row.EMPTY);
+        inject(
+            heard.to,
+            new Message.Visit(
+                visit.query(),
+                visit.attempt(),
+                visit.id(),
+                heard.known.terms,
+                CriticalPath.START,
+                visit.millisLeft(),
+                false,
+                visit.shape(),
+                visit.inbox(),
+                visit.tag(),
+                WalkEntries.write(List.of(madeUp))));
+      }
       case POSE_AS_ORIGIN -> poseAsOrigin(heard);
       case ACCUSE -> accuse(heard);
       case CONSUME -> report(heard, it -> it.consumed.add(Message.nameOf(heard.from, heard.id)));
@@ -323,6 +362,52 @@ final class Liar {
       }
     }
     return true;
+  }
+
+  /** The calls of a visit as a site would send them, so that every other lie is tried on them. */
+  private byte[] asBatch(Known known, Message.Visit visit) {
+    Route route = Terms.decode(known.terms).route();
+    WalkShape shape = WalkShape.decode(visit.shape());
+    CallHeader header =
+        forge.header(
+            CallHeader.Kind.OFFER_AND_FORWARD, shape.goal(), shape.address(route, visit.inbox()));
+    return forge.batch(
+        batch -> {
+          for (WalkEntries.Entry each : WalkEntries.read(visit.calls())) {
+            Row name = Row.of(requireNonNull(directory.peer(each.peer())).name());
+            if (each.has(WalkEntry.OFFER)) {
+              batch.call(
+                  header,
+                  route.originPeer(),
+                  each.peer(),
+                  visit.tag(),
+                  each.binding().concat(name));
+            }
+          }
+        });
+  }
+
+  /** With the true tag, which every peer that the walk reaches is given. */
+  private boolean speakForOthers(Overheard heard, List<Call> calls) {
+    List<Message.Visited> forged = new ArrayList<>();
+    for (Call call : calls) {
+      if (call.header().kind() == CallHeader.Kind.OFFER_AND_FORWARD
+          && WalkShape.isOpen(call.address(), call.header().goal())) {
+        Row binding = call.row().columns(0, call.header().goal().adornment().given());
+        var entry = new WalkEntries.Entry(0, call.callee(), binding, Row.EMPTY);
+        Row answer = madeUp(requireNonNull(call.address().continuation()).goal().answerWidth());
+        int flags = dice.between(1, 2 * WalkEntry.REFUSED - 1);
+        List<WalkEntries.Entry> entries =
+            List.of(dice.chance(0.5) ? entry.with(flags, answer) : entry.with(flags));
+        forged.add(
+            new Message.Visited(
+                call.header().addressDigest(), call.tag(), WalkEntries.write(entries)));
+      }
+    }
+    if (!forged.isEmpty()) {
+      report(heard, it -> it.visited.addAll(forged));
+    }
+    return !forged.isEmpty();
   }
 
   private void poseAsOrigin(Overheard heard) {

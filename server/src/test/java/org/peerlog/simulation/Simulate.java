@@ -50,6 +50,9 @@ final class Simulate implements Callable<Integer> {
   @Option(names = "--paths", description = "Have nodes learn paths; goes with --modes and --liar.")
   boolean paths;
 
+  @Option(names = "--walks", description = "Ask only pulled walks; goes with --liar and --outages.")
+  boolean walks;
+
   @Option(names = "--busy", description = "Have nodes be busy at random; goes with --paths.")
   boolean busy;
 
@@ -102,6 +105,9 @@ final class Simulate implements Callable<Integer> {
   }
 
   private Coverage run(long seed) {
+    if (walks) {
+      return Simulation.runWithWalks(seed, liar, outages, trace);
+    }
     if (outages) {
       return Simulation.runWithOutages(seed, trace);
     }
@@ -133,6 +139,7 @@ final class Simulate implements Callable<Integer> {
         seed,
         failure,
         (paths ? " --paths" : "")
+            + (walks ? " --walks" : "")
             + (outages ? " --outages" : "")
             + (busy ? " --busy" : "")
             + (modes ? " --modes" : "")

@@ -135,6 +135,15 @@ final class Simulation {
     return run.run();
   }
 
+  /** Every query is a pulled walk. */
+  static Coverage runWithWalks(long seed, boolean hasLiar, boolean hasOutages, boolean tracing) {
+    var run = new Simulation(seed, Workload::drawForWalks, /* proving= */ false, tracing);
+    run.hasOutages = hasOutages;
+    Liar liar = hasLiar ? run.addLiar(seed, Liar.Lie.IN_WALKS) : null;
+    Coverage coverage = run.run();
+    return liar == null ? coverage : coverage.plus(Coverage.ofLies(run.audits, liar));
+  }
+
   /** One node breaks the protocol. */
   static Coverage runWithLiar(long seed, boolean tracing) {
     var run = new Simulation(seed, Workload::draw, /* proving= */ false, tracing);

@@ -122,6 +122,21 @@ class SimulationTest {
     }
   }
 
+  /** A third of the seeds have a liar, and a third take whole peers away. */
+  @Test
+  void everyPromiseHoldsForPulledWalks() {
+    Coverage coverage =
+        LongStream.range(0, 240)
+            .parallel()
+            .mapToObj(seed -> Simulation.runWithWalks(seed, seed % 3 == 0, seed % 3 == 1, false))
+            .reduce(Coverage.NONE, Coverage::plus);
+
+    assertThat(coverage.counts().get("visits")).isGreaterThan(1000);
+    assertThat(coverage.counts().get("complete after a failover")).isGreaterThan(50);
+    assertThat(coverage.counts())
+        .containsKeys("lies: " + Liar.Lie.SPEAK_FOR_A_VISIT, "lies: " + Liar.Lie.VISIT);
+  }
+
   @Test
   void aSeedReplaysToTheLastByteAndNanosecond() {
     Coverage once = run(0, 30);

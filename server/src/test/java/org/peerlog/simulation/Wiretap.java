@@ -113,6 +113,7 @@ final class Wiretap {
   private final Offers offers = new Offers();
   private long frames;
   private long sealed;
+  private long visits;
   private long unopened;
   private long fingerprint;
 
@@ -144,6 +145,10 @@ final class Wiretap {
     }
     if (message instanceof Message.Work work) {
       offers.read(work, to);
+    }
+    if (message instanceof Message.Visit visit) {
+      visits++;
+      offers.queries.add(visit.query());
     }
     if (message instanceof Message.Report report) {
       report.sealedBatches().forEach(sealedBatch -> sent(from, report, sealedBatch));
@@ -187,6 +192,10 @@ final class Wiretap {
 
   void countUnopened() {
     unopened++;
+  }
+
+  long visits() {
+    return visits;
   }
 
   long sealedBatches() {

@@ -430,6 +430,7 @@ final class HostileFrames {
             new byte[batch],
             List.of(),
             Message.PathNotes.NONE,
+            List.of(),
             List.of()));
   }
 

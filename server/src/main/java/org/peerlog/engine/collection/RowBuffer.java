@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.memory.MemoryLimitException;
@@ -112,6 +113,30 @@ public final class RowBuffer {
       int length = start.getInt();
       return new Row(copy(block, offset + start.position(), length), 0, length);
     } catch (IllegalStateException _) { // The request has just ended, on another thread.
+      throw MemoryLimitException.nodeIsFull();
+    }
+  }
+
+  /** Gives every row in its order, if none has been taken. A row is valid only during its call. */
+  public void forEach(Consumer<Row> action) {
+    var row = new Row();
+    for (int number = 0; number <= full.size(); number++) {
+      for (var in = new ByteReader(bytesOf(number)); in.remaining() > 0; ) {
+        action.accept(in.getRow(row));
+      }
+    }
+  }
+
+  private byte[] bytesOf(int number) {
+    if (number == full.size()) {
+      return last.toArray();
+    }
+    MemorySegment block = requireNonNull(full.get(number));
+    try {
+      byte[] bytes = block.toArray(JAVA_BYTE);
+      unload(block);
+      return bytes;
+    } catch (IllegalStateException _) {
       throw MemoryLimitException.nodeIsFull();
     }
   }

@@ -10,12 +10,19 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
+import org.peerlog.directory.Directory;
+import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.wire.Batch;
 import org.peerlog.engine.wire.BatchWriter;
+import org.peerlog.engine.wire.CallHeader;
 import org.peerlog.engine.wire.Inquiry;
 import org.peerlog.engine.wire.Message;
+import org.peerlog.engine.wire.Route;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.transport.Lane;
 import org.peerlog.value.Row;
@@ -34,6 +41,10 @@ public final class Outbox {
   /** One step can make far more than a frame holds, and it can't be paused. */
   private static final int SPLIT_BYTES = Lane.QUERY.mostFrameBytes() / 4;
 
+  /** A walk's reply leaves at this size, so that the origin can work on it meanwhile. */
+  private static final int FULL_REPLY_BYTES = 128 << 10;
+
+  private static final int REPLY_OBJECT_BYTES = 256;
   private static final int PEER_BYTES = 32;
 
   /** What an entry of a batch takes besides its row. */
@@ -52,6 +63,13 @@ public final class Outbox {
   private final Set<Message.Failure> everFailed = new HashSet<>();
   private final Set<Missing.Cause> causes = new HashSet<>();
   private final ArrayDeque<Message.Failure> failures = new ArrayDeque<>(0);
+
+  /** Only a member that forges calls can give an attempt more than one. */
+  private final Map<WalkKey, WalkReply> walks = new TreeMap<>();
+
+  private final List<WalkReply> unsentWalks = new ArrayList<>(1);
+  private long walkBytes;
+  private boolean mustPull;
   private List<Row> rows = new ArrayList<>();
   private int deepestFailure = -1;
   private int deepestUnsent;
@@ -59,6 +77,15 @@ public final class Outbox {
   private long localBytes;
   private long rowBytes;
   private long reservedRowBytes;
+
+  private record WalkKey(int header, long tag) implements Comparable<WalkKey> {
+    @Override
+    public int compareTo(WalkKey other) {
+      return header != other.header
+          ? Integer.compare(header, other.header)
+          : Long.compare(tag, other.tag);
+    }
+  }
 
   /** The batch for one node. */
   static final class Draft {
@@ -87,7 +114,11 @@ public final class Outbox {
    * @param localBytes what the tuples between this node's peers would have taken on the wire
    */
   record Contents(
-      Collection<Draft> drafts, List<Row> rows, List<Message.Failure> failures, long localBytes) {}
+      Collection<Draft> drafts,
+      List<Message.Visited> visited,
+      List<Row> rows,
+      List<Message.Failure> failures,
+      long localBytes) {}
 
   /**
    * @param whenFull is run whenever a batch, or the rows, have grown past {@code fullBytes}
@@ -104,6 +135,73 @@ public final class Outbox {
     draft.workLevel = Math.max(draft.workLevel, level);
     deepestUnsent = Math.max(deepestUnsent, level);
     return draft.batch;
+  }
+
+  /**
+   * Where to write what is done for a walk. The result may be kept for as long as the site lasts.
+   *
+   * @param header of the walk's open calls
+   */
+  public WalkReply walk(CallHeader header, long tag) {
+    return walks.computeIfAbsent(
+        new WalkKey(header.number(), tag),
+        _ -> {
+          memory.reserve(REPLY_OBJECT_BYTES);
+          return new WalkReply(header, tag, memory, this::replyGrows);
+        });
+  }
+
+  /** The open calls of the next report go by way of the origin, however few they are. */
+  public void pullOpenCalls() {
+    mustPull = true;
+  }
+
+  /** Puts the open calls into batches for their callees, unless those are on too many nodes. */
+  void sendOpenCallsDirectly(int mostNodes, Route route, Directory directory) {
+    if (mustPull || mostNodes == 0 || unsentWalks.isEmpty()) {
+      return;
+    }
+    IntUnaryOperator nodeOf =
+        id -> directory.peer(id) instanceof Peer peer ? route.nodeOf(peer) : Route.NOWHERE;
+    IntSet nodes = new IntOpenHashSet(4);
+    unsentWalks.forEach(reply -> reply.addCalledNodes(nodes, nodeOf, mostNodes));
+    if (nodes.size() > mostNodes) {
+      return;
+    }
+    WalkReply.Destinations destinations =
+        peer -> {
+          int node = nodeOf.applyAsInt(peer);
+          return node == Route.NOWHERE || node == route.originNode()
+              ? null
+              : batchFor(node, peer, 0);
+        };
+    unsentWalks.forEach(reply -> reply.sendDirectly(destinations, directory));
+  }
+
+  /** Whether one step has made so many open calls that a report has no room for more. */
+  public boolean isWalkOverfull() {
+    return walkBytes > SPLIT_BYTES / 4;
+  }
+
+  private void replyGrows(WalkReply reply, int bytes) {
+    if (reply.isEmpty()) {
+      unsentWalks.add(reply);
+    }
+    walkBytes += bytes;
+    if (walkBytes > Math.min(fullBytes, FULL_REPLY_BYTES)) {
+      whenFull.run();
+    }
+  }
+
+  private List<Message.Visited> takeVisited() {
+    List<Message.Visited> visited = new ArrayList<>(unsentWalks.size());
+    for (WalkReply reply : unsentWalks) {
+      visited.add(reply.take());
+    }
+    unsentWalks.clear();
+    walkBytes = 0;
+    mustPull = false;
+    return visited;
   }
 
   /** Whether what has been written for that node since the last report is in several batches. */
@@ -188,7 +286,7 @@ public final class Outbox {
       reported.add(failures.remove());
     }
     restLevel = failures.isEmpty() ? -1 : deepestFailure;
-    var contents = new Contents(takeDrafts(), rows, reported, localBytes);
+    var contents = new Contents(takeDrafts(), takeVisited(), rows, reported, localBytes);
     rows = new ArrayList<>();
     memory.resize(reservedRowBytes, 0);
     reservedRowBytes = 0;

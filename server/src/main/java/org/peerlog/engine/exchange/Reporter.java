@@ -7,10 +7,12 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.peerlog.directory.Directory;
 import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.MessageSink;
+import org.peerlog.engine.wire.Route;
 import org.peerlog.engine.wire.Terms;
 import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.transport.Lane;
@@ -112,6 +114,21 @@ public final class Reporter {
     isInWideRound = true;
   }
 
+  /**
+   * Chooses whether the open calls of the next report are pulled or go directly. Call it before
+   * {@link #send}. A visit from the origin's own node is as direct as a batch would be.
+   */
+  public void routeOpenCalls(Outbox outbox, Route route, Directory directory) {
+    if (node != originNode) {
+      outbox.sendOpenCallsDirectly(mostDirectNodes(), route, directory);
+    }
+  }
+
+  /** What is for more nodes than this goes by way of the origin, open or sealed. */
+  private int mostDirectNodes() {
+    return isInWideRound ? 0 : CHAIN_BATCHES;
+  }
+
   public void send(Outbox outbox, Inquiries inquiries, Progress progress, MessageSink sink) {
     Outbox.Contents contents = outbox.take();
     int toOthers = 0;
@@ -121,7 +138,7 @@ public final class Reporter {
         throw MemoryLimitException.tooLarge();
       }
     }
-    boolean relays = mayRelay && (isInWideRound || toOthers > CHAIN_BATCHES);
+    boolean relays = mayRelay && toOthers > mostDirectNodes();
     int relayBytesLeft = relays ? limits.batchBytes() : 0;
     isInWideRound = false;
 
@@ -186,6 +203,7 @@ public final class Reporter {
             forOrigin,
             relayed,
             progress.paths,
+            contents.visited(),
             contents.rows()));
   }
 

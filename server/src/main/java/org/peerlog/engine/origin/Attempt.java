@@ -1,5 +1,8 @@
 package org.peerlog.engine.origin;
 
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -8,6 +11,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.LoadListener;
@@ -15,11 +21,17 @@ import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.origin.Debts.Debt;
 import org.peerlog.engine.path.PathChecks;
+import org.peerlog.engine.table.WalkStart;
 import org.peerlog.engine.wire.CriticalPath;
+import org.peerlog.engine.wire.FaultCause;
+import org.peerlog.engine.wire.FaultException;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Route;
 import org.peerlog.engine.wire.SubgoalId;
 import org.peerlog.engine.wire.Terms;
+import org.peerlog.memory.MemoryAccount;
+import org.peerlog.value.MalformedException;
+import org.peerlog.value.Row;
 import org.peerlog.value.Value;
 
 /** One try at a query, along one route, from its first message until its ledger is settled. */
@@ -40,10 +52,13 @@ final class Attempt {
   final StallProbes probes;
 
   private final CoordinatorContext context;
+  private final Directory directory;
   private final long query;
   private final long deadline;
+  private final MemoryAccount memory;
   private final ResultCollector results;
   private final byte[] terms;
+  private final long firstId;
   private final Ledger ledger = new Ledger();
   private final BatchRelay batchRelay;
   private final PathChecks paths = new PathChecks();
@@ -55,23 +70,47 @@ final class Attempt {
   /** The node that each peer has reported from. */
   private final Map<Integer, Integer> heardFrom = new LinkedHashMap<>();
 
+  private final AnswerListener listener;
+  private final Blame blame;
+
+  /** Null if the query may have no walk. */
+  private final @Nullable WalkSubgoals subgoals;
+
+  private @Nullable PulledWalk walk;
+
+  /** That of the report which is being applied. */
+  private CriticalPath appliedPath = CriticalPath.START;
+
   private boolean hasModeRefusal;
   private long nextId;
 
-  Attempt(
-      CoordinatorContext context, long query, Terms terms, long deadline, ResultCollector results) {
-    this.deadline = deadline;
-    this.context = context;
-    this.query = query;
+  /** What all the attempts of a query share. */
+  record Shared(
+      long query,
+      long deadline,
+      MemoryAccount memory,
+      ResultCollector results,
+      AnswerListener listener,
+      Blame blame) {}
 
-    this.results = results;
+  Attempt(CoordinatorContext context, Shared shared, Terms terms, @Nullable WalkSubgoals subgoals) {
+    this.context = context;
+    this.query = shared.query;
+    this.deadline = shared.deadline;
+    this.memory = shared.memory;
+    this.results = shared.results;
+    this.listener = shared.listener;
+    this.blame = shared.blame;
+    this.subgoals = subgoals;
     this.batchRelay =
         new BatchRelay(
             query, context.rounds(), node -> context.health().loadOf(node, context.nowMillis()));
     this.terms = terms.encode();
     this.id = Terms.attemptId(query, this.terms);
-    this.nextId = context.freshId();
+    this.firstId = context.freshId();
+    this.nextId = firstId;
     this.route = terms.route();
+    this.directory = context.directory();
     this.startedAt = context.nowMillis();
     this.probes =
         new StallProbes(
@@ -86,7 +125,8 @@ final class Attempt {
     nodes.add(context.node());
     context.openSite(
         new Message.Work(query, id, first, terms, CriticalPath.START, millisLeft, new byte[0]),
-        question);
+        question,
+        subgoals == null ? null : this::startWalk);
     for (int node : pinning.versionPins().keySet()) {
       nodes.add(node);
       send(
@@ -98,9 +138,10 @@ final class Attempt {
   /**
    * Returns false if the attempt can't go on, because a node lost its tables, or a peer was seen at
    * two versions.
+   *
+   * @throws FaultException if a report that has had its turn is garbled
    */
-  boolean receive(
-      int node, Message.Report report, AnswerListener listener, LoadListener load, Blame blame) {
+  boolean receive(int node, Message.Report report, LoadListener load) {
     if (ledger.isDuplicate(node, report)) {
       return true;
     }
@@ -124,14 +165,7 @@ final class Attempt {
       }
       probes.ledgerMoved();
       for (Message.Failure failure : applied.failures()) {
-        Missing reported = blame.reported(failure.missing(), sender, route);
-        missing.add(reported);
-        if (reported.isUnreachable()
-            && context.directory().peer(Value.of(reported.peer())) instanceof Peer peer) {
-          blame.debts.foundAbsent(
-              absent.computeIfAbsent(peer.id(), _ -> Debt.ofAbsent(peer, sender, reported)));
-        }
-        hasModeRefusal |= failure.missing().reason() == Missing.Reason.NO_MODE;
+        fail(sender, failure.missing());
       }
       for (Message.Produced message : applied.produced()) {
         nodes.add(message.node());
@@ -143,10 +177,12 @@ final class Attempt {
                   query, id, message.id(), terms, applied.criticalPath(), 0, applied.batch()));
         }
       }
+      takeVisited(sender, applied);
       takePathNotes(sender, applied.paths());
       results.deliver(applied.rows(), listener);
       load.progress(sender, applied.criticalPath().load());
     }
+    visitUntakenIfIdle();
     for (Ledger.Release release : ledger.takeReleases()) {
       long message = nextId++;
       ledger.produce(
@@ -171,10 +207,20 @@ final class Attempt {
           .forEach((caller, links) -> start(caller, links, now));
     }
     for (BatchRelay.Outgoing each : batchRelay.takeDue(now, context.links()::isCongested)) {
-      (each.sealedBatches.isEmpty() ? checkedNodes : nodes).add(each.node);
+      boolean hasBundle = !each.sealedBatches.isEmpty() || !each.checks.isEmpty();
+      if (hasBundle) {
+        (each.sealedBatches.isEmpty() ? checkedNodes : nodes).add(each.node);
+      }
       // The loss of a node that was only checked ends no attempt, so it may have restarted since.
       boolean hasTerms = ledger.hasHeardFrom(each.node) && !checkedNodes.contains(each.node);
       byte[] needed = hasTerms ? Terms.KNOWN : terms;
+      boolean hasVisit = each.calls instanceof DueCalls calls && visit(each, calls, needed);
+      if (!hasBundle) {
+        if (!hasVisit) {
+          batchRelay.expectNothingFrom(each.node);
+        }
+        continue;
+      }
       send(
           each.node,
           new Message.Bundle(
@@ -187,6 +233,7 @@ final class Attempt {
               each.sealedBatches,
               each.checks));
     }
+    visitUntakenIfIdle();
   }
 
   long memoryBytes() {
@@ -198,7 +245,7 @@ final class Attempt {
 
   /** Whether nothing is in flight, no negation or aggregate is undecided, and no call failed. */
   boolean isComplete() {
-    return ledger.isSettled() && !ledger.hasWaits() && missing.isEmpty();
+    return isSettled() && !ledger.hasWaits() && missing.isEmpty();
   }
 
   boolean hasModeRefusal() {
@@ -206,7 +253,12 @@ final class Attempt {
   }
 
   boolean isSettled() {
-    return ledger.isSettled();
+    return ledger.isSettled() && !hasUntakenSubgoals() && !hasAbandonedWalk();
+  }
+
+  /** See {@link PulledWalk#isAbandoned}. */
+  boolean hasAbandonedWalk() {
+    return walk != null && walk.isAbandoned();
   }
 
   /** A node's notice may outrun the report that names it, and it too must be told of the end. */
@@ -260,15 +312,22 @@ final class Attempt {
         } else if (debts.containsKey(peer)
             || context.directory().peer(peer) != null
             || unlisted++ < MOST_UNLISTED_PEERS) {
-          boolean isOwnWork = each.sender() == node;
+          boolean isOwnWork = each.sender() == node && !isVisit(each);
           // What others have sent here is on hand, and waits only for its turn.
           boolean isIncidental = node == context.node() && !isOwnWork;
           debts.merge(
               peer,
-              new Debt(peer, ledger.witnessOf(each), isOwnWork, isIncidental, null),
+              new Debt(peer, witnessOf(each, peer), isOwnWork, isIncidental, null),
               (first, next) -> first.isIncidental() ? next : first);
         }
       }
+    }
+    if (walk instanceof PulledWalk pulled) {
+      IntConsumer owes =
+          peer ->
+              debts.computeIfAbsent(
+                  peer, _ -> new Debt(peer, pulled.callerOf(peer), false, false, null));
+      batchRelay.unsentCalls().forEach(calls -> calls.forEachPeer(owes));
     }
     heardFrom.forEach(
         (peer, node) -> {
@@ -299,6 +358,90 @@ final class Attempt {
       }
     }
     return nodes;
+  }
+
+  private void fail(int sender, Missing failure) {
+    Missing reported = blame.reported(failure, sender, route);
+    missing.add(reported);
+    if (reported.isUnreachable()
+        && context.directory().peer(Value.of(reported.peer())) instanceof Peer peer) {
+      blame.debts.foundAbsent(
+          absent.computeIfAbsent(peer.id(), _ -> Debt.ofAbsent(peer, sender, reported)));
+    }
+    hasModeRefusal |= failure.reason() == Missing.Reason.NO_MODE;
+  }
+
+  /** The origin's site calls this in a slice, and so reports afterwards. */
+  private void startWalk(WalkStart start) {
+    walk =
+        new PulledWalk(
+            start, requireNonNull(subgoals), directory, route, memory, new WalkListener());
+    if (!walk.isAbandoned()) {
+      walk.visitUntaken();
+    }
+  }
+
+  private void takeVisited(int sender, Message.Report report) {
+    appliedPath = report.criticalPath();
+    try {
+      for (int i = 0; walk != null && i < report.visited().size(); i++) {
+        walk.take(sender, report.visited().get(i));
+      }
+    } catch (MalformedException _) {
+      throw new FaultException(new FaultCause.LinkLost(sender));
+    }
+  }
+
+  private boolean hasUntakenSubgoals() {
+    return walk != null && requireNonNull(subgoals).hasUntaken();
+  }
+
+  private void visitUntakenIfIdle() {
+    if (ledger.isSettled() && hasUntakenSubgoals() && batchRelay.memoryBytes() == 0) {
+      requireNonNull(walk).visitUntaken();
+    }
+  }
+
+  /** Returns false if that node has reached all those subgoals by itself. */
+  private boolean visit(BatchRelay.Outgoing to, DueCalls due, byte[] neededTerms) {
+    IntSet peers = new IntOpenHashSet();
+    byte[] calls = due.take(requireNonNull(subgoals), peers);
+    if (peers.isEmpty()) {
+      return false;
+    }
+    long message = nextId++;
+    ledger.produce(
+        context.node(), Message.Produced.of(message, to.node, 0, new IntArrayList(peers)));
+    nodes.add(to.node);
+    WalkStart start = requireNonNull(walk).start;
+    send(
+        to.node,
+        new Message.Visit(
+            query,
+            id,
+            message,
+            neededTerms,
+            to.criticalPath,
+            millisLeft(),
+            batchRelay.isWide(),
+            walk.shape,
+            start.address().inbox(),
+            start.tag(),
+            calls));
+    return true;
+  }
+
+  /** Of the coordinator's own messages, only visits and the first are for particular peers. */
+  private boolean isVisit(Ledger.Outstanding each) {
+    long number = each.message().id() - firstId;
+    return each.sender() == context.node() && number > 0 && number < nextId - firstId;
+  }
+
+  private int witnessOf(Ledger.Outstanding each, int peer) {
+    int witness = ledger.witnessOf(each);
+    return witness == context.node() && walk != null && isVisit(each)
+        ? walk.callerOf(peer)
+        : witness;
   }
 
   private void takePathNotes(int sender, Message.PathNotes notes) {
@@ -341,5 +484,32 @@ final class Attempt {
 
   private void send(int node, Message message) {
     results.addFrame(context.send(node, message));
+  }
+
+  private final class WalkListener implements PulledWalk.Listener {
+    @Override
+    public void rows(List<Row> rows) {
+      results.deliverOfWalk(rows, listener);
+    }
+
+    @Override
+    public void batchForTables(byte[] batch) {
+      long message = nextId++;
+      ledger.produce(context.node(), new Message.Produced(message, context.node(), 0, ANY_PEER));
+      context.deliver(
+          context.node(), new Message.Work(query, id, message, terms, appliedPath, 0, batch));
+    }
+
+    @Override
+    public void due(int node, Row subgoal, int number) {
+      batchRelay.addCall(node, subgoal, number, appliedPath);
+    }
+
+    @Override
+    public void unreachable(int caller, Peer peer) {
+      if (!absent.containsKey(peer.id())) {
+        fail(caller, Missing.unreachable(peer));
+      }
+    }
   }
 }

@@ -5,12 +5,16 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.SubgoalId;
+import org.peerlog.value.Row;
 
 /**
  * Gathers the sealed batches that come with one attempt's reports, and sends them on in rounds, one
@@ -83,7 +87,8 @@ final class BatchRelay {
   private int lastRoundNodes;
   private long leftAt;
   private long givesUpAt;
-  private int sealedBatches;
+  private int sources;
+  private long reports;
   private long bytes;
 
   /** What one node is to get, as one {@link Message.Bundle}. Each sealed batch names its sender. */
@@ -91,9 +96,15 @@ final class BatchRelay {
     final int node;
     final List<Message.SealedBatch> sealedBatches = new ArrayList<>(4);
     final List<SubgoalId> checks = new ArrayList<>(0);
+    @Nullable DueCalls calls;
     CriticalPath criticalPath = CriticalPath.START;
     long bytes;
     private int missedRounds;
+
+    /** How many reports have added to it. */
+    private int sources;
+
+    private long lastSource = -1;
 
     private Outgoing(int node) {
       this.node = node;
@@ -109,6 +120,7 @@ final class BatchRelay {
   /** For each report, even one without sealed batches. */
   void receive(
       int sender, List<Message.SealedBatch> reported, CriticalPath criticalPath, long now) {
+    reports++;
     if (awaited.remove(sender) && awaited.size() == lastRoundNodes / 2) {
       halfHaveReplied(now - leftAt);
     }
@@ -117,7 +129,8 @@ final class BatchRelay {
       bundle.sealedBatches.add(
           new Message.SealedBatch(sender, sealedBatch.id(), sealedBatch.sealed()));
       bundle.criticalPath = bundle.criticalPath.longest(criticalPath);
-      sealedBatches++;
+      sources++;
+      bundle.sources++;
       bytes += sealedBatch.memoryBytes();
       bundle.bytes += sealedBatch.memoryBytes();
       if (bundle.bytes > MOST_BYTES) {
@@ -126,9 +139,41 @@ final class BatchRelay {
     }
   }
 
+  /** One of the walk's subgoals is to be visited in the next round. */
+  void addCall(int node, Row subgoal, int number, CriticalPath criticalPath) {
+    Outgoing bundle = gathering.computeIfAbsent(node, Outgoing::new);
+    if (bundle.calls == null) {
+      bundle.calls = new DueCalls();
+    }
+    if (bundle.lastSource != reports) {
+      bundle.lastSource = reports;
+      bundle.sources++;
+      sources++;
+      bundle.criticalPath = bundle.criticalPath.longest(criticalPath);
+    }
+    int more = bundle.calls.add(subgoal, number);
+    bytes += more;
+    bundle.bytes += more;
+    if (bundle.bytes > MOST_BYTES) {
+      full.add(gathering.remove(node));
+    }
+  }
+
+  /** Those of the walk that have yet to leave. */
+  Stream<DueCalls> unsentCalls() {
+    return Stream.of(gathering.values(), full, heldBack)
+        .flatMap(Collection::stream)
+        .flatMap(bundle -> Stream.ofNullable(bundle.calls));
+  }
+
   /** A check rides in the next round. */
   void addCheck(int node, SubgoalId link) {
     gathering.computeIfAbsent(node, Outgoing::new).checks.add(link);
+  }
+
+  /** All that was gathered for that node has proved needless. */
+  void expectNothingFrom(int node) {
+    awaited.remove(node);
   }
 
   /** The next round waits a moment more, and only for that node's report. */
@@ -222,11 +267,11 @@ final class BatchRelay {
     int nodes = full.size() + gathering.size();
     isWide =
         leaving.size() < nodes
-            || 2 * sealedBatches >= 3 * nodes
+            || 2 * sources >= 3 * nodes
             || (nodes >= WIDE_ROUND_NODES && rounds.roundTripMillis() <= CHEAP_DETOUR_MILLIS);
     for (Outgoing bundle : leaving) {
       gathering.remove(bundle.node, bundle);
-      sealedBatches -= bundle.sealedBatches.size();
+      sources -= bundle.sources;
       bytes -= bundle.bytes;
     }
     gathering.values().forEach(bundle -> bundle.missedRounds++);

@@ -1,9 +1,11 @@
 package org.peerlog.engine.origin;
 
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Question;
+import org.peerlog.engine.table.WalkStart;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.MessageSink;
 import org.peerlog.memory.MemoryAccount;
@@ -40,7 +42,7 @@ public interface CoordinatorContext extends MessageSink {
   Links links();
 
   /** Opens the origin's own site for an attempt. */
-  void openSite(Message.Work first, Question question);
+  void openSite(Message.Work first, Question question, @Nullable Consumer<WalkStart> walks);
 
   /** Gives the origin's own site a batch that came in a report. */
   void deliver(int sender, Message.Work work);

@@ -192,7 +192,19 @@ final class ResultCollector {
 
   /** Gives the listener those rows that it has not had. */
   void deliver(List<Row> found, AnswerListener listener) {
-    List<Row> fresh = rows.addAll(found);
+    give(rows.addAll(found), listener);
+  }
+
+  /** See {@link DistinctRows#addAllOfWalk}. */
+  void deliverOfWalk(List<Row> found, AnswerListener listener) {
+    give(rows.addAllOfWalk(found), listener);
+  }
+
+  void forgetWalk() {
+    rows.forgetWalk();
+  }
+
+  private void give(List<Row> fresh, AnswerListener listener) {
     if (!fresh.isEmpty()) {
       rowsDelivered += fresh.size();
       listener.rows(fresh);

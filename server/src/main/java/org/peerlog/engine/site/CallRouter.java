@@ -71,7 +71,8 @@ final class CallRouter implements Router {
   private final List<Inbox> inboxes = new ArrayList<>();
   private final List<Agenda.Share> inboxOwners = new ArrayList<>();
   private final long firstInbox;
-  private final Batch local;
+  private final Receiver local;
+  private final Visits visits;
   private final Row peerName = new Row();
   private final IntSet unlistedNodes = new IntArraySet();
   private @Nullable BatchReader unfinished;
@@ -102,6 +103,11 @@ final class CallRouter implements Router {
     lastCallee = query.origin().id();
     tables = tablesOf.apply(this);
     subqueries = new Subqueries(tables, query, peers, route.originNode());
+    visits = new Visits(parts, query.origin(), peers, tables, local::addVisited);
+  }
+
+  Visits visits() {
+    return visits;
   }
 
   TableContext tables() {
@@ -125,9 +131,9 @@ final class CallRouter implements Router {
     unfinished = isRead ? null : reader;
   }
 
-  /** Whether a long batch has been only partly read. */
+  /** Whether a long batch or visit has been only partly read. */
   boolean isInBatch() {
-    return unfinished != null;
+    return unfinished != null || visits.isInVisit();
   }
 
   /** Calls the links that one of this site's calls is now known to lead to. */
@@ -172,12 +178,16 @@ final class CallRouter implements Router {
   @Override
   public boolean offerAndCall(
       Evaluator caller, Callee callee, CallHeader header, long tag, Arguments arguments) {
-    return header.canCarryOffers()
+    if (!(header.canCarryOffers()
         && !caller.isQueryText()
         && calleeOf(arguments) instanceof Peer to
-        && header.address().continuation() instanceof Continuation continuation
-        && continuation.mayOffer(caller.peer().id(), to.id(), header.address().peer())
-        && call(caller, callee, tables.headers().offerAndForward(header), to, tag, arguments.all());
+        && header.address().continuation() instanceof Continuation continuation)) {
+      return false;
+    }
+    CallHeader both = tables.headers().offerAndForward(header);
+    return visits.offerAndCall(both, tag, caller.peer(), to, arguments.binding())
+        || (continuation.mayOffer(caller.peer().id(), to.id(), header.address().peer())
+            && call(caller, callee, both, to, tag, arguments.all()));
   }
 
   @Override
@@ -331,6 +341,18 @@ final class CallRouter implements Router {
         admitUnlisted(header.address().node());
       }
       add(limitEvidence(header, callerId), caller, callee, tag, binding);
+      if (this != local) {
+        visits.receivedDirectly(header, tag, callee, binding);
+      }
+      giveHint(header, callee, tag, binding);
+    }
+
+    private void addVisited(CallHeader header, Peer caller, int callee, long tag, Row row) {
+      add(header, caller, callee, tag, row);
+      giveHint(header, callee, tag, row);
+    }
+
+    private void giveHint(CallHeader header, int callee, long tag, Row binding) {
       if (header.address().node() == route.originNode()
           && peers.called(callee) instanceof PeerContext peer
           && paths.includes(peer, header.goal())

@@ -8,7 +8,9 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.EngineLimits;
@@ -25,6 +27,7 @@ import org.peerlog.engine.path.SitePaths;
 import org.peerlog.engine.table.Agenda;
 import org.peerlog.engine.table.TableContext;
 import org.peerlog.engine.table.Tags;
+import org.peerlog.engine.table.WalkStart;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.FaultCause;
 import org.peerlog.engine.wire.FaultException;
@@ -135,8 +138,13 @@ public final class Site {
                     node, id, tags, workspace, memory, agenda, self, reporter.waits()));
   }
 
-  /** Makes this the origin's site, which evaluates the query's own text. */
-  public void ask(Question question) {
+  /**
+   * Makes this the origin's site, which evaluates the query's own text.
+   *
+   * @param walks hears if the query begins a pulled walk; null if it must not
+   */
+  public void ask(Question question, @Nullable Consumer<WalkStart> walks) {
+    router.tables().announceWalksTo(walks);
     peers.keepOriginsRules(question.readBy());
     agenda.workFor(question.origin().id());
     agenda.add(
@@ -247,6 +255,7 @@ public final class Site {
               criticalPath,
               millisLeft,
               paths.takeNotes());
+      reporter.routeOpenCalls(outbox, terms.route(), directory);
       reporter.send(outbox, inquiries, progress, sink);
       paths.askForMappings(sink);
     }
@@ -336,6 +345,10 @@ public final class Site {
           paths.setHops(work.criticalPath().hops(), query);
           router.receive(arrival.sender, work.batch());
         }
+        case Message.Visit visit -> {
+          paths.setHops(visit.criticalPath().hops(), query);
+          router.visits().take(visit);
+        }
         case Message.Start start -> router.start(start);
         case Message.Release release -> take(release);
       }
@@ -396,7 +409,11 @@ public final class Site {
   }
 
   private static int batchBytes(Message.Ledgered message) {
-    return message instanceof Message.Work work ? work.batch().length : 0;
+    return switch (message) {
+      case Message.Work work -> work.batch().length;
+      case Message.Visit visit -> visit.shape().length + visit.calls().length;
+      case Message.Start _, Message.Release _ -> 0;
+    };
   }
 
   private final class Self implements Inquiries.Self {

@@ -80,7 +80,7 @@ final class AwaitTable extends CallTable {
     header =
         caller.negated().contains(name)
             ? null
-            : headerFor(step.target().callee().goal(), this, negated, step.target().traced(), null);
+            : headerFor(step.target().callee().goal(), this, negated, step.target().traced());
   }
 
   @Override

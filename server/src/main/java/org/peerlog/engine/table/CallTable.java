@@ -123,12 +123,17 @@ abstract class CallTable implements Inbox {
   }
 
   /** Registers an inbox, and returns the header of a call whose answers go there. */
+  final CallHeader headerFor(Goal goal, Inbox inbox, LongList negated, boolean traced) {
+    return headerFor(goal, inbox, negated, traced, null, null);
+  }
+
   final CallHeader headerFor(
       Goal goal,
       Inbox inbox,
       LongList negated,
       boolean traced,
-      @Nullable Continuation continuation) {
+      @Nullable Continuation continuation,
+      @Nullable Goal walk) {
     var address =
         new ReturnAddress(
             context.node,
@@ -137,7 +142,8 @@ abstract class CallTable implements Inbox {
             negated,
             traced,
             /* awaits= */ negated.size() > caller.level(),
-            continuation);
+            continuation,
+            walk);
     tagScope = address.inbox();
     return context.headers.of(CallHeader.Kind.CALL, goal, address);
   }

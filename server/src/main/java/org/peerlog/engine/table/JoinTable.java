@@ -1,18 +1,25 @@
 package org.peerlog.engine.table;
 
+import static java.util.Objects.requireNonNull;
+
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.collection.Chains;
 import org.peerlog.engine.collection.RowSet;
 import org.peerlog.engine.evaluation.Arguments;
+import org.peerlog.engine.evaluation.Exports;
 import org.peerlog.engine.evaluation.ResumePoint;
 import org.peerlog.engine.wire.CallHeader;
+import org.peerlog.engine.wire.ReturnAddress;
+import org.peerlog.engine.wire.WalkShape;
 import org.peerlog.plan.Branch;
 import org.peerlog.plan.Callee;
 import org.peerlog.plan.Continuation;
+import org.peerlog.plan.Goal;
 import org.peerlog.plan.Match;
 import org.peerlog.plan.Plan;
 import org.peerlog.plan.Projection;
 import org.peerlog.plan.Step;
+import org.peerlog.plan.Target;
 import org.peerlog.value.Row;
 
 /**
@@ -20,6 +27,9 @@ import org.peerlog.value.Row;
  * later finds the other.
  */
 final class JoinTable extends CallTable {
+  /** How many of the query's own relations may stand between it and the goal of its walk. */
+  private static final int WRAPPERS = 4;
+
   private final ResumePoint onward;
   private final int probes;
   private final CallHeader header;
@@ -47,16 +57,43 @@ final class JoinTable extends CallTable {
               : this;
     }
     Continuation continuation = startsQuery ? Continuation.in(plan) : null;
+    WalkShape shape =
+        continuation == null || context.walks == null
+            ? null
+            : shapeOf(step.target().callee(), continuation, WRAPPERS);
     header =
         headerFor(
             step.target().callee().goal(),
             inbox,
             caller.negated(),
             step.target().traced(),
-            continuation);
+            continuation,
+            shape == null ? null : shape.goal());
     if (continuation != null) {
-      context.router.register(plan, new ContinuedAnswers(continuation, inbox, branch.next()));
+      var continued = new ContinuedAnswers(continuation, inbox, branch.next());
+      context.router.register(plan, continued);
+      if (shape != null) {
+        requireNonNull(context.walks).accept(continued.startOf(shape));
+      }
     }
+  }
+
+  /** A relation of the query's own is looked through, to the named one that it ends by calling. */
+  private @Nullable WalkShape shapeOf(Callee callee, Continuation continuation, int wrappers) {
+    if (callee instanceof Callee.Named(Goal goal)) {
+      return WalkShape.of(goal, continuation);
+    }
+    if (wrappers > 0
+        && callee instanceof Callee.OfQuery
+        && Exports.planOwnCall(caller.evaluator().peer(), caller.plan(), callee)
+            instanceof Plan own) {
+      for (int i = 0; i < own.callSites(); i++) {
+        if (own.callSite(i).step() instanceof Step.Forward(Target target)) {
+          return shapeOf(target.callee(), continuation, wrappers - 1);
+        }
+      }
+    }
+    return null;
   }
 
   @Override
@@ -157,6 +194,18 @@ final class JoinTable extends CallTable {
           next.length > 1 ? Projection.toEmit(onward.match(), new Branch[] {next[0]}) : null;
     }
 
+    /** The first call of a query has one seed. */
+    WalkStart startOf(WalkShape shape) {
+      ReturnAddress address = header.address();
+      return new WalkStart(
+          shape,
+          address,
+          header.addressDigest(),
+          context.tags.ofSeed(address.inbox(), 0),
+          target instanceof QueryRows rows ? rows.projection : null,
+          alone);
+    }
+
     @Override
     public int width() {
       return target.width();
@@ -173,7 +222,9 @@ final class JoinTable extends CallTable {
         return; // Made under a false address.
       }
       seedOf(tag);
-      if (!context.router.speaksFor(sender, continuation.peerIn(answer, view))) {
+      // What comes from this node was made here, or has been checked by the coordinator.
+      if (sender != context.node
+          && !context.router.speaksFor(sender, continuation.peerIn(answer, view))) {
         // The sender may be honest, and have another directory. The origin asks that peer itself.
         firstAnswers.answer(tag, answer.columns(0, continuation.width()));
         return;
@@ -223,7 +274,7 @@ final class JoinTable extends CallTable {
 
     PushedFilter(Plan refinement) {
       filter = new Callee.Inline(refinement);
-      filterHeader = headerFor(refinement.goal(), JoinTable.this, caller.negated(), true, null);
+      filterHeader = headerFor(refinement.goal(), JoinTable.this, caller.negated(), true);
     }
 
     @Override

@@ -1,6 +1,8 @@
 package org.peerlog.engine.table;
 
 import java.util.BitSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.collection.RowSet;
 import org.peerlog.engine.evaluation.Workspace;
 import org.peerlog.engine.exchange.Waits;
@@ -27,6 +29,9 @@ public final class TableContext {
   final BitSet barren = new BitSet(0);
 
   int goalTables;
+
+  /** Null unless this is the origin, and its query may be a pulled walk. */
+  @Nullable Consumer<WalkStart> walks;
 
   /** The peer that the next binding is to be logged against. */
   int caller;
@@ -66,6 +71,10 @@ public final class TableContext {
    */
   Row keptRow(int kept) {
     return bindings.row(RowSet.numberOf(kept), view);
+  }
+
+  public void announceWalksTo(@Nullable Consumer<WalkStart> listener) {
+    walks = listener;
   }
 
   public int node() {

@@ -40,6 +40,7 @@ public final class Codec {
   private static final int FINISH_ATTEMPT = 15;
   private static final int RENEW = 20;
   private static final int HOLD = 21;
+  private static final int VISIT = 22;
   private static final int RECALL = 30;
   private static final int RECALLED = 31;
 
@@ -51,9 +52,9 @@ public final class Codec {
     return new ByteReader(frame).getLong();
   }
 
-  /** For a frame that is known to be well formed. */
+  /** Whether an origin has gathered it. For a frame that is known to be well formed. */
   public static boolean isBundle(byte[] frame) {
-    return frame[KIND_OFFSET] == BUNDLE;
+    return frame[KIND_OFFSET] == BUNDLE || frame[KIND_OFFSET] == VISIT;
   }
 
   public byte[] encode(Message message) {
@@ -66,6 +67,12 @@ public final class Codec {
       case Message.Work work -> {
         out.putByte(WORK).putLong(work.id()).putBytes(work.terms());
         put(work.criticalPath()).putVarint(work.millisLeft()).putBytes(work.batch());
+      }
+      case Message.Visit visit -> {
+        out.putByte(VISIT).putLong(visit.id()).putBytes(visit.terms());
+        put(visit.criticalPath()).putVarint(visit.millisLeft()).putByte(visit.isWide() ? 1 : 0);
+        out.putBytes(visit.shape()).putLong(visit.inbox()).putLong(visit.tag());
+        out.putBytes(visit.calls());
       }
       case Message.Release release ->
           out.putByte(RELEASE)
@@ -124,6 +131,19 @@ public final class Codec {
               in.getBytes(),
               criticalPath(in),
               in.getInt(),
+              in.getBytes());
+      case VISIT ->
+          new Message.Visit(
+              query,
+              attempt,
+              in.getLong(),
+              in.getBytes(),
+              criticalPath(in),
+              in.getInt(),
+              in.getInt(1) == 1,
+              in.getBytes(),
+              in.getLong(),
+              in.getLong(),
               in.getBytes());
       case RELEASE ->
           new Message.Release(query, attempt, in.getLong(), in.getInt(MAX_LEVEL), in.getInt());
@@ -197,6 +217,10 @@ public final class Codec {
     out.putVarint(report.messages()).putVarint(report.bytes()).putBytes(report.batch());
     encodeSealedBatches(report.sealedBatches());
     encodePathNotes(report.paths());
+    out.putVarint(report.visited().size());
+    for (Message.Visited each : report.visited()) {
+      out.putLong(each.addressDigest()).putLong(each.tag()).putBytes(each.entries());
+    }
   }
 
   private void encodeVersions(List<Message.Version> versions) {
@@ -346,6 +370,7 @@ public final class Codec {
         in.getBytes(),
         sealedBatches(in),
         pathNotes(in),
+        list(in, () -> new Message.Visited(in.getLong(), in.getLong(), in.getBytes())),
         List.of());
   }
 

@@ -84,6 +84,36 @@ public sealed interface Message {
     }
   }
 
+  /**
+   * From the origin: the subgoals of its walk that are due at this node.
+   *
+   * @param isWide as in a {@link Bundle}
+   * @param shape an encoded {@link WalkShape}
+   * @param inbox of the walk's return address
+   * @param calls a run of {@link WalkEntry}s
+   */
+  record Visit(
+      long query,
+      long attempt,
+      long id,
+      byte[] terms,
+      CriticalPath criticalPath,
+      long millisLeft,
+      boolean isWide,
+      byte[] shape,
+      long inbox,
+      long tag,
+      byte[] calls)
+      implements Ledgered, Opening {}
+
+  /**
+   * What a site has done for a walk since its last report, and the calls that come next.
+   *
+   * @param addressDigest of the return address under which it was done
+   * @param entries a run of {@link WalkEntry}s
+   */
+  record Visited(long addressDigest, long tag, byte[] entries) {}
+
   /** From the origin, as a later attempt starts: the versions that were seen of your peers. */
   record VersionPins(
       long query, long attempt, byte[] terms, long millisLeft, List<Version> versions)
@@ -141,6 +171,7 @@ public sealed interface Message {
       byte[] batch,
       List<SealedBatch> sealedBatches,
       PathNotes paths,
+      List<Visited> visited,
       List<Row> rows)
       implements Message {
     /** Roughly, and but for the rows, which never wait. */
@@ -152,6 +183,9 @@ public sealed interface Message {
       }
       for (SealedBatch sealedBatch : sealedBatches) {
         total += sealedBatch.memoryBytes();
+      }
+      for (Visited each : visited) {
+        total += ENTRY_BYTES + each.entries.length;
       }
       for (Failure failure : failures) {
         total += failure.missing.memoryBytes();

@@ -4,8 +4,10 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.plan.Continuation;
+import org.peerlog.plan.Goal;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
+import org.peerlog.value.MalformedException;
 
 /**
  * The table that a call's answers go to. Each answer carries a tag that only that table can read,
@@ -20,6 +22,7 @@ import org.peerlog.value.ByteWriter;
  * @param awaits whether the caller would like to hear that a binding is complete
  * @param continuation what the caller will do next with each answer, if the peer that the answer
  *     names may do that instead
+ * @param walk the goal of the pulled walk that the call belongs to; see {@link WalkShape}
  */
 public record ReturnAddress(
     int node,
@@ -28,7 +31,8 @@ public record ReturnAddress(
     LongList negated,
     boolean traced,
     boolean awaits,
-    @Nullable Continuation continuation) {
+    @Nullable Continuation continuation,
+    @Nullable Goal walk) {
   public static final int MAX_INBOX = (1 << 20) - 1;
 
   /** In a call that is not traced, so many low bits tell one honest tag from another. */
@@ -37,6 +41,19 @@ public record ReturnAddress(
   private static final int TRACED = 1;
   private static final int AWAITS = 2;
   private static final int CONTINUES = 4;
+  private static final int WALKS = 8;
+
+  /** For a call that belongs to no walk. */
+  public ReturnAddress(
+      int node,
+      int peer,
+      long inbox,
+      LongList negated,
+      boolean traced,
+      boolean awaits,
+      @Nullable Continuation continuation) {
+    this(node, peer, inbox, negated, traced, awaits, continuation, null);
+  }
 
   /** How many negations and aggregates lie above the call. */
   public int level() {
@@ -56,9 +73,15 @@ public record ReturnAddress(
     out.putVarint(node).putVarint(peer).putLong(inbox).putVarint(negated.size());
     negated.forEach(out::putVarint);
     out.putByte(
-        (traced ? TRACED : 0) | (awaits ? AWAITS : 0) | (continuation != null ? CONTINUES : 0));
+        (traced ? TRACED : 0)
+            | (awaits ? AWAITS : 0)
+            | (continuation != null ? CONTINUES : 0)
+            | (walk != null ? WALKS : 0));
     if (continuation != null) {
       continuation.writeTo(out);
+    }
+    if (walk != null) {
+      walk.writeTo(out);
     }
   }
 
@@ -72,6 +95,11 @@ public record ReturnAddress(
       negated.add(in.getVarint());
     }
     int flags = in.getByte();
+    Continuation continuation = (flags & CONTINUES) != 0 ? Continuation.readFrom(in) : null;
+    Goal walk = (flags & WALKS) != 0 ? Goal.readFrom(in) : null;
+    if (walk != null && (continuation == null || !new WalkShape(walk, continuation).fits())) {
+      throw new MalformedException("a walk that does not fit its continuation");
+    }
     return new ReturnAddress(
         node,
         peer,
@@ -79,6 +107,7 @@ public record ReturnAddress(
         negated,
         (flags & TRACED) != 0,
         (flags & AWAITS) != 0,
-        (flags & CONTINUES) != 0 ? Continuation.readFrom(in) : null);
+        continuation,
+        walk);
   }
 }

@@ -1,6 +1,7 @@
 package org.peerlog.simulation.workload;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.peerlog.value.Value;
@@ -127,6 +128,22 @@ final class SupplyChains implements Workload {
           "$seeds ?- N = count { P : seed(P, S), not clean@S(P) }.",
           "$seeds hit(P) :- seed(P, S), source@S(P, X, M), X > P. ?- hit(P).");
 
+  /** Each is a pulled walk, with another kind of second call, or another way to begin. */
+  private static final List<String> WALKS =
+      List.of(
+          "?- source@$a($A, X, M), status@M(X, S).",
+          "?- source@$a($A, _X, M), status@M(_X, S).",
+          "?- source@$a($A, X, M), not status@M(X, good).",
+          "?- source@$a($A, X, M), bom@M(X, C, S).",
+          "?- source@$a($A, X, M), flagged@M(X).",
+          "?- source@$a($A, X, M), not flagged@M(X).",
+          "?- source@$a($A, X, M), bom@M(X, C, S), not bad@S(C).",
+          "row(X, M, none) :- source@$a($A, X, M). row(X, M, S) :- source@$a($A, X, M), bom@M(X, _,"
+              + " S). ?- row(X, M, S).",
+          "$seeds all(P, S) :- seed(P, S). all(X, M) :- seed(P, S), source@S(P, X, M). ?- all(X,"
+              + " M), status@M(X, T).");
+
+  private final boolean onlyWalks;
   private final Dice dice;
   private final List<String> peers;
   private final Flaws flaws;
@@ -134,7 +151,8 @@ final class SupplyChains implements Workload {
   private final List<String> steps = new ArrayList<>();
   private final double badShare;
 
-  SupplyChains(Dice dice, List<String> peers, Flaws flaws) {
+  SupplyChains(Dice dice, List<String> peers, Flaws flaws, boolean onlyWalks) {
+    this.onlyWalks = onlyWalks;
     this.dice = dice;
     this.peers = peers;
     this.flaws = flaws;
@@ -146,6 +164,9 @@ final class SupplyChains implements Workload {
     }
     if (graph.parts() <= SMALL && dice.chance(0.3)) {
       steps.add(NON_LINEAR_STEP);
+    }
+    if (onlyWalks) {
+      steps.addAll(Collections.nCopies(steps.size(), FORWARDING_STEPS.getFirst()));
     }
   }
 
@@ -200,7 +221,8 @@ final class SupplyChains implements Workload {
     String text =
         flaws.paradoxes() && dice.chance(0.5)
             ? dice.pick("?- win@$a($A).", "?- win@$a(P).", "?- bom@$a(P, C, S), not win@S(C).")
-            : dice.pick(isLongRing() || dice.chance(0.5) ? AUDITS : WIDE_AUDITS);
+            : dice.pick(
+                onlyWalks ? WALKS : isLongRing() || dice.chance(0.5) ? AUDITS : WIDE_AUDITS);
     int first = dice.chance(0.5) ? 0 : dice.below(graph.parts());
     int second = dice.below(graph.parts());
     var seeds = new StringBuilder();

@@ -29,7 +29,12 @@ public interface Workload {
       return new RandomPrograms(dice, names(dice.pick(2, 2, 3, 3, 4, 5)), flaws);
     }
     long peers = dice.chance(0.9) ? dice.magnitude(2, 40) : Math.min(400, dice.magnitude(40, 600));
-    return new SupplyChains(dice, names((int) peers), flaws);
+    return new SupplyChains(dice, names((int) peers), flaws, /* onlyWalks= */ false);
+  }
+
+  static Workload drawForWalks(Dice dice) {
+    var flaws = new Flaws(dice.chance(0.1), dice.chance(0.1), /* paradoxes= */ false);
+    return new SupplyChains(dice, names((int) dice.magnitude(3, 60)), flaws, /* onlyWalks= */ true);
   }
 
   /** Mostly long chains, and otherwise any other workload. */

@@ -1,0 +1,153 @@
+package org.peerlog.engine.collection;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
+import org.peerlog.memory.MemoryAccount;
+import org.peerlog.memory.MemoryLimitException;
+import org.peerlog.value.ByteWriter;
+import org.peerlog.value.Row;
+import org.peerlog.value.SecretSeed;
+
+/**
+ * A set of rows, numbered from 0 in order of arrival, that may be larger than memory. The first are
+ * kept on the heap. Once those take much of the node's memory, the rest go into a hash table that
+ * is spilled to disk. That table is in partitions which grow one at a time, so no pause is long. No
+ * row may begin with another.
+ */
+public final class SpillingRowSet {
+  private static final int PARTITIONS = 64;
+  private static final int FIRST_SLOTS = 16;
+
+  /** A slot holds some bits of a row's hash, and then its location plus one. */
+  private static final int LOCATION_BITS = 40;
+
+  /** Whether to begin spilling is asked once for rows of so many bytes. */
+  private static final int REVIEW_BYTES = 4096;
+
+  private static final int ROW_OVERHEAD_BYTES = 32;
+
+  private final MemoryAccount memory;
+  private final RowSet onHeap;
+  private final List<Partition> partitions = new ArrayList<>(0);
+
+  /** Each row there follows its number. */
+  private final RowBuffer spilled;
+
+  private final ByteWriter numbered = new ByteWriter(0);
+  private int size;
+  private int unreviewedBytes;
+
+  private static final class Partition {
+    MemorySegment slots;
+    long size;
+
+    Partition(MemorySegment slots) {
+      this.slots = slots;
+    }
+  }
+
+  public SpillingRowSet(MemoryAccount memory) {
+    this.memory = memory;
+    this.spilled = new RowBuffer(memory);
+    this.onHeap = new RowSet(memory);
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** The result is as for {@link RowSet#add}. */
+  public int add(Row row) {
+    if (!partitions.isEmpty()) {
+      return addSpilled(row);
+    }
+    int added = onHeap.add(0, row);
+    size = onHeap.size();
+    unreviewedBytes += ROW_OVERHEAD_BYTES + row.length();
+    if (unreviewedBytes > REVIEW_BYTES) {
+      unreviewedBytes = 0;
+      spillIfLarge();
+    }
+    return added;
+  }
+
+  /** Gives each row with its number. A row is valid only during its call, which must add none. */
+  public void forEach(ObjIntConsumer<Row> action) {
+    var view = new Row();
+    for (int number = 0; number < onHeap.size(); number++) {
+      action.accept(onHeap.row(number, view), number);
+    }
+    spilled.forEach(each -> action.accept(withoutNumber(each), each.reader().getFixedInt()));
+  }
+
+  private void spillIfLarge() {
+    while (partitions.size() < PARTITIONS && (!partitions.isEmpty() || memory.shouldSpill())) {
+      partitions.add(new Partition(allocate(FIRST_SLOTS * Long.BYTES)));
+    }
+  }
+
+  private int addSpilled(Row row) {
+    int number = onHeap.find(0, row);
+    if (number >= 0) {
+      return ~number;
+    }
+    long hash = row.hash(SecretSeed.VALUE);
+    Partition partition = partitions.get((int) hash & (PARTITIONS - 1));
+    long mask = partition.slots.byteSize() / Long.BYTES - 1;
+    long at = (hash >>> LOCATION_BITS) & mask;
+    for (long slot; (slot = partition.slots.getAtIndex(JAVA_LONG, at)) != 0; at = (at + 1) & mask) {
+      if ((slot ^ hash) >>> LOCATION_BITS == 0) {
+        Row found = spilled.get((slot & ((1L << LOCATION_BITS) - 1)) - 1);
+        if (withoutNumber(found).equals(row)) {
+          return ~found.reader().getFixedInt();
+        }
+      }
+    }
+    if (size == Integer.MAX_VALUE) {
+      throw MemoryLimitException.tooLarge();
+    }
+    numbered.clear();
+    long location = spilled.add(numbered.putFixedInt(size).putRaw(row).asRow());
+    partition.slots.setAtIndex(
+        JAVA_LONG, at, hash >>> LOCATION_BITS << LOCATION_BITS | (location + 1));
+    if (++partition.size > mask / 4 * 3) {
+      grow(partition);
+    }
+    return size++;
+  }
+
+  private static Row withoutNumber(Row stored) {
+    return new Row(stored.bytes(), stored.from() + Integer.BYTES, stored.to());
+  }
+
+  private void grow(Partition partition) {
+    MemorySegment old = partition.slots;
+    MemorySegment slots = allocate(Math.toIntExact(2 * old.byteSize()));
+    long mask = slots.byteSize() / Long.BYTES - 1;
+    for (int i = 0; i < old.byteSize() / Long.BYTES; i++) {
+      long slot = old.getAtIndex(JAVA_LONG, i);
+      long at = (slot >>> LOCATION_BITS) & mask;
+      while (slot != 0 && slots.getAtIndex(JAVA_LONG, at) != 0) {
+        at = (at + 1) & mask;
+      }
+      if (slot != 0) {
+        slots.setAtIndex(JAVA_LONG, at, slot);
+      }
+    }
+    RowBuffer.unload(old);
+    partition.slots = slots;
+  }
+
+  /** When the disk has no room, the heap is used for as long as that has. */
+  private MemorySegment allocate(int bytes) {
+    if (memory.spill(bytes) instanceof MemorySegment mapped) {
+      return mapped;
+    }
+    memory.reserve(bytes);
+    return MemorySegment.ofArray(new long[Math.ceilDiv(bytes, Long.BYTES)]).asSlice(0, bytes);
+  }
+}

@@ -1,0 +1,161 @@
+package org.peerlog.engine.origin;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import org.peerlog.directory.Directory;
+import org.peerlog.directory.Peer;
+import org.peerlog.engine.table.WalkStart;
+import org.peerlog.engine.wire.Message;
+import org.peerlog.engine.wire.Route;
+import org.peerlog.engine.wire.WalkEntry;
+import org.peerlog.memory.MemoryAccount;
+import org.peerlog.value.MalformedException;
+import org.peerlog.value.Row;
+
+/**
+ * One attempt's part of a pulled walk, at the origin. It reads what sites report, makes rows of
+ * their answers, and lists each new subgoal for a visit to its node. See journal/pulled-walks.md.
+ *
+ * <p>Invariant: any node that the walk has reached may name a subgoal, as it could by changing its
+ * own facts. But only the node that the route gives for a peer can answer for it, or say that it
+ * has a subgoal in hand. So a member can neither forge nor hold back what another would say.
+ */
+final class PulledWalk {
+  /** A binding is sent once for all its answers, and must not so be made into far more bytes. */
+  private static final int MOST_EXPANSION = 16;
+
+  private static final int FREE_EXPANSION_BYTES = 1 << 20;
+
+  final WalkStart start;
+  final byte[] shape;
+
+  private final WalkSubgoals subgoals;
+  private final Directory directory;
+  private final Route route;
+  private final WalkRows rows;
+  private final Listener listener;
+
+  /** By peer, the last node that named a new subgoal there. */
+  private final Int2IntMap callers = new Int2IntOpenHashMap();
+
+  private boolean isAbandoned;
+
+  interface Listener extends WalkRows.Sink {
+    /** That subgoal is to go with the next visit to that node. */
+    void due(int node, Row subgoal, int number);
+
+    /** That node has called a peer of which neither copy may be used. */
+    void unreachable(int caller, Peer peer);
+  }
+
+  PulledWalk(
+      WalkStart start,
+      WalkSubgoals subgoals,
+      Directory directory,
+      Route route,
+      MemoryAccount memory,
+      Listener listener) {
+    this.start = start;
+    this.shape = start.shape().encode();
+    this.subgoals = subgoals;
+    this.directory = directory;
+    this.route = route;
+    this.rows = new WalkRows(start, memory, listener);
+    this.listener = listener;
+    isAbandoned = !subgoals.startAttempt(shape);
+  }
+
+  /** Whether the query must start over without a walk, since some call has to go by its caller. */
+  boolean isAbandoned() {
+    return isAbandoned;
+  }
+
+  /**
+   * @throws MalformedException if no honest node would have reported that
+   */
+  void take(int sender, Message.Visited visited) {
+    if (visited.addressDigest() != start.digest()) {
+      return; // A member has had it made under a false address, and the sender may be honest.
+    }
+    if (visited.tag() != start.tag()) {
+      throw new MalformedException("a reply to a walk that was never begun");
+    }
+    byte[] bytes = visited.entries();
+    long allowance = FREE_EXPANSION_BYTES + (long) MOST_EXPANSION * bytes.length;
+    try {
+      for (var entry = new WalkEntry(bytes, bytes.length, start.shape().bindingWidth());
+          !isAbandoned && entry.next(); ) {
+        if (entry.has(WalkEntry.ANSWERED)) {
+          allowance -= rows.bytesOnceJoined(entry.binding(), entry.answers());
+        }
+        if (allowance >= 0 && directory.peer(entry.peer()) instanceof Peer peer) {
+          take(sender, entry, peer);
+        } else {
+          isAbandoned = true;
+        }
+      }
+    } catch (MalformedException e) {
+      rows.flush(); // The entries before it count as done.
+      throw e;
+    }
+    rows.flush();
+  }
+
+  /**
+   * Lists the subgoals that no site has in hand: those that an earlier attempt left, and those that
+   * a member says it has sent directly, and that never came.
+   */
+  void visitUntaken() {
+    subgoals.forEachUntaken(
+        (subgoal, number) -> {
+          Peer peer = requireNonNull(directory.peer(subgoal.reader().getInt()));
+          makeDue(callerOf(peer.id()), peer, route.nodeOf(peer), subgoal, number);
+        });
+  }
+
+  /** The node on whose word that peer is visited. */
+  int callerOf(int peer) {
+    return callers.getOrDefault(peer, route.originNode());
+  }
+
+  private void take(int sender, WalkEntry entry, Peer peer) {
+    int node = route.nodeOf(peer);
+    int done =
+        (entry.has(WalkEntry.CALLED) ? WalkEntry.CALL : 0)
+            | (entry.has(WalkEntry.ANSWERED) ? WalkEntry.OFFER : 0);
+    int wanted = (entry.flags() & WalkSubgoals.BOTH) | done;
+    int number = subgoals.numberOf(entry.subgoal());
+    if ((wanted & WalkEntry.OFFER) != 0 && !subgoals.isWanted(number, WalkEntry.OFFER)) {
+      rows.reached(entry.binding(), peer);
+    }
+    subgoals.advance(number, wanted, 0, 0);
+    if (node == sender) {
+      isAbandoned |= entry.has(WalkEntry.REFUSED);
+      int taken = entry.has(WalkEntry.KEPT) ? wanted : done;
+      if (entry.has(WalkEntry.ANSWERED)
+          && !subgoals.isDone(number, WalkEntry.OFFER)
+          && !rows.answered(entry.binding(), peer, entry.answers())) {
+        done &= ~WalkEntry.OFFER;
+      }
+      subgoals.advance(number, wanted, taken, done);
+    }
+    if (!entry.has(WalkEntry.KEPT)) {
+      makeDue(sender, peer, node, entry.subgoal(), number);
+    }
+  }
+
+  private void makeDue(int caller, Peer peer, int node, Row subgoal, int number) {
+    if (!subgoals.makeDue(number)) {
+      return;
+    }
+    callers.put(peer.id(), caller);
+    if (node == Route.NOWHERE) {
+      var _ = subgoals.takeForVisit(number);
+      listener.unreachable(caller, peer);
+    } else {
+      listener.due(node, subgoal, number);
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package org.peerlog.engine.origin;
+
+import java.util.Arrays;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.collection.RowSet;
+import org.peerlog.engine.collection.SpillingRowSet;
+import org.peerlog.engine.wire.WalkEntry;
+import org.peerlog.memory.MemoryAccount;
+import org.peerlog.value.Row;
+
+/**
+ * Every subgoal that a query's walk has reached, and how far each has come. It outlasts attempts,
+ * so a fault costs only the subgoals that were not done. A subgoal has two parts, {@link
+ * WalkEntry#CALL} and {@link WalkEntry#OFFER}. Each may be wanted, then taken by a site of this
+ * attempt, and then done.
+ *
+ * <p>Invariant: a call is done only once all the subgoals that it leads to are here. So to take up
+ * what is wanted and not done is to finish the walk, whichever sites have been lost.
+ */
+final class WalkSubgoals {
+  static final int BOTH = WalkEntry.CALL | WalkEntry.OFFER;
+
+  // A state has the wanted parts in its low bits.
+  private static final int DONE_SHIFT = 2;
+  private static final int TAKEN_SHIFT = 4;
+
+  /** It is in the list for its node's next visit. */
+  private static final int DUE = 64;
+
+  private final MemoryAccount memory;
+  private final SpillingRowSet subgoals;
+  private byte[] states = {};
+  private int untaken;
+  private byte @Nullable [] shape;
+
+  WalkSubgoals(MemoryAccount memory) {
+    this.memory = memory;
+    this.subgoals = new SpillingRowSet(memory);
+  }
+
+  /** Returns false if earlier attempts had a walk of another shape. */
+  boolean startAttempt(byte[] encodedShape) {
+    for (int number = 0; number < subgoals.size(); number++) {
+      int done = (states[number] >> DONE_SHIFT) & BOTH;
+      set(number, (states[number] & BOTH) | done << DONE_SHIFT | done << TAKEN_SHIFT);
+    }
+    shape = shape == null ? encodedShape : shape;
+    return Arrays.equals(shape, encodedShape);
+  }
+
+  /**
+   * @param subgoal see {@link WalkEntry#subgoal}
+   */
+  int numberOf(Row subgoal) {
+    int number = RowSet.numberOf(subgoals.add(subgoal));
+    if (number == states.length) {
+      int more = Math.max(256, number / 2);
+      memory.reserve(more);
+      states = Arrays.copyOf(states, number + more);
+    }
+    return number;
+  }
+
+  boolean isWanted(int number, int part) {
+    return (states[number] & part) != 0;
+  }
+
+  boolean isDone(int number, int part) {
+    return (states[number] & (part << DONE_SHIFT)) != 0;
+  }
+
+  /** What is done must also be given as taken, and what is taken as wanted. */
+  void advance(int number, int wanted, int taken, int done) {
+    set(number, states[number] | wanted | taken << TAKEN_SHIFT | done << DONE_SHIFT);
+  }
+
+  /** Returns whether it must now be added to the list for its node's next visit. */
+  boolean makeDue(int number) {
+    int state = states[number];
+    if ((state & DUE) != 0 || untakenParts(state) == 0) {
+      return false;
+    }
+    states[number] = (byte) (state | DUE);
+    return true;
+  }
+
+  /** Returns the parts that a visit must ask for, which are none if a site has taken them since. */
+  int takeForVisit(int number) {
+    int parts = untakenParts(states[number]);
+    set(number, (states[number] & ~DUE) | parts << TAKEN_SHIFT);
+    return parts;
+  }
+
+  boolean hasUntaken() {
+    return untaken > 0;
+  }
+
+  /** Gives each subgoal with a part that no site has taken, and its number. */
+  void forEachUntaken(ObjIntConsumer<Row> action) {
+    if (hasUntaken()) {
+      subgoals.forEach(
+          (subgoal, number) -> {
+            if (untakenParts(states[number]) != 0) {
+              action.accept(subgoal, number);
+            }
+          });
+    }
+  }
+
+  private void set(int number, int state) {
+    untaken += Integer.signum(untakenParts(state)) - Integer.signum(untakenParts(states[number]));
+    states[number] = (byte) state;
+  }
+
+  private static int untakenParts(int state) {
+    return state & ~(state >> TAKEN_SHIFT) & BOTH;
+  }
+}
