@@ -20,6 +20,7 @@ public final class Plan {
   private final Goal goal;
   private final Source source;
   private final boolean selfContained;
+  private final boolean staysAtPeer;
   private final boolean isPublic;
   private final boolean joinsCalls;
   private final boolean forwards;
@@ -64,10 +65,12 @@ public final class Plan {
       Goal goal,
       Source source,
       boolean selfContained,
+      boolean staysAtPeer,
       boolean isPublic,
       boolean joinsCalls,
       Steps steps) {
     this.joinsCalls = joinsCalls;
+    this.staysAtPeer = staysAtPeer;
     this.isPublic = isPublic;
     this.goal = goal;
     this.source = source;
@@ -98,6 +101,11 @@ public final class Plan {
   /** Whether it needs no other peer and no recursion, and so can be evaluated inline. */
   public boolean isSelfContained() {
     return selfContained;
+  }
+
+  /** Whether it is known to need no other peer. It may still be recursive. */
+  public boolean staysAtPeer() {
+    return staysAtPeer;
   }
 
   /** Whether some rule ends in a {@link Step.Forward}. Such a goal keeps no answers of its own. */

@@ -9,11 +9,14 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.FormRelations;
 import org.peerlog.language.Program;
@@ -29,8 +32,10 @@ import org.peerlog.memory.Fuel;
 import org.peerlog.plan.Adornment;
 import org.peerlog.plan.Evidence;
 import org.peerlog.plan.Goal;
+import org.peerlog.plan.Operand;
 import org.peerlog.plan.Plan;
 import org.peerlog.plan.Step;
+import org.peerlog.plan.Target;
 import org.peerlog.value.Text;
 
 /** The plans for one program, each made when first asked for. Safe for many threads. */
@@ -312,11 +317,13 @@ public final class Planner {
         rules.add(
             new RuleCompiler(context, columns, adornment).facts(relation.declaration(), head));
       }
+      Set<String> joined = joinedBeforeLeaving(relation);
       for (Rule rule : relation.rules()) {
+        var ofRule = mayForward(rule, joined) ? context : context.withoutForwarding();
         for (var steps :
-            RuleCompiler.compile(context, rule.head().arguments(), adornment, rule.body())) {
+            RuleCompiler.compile(ofRule, rule.head().arguments(), adornment, rule.body())) {
           rules.add(steps);
-          joinsCalls |= calls(rule) > (steps.getLast().step() instanceof Step.Forward ? 1 : 0);
+          joinsCalls |= calls(rule) > (forwardsAway(rule, steps.getLast().step()) ? 1 : 0);
         }
       }
     }
@@ -325,13 +332,45 @@ public final class Planner {
         StepInterner.of(goal),
         context.source(),
         scope.isSelfContained(relation),
+        scope.staysAtPeer(head),
         relation.export() instanceof Export.Public,
         joinsCalls,
         tree);
   }
 
+  /** Only those that can reach another peer. Recursion within this one is nobody else's word. */
   private long calls(Rule rule) {
-    return rule.body().stream().filter(literal -> !scope.isSelfContained(literal)).count();
+    return rule.body().stream().filter(literal -> !scope.staysAtPeer(literal)).count();
+  }
+
+  /** Whether the rule's last step is a tail call that can reach another peer. */
+  private boolean forwardsAway(Rule rule, Step last) {
+    return last instanceof Step.Forward(Target target)
+        && !(target.peer().equals(Operand.Slot.SELF)
+            && localCalls(rule).anyMatch(target.callee().goal().relation()::equals));
+  }
+
+  /** The relations of a body that need no other peer, but are not self-contained. */
+  private Stream<String> localCalls(Rule rule) {
+    return rule.body().stream()
+        .filter(literal -> !scope.isSelfContained(literal) && scope.staysAtPeer(literal))
+        .flatMap(Scope::atomsIn)
+        .map(Literal.Atom::relation);
+  }
+
+  private Set<String> joinedBeforeLeaving(Relation relation) {
+    return relation.rules().stream()
+        .filter(rule -> calls(rule) > 0)
+        .flatMap(this::localCalls)
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * In a closure across peers, one rule answers with a local step and another follows it. If the
+   * first forwarded to that step, the two could not share it, nor send each row as one tuple.
+   */
+  private boolean mayForward(Rule rule, Set<String> joined) {
+    return calls(rule) > 0 || localCalls(rule).noneMatch(joined::contains);
   }
 
   /**
@@ -379,6 +418,7 @@ public final class Planner {
         goal,
         context.source(),
         isSelfContained,
+        /* staysAtPeer= */ isSelfContained,
         false,
         !isSelfContained,
         StepTree.of(compiler.apply(goal.adornment()), given.size()));

@@ -77,6 +77,10 @@ final class RuleCompiler {
         Scope scope, String relation, Plan.Source source, Evidence evidence, boolean mayForward) {
       this(scope, relation, source, evidence, mayForward, /* seeksFailure= */ false);
     }
+
+    Context withoutForwarding() {
+      return new Context(scope, relation, source, evidence, /* mayForward= */ false, seeksFailure);
+    }
   }
 
   /** Starts with the steps that match the binding against the head. */

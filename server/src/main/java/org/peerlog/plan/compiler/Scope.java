@@ -2,6 +2,8 @@ package org.peerlog.plan.compiler;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.FormRelations;
 import org.peerlog.language.ast.Declaration;
@@ -36,6 +39,10 @@ final class Scope {
   private final Map<String, Relation> own = new LinkedHashMap<>();
   private final Map<String, Plan.Source> sources = new HashMap<>();
   private final Set<String> selfContained = new HashSet<>();
+
+  /** The relations that call another peer, themselves or by way of others. */
+  private final Set<String> leaving = new HashSet<>();
+
   private final Map<String, Set<Value>> lists = new HashMap<>();
   private final @Nullable Scope outer;
   private final Predicate<String> mayReadOuter;
@@ -108,6 +115,41 @@ final class Scope {
         break;
       }
     }
+    findLeaving(relations);
+  }
+
+  private void findLeaving(Collection<Relation> relations) {
+    Map<String, List<String>> users = new HashMap<>();
+    var found = new ArrayDeque<String>();
+    for (Relation relation : relations) {
+      if (isSelfContained(relation)) {
+        continue;
+      }
+      for (Rule rule : relation.rules()) {
+        for (Literal.Atom atom : rule.body().stream().flatMap(Scope::atomsIn).toList()) {
+          Fuel.spend(1, 0);
+          if (equals(homeOf(atom))) {
+            users.computeIfAbsent(atom.relation(), _ -> new ArrayList<>()).add(relation.name());
+          } else if (!staysAtPeer(atom)) {
+            found.add(relation.name());
+          }
+        }
+      }
+    }
+    while (found.poll() instanceof String name) {
+      if (leaving.add(name)) {
+        found.addAll(users.getOrDefault(name, List.of()));
+      }
+    }
+  }
+
+  static Stream<Literal.Atom> atomsIn(Literal literal) {
+    return switch (literal) {
+      case Literal.Atom atom -> Stream.of(atom);
+      case Literal.Negation(var atom) -> Stream.of(atom);
+      case Literal.Comparison _ -> Stream.empty();
+      case Literal.Aggregate aggregate -> aggregate.body().stream().flatMap(Scope::atomsIn);
+    };
   }
 
   private static @Nullable Set<Value> listedBy(Relation relation) {
@@ -192,6 +234,18 @@ final class Scope {
       case Literal.Comparison _ -> true;
       case Literal.Aggregate aggregate -> isSelfContained(aggregate.body());
     };
+  }
+
+  /** Whether it needs no other peer. Unlike a self-contained literal, it may be recursive. */
+  boolean staysAtPeer(Literal literal) {
+    return atomsIn(literal)
+        .allMatch(
+            atom -> homeOf(atom) instanceof Scope home && !home.leaving.contains(atom.relation()));
+  }
+
+  boolean staysAtPeer(List<Literal> body) {
+    Fuel.spend(body.size(), 0);
+    return body.stream().allMatch(this::staysAtPeer);
   }
 
   /**
