@@ -69,6 +69,16 @@ class DamagedDisksTest {
   }
 
   @Test
+  void aDamagedNoteForgetsAtMostAMinuteOfWrites() {
+    for (int second = 0; second <= Epochs.NOTES_PER_SAVE; second++) {
+      pair.save("w" + second);
+      pair.primary.tick(Replicator.UNSAVED_TICKS);
+    }
+    pair.restartBoth(pair.primary.disk().withNote(new byte[0]).withoutLast(1), Image.EMPTY);
+    assertNeitherServes();
+  }
+
+  @Test
   void aReplicaThatFindsDamageBeforeAnyMeetingRemembersHowFarItsStoreWent() {
     Image old = pair.primary.disk();
     pair.save("d");

@@ -46,15 +46,20 @@ final class SimulatedStore implements Store {
       long firstLogged,
       byte[] metadata,
       long lostVersion,
-      Forgotten forgotten) {
+      Forgotten forgotten,
+      byte[] note) {
     static final Image EMPTY = new Image(List.of(), 1, new byte[0]);
 
     Image(List<Entry> entries, long firstLogged, byte[] metadata, long lostVersion) {
-      this(entries, firstLogged, metadata, lostVersion, Forgotten.NOTHING);
+      this(entries, firstLogged, metadata, lostVersion, Forgotten.NOTHING, new byte[0]);
     }
 
     Image with(Forgotten order) {
-      return new Image(entries, firstLogged, metadata, lostVersion, order);
+      return new Image(entries, firstLogged, metadata, lostVersion, order, note);
+    }
+
+    Image withNote(byte[] synced) {
+      return new Image(entries, firstLogged, metadata, lostVersion, forgotten, synced);
     }
 
     Image(List<Entry> entries, long firstLogged, byte[] metadata) {
@@ -63,7 +68,8 @@ final class SimulatedStore implements Store {
 
     /** What is left once an unreadable store has been set aside. */
     Image setAside(long version) {
-      return new Image(List.of(), 1, metadata, Math.max(1, Math.max(lostVersion, version)));
+      return new Image(List.of(), 1, metadata, Math.max(1, Math.max(lostVersion, version)))
+          .withNote(note);
     }
 
     Image withoutMetadata() {
@@ -86,7 +92,8 @@ final class SimulatedStore implements Store {
     Image withoutLast(int count) {
       int kept = Math.max(0, entries.size() - count);
       return new Image(
-          entries.subList(0, kept), Math.min(firstLogged, kept + 1), metadata, lostVersion);
+              entries.subList(0, kept), Math.min(firstLogged, kept + 1), metadata, lostVersion)
+          .withNote(note);
     }
 
     List<String> content() {
@@ -130,6 +137,7 @@ final class SimulatedStore implements Store {
   private final int logEntries;
   private final Runnable hazard;
   private Image image;
+  private byte[] unsyncedNote = new byte[0];
   private long logKeptAfter = Long.MAX_VALUE;
   private final List<Part> parts = new ArrayList<>();
   private int prepared;
@@ -285,7 +293,8 @@ final class SimulatedStore implements Store {
         Math.max(firstLogged, all.size() + 1 - logEntries),
         image.metadata,
         image.lostVersion,
-        image.forgotten);
+        image.forgotten,
+        image.note);
   }
 
   @Override
@@ -313,17 +322,31 @@ final class SimulatedStore implements Store {
 
   @Override
   public void saveMetadata(byte[] metadata) {
-    sync(new Image(image.entries, image.firstLogged, metadata, 0, image.forgotten));
+    sync(new Image(image.entries, image.firstLogged, metadata, 0, image.forgotten, image.note));
   }
 
   @Override
   public void saveInterimMetadata(byte[] metadata) {
-    sync(new Image(image.entries, image.firstLogged, metadata, image.lostVersion, image.forgotten));
+    sync(
+        new Image(
+            image.entries,
+            image.firstLogged,
+            metadata,
+            image.lostVersion,
+            image.forgotten,
+            image.note));
   }
 
   /** Every crash here is a power cut, which loses what was not synced. */
   @Override
-  public void saveNote(byte[] note) {}
+  public void saveNote(byte[] note) {
+    unsyncedNote = note;
+  }
+
+  @Override
+  public void syncNote() {
+    sync(image.withNote(unsyncedNote));
+  }
 
   @Override
   public void noteServed(long version) {}
@@ -343,7 +366,7 @@ final class SimulatedStore implements Store {
 
   @Override
   public byte[] noteAtOpening() {
-    return new byte[0];
+    return image.note;
   }
 
   @Override
@@ -393,7 +416,9 @@ final class SimulatedStore implements Store {
         for (int left = in.getCount(); left > 0; left--) {
           entries.add(new Entry(entries.size() + 1, in.getVarint(), in.getBytes(), in.getLong()));
         }
-        sync(new Image(entries, entries.size() + 1, image.metadata, image.lostVersion));
+        sync(
+            new Image(entries, entries.size() + 1, image.metadata, image.lostVersion)
+                .withNote(image.note));
       }
 
       @Override
