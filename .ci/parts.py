@@ -11,7 +11,6 @@ sys.path.append(str(Path(__file__).resolve().parents[1] / "acceptance/cases"))
 from bugs import read_bugs
 
 CONFORMANCE = Path("../shared/conformance/run.py")
-SKIPPED_CHECKS = ["a_record_verifies_offline_and_a_forgery_does_not"]  # Signed records are not built.
 
 FAILSAFE = "failsafe:integration-test failsafe:verify"
 
@@ -126,7 +125,6 @@ def conformance_parts() -> Iterator[Part]:
     for name, cores, least_cores, groups in shards if CONFORMANCE.exists() else []:
         runner = [".ci/begin_afresh.py"] if name == "recovery" else []
         command = [*RELEASED_PYTHON, *runner, str(CONFORMANCE), *(f"--only={group}" for group in groups.split())]
-        command += [f"--skip={check}" for check in SKIPPED_CHECKS]
         yield Part(f"conformance-{name}", cores, command, least_cores, after="release")
 
 

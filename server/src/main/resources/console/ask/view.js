@@ -43,7 +43,7 @@ export function askView(client, status) {
 
   function ask(asked) {
     current?.dispose();
-    const answer = new Answer(client, { ...asked.question, deadline_ms: Number(deadline.value) });
+    const answer = new Answer(client, { ...asked.question, deadline_ms: Number(deadline.value), sign: true });
     current = new AnswerView(client, answer, asked, () => ask(asked));
     fill(result, current.element);
     return answer.ended;

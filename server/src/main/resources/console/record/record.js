@@ -1,4 +1,4 @@
-// The audit record: an answer with all that it takes to repeat it. docs/console.md defines it.
+// The audit record: an answer with all that it takes to repeat it. docs/records.md defines it.
 
 import { parse, stringify } from "../api/json.js";
 import { Day, Decimal } from "../api/values.js";
@@ -6,19 +6,20 @@ import { Day, Decimal } from "../api/values.js";
 const FORMAT = "peerlog-audit-record/2";
 const UTF_8 = new TextEncoder();
 
-export async function toRecord({ peer, question, askedAt, verdict, columns, rows }) {
-  const { status, missing, versions, today } = verdict;
+export async function toRecord({ peer, question, verdict, columns, rows }) {
+  const { status, missing, versions, today, asked_at, signature } = verdict;
   const record = {
     format: FORMAT,
     peer,
     query: question.query ?? "",
     ...(question.form && { form: question.form }),
-    asked_at: askedAt.toISOString(),
+    asked_at,
     today,
     parameters: question.parameters ?? {},
     status,
     missing,
     versions,
+    signature,
     columns,
     rows,
   };

@@ -82,7 +82,7 @@ function slot(label, changed, alternative) {
 
 /** Anyone may have written the query, and it can pass whatever it reads to another peer. */
 async function answerNow(client, { query, form, parameters }) {
-  const answer = await new Answer(client, { ...(form ? { form } : { query }), parameters }).ended;
+  const answer = await new Answer(client, { ...(form ? { form } : { query }), parameters, sign: true }).ended;
   if (!answer.verdict) throw answer.error;
   return toRecord(answer);
 }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param notBefore a peer in {@code versions} that served a later one by its time here uses that
  * @param today the value of {@code today} in all rules; null for the peer's date in UTC
  * @param profile asks for the work done at each peer, in the verdict
+ * @param sign asks the node to sign the answer, in the verdict
  */
 public record Query(
     String text,
@@ -27,7 +28,8 @@ public record Query(
     Map<String, Long> versions,
     Map<String, Instant> notBefore,
     @Nullable LocalDate today,
-    boolean profile) {
+    boolean profile,
+    boolean sign) {
   public static final Duration DEFAULT_DEADLINE = Duration.ofSeconds(30);
 
   public Query {
@@ -37,12 +39,13 @@ public record Query(
   }
 
   public static Query of(String text) {
-    return new Query(text, null, Map.of(), DEFAULT_DEADLINE, Map.of(), Map.of(), null, false);
+    return new Query(
+        text, null, Map.of(), DEFAULT_DEADLINE, Map.of(), Map.of(), null, false, false);
   }
 
   /** One of the node's forms, such as {@code upstream}. Give its parameters {@link #with}. */
   public static Query ofForm(String name) {
-    return new Query("", name, Map.of(), DEFAULT_DEADLINE, Map.of(), Map.of(), null, false);
+    return new Query("", name, Map.of(), DEFAULT_DEADLINE, Map.of(), Map.of(), null, false, false);
   }
 
   /** Gives {@code $name} a value, which can never change the shape of the query. */
@@ -53,23 +56,23 @@ public record Query(
   public Query with(Map<String, ?> values) {
     var all = new HashMap<>(parameters);
     all.putAll(values);
-    return new Query(text, form, all, deadline, versions, notBefore, today, profile);
+    return new Query(text, form, all, deadline, versions, notBefore, today, profile, sign);
   }
 
   public Query within(Duration deadline) {
-    return new Query(text, form, parameters, deadline, versions, notBefore, today, profile);
+    return new Query(text, form, parameters, deadline, versions, notBefore, today, profile, sign);
   }
 
   public Query asOf(Map<String, Long> versions) {
-    return new Query(text, form, parameters, deadline, versions, notBefore, today, profile);
+    return new Query(text, form, parameters, deadline, versions, notBefore, today, profile, sign);
   }
 
   public Query notBefore(Map<String, Instant> notBefore) {
-    return new Query(text, form, parameters, deadline, versions, notBefore, today, profile);
+    return new Query(text, form, parameters, deadline, versions, notBefore, today, profile, sign);
   }
 
   public Query on(@Nullable LocalDate today) {
-    return new Query(text, form, parameters, deadline, versions, notBefore, today, profile);
+    return new Query(text, form, parameters, deadline, versions, notBefore, today, profile, sign);
   }
 
   /** At the versions and on the date of an earlier answer, so that it gives that answer again. */
@@ -78,7 +81,11 @@ public record Query(
   }
 
   public Query profiled() {
-    return new Query(text, form, parameters, deadline, versions, notBefore, today, true);
+    return new Query(text, form, parameters, deadline, versions, notBefore, today, true, sign);
+  }
+
+  public Query signed() {
+    return new Query(text, form, parameters, deadline, versions, notBefore, today, profile, true);
   }
 
   /** The body of a request for it, which the caller may add to. */
@@ -102,6 +109,9 @@ public record Query(
     }
     if (profile) {
       body.put("profile", true);
+    }
+    if (sign) {
+      body.put("sign", true);
     }
     return body;
   }

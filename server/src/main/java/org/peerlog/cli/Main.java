@@ -8,6 +8,7 @@ import org.peerlog.cli.access.DisclosuresCommand;
 import org.peerlog.cli.access.ForgetCommand;
 import org.peerlog.cli.access.TokenCommand;
 import org.peerlog.cli.audit.DiffCommand;
+import org.peerlog.cli.audit.ReportCommand;
 import org.peerlog.cli.audit.VerifyCommand;
 import org.peerlog.cli.backup.BackupCommand;
 import org.peerlog.cli.backup.RestoreCommand;
@@ -63,6 +64,7 @@ public final class Main {
           ExplainCommand.class,
           ShellCommand.class,
           VerifyCommand.class,
+          ReportCommand.class,
           DiffCommand.class,
           RulesCommand.class,
           SyncCommand.class,

@@ -15,6 +15,7 @@ import org.peerlog.directory.NodeAddress;
 import org.peerlog.disclosure.DisclosureLog;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.memory.MemoryBudget;
+import org.peerlog.record.RecordSignature;
 import org.peerlog.transport.Releases;
 
 /**
@@ -32,6 +33,7 @@ public record Services(
     Access access,
     JsonNode savedQueries,
     Releases releases,
+    Supplier<RecordSignature.Signer> signer,
     PrometheusMeterRegistry metrics) {
 
   /**

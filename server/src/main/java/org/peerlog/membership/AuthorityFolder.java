@@ -290,9 +290,7 @@ public final class AuthorityFolder {
             publish(next.withDismissals(dismissals(before, after)), before.authorities());
           } else {
             // The directory may have been copied into a folder from a backup.
-            TextFiles.replace(
-                certificateFile(),
-                issued.trustFile(trusted(before.authorities()), after, Instant.now()));
+            TextFiles.replace(certificateFile(), trustFile(after, before.authorities()));
           }
         });
   }
@@ -347,10 +345,15 @@ public final class AuthorityFolder {
 
   private void publish(Register register, AuthorityChain chain) {
     List<Authority> authorities = trusted(chain);
-    String forClients = issued.trustFile(authorities, register, Instant.now());
+    String forClients = trustFile(register, chain);
     Register noted = issued.withAddedPeers(register);
     TextFiles.replace(directoryFile(), authorities.getFirst().publish(noted, chain).text());
     TextFiles.replace(certificateFile(), forClients);
+  }
+
+  private String trustFile(Register register, AuthorityChain chain) {
+    Instant now = Instant.now();
+    return issued.trustFile(trusted(chain), register, now) + chain.retiredKeys(now);
   }
 
   private interface Step {

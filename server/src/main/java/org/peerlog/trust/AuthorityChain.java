@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Iterator;
@@ -20,6 +21,8 @@ import java.util.stream.Stream;
  * @param isRotating whether the key before the latest has yet to be retired
  */
 public record AuthorityChain(List<Link> links, boolean isRotating) {
+  public static final String RETIRED = "retired-authority ";
+
   private static final String LINK = "authority ";
   private static final String ROTATING = "rotating";
 
@@ -63,12 +66,34 @@ public record AuthorityChain(List<Link> links, boolean isRotating) {
   }
 
   /** A chain of one says nothing that a node does not know, and so has no text. */
-  String text() {
+  public String text() {
     var text = new StringBuilder();
     for (Link link : links.size() == 1 ? List.<Link>of() : links) {
       text.append(LINK + Pem.base64(link.certificate) + " " + link.endorsement + "\n");
     }
     return text + (isRotating ? ROTATING + "\n" : "");
+  }
+
+  /** Lines for {@code ca.pem} that TLS passes over, and with which old records can be checked. */
+  public String retiredKeys(Instant now) {
+    var text = new StringBuilder();
+    for (Link link : links.subList(0, links.size() - trusted().size())) {
+      text.append(
+          RETIRED
+              + Pem.base64(link.certificate)
+              + " "
+              + Authority.validFrom(now).getEpochSecond()
+              + "\n");
+    }
+    return text.toString();
+  }
+
+  /** A key that is believed, and all that follow it in a chain's text, which may be hostile. */
+  public static List<X509Certificate> keysFrom(X509Certificate known, String text) {
+    return read(text, known).links.stream()
+        .map(Link::certificate)
+        .dropWhile(each -> !each.equals(known))
+        .toList();
   }
 
   static boolean isLine(String line) {

@@ -26,7 +26,7 @@ public final class Pem {
     return wrapCertificate(base64(certificate));
   }
 
-  static String wrapCertificate(String base64) {
+  public static String wrapCertificate(String base64) {
     try {
       return encode(CERTIFICATE, Base64.getDecoder().decode(base64));
     } catch (IllegalArgumentException e) {

@@ -57,10 +57,13 @@ public final class InProcessCluster implements AutoCloseable {
 
   /** Runs {@code peerlog} with these words, as the peer's owner unless they give a token. */
   public Result run(String peer, Object... words) {
-    String[] arguments =
-        Stream.concat(Stream.of(words), Stream.of("--cluster", folder, "--at", peer))
-            .map(String::valueOf)
-            .toArray(String[]::new);
+    return runAlone(
+        Stream.concat(Stream.of(words), Stream.of("--cluster", folder, "--at", peer)).toArray());
+  }
+
+  /** Runs a command that talks to no peer. */
+  public static Result runAlone(Object... words) {
+    String[] arguments = Stream.of(words).map(String::valueOf).toArray(String[]::new);
     try (var screen = new CapturedScreen()) {
       int code = Main.commandLine(arguments[0]).execute(arguments);
       return new Result(code, screen.out(), screen.err());

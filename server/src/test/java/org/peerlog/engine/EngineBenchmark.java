@@ -183,7 +183,7 @@ public final class EngineBenchmark implements Snapshots {
             if (!verdict.isComplete()) {
               throw new AssertionError(verdict.missing());
             }
-            var _ = lines.finish(verdict, Dates.TODAY, null, false);
+            var _ = lines.finish(verdict, Dates.TODAY, null, false, null);
             finished.add(verdict.stats());
           }
         };

@@ -123,6 +123,9 @@ final class TestApi implements AutoCloseable {
                 tokens.at(0), Map.of("acme", Issuer.trusting(keys)), disclosures, clock),
             new JsonMapper().readTree("{\"queries\": []}"),
             Releases.UNKNOWN,
+            () -> {
+              throw new IllegalStateException("this node has no key");
+            },
             metrics);
     server = new ApiServer(services, limits);
     port = listen();

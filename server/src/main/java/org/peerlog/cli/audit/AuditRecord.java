@@ -1,6 +1,5 @@
 package org.peerlog.cli.audit;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.stream.Collectors.joining;
 
@@ -8,15 +7,10 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
-import java.time.temporal.ChronoUnit;
-import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,15 +27,18 @@ import org.peerlog.client.Query;
 import org.peerlog.client.Values;
 import org.peerlog.client.Verdict;
 import org.peerlog.config.TextFiles;
+import org.peerlog.record.RecordHead;
+import org.peerlog.record.RecordSignature;
+import org.peerlog.trust.TrustException;
 
 /**
  * An answer, with all that is needed to ask for it again. The console writes the same format.
  *
- * <p>The digest names a record, so a report can cite it, and shows accidental change. It is no
- * signature: only asking again shows that the rows are true.
+ * <p>The digest names a record, so a report can cite it, and shows accidental change.
  *
  * @param form null for a query. For a form, the query is empty.
  * @param asOf the past versions that the asker chose, if any
+ * @param signature of the node that answered; null if it was not asked for one
  */
 public record AuditRecord(
     String peer,
@@ -55,40 +52,53 @@ public record AuditRecord(
     Map<String, Long> versions,
     Map<String, Long> asOf,
     List<String> columns,
-    List<List<Object>> rows) {
-  static final String FORMAT = "peerlog-audit-record/2";
+    List<List<Object>> rows,
+    @Nullable String signature) {
 
   /** From when a query begins until it has read its last peer, with some error of clocks. */
   private static final Duration USUAL_DELAY = Duration.ofMinutes(1);
 
-  public static AuditRecord of(String peer, Query query, Instant askedAt, Answer answer) {
+  /**
+   * @param query one that asked to be {@linkplain Query#signed signed}
+   */
+  public static AuditRecord of(String peer, Query query, Answer answer) {
     Verdict verdict = Verdicts.require(answer.outcome());
     return new AuditRecord(
         peer,
         query.text(),
         query.form(),
         query.parameters(),
-        askedAt.truncatedTo(ChronoUnit.MILLIS).toString(),
+        verdict.json().path("asked_at").asText(),
         Objects.requireNonNull(verdict.today()),
         verdict.isComplete() ? "complete" : "incomplete",
         verdict.missing(),
         verdict.versions(),
         query.versions(),
         answer.columns(),
-        Rows.inOrder(answer));
+        Rows.inOrder(answer),
+        verdict.json().path("signature").textValue());
   }
 
-  /** Refuses a file that is not a record, or does not match its digest. */
+  /**
+   * Refuses a file that is not a record, or does not match its digest. A report holds its record.
+   */
   static AuditRecord read(Path file) {
-    return RecordJson.parse(file.toString(), TextFiles.read(file));
+    String text = TextFiles.read(file);
+    return text.stripLeading().startsWith("<")
+        ? ReportPage.recordIn(file.toString(), text)
+        : RecordJson.parse(file.toString(), text);
   }
 
   public void write(Path file) throws IOException {
+    save(file, RecordJson.print(this));
+  }
+
+  static void save(Path file, String text) throws IOException {
     if (Files.exists(file, NOFOLLOW_LINKS) && !Files.isRegularFile(file, NOFOLLOW_LINKS)) {
       // Replacing a pipe, a device or a link, such as /dev/stdout, would delete it.
-      Files.writeString(file, RecordJson.print(this));
+      Files.writeString(file, text);
     } else {
-      TextFiles.replace(file, RecordJson.print(this));
+      TextFiles.replace(file, text);
     }
   }
 
@@ -149,7 +159,12 @@ public record AuditRecord(
                 .map(each -> Screen.harmless(each.getKey() + "=" + shown(each.getValue())))
                 .collect(joining(", ", "{", "}"));
     String plain = parameters.isEmpty() ? query : query + "\nwith " + values;
-    String text = form == null ? plain : "the form " + Screen.harmless(form) + ", with " + values;
+    String text =
+        form == null
+            ? plain
+            : "the form "
+                + Screen.harmless(form)
+                + (parameters.isEmpty() ? "" : ", with " + values);
     // Such characters may be invisible, or look like others.
     String spelt =
         Pattern.compile("[^\\x00-\\x7f]")
@@ -179,56 +194,27 @@ public record AuditRecord(
             .formatted(Screen.harmless(askedAt), Screen.harmless(new TreeMap<>(asOf).toString()));
   }
 
-  boolean isComplete() {
+  public boolean isComplete() {
     return status.equals("complete");
   }
 
+  public String digest() {
+    return head().digest(rows);
+  }
+
   /**
-   * Covers all but the details of missing peers, and depends on neither the order of rows nor how
-   * JSON spells them.
+   * @throws TrustException unless it is signed, and is as it was signed
    */
-  String digest() {
-    MessageDigest sha = sha256();
-    sha.update(
-        line(Stream.of(FORMAT, peer, query, askedAt, status, form).filter(Objects::nonNull)));
-    sha.update(line(Stream.concat(Stream.of(today), byName(parameters))));
-    sha.update(line(missing.stream().flatMap(m -> Stream.of(m.peer(), m.reason()))));
-    sha.update(line(byName(versions)));
-    if (!asOf.isEmpty()) {
-      sha.update(line(byName(asOf)));
+  RecordSignature checkSignature() {
+    if (signature == null) {
+      throw new TrustException("it is not signed, so only the peers can confirm it");
     }
-    sha.update(line(columns.stream()));
-    rows.stream()
-        .map(row -> line(row.stream()))
-        .sorted(Arrays::compareUnsigned)
-        .forEachOrdered(sha::update);
-    return "sha256:" + HexFormat.of().formatHex(sha.digest());
+    return RecordSignature.check(signature, head(), rows);
   }
 
-  private static Stream<Object> byName(Map<String, ?> values) {
-    return new TreeMap<>(values)
-        .entrySet().stream().flatMap(each -> Stream.of(each.getKey(), each.getValue()));
-  }
-
-  private static byte[] line(Stream<?> values) {
-    var line = new StringBuilder();
-    values.forEachOrdered(
-        value ->
-            line.append(
-                switch (value) {
-                  case String text -> "t" + text.getBytes(UTF_8).length + ":" + text;
-                  case LocalDate date -> "d" + date + ";";
-                  default -> "i" + Values.format(value) + ";";
-                }));
-    return line.append('\n').toString().getBytes(UTF_8);
-  }
-
-  private static MessageDigest sha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has SHA-256", e);
-    }
+  private RecordHead head() {
+    return new RecordHead(
+        peer, query, form, parameters, askedAt, today, status, missing, versions, asOf, columns);
   }
 
   /**

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.JsonNodeType;
 import java.time.LocalDate;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.client.Values;
 import org.peerlog.client.Verdict;
+import org.peerlog.record.RecordHead;
 
 /** An audit record as a file: one row a line, so that ordinary tools can search and compare it. */
 final class RecordJson {
@@ -30,7 +32,7 @@ final class RecordJson {
 
   static String print(AuditRecord record) throws JsonProcessingException {
     var fields = new LinkedHashMap<String, Object>();
-    fields.put("format", AuditRecord.FORMAT);
+    fields.put("format", RecordHead.FORMAT);
     fields.put("peer", record.peer());
     fields.put("query", record.query());
     if (record.form() != null) {
@@ -46,6 +48,9 @@ final class RecordJson {
       fields.put("as_of", new TreeMap<>(record.asOf()));
     }
     fields.put("digest", record.digest());
+    if (record.signature() != null) {
+      fields.put("signature", record.signature());
+    }
     fields.put("columns", record.columns());
 
     var text = new StringJoiner(",\n  ", "{\n  ", "\n}\n");
@@ -66,7 +71,7 @@ final class RecordJson {
     } catch (JsonProcessingException e) {
       throw Failure.badInput(name + " is not valid JSON: " + e.getOriginalMessage());
     }
-    if (!json.path("format").asText().equals(AuditRecord.FORMAT)) {
+    if (!json.path("format").asText().equals(RecordHead.FORMAT)) {
       throw Failure.badInput(
           name + " is not an audit record; `peerlog query --record FILE` makes one");
     }
@@ -89,7 +94,12 @@ final class RecordJson {
             json.path("rows")
                 .valueStream()
                 .map(row -> row(name, row, json.path("columns").size()))
-                .toList());
+                .toList(),
+            json.path("signature").textValue());
+    if (record.signature() != null && !hasOnlyWhatIsSigned(json)) {
+      throw new Failure(
+          Exit.DIFFERENT, name + " has a field that was added or changed after it was signed");
+    }
     if (!record.digest().equals(json.path("digest").asText())) {
       throw new Failure(
           Exit.DIFFERENT,
@@ -99,6 +109,39 @@ final class RecordJson {
       throw new Failure(Exit.DIFFERENT, name + " has one row twice, which no answer does");
     }
     return record;
+  }
+
+  /** Another reader might believe what this one passes over, such as {@code "findings": 0}. */
+  private static boolean hasOnlyWhatIsSigned(JsonNode json) {
+    return json.propertyStream()
+            .allMatch(field -> field.getValue().getNodeType() == typeOf(field.getKey()))
+        && json.path("missing")
+            .valueStream()
+            .allMatch(entry -> entry.equals(JSON.valueToTree(missing(entry))))
+        && json.path("versions").valueStream().allMatch(RecordJson::isVersion)
+        && json.path("as_of").valueStream().allMatch(RecordJson::isVersion);
+  }
+
+  private static JsonNodeType typeOf(String field) {
+    return switch (field) {
+      case "format",
+          "peer",
+          "query",
+          "form",
+          "asked_at",
+          "today",
+          "status",
+          "digest",
+          "signature" ->
+          JsonNodeType.STRING;
+      case "parameters", "versions", "as_of" -> JsonNodeType.OBJECT;
+      case "missing", "columns", "rows" -> JsonNodeType.ARRAY;
+      default -> JsonNodeType.MISSING;
+    };
+  }
+
+  private static boolean isVersion(JsonNode number) {
+    return number.canConvertToExactIntegral() && number.canConvertToLong();
   }
 
   private static Map<String, Long> versions(JsonNode byPeer) {

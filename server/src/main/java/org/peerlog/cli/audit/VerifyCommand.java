@@ -25,9 +25,11 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "verify",
-    description =
-        "Ask an audit record's query again at its versions, and compare. It sees only what an"
-            + " auditor may, whatever the token.",
+    description = {
+      "Check an audit record or a report.",
+      "It asks the record's query again at its versions, with an auditor's rights whatever the"
+          + " token. With --offline, it checks the signature instead."
+    },
     abbreviateSynopsis = true,
     sortOptions = false,
     exitCodeListHeading = "%nExit codes:%n",
@@ -36,10 +38,21 @@ import picocli.CommandLine.Parameters;
       "5:They don't, or did not at its date, or the record does not match its digest.",
       "3:The record is incomplete, or the peers can't all answer now.",
       "4, 2, 1:As for `query`."
-    })
+    },
+    footer =
+        "%nWith --offline: 0 if it is as signed, 3 if it is as signed but incomplete, and 5 if"
+            + " not.")
 public final class VerifyCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "RECORD", description = "From `query --record`, or from the console.")
+  @Parameters(
+      paramLabel = "RECORD",
+      description = "From --record, the console or `peerlog report`.")
   Path file = Path.of("");
+
+  @Option(
+      names = "--offline",
+      order = 0,
+      description = "Check the signature against --ca, with no network and no token.")
+  boolean isOffline;
 
   @Option(names = "--deadline", paramLabel = "TIME", order = 1, description = "Default: 30s.")
   Duration deadline = Query.DEFAULT_DEADLINE;
@@ -49,6 +62,9 @@ public final class VerifyCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     AuditRecord record = AuditRecord.read(file);
+    if (isOffline) {
+      return OfflineCheck.run(record, target.authorityFile());
+    }
     // Anyone may have written the query, and it can pass whatever it reads to another peer.
     PeerClient peer = target.connectTo(record.peer()).asAuditor();
     if (!peer.peer().equals(record.peer())) {

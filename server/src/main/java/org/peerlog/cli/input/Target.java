@@ -59,7 +59,7 @@ public final class Target {
       names = "--ca",
       paramLabel = "FILE",
       order = 105,
-      description = "With --url, the consortium's ca.pem. Or set PEERLOG_CA.")
+      description = "The consortium's ca.pem. Or set PEERLOG_CA.")
   @Nullable Path authority;
 
   /** Whether the user has named a peer at all. */
@@ -88,6 +88,16 @@ public final class Target {
     } catch (IllegalArgumentException e) {
       throw Failure.badInput(String.valueOf(e.getMessage()));
     }
+  }
+
+  /** The consortium's {@code ca.pem}, for a command that talks to no peer. */
+  public Path authorityFile() {
+    return setting(
+            authority == null && folder != null ? folder.resolve("ca.pem") : authority,
+            "PEERLOG_CA")
+        .map(Path::of)
+        .or(() -> setting(null, "PEERLOG_CLUSTER").map(cluster -> Path.of(cluster, "ca.pem")))
+        .orElseThrow(() -> Failure.badInput("give the consortium's ca.pem, with --ca FILE"));
   }
 
   /** Reads a cluster's folder; one that is missing or damaged is the caller's mistake. */

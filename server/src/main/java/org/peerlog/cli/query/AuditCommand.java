@@ -2,7 +2,6 @@ package org.peerlog.cli.query;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -59,7 +58,7 @@ public final class AuditCommand implements Callable<Integer> {
       names = "--record",
       paramLabel = "FILE",
       order = 2,
-      description = "Also save an audit record, which `peerlog verify` can re-run.")
+      description = "Also save a signed record, for `peerlog verify` and `peerlog report`.")
   @Nullable Path record;
 
   @Mixin TimeOptions time = new TimeOptions();
@@ -90,12 +89,11 @@ public final class AuditCommand implements Callable<Integer> {
   }
 
   private AuditResult ask(PeerClient peer, String subject, Query form) throws IOException {
-    Query query = time.applyTo(form);
-    Instant askedAt = Instant.now();
+    Query query = time.applyTo(record == null ? form : form.signed());
     Answer answer = peer.ask(query, Verdicts::reportWaiting);
     AuditResult result = AuditResult.of(subject, answer);
     if (record != null) {
-      AuditRecord.of(peer.peer(), query, askedAt, answer).write(record);
+      AuditRecord.of(peer.peer(), query, answer).write(record);
     }
     return result;
   }

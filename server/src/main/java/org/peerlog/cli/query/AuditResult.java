@@ -33,7 +33,10 @@ public record AuditResult(
   public static AuditResult of(String subject, Answer answer) {
     Verdict verdict = Verdicts.require(answer.outcome());
     int result = answer.columns().indexOf(RESULT_COLUMN);
-    if (result < 0 || !(verdict.findings() instanceof Long findings)) {
+    if (result < 0 && answer.rows().isEmpty() && !verdict.isComplete()) {
+      return new AuditResult(subject, answer.columns(), List.of(), verdict, 0, 0);
+    }
+    if (result < 0 || (verdict.findings() == null && verdict.isComplete())) {
       throw new Failure(
           Exit.FAILED,
           "this node's form does not judge its rows; see `judge` in its saved-queries.json");
@@ -42,6 +45,10 @@ public record AuditResult(
         Rows.sorted(answer.rows()).stream()
             .sorted(Comparator.comparingInt(row -> WORST_FIRST.indexOf(row.get(result))))
             .toList();
+    long findings =
+        verdict.findings() instanceof Long counted
+            ? counted
+            : rows.stream().filter(row -> row.get(result).equals("finding")).count();
     long accepted = rows.stream().filter(row -> row.get(result).equals("accepted")).count();
     return new AuditResult(subject, answer.columns(), rows, verdict, findings, accepted);
   }

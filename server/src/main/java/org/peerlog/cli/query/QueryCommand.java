@@ -2,7 +2,6 @@ package org.peerlog.cli.query;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -57,19 +56,19 @@ public final class QueryCommand implements Callable<Integer> {
       names = "--record",
       paramLabel = "FILE",
       order = 2,
-      description = "Also save an audit record, which `peerlog verify` can re-run.")
+      description = "Also save a signed record, for `peerlog verify` and `peerlog report`.")
   @Nullable Path record;
 
   @Override
   public Integer call() throws IOException {
     PeerClient peer = target.connect();
     Source source = options.source(peer);
-    Query query = options.query(source.text());
-    Instant askedAt = Instant.now();
+    Query plain = options.query(source.text());
+    Query query = record == null ? plain : plain.signed();
     Answer answer = source.send(_ -> peer.ask(query, Verdicts::reportWaiting));
     Verdict verdict = Verdicts.require(answer.outcome());
     if (record != null) {
-      AuditRecord.of(peer.peer(), query, askedAt, answer).write(record);
+      AuditRecord.of(peer.peer(), query, answer).write(record);
     }
     Form form = options.form;
     format.print(Screen.OUT, answer.columns(), Rows.inOrder(answer), verdict);

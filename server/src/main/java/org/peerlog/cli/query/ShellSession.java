@@ -4,7 +4,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.LocalDate;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,7 +46,7 @@ final class ShellSession {
   private static final Pattern COMMAND = Pattern.compile("\\\\[a-z]+");
   private static final Pattern RELATION = Pattern.compile("\\b[a-z]\\w*(?=[(@])");
 
-  private record Asked(Source source, Query query, Instant at, Answer answer) {}
+  private record Asked(Source source, Query query, Answer answer) {}
 
   private final PeerClient peer;
   private final Set<String> vocabulary =
@@ -97,11 +96,10 @@ final class ShellSession {
   private int ask(String text) throws IOException {
     last = null;
     var source = new Source("query", text);
-    Query query = Query.of(text).within(deadline).on(today);
-    Instant at = Instant.now();
+    Query query = Query.of(text).within(deadline).on(today).signed();
     Answer answer = source.send(_ -> peer.ask(query, Verdicts::reportWaiting));
     Verdict verdict = Verdicts.require(answer.outcome());
-    last = new Asked(source, query, at, answer);
+    last = new Asked(source, query, answer);
     learn(RELATION, text);
     vocabulary.addAll(answer.columns());
     vocabulary.addAll(verdict.versions().keySet());
@@ -119,8 +117,7 @@ final class ShellSession {
         return ExplainCommand.printWork(peer, last().query);
       }
       case "\\record" ->
-          AuditRecord.of(peer.peer(), last().query, last().at, last().answer)
-              .write(Path.of(argument(words)));
+          AuditRecord.of(peer.peer(), last().query, last().answer).write(Path.of(argument(words)));
       case "\\rules" -> Screen.say(peer.rules().stripTrailing());
       case "\\format" -> format = formatNamed(argument(words));
       case "\\deadline" -> deadline = Durations.parse(argument(words));

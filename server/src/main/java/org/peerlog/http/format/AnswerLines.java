@@ -24,14 +24,15 @@ import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
 /**
- * Writes an answer as lines of JSON, in memory. Text is UTF-8 already, so a cell is copied, never
- * decoded. Batches that follow one another share a line. Not thread-safe.
+ * Writes an answer as lines of JSON or as one document, in memory. Text is UTF-8 already, so a cell
+ * is copied, never decoded. Batches that follow one another share a line. Not thread-safe.
  */
 public final class AnswerLines {
   private static final JsonFactory JSON = new JsonFactoryBuilder().rootValueSeparator("").build();
 
   // Rows are nearly all of an answer, so they are written without the generator.
   private static final byte[] FIRST_ROW = "{\"rows\":[[".getBytes(US_ASCII);
+  private static final byte[] FIRST_ROW_OF_DOCUMENT = "[".getBytes(US_ASCII);
   private static final byte[] NEXT_ROW = ",[".getBytes(US_ASCII);
   private static final byte[] END_OF_ROWS = "]}\n".getBytes(US_ASCII);
 
@@ -39,15 +40,32 @@ public final class AnswerLines {
 
   private final Memory written = new Memory();
   private final JsonGenerator json;
+  private final boolean isDocument;
   private boolean inRows;
 
+  /** What a verdict needs, to be saved with its rows as a signed record. */
+  public record Signed(String askedAt, String signature) {}
+
   public AnswerLines(List<String> columns) {
+    this(columns, false);
+  }
+
+  /**
+   * @param isDocument whether the columns, the rows and the verdict are fields of one object
+   */
+  public AnswerLines(List<String> columns, boolean isDocument) {
+    this.isDocument = isDocument;
     try {
       json = JSON.createGenerator(written);
       json.writeStartObject();
       json.writeFieldName("columns");
       json.writeArray(columns.toArray(String[]::new), 0, columns.size());
-      endLine();
+      if (isDocument) {
+        json.writeArrayFieldStart("rows");
+        json.flush();
+      } else {
+        endLine();
+      }
     } catch (IOException e) {
       throw impossible(e);
     }
@@ -55,7 +73,7 @@ public final class AnswerLines {
 
   public void row(Row row) {
     ByteWriter out = written.bytes;
-    byte[] opening = inRows ? NEXT_ROW : FIRST_ROW;
+    byte[] opening = inRows ? NEXT_ROW : isDocument ? FIRST_ROW_OF_DOCUMENT : FIRST_ROW;
     out.putRaw(opening, 0, opening.length);
     inRows = true;
     byte[] bytes = row.bytes();
@@ -136,10 +154,18 @@ public final class AnswerLines {
    * @param queryId null if the query never ran
    */
   public ByteBuffer finish(
-      Verdict verdict, Date today, @Nullable String queryId, boolean withWork) {
+      Verdict verdict,
+      Date today,
+      @Nullable String queryId,
+      boolean withWork,
+      @Nullable Signed signed) {
     try {
-      endRows();
-      json.writeStartObject();
+      if (isDocument) {
+        json.writeEndArray();
+      } else {
+        endRows();
+        json.writeStartObject();
+      }
       json.writeStringField("status", verdict.isComplete() ? "complete" : "incomplete");
       missing(verdict.missing());
       versions(verdict.versions());
@@ -156,6 +182,10 @@ public final class AnswerLines {
       }
       if (queryId != null) {
         json.writeStringField("query_id", queryId);
+      }
+      if (signed != null) {
+        json.writeStringField("asked_at", signed.askedAt);
+        json.writeStringField("signature", signed.signature);
       }
       endLine();
       json.close();
@@ -219,7 +249,7 @@ public final class AnswerLines {
   }
 
   private void endRows() {
-    if (inRows) {
+    if (inRows && !isDocument) {
       written.put(END_OF_ROWS);
       inRows = false;
     }

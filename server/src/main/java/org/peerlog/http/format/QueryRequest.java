@@ -22,6 +22,7 @@ import org.peerlog.value.Value;
  * @param notBefore a time for some of the peers in {@code asOf}, in milliseconds since 1970
  * @param today the date that the body gives, or else the date in UTC on which it was read
  * @param profile whether the verdict should say what each peer did
+ * @param toSign null unless the answer is to be signed
  * @param row the one to prove
  */
 public record QueryRequest(
@@ -33,7 +34,11 @@ public record QueryRequest(
     Map<String, Long> notBefore,
     Date today,
     boolean profile,
+    @Nullable AsWritten toSign,
     Value @Nullable [] row) {
+  /** The question as the body has it. For a form, the query is empty. */
+  public record AsWritten(String query, @Nullable String form, Map<String, Value> parameters) {}
+
   private static final Duration DEFAULT_DEADLINE = Duration.ofSeconds(30);
   private static final Duration MAX_DEADLINE = Duration.ofDays(1);
   private static final String EXAMPLE =
@@ -58,6 +63,7 @@ public record QueryRequest(
     Map<String, Long> notBefore = Map.of();
     Date today = Date.of(LocalDate.now(ZoneOffset.UTC));
     boolean profile = false;
+    boolean sign = false;
     Value[] row = null;
     for (String field = in.nextField(); field != null; field = in.nextField()) {
       switch (field) {
@@ -69,6 +75,7 @@ public record QueryRequest(
         case "not_before_ms" -> notBefore = versions(in);
         case "today" -> today = in.date();
         case "profile" -> profile = in.flag();
+        case "sign" -> sign = in.flag();
         case "row" -> row = in.row();
         default -> throw in.unknownField();
       }
@@ -76,17 +83,19 @@ public record QueryRequest(
     if (!asOf.keySet().containsAll(notBefore.keySet())) {
       throw in.invalid("not_before_ms names a peer that as_of does not");
     }
+    AsWritten toSign =
+        sign ? new AsWritten(query == null ? "" : query, formName, parameters) : null;
     if (formName != null && query == null) {
       Form form = forms.apply(formName, parameters);
       return new QueryRequest(
-          form.query(), form, Map.of(), deadline, asOf, notBefore, today, profile, row);
+          form.query(), form, Map.of(), deadline, asOf, notBefore, today, profile, toSign, row);
     }
     if (query == null || formName != null) {
       throw in.invalid(
           query == null ? "the body has no query" : "give a query or a form, not both");
     }
     return new QueryRequest(
-        query, null, parameters, deadline, asOf, notBefore, today, profile, row);
+        query, null, parameters, deadline, asOf, notBefore, today, profile, toSign, row);
   }
 
   private static Map<String, Value> parameters(JsonInput in) throws IOException {

@@ -3,6 +3,7 @@ package org.peerlog.http.query;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
 import io.netty.buffer.Unpooled;
+import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerResponse;
@@ -15,6 +16,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
@@ -23,9 +25,9 @@ import org.peerlog.engine.api.Wait;
 import org.peerlog.engine.collection.RowBuffer;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Refusal;
-import org.peerlog.http.format.AnswerLines;
 import org.peerlog.http.format.QueryRequest;
 import org.peerlog.memory.MemoryLimitException;
+import org.peerlog.record.RecordSignature;
 import org.peerlog.value.Row;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -105,7 +107,12 @@ final class AnswerStream implements Queries.Client {
   private long partsSent;
 
   /** What all of a node's streams have in common. */
-  record Shared(Duration patience, Timer complete, Timer incomplete, Counter cancelled) {
+  record Shared(
+      Supplier<RecordSignature.Signer> signer,
+      Duration patience,
+      Timer complete,
+      Timer incomplete,
+      Counter cancelled) {
     /** Counts and logs a verdict. */
     void noteEnd(Call call, String queryId, Verdict reached) {
       Duration took = call.exchange().sinceArrival();
@@ -135,7 +142,7 @@ final class AnswerStream implements Queries.Client {
     this.format =
         CsvAnswer.isWanted(call)
             ? new CsvAnswer(columns, request.today(), id)
-            : new AnswerFormat.JsonLines(new AnswerLines(columns), request, id);
+            : new JsonAnswer(call, request, columns, id, shared);
     this.unsent = new RowBuffer(call.exchange().memory());
     this.response = call.exchange().response();
     this.vertx = call.exchange().loop().owner();
@@ -184,6 +191,7 @@ final class AnswerStream implements Queries.Client {
     }
     hasHadNews |= !rows.isEmpty();
     try {
+      format.reserve(rows.size());
       unsent.addAll(rows, this);
       added(rows);
     } catch (MemoryLimitException e) {
@@ -326,12 +334,16 @@ final class AnswerStream implements Queries.Client {
     }
     rowsSent += rows.size();
     partsSent += rows.isEmpty() ? 0 : 1;
-    Buffer part = wrap(format.part(rows, peers, last));
     if (last != null) {
+      Future<ByteBuffer> rest = format.lastPart(rows, peers, last);
       end();
-      call.exchange().sent(response.end(part));
+      rest.onComplete(
+          part -> call.exchange().sent(response.end(wrap(part))), call.exchange()::refuse);
       shared.noteEnd(call, id, last);
-    } else if (part.length() > 0) {
+      return;
+    }
+    Buffer part = wrap(format.part(rows, peers));
+    if (part.length() > 0) {
       response.write(part);
     }
   }

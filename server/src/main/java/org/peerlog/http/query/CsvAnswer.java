@@ -43,8 +43,7 @@ final class CsvAnswer implements AnswerFormat {
 
   /** Whether CSV is the first type that the request accepts. */
   static boolean isWanted(Call call) {
-    String accepted = call.exchange().request().getHeader(HttpHeaders.ACCEPT);
-    return accepted != null && accepted.regionMatches(true, 0, MEDIA_TYPE, 0, MEDIA_TYPE.length());
+    return AnswerFormat.isWanted(call, MEDIA_TYPE);
   }
 
   @Override
@@ -71,7 +70,7 @@ final class CsvAnswer implements AnswerFormat {
   }
 
   @Override
-  public ByteBuffer part(List<Row> rows, @Nullable List<Wait> waiting, @Nullable Verdict verdict) {
+  public ByteBuffer part(List<Row> rows, @Nullable List<Wait> waiting) {
     if (hasColumns) {
       rows.forEach(row -> put(CsvLines.row(row)));
     }

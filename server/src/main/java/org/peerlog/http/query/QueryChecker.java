@@ -2,6 +2,8 @@ package org.peerlog.http.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.vertx.core.Future;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerRequest;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Function;
@@ -57,6 +59,11 @@ public final class QueryChecker {
   }
 
   Future<?> check(Call call, Function<CheckedQuery, Future<?>> use) {
+    HttpServerRequest http = call.exchange().request();
+    if (http.method().equals(HttpMethod.GET)) {
+      byte[] body = FormAddress.asBody(call.exchange().pathParameter("name"), http.uri());
+      return persist(call, QueryRequest.read(body, this::form), use);
+    }
     return bodies.read(
         call.exchange(),
         PARSE_PATIENCE,
@@ -140,6 +147,9 @@ public final class QueryChecker {
 
   private static Future<?> persist(
       Call call, QueryRequest request, Function<CheckedQuery, Future<?>> use) {
+    if (request.toSign() != null && CsvAnswer.isWanted(call)) {
+      throw Refusal.invalid("CSV has no place for a signature; ask for JSON");
+    }
     return read(call, request).compose(attempt -> proceed(call, attempt, use));
   }
 

@@ -5,9 +5,9 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Verdict;
@@ -18,8 +18,8 @@ import org.peerlog.http.exchange.Exchange;
 import org.peerlog.http.exchange.HttpLimits;
 import org.peerlog.http.exchange.Json;
 import org.peerlog.http.exchange.Refusal;
-import org.peerlog.http.format.AnswerLines;
 import org.peerlog.plan.compiler.Explanation;
+import org.peerlog.record.RecordSignature;
 import org.peerlog.value.Value;
 
 /** Streams a query's answer, proves a row of it, or explains it. */
@@ -32,11 +32,16 @@ public final class QueryRoutes {
   private final AnswerStream.Shared streams;
 
   public QueryRoutes(
-      Queries queries, QueryChecker checker, HttpLimits limits, MeterRegistry metrics) {
+      Queries queries,
+      QueryChecker checker,
+      Supplier<RecordSignature.Signer> signer,
+      HttpLimits limits,
+      MeterRegistry metrics) {
     this.queries = queries;
     this.checker = checker;
     this.streams =
         new AnswerStream.Shared(
+            signer,
             limits.patience(),
             answers(metrics, "complete"),
             answers(metrics, "incomplete"),
@@ -135,15 +140,15 @@ public final class QueryRoutes {
             });
   }
 
-  private static Future<?> neverRan(Call call, CheckedQuery.Unread unread) {
+  private Future<?> neverRan(Call call, CheckedQuery.Unread unread) {
     Verdict verdict = AnswerStream.unfinished(call, unread.reason(), unread.detail(), 0);
     if (CsvAnswer.isWanted(call)) {
       throw CsvAnswer.refusal(verdict);
     }
-    ByteBuffer lines =
-        new AnswerLines(List.of())
-            .finish(verdict, unread.request().today(), null, unread.request().profile());
-    return call.exchange().reply(AnswerFormat.JsonLines.CONTENT_TYPE, AnswerStream.wrap(lines));
+    var answer = new JsonAnswer(call, unread.request(), List.of(), null, streams);
+    return answer
+        .lastPart(List.of(), null, verdict)
+        .compose(body -> call.exchange().reply(answer.contentType(), AnswerStream.wrap(body)));
   }
 
   private static Timer answers(MeterRegistry metrics, String status) {

@@ -28,7 +28,8 @@ class AuditRecordTest {
           Map.of("a", 1L),
           Map.of(),
           List.of("X", "Y"),
-          List.of(List.of("é", -2L), List.of("b", 10L)));
+          List.of(List.of("é", -2L), List.of("b", 10L)),
+          null);
 
   private static final AuditRecord DATED =
       new AuditRecord(
@@ -43,7 +44,8 @@ class AuditRecordTest {
           Map.of("a", 1L),
           Map.of(),
           List.of("X"),
-          List.of(List.of(new BigDecimal("0.00000001")), List.of(LocalDate.of(2027, 3, 1))));
+          List.of(List.of(new BigDecimal("0.00000001")), List.of(LocalDate.of(2027, 3, 1))),
+          null);
 
   @Test
   void theDigestCoversTheDateAndTheParameters() throws Exception {
@@ -84,7 +86,8 @@ class AuditRecordTest {
             Map.of(),
             Map.of(),
             List.of(),
-            List.of());
+            List.of(),
+            null);
     assertThat(record.question())
         .contains("p(\"\\u00a0\"")
         .endsWith("{a=\"3\", b=\"x\\u200b\\\"\"}");
@@ -119,7 +122,8 @@ class AuditRecordTest {
             RECORD.versions(),
             Map.of(),
             List.of(),
-            List.of());
+            List.of(),
+            null);
     assertThatThrownBy(record::repetitionAtItsDate).hasMessageContaining("not a time in UTC");
   }
 
@@ -138,7 +142,8 @@ class AuditRecordTest {
             RECORD.versions(),
             Map.of(),
             RECORD.columns(),
-            List.of(RECORD.rows().getFirst(), RECORD.rows().getFirst()));
+            List.of(RECORD.rows().getFirst(), RECORD.rows().getFirst()),
+            null);
     String printed = RecordJson.print(doubled);
     assertThatThrownBy(() -> RecordJson.parse("r.json", printed)).hasMessageContaining("twice");
   }

@@ -3,11 +3,13 @@ package org.peerlog.cli.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.peerlog.cli.output.Verdicts;
 import org.peerlog.client.Answer;
 import org.peerlog.client.Outcome;
 import org.peerlog.client.Query;
@@ -18,14 +20,14 @@ class FindingTest {
   @ParameterizedTest(name = "recorded {0}, now {1}")
   @CsvSource({"ab,ba,0", "a,ab,5", "ab,a,5", "ab,ab?,3", "ab?,ab,3", "a?,ab,3", "ac?,ab,5"})
   void onlyTwoEqualCompleteAnswersVerify(String recorded, String now, int exitCode) {
-    var record = AuditRecord.of("acme", Query.of("?- p(X)."), Instant.EPOCH, answer(recorded));
+    var record = record(Query.of("?- p(X)."), Instant.EPOCH, answer(recorded));
     assertThat(Finding.of(record, answer(now)).exitCode()).isEqualTo(exitCode);
   }
 
   @ParameterizedTest
   @CsvSource({"2027-01-04T12:00:00Z,0", "2027-01-06T00:00:00Z,5"})
   void aRecordFromTheFutureDoesNotVerify(Instant date, int exitCode) {
-    var record = AuditRecord.of("acme", Query.of("?- p(X)."), date, answer("a"));
+    var record = record(Query.of("?- p(X)."), date, answer("a"));
     Instant now = Instant.parse("2027-01-04T00:00:00Z");
     assertThat(Finding.of(record, answer("a")).checkDate(record, answer("a"), now).exitCode())
         .isEqualTo(exitCode);
@@ -41,7 +43,7 @@ class FindingTest {
   })
   void anIncompleteRecordWithALimitMayHaveOtherRows(String ending, int exitCode) {
     Query query = Query.of("?- p(X) " + ending + ".");
-    var record = AuditRecord.of("acme", query, Instant.EPOCH, answer("b?", true));
+    var record = record(query, Instant.EPOCH, answer("b?", true));
     assertThat(Finding.of(record, answer("a", true)).exitCode()).isEqualTo(exitCode);
   }
 
@@ -49,11 +51,16 @@ class FindingTest {
   @CsvSource({"a,Result,0", "b,Result,5", "a,Other,5"})
   void aFormsRecordWithNoResultColumnIsVerifiedInTheColumnsThatItHas(
       String now, String added, int exitCode) {
-    var record = AuditRecord.of("acme", Query.ofForm("upstream"), Instant.EPOCH, answer("a"));
+    var record = record(Query.ofForm("upstream"), Instant.EPOCH, answer("a"));
     var again =
         new Answer(
             List.of("X", added, "Note"), List.of(List.of(now, "pass", "")), answer("").outcome());
     assertThat(Finding.of(record, record.comparable(again)).exitCode()).isEqualTo(exitCode);
+  }
+
+  private static AuditRecord record(Query query, Instant askedAt, Answer answer) {
+    ((ObjectNode) Verdicts.require(answer.outcome()).json()).put("asked_at", askedAt.toString());
+    return AuditRecord.of("acme", query, answer);
   }
 
   private static Answer answer(String letters) {

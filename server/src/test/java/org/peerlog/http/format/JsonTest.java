@@ -85,7 +85,7 @@ class JsonTest {
     var broken = new Verdict(List.of(), versions, stats, Map.of());
     Date today = requireNonNull(Date.parse("2027-04-04"));
     for (int attempt = 0; attempt < 2; attempt++) {
-      assertThatThrownBy(() -> lines.finish(broken, today, null, false))
+      assertThatThrownBy(() -> lines.finish(broken, today, null, false, null))
           .isInstanceOf(RuntimeException.class);
     }
   }

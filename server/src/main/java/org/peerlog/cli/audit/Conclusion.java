@@ -1,0 +1,53 @@
+package org.peerlog.cli.audit;
+
+import java.util.List;
+import java.util.Set;
+import org.peerlog.cli.output.Screen;
+
+/** What a record comes to. Only a complete audit with no findings is a pass. */
+record Conclusion(Kind kind, String sentence) {
+  private static final Set<String> AUDITS = Set.of("upstream", "portfolio");
+
+  enum Kind {
+    PASSED,
+    FINDINGS,
+    INCOMPLETE,
+    UNJUDGED
+  }
+
+  static Conclusion of(AuditRecord record) {
+    int findings = rowsWith(record, "finding").size();
+    int accepted = rowsWith(record, "accepted").size();
+    String counts =
+        !isJudged(record)
+            ? Screen.count(record.rows().size(), "row")
+            : (findings == 0 ? "no findings" : Screen.count(findings, "finding"))
+                + (accepted == 0 ? "" : ", and %,d accepted".formatted(accepted));
+    if (!record.isComplete()) {
+      return new Conclusion(
+          Kind.INCOMPLETE, "INCOMPLETE, so there is no result. It has " + counts + " so far.");
+    }
+    if (findings > 0) {
+      return new Conclusion(Kind.FINDINGS, "NOT PASSED: it has " + counts + ".");
+    }
+    return isJudged(record) && AUDITS.contains(record.form())
+        ? new Conclusion(Kind.PASSED, "Passed: it is complete, with " + counts + ".")
+        : new Conclusion(
+            Kind.UNJUDGED,
+            "Complete, with " + counts + ". It is not an audit, and passes nothing.");
+  }
+
+  /**
+   * Any query may call a column {@code Result}, but only in a form is that the node's judgement.
+   */
+  static boolean isJudged(AuditRecord record) {
+    return record.form() != null && record.columns().contains("Result");
+  }
+
+  static List<List<Object>> rowsWith(AuditRecord record, String result) {
+    int column = record.columns().indexOf("Result");
+    return isJudged(record)
+        ? record.rows().stream().filter(row -> row.get(column).equals(result)).toList()
+        : List.of();
+  }
+}

@@ -1,0 +1,100 @@
+package org.peerlog.record;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JOSEObjectType;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.JWSObject;
+import com.nimbusds.jose.Payload;
+import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.crypto.ECDSAVerifier;
+import com.nimbusds.jose.util.Base64;
+import com.nimbusds.jose.util.X509CertChainUtils;
+import java.security.cert.CertificateEncodingException;
+import java.security.cert.X509Certificate;
+import java.security.interfaces.ECPrivateKey;
+import java.security.interfaces.ECPublicKey;
+import java.text.ParseException;
+import java.util.List;
+import java.util.Map;
+import org.peerlog.trust.AuthorityChain;
+import org.peerlog.trust.Claims;
+import org.peerlog.trust.Credentials;
+import org.peerlog.trust.TrustException;
+
+/**
+ * A node's word that it gave a record's answer: a JSON Web Signature (RFC 7515) over the record's
+ * content hash, with the node's certificate in its header.
+ *
+ * <p>Invariant: an instance has been checked against its record and that certificate, which names
+ * the record's peer. Whether the certificate is to be believed is for {@link RecordTrust} to say.
+ *
+ * @param asker the name of the token or the person that asked
+ * @param authorities the text of the {@link AuthorityChain} at the time
+ */
+public record RecordSignature(X509Certificate certificate, String asker, String authorities) {
+  private static final JOSEObjectType TYPE = new JOSEObjectType("peerlog-record+jws");
+
+  /** A node's key as it is now. */
+  public record Signer(Credentials credentials, AuthorityChain authorities) {
+    public String sign(RecordHead head, RowHashes rows, String asker) {
+      Map<String, Object> claims =
+          Map.of(
+              "iss", head.peer(),
+              "sub", asker,
+              "content", head.contentHash(rows),
+              "authorities", authorities.text());
+      try {
+        JWSHeader header =
+            new JWSHeader.Builder(JWSAlgorithm.ES256)
+                .type(TYPE)
+                .x509CertChain(List.of(Base64.encode(credentials.certificate().getEncoded())))
+                .build();
+        var signed = new JWSObject(header, new Payload(claims));
+        signed.sign(new ECDSASigner((ECPrivateKey) credentials.key()));
+        return signed.serialize();
+      } catch (JOSEException | CertificateEncodingException e) {
+        throw new TrustException("the key cannot sign: " + e.getMessage(), e);
+      }
+    }
+  }
+
+  /**
+   * @param text may be hostile
+   * @throws TrustException unless it is a signature of exactly this record
+   */
+  public static RecordSignature check(String text, RecordHead head, List<List<Object>> rows) {
+    try {
+      JWSObject signed = JWSObject.parse(text);
+      List<X509Certificate> chain = X509CertChainUtils.parse(signed.getHeader().getX509CertChain());
+      Map<String, Object> claims = signed.getPayload().toJSONObject();
+      if (!TYPE.equals(signed.getHeader().getType())
+          || claims == null
+          || chain == null
+          || chain.isEmpty()
+          || !(chain.getFirst().getPublicKey() instanceof ECPublicKey key)
+          || !signed.verify(new ECDSAVerifier(key))) {
+        throw new TrustException("its signature is damaged or forged");
+      }
+      var hashes = new RowHashes();
+      rows.forEach(hashes::add);
+      if (!head.contentHash(hashes).equals(claims.get("content"))) {
+        throw new TrustException("it has been changed since it was signed");
+      }
+      if (!Claims.of(chain.getFirst()).peers().contains(head.peer())) {
+        throw new TrustException("it is signed by a node that does not speak for " + head.peer());
+      }
+      return new RecordSignature(
+          chain.getFirst(),
+          String.valueOf(claims.get("sub")),
+          String.valueOf(claims.get("authorities")));
+    } catch (ParseException | JOSEException e) {
+      throw new TrustException("its signature is damaged or forged", e);
+    }
+  }
+
+  /** The name of the node that signed. */
+  public String node() {
+    return Claims.of(certificate).node();
+  }
+}
