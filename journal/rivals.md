@@ -28,6 +28,12 @@ Three ways to ask were tried, on 4 million facts and 2 cores of a busy machine, 
 We kept the Cypher query, because the comparison is between systems that take a declarative question. A hand-written search was up to a quarter cheaper, and a reader
 should allow for that.
 
+## The form
+
+Members ask the `upstream` form, so Neo4j gives its eight columns too. Cypher walks and returns each part's certificate and whether it has a bill, and Java words the finding and counts them, which we took to be cheaper than `CASE` over strings but did not compare.
+It is spared what only a system without a central copy needs: checking each maker's bill against the walk. It also skips the check that a bill leads to something raw. So the comparison favours it.
+In a first run on four shared cores, the form cost Neo4j 5.2 to 6.6 µs a row and the query 5.0, where Peerlog at 71582cc4 took 76 to 81 and 17, on JVMs that were still compiling.
+
 ## Checking an answer that has no snapshot
 
 Neo4j reads committed data, so an audit may see some of the writes that are made while it runs and miss others. No one set of versions need explain its rows, and the

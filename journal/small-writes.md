@@ -92,3 +92,17 @@ also differ in other ways, such as the checks on sizes, and these runs do not te
 
 So the rule's letter is not met at saturation, and the figures were taken after the removal. We left it out all the same. The main job has 2.5 writes a second to a peer, a node still takes 20,000,
 and a large load comes as CSV, which never used the commit log.
+
+## The side files
+
+Later fixes gave each write three small files: a note of the last place reached, the time at which it was served, and once a second a new `metadata` with that place, by create, sync, rename and sync.
+They took 23% of a write's CPU. Now the two files stay open, and the note is synced in place, which is safe since its 20 bytes lie in one sector.
+The metadata still gets the place once a minute, and when a reconciliation ends. So damage to the note, together with a log that loses its end, can go unseen for a minute's writes, where it was a second's.
+
+| 100 peers on 3 nodes, 250 writes a second, a busy machine; one profile of 5,000 writes each | before | after |
+|---|---|---|
+| replacing `metadata`, or syncing the note, ms a write | 0.66 | 0.11 |
+| all the files' calls together | 0.82 | 0.20 |
+| all CPU | 3.5 | 2.9 |
+
+Mapping the two files would save their last system calls, but a failing disk would then kill the process with a signal.

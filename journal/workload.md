@@ -47,6 +47,10 @@ A fifth accept substitutes, a quarter keep in-house parts in `routing` and recur
 standards differ. A tenth keep no certificates and ask a certifier, so their `not certified(P)` is a negation across peers.
 The text is in `Practice`, and the questions are in `Ask`: all as a person would write them, with no regard for the engine.
 
+Under the standard rules every member once ran the same program, which hid what members' own rules cost. With `--own-practices`, every third member appends its practice to them.
+A certifier there returns an expiry date, and not yes or no, since the form passes no part that shows no certificate. So the maker negates and counts over another peer's answers, which is the costliest case that the documents invite.
+The recursive rule for later revisions has two rows that no bill reaches: it changes the plan, and leaves the graph comparable.
+
 ## The guards
 
 - *A loop of 20,000 parts* can be one cycle or a tangle of many, so there are both, over 50 peers. `ring` is 20,000 steps deep, 400 in
