@@ -10,7 +10,8 @@ import { count, number, visible } from "../ui/text.js";
  *     sample_removed: unknown[][]}} RelationChange
  * @typedef {{version?: number, added?: number, removed?: number,
  *     relations?: Record<string, RelationChange>, warnings?: Note[], more_warnings?: number,
- *     problems?: Note[], more_problems?: number}} Report
+ *     problems?: Note[], more_problems?: number, maker_queries?: string[],
+ *     more_bought_parts?: boolean}} Report
  */
 
 /**

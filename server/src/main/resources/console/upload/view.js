@@ -4,6 +4,7 @@ import { Refusal } from "../api/client.js";
 import { button, field, fill, form, h } from "../ui/dom.js";
 import { notice } from "../ui/notice.js";
 import { count, number } from "../ui/text.js";
+import { withMakersWarnings } from "./makers.js";
 import { located, reportDetails } from "./report.js";
 
 const PROGRESS_MILLIS = 500;
@@ -67,7 +68,7 @@ export function uploadView(client) {
     try {
       /** @type {Report} */
       const report = await client.change("POST", `/files?${options}`, body).finally(stopWatching);
-      fill(outcome, success(report, isDryRun), reportDetails(report));
+      fill(outcome, success(report, isDryRun), reportDetails(await withMakersWarnings(client, report)));
       saveButton.disabled = !isDryRun;
     } catch (error) {
       const details = detailsOf(error);

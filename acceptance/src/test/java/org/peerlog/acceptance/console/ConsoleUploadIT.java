@@ -76,6 +76,29 @@ class ConsoleUploadIT extends ConsoleFixture {
     assertThat(rowsOf("?- waiver(P, _, _, _, _).")).hasSize(50);
   }
 
+  @Test
+  void anOwnersDryRunNamesABoughtPartThatItsMakerDoesNotList() throws IOException {
+    Path bill = file("bom.csv", "assembly,part,supplier,quantity\nK-7731,NO-SUCH,rivet-co,1\n");
+    dryRunOfLoad(bill);
+    assertThat(console.find(".notes")).containsText("a loader's token may not ask them");
+
+    console.open(
+        "peer="
+            + Demo.ORIGIN
+            + "&token="
+            + owner().createToken("desk", "owner", Duration.ofHours(1)).path("token").asText());
+    console.page().locator("nav a").getByText("Upload").click();
+    dryRunOfLoad(bill);
+    assertThat(console.find(".notes"))
+        .containsText("bom.csv, line 2: rivet-co does not list NO-SUCH");
+  }
+
+  private void dryRunOfLoad(Path file) {
+    choose("CSV files", file);
+    console.page().getByLabel("Mode").selectOption("load");
+    console.button("Dry run").click();
+  }
+
   private static PeerClient owner() {
     return cluster.owner(Demo.ORIGIN);
   }

@@ -15,7 +15,7 @@ import org.peerlog.bills.Import.Part;
 import org.peerlog.bills.Import.Product;
 import org.peerlog.bills.Line;
 import org.peerlog.bills.Tables;
-import org.peerlog.cli.feed.BoughtParts;
+import org.peerlog.cli.feed.MakerWarnings;
 import org.peerlog.cli.input.Declarations;
 import org.peerlog.cli.input.Target;
 import org.peerlog.cli.output.Exit;
@@ -24,6 +24,7 @@ import org.peerlog.cli.output.Screen;
 import org.peerlog.cli.output.Table;
 import org.peerlog.client.Check;
 import org.peerlog.client.PeerClient;
+import org.peerlog.feed.csv.BoughtParts;
 import org.peerlog.value.Value;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -151,14 +152,12 @@ public final class ImportCommand implements Callable<Integer> {
   }
 
   private static void askMakers(PeerClient peer, Set<String> members, JsonNode lines) {
-    var bought = new BoughtParts();
+    Set<Value> names = Set.copyOf(members.stream().<Value>map(Value::of).toList());
+    var bought = new BoughtParts(Value.of(peer.peer()), names, MakerWarnings.MOST_PARTS);
     for (JsonNode line : lines) {
-      String supplier = line.path(2).asText();
-      if (members.contains(supplier) && !supplier.equals(peer.peer())) {
-        bought.add("", 0, Value.of(line.path(1).asText()), Value.of(supplier));
-      }
+      bought.add("", 0, Value.of(line.path(1).asText()), Value.of(line.path(2).asText()));
     }
-    bought.report(peer);
+    MakerWarnings.print(bought, peer);
   }
 
   private static byte[] bytesOf(Path file) throws IOException {

@@ -1,5 +1,6 @@
 package org.peerlog.cli.feed;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
@@ -26,13 +27,11 @@ import org.peerlog.client.LoadWriter;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.RefusedException;
 import org.peerlog.client.Section;
+import org.peerlog.feed.csv.BoughtParts;
 import org.peerlog.feed.csv.Feed;
 import org.peerlog.feed.csv.FeedFiles;
 import org.peerlog.feed.csv.Notes;
 import org.peerlog.language.Program;
-import org.peerlog.language.ast.Declaration;
-import org.peerlog.language.ast.Declaration.Column;
-import org.peerlog.store.entry.FactRows;
 import org.peerlog.value.Date;
 import org.peerlog.value.Int;
 import org.peerlog.value.Value;
@@ -102,7 +101,7 @@ abstract class FeedCommand implements Callable<Integer> {
 
   @Mixin Target target = new Target();
 
-  private BoughtParts bought = new BoughtParts();
+  private @Nullable BoughtParts bought;
   private Notes remarks = new Notes();
 
   abstract Section section(String relation);
@@ -135,7 +134,7 @@ abstract class FeedCommand implements Callable<Integer> {
     NoteLines.print(remarks, "");
     NoteLines.print(report.warnings(), report.moreWarnings(), NoteLines.WARNING);
     if (isDryRun) {
-      bought.report(peer);
+      MakerWarnings.print(requireNonNull(bought), peer);
       preview(report, peer);
     } else {
       confirm(report, peer);
@@ -147,7 +146,6 @@ abstract class FeedCommand implements Callable<Integer> {
   private void send(FeedFiles inputs, Program rules, Value self, Set<Value> members, LoadWriter out)
       throws IOException {
     var feed = new Feed(rules, self, members, Date.of(today));
-    bought = new BoughtParts();
     remarks = feed.remarks();
     Feed.Output output =
         (relation, file, options) -> {
@@ -156,28 +154,17 @@ abstract class FeedCommand implements Callable<Integer> {
             section = section.option(option.getKey(), option.getValue());
           }
           out.section(section);
-          boolean asksMakers = isDryRun && relation.equals("bom") && hasStandardBills(rules);
-          return (line, row) -> {
-            if (asksMakers && !row[2].equals(self) && members.contains(row[2])) {
-              bought.add(file, line, row[1], row[2]);
-            }
-            out.row(line, forClient(row));
-          };
+          return (line, row) -> out.row(line, forClient(row));
         };
+    if (isDryRun) {
+      bought = new BoughtParts(self, members, MakerWarnings.MOST_PARTS);
+      output = bought.watching(rules, output);
+    }
     if (!feed.read(inputs, output)) {
       NoteLines.print(remarks, "");
       NoteLines.print(feed.mistakes(), "");
       throw refusal(feed.mistakes().first().size() + feed.mistakes().more(), "");
     }
-  }
-
-  private static boolean hasStandardBills(Program rules) {
-    return FactRows.declaration(rules, "bom") instanceof Declaration bom
-        && bom.columns().stream()
-            .map(Column::name)
-            .limit(3)
-            .toList()
-            .equals(List.of("assembly", "part", "supplier"));
   }
 
   private static Object[] forClient(Value[] row) {

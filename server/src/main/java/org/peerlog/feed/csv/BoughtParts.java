@@ -1,81 +1,102 @@
-package org.peerlog.cli.feed;
-
-import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
-import static java.util.stream.Collectors.joining;
+package org.peerlog.feed.csv;
 
 import com.fasterxml.jackson.databind.node.TextNode;
-import java.io.IOException;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Gatherers;
-import org.peerlog.cli.output.Screen;
-import org.peerlog.client.Answer;
-import org.peerlog.client.PeerClient;
-import org.peerlog.client.Query;
-import org.peerlog.client.RefusedException;
-import org.peerlog.feed.csv.Notes;
+import org.peerlog.language.Program;
+import org.peerlog.language.ast.Declaration;
+import org.peerlog.language.ast.Declaration.Column;
+import org.peerlog.memory.Fuel;
+import org.peerlog.store.entry.FactRows;
 import org.peerlog.value.Value;
 
-/** For a dry run, asks other members whether they list the parts that a bill buys from them. */
+/**
+ * For a dry run, the parts that bills buy from other members, and the queries that ask whether
+ * their makers list them. The client asks those, so that it learns no more than its token may.
+ */
 public final class BoughtParts {
-  private static final int MOST_PARTS = 100_000;
   private static final int PARTS_PER_QUERY = 1_000;
-  private static final String UNLISTED = "not listed by its maker";
+  private static final String UNLISTED =
+      """
+      ?- feed__bought(_P, _S, Source, Line), status@_S(_P, "not listed by its maker"),
+         _Fault = concat(concat(_S, " does not list "), _P),
+         Message = concat(_Fault, ", so audits will have a finding; use its number for the part")
+         order by Source, Line.
+      """;
 
-  /** By part and supplier, where the first line with them is. */
-  private final Map<List<String>, Place> parts = new LinkedHashMap<>();
+  /** For the map's entry, and for the text here, in a query and in a reply. */
+  private static final int BYTES_PER_CHARACTER = 10;
+
+  private final Value self;
+  private final Set<Value> members;
+  private final int mostParts;
+
+  /** By part and supplier, a fact that says where the first line with them is. */
+  private final Map<List<Value>, String> facts = new LinkedHashMap<>();
 
   private boolean hasMore;
 
-  private record Place(String file, int line) {}
+  public BoughtParts(Value self, Set<Value> members, int mostParts) {
+    this.self = self;
+    this.members = members;
+    this.mostParts = mostParts;
+  }
+
+  /** The same output, of whose bills this takes note. */
+  public Feed.Output watching(Program rules, Feed.Output output) {
+    return (relation, file, options) -> {
+      var rows = output.start(relation, file, options);
+      if (!relation.equals("bom") || !hasStandardBills(rules)) {
+        return rows;
+      }
+      return (line, row) -> {
+        add(file, line, row[1], row[2]);
+        rows.accept(line, row);
+      };
+    };
+  }
 
   public void add(String file, int line, Value part, Value supplier) {
+    List<Value> key = List.of(part, supplier);
+    if (supplier.equals(self) || !members.contains(supplier) || facts.containsKey(key)) {
+      return;
+    }
+    hasMore = facts.size() == mostParts;
     if (!hasMore) {
-      parts.putIfAbsent(List.of(part.toString(), supplier.toString()), new Place(file, line));
-      hasMore = parts.size() == MOST_PARTS;
+      String fact =
+          "feed__bought(%s, %s, %s, %s). "
+              .formatted(quoted(part), quoted(supplier), quoted(file), line);
+      Fuel.spend(1, (long) BYTES_PER_CHARACTER * fact.length());
+      facts.put(key, fact);
     }
   }
 
-  /** Prints those that their makers don't list, and says what it could not find out. */
-  public void report(PeerClient peer) {
-    var unlisted = new Notes();
-    List<String> gaps = new ArrayList<>();
-    if (hasMore) {
-      gaps.add("only the first %s were asked about".formatted(Screen.count(MOST_PARTS, "part")));
-    }
-    try {
-      for (var some :
-          parts.keySet().stream().gather(Gatherers.windowFixed(PARTS_PER_QUERY)).toList()) {
-        Answer answer = peer.ask(query(some));
-        for (List<Object> row : answer.rows()) {
-          if (parts.get(row) instanceof Place place) {
-            unlisted.add(
-                place.file,
-                place.line,
-                "%s does not list %s, so audits will have a finding; use its number for the part"
-                    .formatted(row.get(1), row.get(0)));
-          }
-        }
-        answer.requireComplete();
-      }
-    } catch (IOException e) {
-      boolean mayNotAsk = e instanceof RefusedException no && no.status() == HTTP_FORBIDDEN;
-      gaps.add(mayNotAsk ? "a loader's token may not ask them; use an owner's" : e.getMessage());
-    }
-    NoteLines.print(unlisted, NoteLines.WARNING);
-    gaps.forEach(gap -> Screen.note("Not all bought parts were checked with their makers: " + gap));
+  /** Whether some parts were left out, for being too many. */
+  public boolean hasMore() {
+    return hasMore;
   }
 
-  private static Query query(List<List<String>> parts) {
-    String facts =
-        parts.stream()
-            .map(
-                pair ->
-                    "feed__bought(%s, %s). "
-                        .formatted(TextNode.valueOf(pair.get(0)), TextNode.valueOf(pair.get(1))))
-            .collect(joining());
-    return Query.of(facts + "?- feed__bought(P, S), status@S(P, \"%s\").".formatted(UNLISTED));
+  /** Each row of their answers is a warning: a file, a line and a message. */
+  public List<String> queries() {
+    return facts.values().stream()
+        .gather(Gatherers.windowFixed(PARTS_PER_QUERY))
+        .map(some -> String.join("", some) + UNLISTED)
+        .toList();
+  }
+
+  private static TextNode quoted(Object text) {
+    return TextNode.valueOf(text.toString());
+  }
+
+  private static boolean hasStandardBills(Program rules) {
+    return FactRows.declaration(rules, "bom") instanceof Declaration bom
+        && bom.columns().stream()
+            .map(Column::name)
+            .limit(3)
+            .toList()
+            .equals(List.of("assembly", "part", "supplier"));
   }
 }

@@ -15,6 +15,7 @@ import java.util.function.LongConsumer;
 import org.peerlog.client.LoadReport.Note;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
+import org.peerlog.feed.csv.BoughtParts;
 import org.peerlog.feed.csv.Feed;
 import org.peerlog.feed.csv.FeedFiles;
 import org.peerlog.feed.csv.Notes;
@@ -34,17 +35,22 @@ final class FileLoad implements LoadRoutes.BodyReader {
   private static final long READING_BYTES = 3 << 20;
 
   private static final int STEPS_PER_PAUSE = 10_000;
+  private static final int MOST_BOUGHT_PARTS = 10_000;
 
   private final Call call;
-  private final Directory directory;
   private final Section.Mode mode;
   private final byte[] boundary;
+  private final boolean isDryRun;
+  private final Set<Value> members;
+  private final BoughtParts bought;
   private Notes remarks = new Notes();
   private long steps;
 
-  FileLoad(Call call, Directory directory, Section.Mode mode) {
+  FileLoad(Call call, Directory directory, Section.Mode mode, boolean isDryRun) {
+    this.isDryRun = isDryRun;
     this.call = call;
-    this.directory = directory;
+    this.members = directory.peers().stream().map(Peer::name).collect(toSet());
+    this.bought = new BoughtParts(call.peer().name(), members, MOST_BOUGHT_PARTS);
     this.mode = mode;
     this.boundary = UploadedFiles.boundary(call.exchange().request().getHeader("Content-Type"));
   }
@@ -53,7 +59,6 @@ final class FileLoad implements LoadRoutes.BodyReader {
   public void read(InputStream body, Staging staging, LongConsumer onProgress) throws IOException {
     MemoryAccount memory = call.exchange().memory();
     memory.reserve(READING_BYTES);
-    Set<Value> members = directory.peers().stream().map(Peer::name).collect(toSet());
     Date today = Date.of(LocalDate.now(ZoneOffset.UTC));
     var feed = new Feed(staging.program(), call.peer().name(), members, today);
     remarks = feed.remarks();
@@ -78,20 +83,24 @@ final class FileLoad implements LoadRoutes.BodyReader {
 
   @Override
   public ObjectNode amend(ObjectNode report) {
+    if (isDryRun && report.has("relations")) {
+      bought.queries().forEach(report.putArray("maker_queries")::add);
+      report.put("more_bought_parts", bought.hasMore());
+    }
     return prepend(remarks, "warnings", report);
   }
 
   private boolean stage(Feed feed, FeedFiles files, Staging staging, LongConsumer onProgress) {
+    Feed.Output output =
+        (relation, file, options) -> {
+          staging.begin(new Section(relation, mode, Map.of(), file, options));
+          return (line, row) -> {
+            staging.add(row, line);
+            onProgress.accept(staging.rows());
+          };
+        };
     try {
-      return feed.read(
-          files,
-          (relation, file, options) -> {
-            staging.begin(new Section(relation, mode, Map.of(), file, options));
-            return (line, row) -> {
-              staging.add(row, line);
-              onProgress.accept(staging.rows());
-            };
-          });
+      return feed.read(files, isDryRun ? bought.watching(staging.program(), output) : output);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -67,9 +67,13 @@ public final class LoadRoutes {
     if (isSync == parameters.remove("mode=load")) {
       throw Refusal.invalid("give either mode=sync or mode=load").with("rows", 0);
     }
-    var reader =
-        new FileLoad(call, directory.get(), isSync ? Section.Mode.REPLACE : Section.Mode.ADD);
-    return start(call, LoadOptions.of(String.join("&", parameters)), rulesOf(call), reader);
+    LoadOptions options = LoadOptions.of(String.join("&", parameters));
+    Section.Mode mode = isSync ? Section.Mode.REPLACE : Section.Mode.ADD;
+    return start(
+        call,
+        options,
+        rulesOf(call),
+        new FileLoad(call, directory.get(), mode, options.isDryRun()));
   }
 
   /** A peer that has never been written is taken to have the standard rules. */
