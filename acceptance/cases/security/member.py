@@ -32,6 +32,7 @@ MESSAGES = {WORK: "Work", RELEASE: "Release", REPORT: "Report", FAULT: "Fault", 
 CALL, FORWARD, OFFER_AND_FORWARD = 0, 1, 3
 BOUND, IGNORED = 0xFF, 0xFD
 MASK = (1 << 64) - 1
+TERMS_BY_ATTEMPT = {}
 
 
 class NotSetUp(Exception):
@@ -233,11 +234,11 @@ class Message:
         r.raw(7)
         self.kind, self.batch, self.failures, self.rest = r.raw(1)[0], b"", [], r
         if self.kind == WORK:
-            self.id, self.terms = r.long(), r.blob()
+            self.id, self.terms = r.long(), self.read_terms(r)
             [r.varint() for _ in range(4)]
             self.batch = r.blob()
         elif self.kind == VISIT:
-            self.kind, self.id, self.terms = WORK, r.long(), r.blob()
+            self.kind, self.id, self.terms = WORK, r.long(), self.read_terms(r)
             [r.varint() for _ in range(5)]
             self.batch = visit_as_batch(self.terms, r, peer_names)
         elif self.kind == REPORT:
@@ -250,6 +251,10 @@ class Message:
             self.failures = r.list(lambda: (r.varint(), r.blob().decode(), r.varint(), r.blob().decode()))
             r.varint(), r.varint()
             self.batch = r.blob()
+
+    def read_terms(self, r):
+        """They are left out for a node that has had them."""
+        return TERMS_BY_ATTEMPT.setdefault(self.attempt, r.blob())
 
     def answers(self):
         return [entry[3] for entry in entries(self.batch) if entry[0] in ("answer", "continued")]

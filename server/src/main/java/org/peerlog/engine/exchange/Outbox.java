@@ -156,26 +156,29 @@ public final class Outbox {
     mustPull = true;
   }
 
-  /** Puts the open calls into batches for their callees, unless those are on too many nodes. */
-  void sendOpenCallsDirectly(int mostNodes, Route route, Directory directory) {
-    if (mustPull || mostNodes == 0 || unsentWalks.isEmpty()) {
+  /**
+   * Puts the open calls into batches for their callees, unless those are on too many nodes.
+   *
+   * @param directPeers get theirs in any case
+   */
+  void sendOpenCallsDirectly(int mostNodes, IntSet directPeers, Route route, Directory directory) {
+    if (unsentWalks.isEmpty() || (mostNodes == 0 && directPeers.isEmpty())) {
       return;
     }
     IntUnaryOperator nodeOf =
         id -> directory.peer(id) instanceof Peer peer ? route.nodeOf(peer) : Route.NOWHERE;
     IntSet nodes = new IntOpenHashSet(4);
     unsentWalks.forEach(reply -> reply.addCalledNodes(nodes, nodeOf, mostNodes));
-    if (nodes.size() > mostNodes) {
-      return;
+    boolean areFew = !mustPull && nodes.size() <= mostNodes;
+    if (areFew || !directPeers.isEmpty()) {
+      WalkReply.Destinations destinations =
+          peer -> {
+            int node = nodeOf.applyAsInt(peer);
+            boolean isDirect = (areFew && node != route.originNode()) || directPeers.contains(peer);
+            return isDirect && node != Route.NOWHERE ? batchFor(node, peer, 0) : null;
+          };
+      unsentWalks.forEach(reply -> reply.sendDirectly(destinations, directory));
     }
-    WalkReply.Destinations destinations =
-        peer -> {
-          int node = nodeOf.applyAsInt(peer);
-          return node == Route.NOWHERE || node == route.originNode()
-              ? null
-              : batchFor(node, peer, 0);
-        };
-    unsentWalks.forEach(reply -> reply.sendDirectly(destinations, directory));
   }
 
   /** Whether one step has made so many open calls that a report has no room for more. */

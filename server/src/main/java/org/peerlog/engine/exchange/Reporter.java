@@ -12,6 +12,7 @@ import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.MessageSink;
+import org.peerlog.engine.wire.Pulling;
 import org.peerlog.engine.wire.Route;
 import org.peerlog.engine.wire.Terms;
 import org.peerlog.memory.MemoryLimitException;
@@ -37,6 +38,7 @@ public final class Reporter {
   private final long siteId;
   private final EngineLimits limits;
   private final boolean mayRelay;
+  private final Pulling pulling;
   private final Waits waits = new Waits();
   private final LongArrayList consumed = new LongArrayList();
   private final IntSet usedLinks = new IntLinkedOpenHashSet(4);
@@ -76,7 +78,9 @@ public final class Reporter {
       int originNode,
       long siteId,
       EngineLimits limits,
-      boolean mayRelay) {
+      boolean mayRelay,
+      Pulling pulling) {
+    this.pulling = pulling;
     this.query = first.query();
     this.attempt = first.attempt();
     this.terms = first.terms();
@@ -119,13 +123,15 @@ public final class Reporter {
    * {@link #send}. A visit from the origin's own node is as direct as a batch would be.
    */
   public void routeOpenCalls(Outbox outbox, Route route, Directory directory) {
-    if (node != originNode) {
-      outbox.sendOpenCallsDirectly(mostDirectNodes(), route, directory);
-    }
+    int mostNodes = node == originNode ? 0 : mostDirectNodes();
+    outbox.sendOpenCallsDirectly(mostNodes, pulling.directPeers(), route, directory);
   }
 
   /** What is for more nodes than this goes by way of the origin, open or sealed. */
   private int mostDirectNodes() {
+    if (pulling.isDirect()) {
+      return Integer.MAX_VALUE;
+    }
     return isInWideRound ? 0 : CHAIN_BATCHES;
   }
 

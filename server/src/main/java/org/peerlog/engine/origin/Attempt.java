@@ -40,7 +40,9 @@ final class Attempt {
   /** Stands for the peer of a release, which is for a whole node. */
   private static final int ANY_PEER = -1;
 
-  /** Among more nodes, the news of a good end is worth holding until it can share packets. */
+  /**
+   * The news of a good end waits to share packets if it is for more nodes, or the origin is busy.
+   */
   private static final int FEW_NODES = 16;
 
   /** Of the awaited peers that are not in the directory, since a member can make up any number. */
@@ -81,6 +83,7 @@ final class Attempt {
   /** That of the report which is being applied. */
   private CriticalPath appliedPath = CriticalPath.START;
 
+  private boolean hasHeardFromOthers;
   private boolean hasModeRefusal;
   private long nextId;
 
@@ -102,9 +105,7 @@ final class Attempt {
     this.listener = shared.listener;
     this.blame = shared.blame;
     this.subgoals = subgoals;
-    this.batchRelay =
-        new BatchRelay(
-            query, context.rounds(), node -> context.health().loadOf(node, context.nowMillis()));
+    this.batchRelay = new BatchRelay(context.beat(), context.pullPolicy().isNetworkSlow());
     this.terms = terms.encode();
     this.id = Terms.attemptId(query, this.terms);
     this.firstId = context.freshId();
@@ -146,6 +147,10 @@ final class Attempt {
       return true;
     }
     probes.heardFrom(node);
+    if (node != context.node() && !hasHeardFromOthers) {
+      hasHeardFromOthers = true;
+      context.pullPolicy().firstReply(context.nowMillis() - startedAt);
+    }
     if (report.consumed().length > 0 || !checkedNodes.contains(node)) {
       nodes.add(node);
     }
@@ -348,9 +353,10 @@ final class Attempt {
    * @return those nodes
    */
   IntSet finish(boolean mayRetry) {
-    batchRelay.close();
+
     var finish = new Message.Finish(query, id, mayRetry);
-    boolean canWait = ledger.isSettled() && nodes.size() > FEW_NODES;
+    boolean canWait =
+        ledger.isSettled() && (nodes.size() > FEW_NODES || context.pullPolicy().hasManyQueries());
     nodes.addAll(checkedNodes);
     for (int node : nodes) {
       if (node == context.node() || !context.health().isLost(node)) {
@@ -503,6 +509,11 @@ final class Attempt {
     @Override
     public void due(int node, Row subgoal, int number) {
       batchRelay.addCall(node, subgoal, number, appliedPath);
+    }
+
+    @Override
+    public void refused(Peer peer) {
+      context.pullPolicy().refusedOpenCall(peer.id(), context.nowMillis());
     }
 
     @Override

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.wire.CriticalPath;
@@ -17,14 +16,14 @@ import org.peerlog.engine.wire.SubgoalId;
 import org.peerlog.value.Row;
 
 /**
- * Gathers the sealed batches that come with one attempt's reports, and sends them on in rounds, one
- * frame to a node. A hub that forty peers call then wakes once, and answers once.
+ * Gathers the open calls and sealed batches that come with one attempt's reports, and sends them on
+ * in rounds, one frame to a node. A hub that forty peers call then wakes once, and answers once.
  *
  * <p>A round leaves when nearly all the nodes of the last one have reported, so it keeps pace with
  * the network whatever that is. It also leaves soon after half of them have, so a slow node or a
  * lost packet does not hold it up. Stragglers join a later round. A large round may then wait for
- * other queries' rounds: see {@link SharedRounds}. Nothing here affects the answer: the ledger
- * counts each sealed batch as a message from its sender to its addressee.
+ * other queries' rounds: see {@link Beat}. Nothing here affects the answer: the ledger counts each
+ * sealed batch as a message from its sender to its addressee.
  */
 final class BatchRelay {
   /** The next round does not wait for the last one in so many, unless the network is fast. */
@@ -43,21 +42,8 @@ final class BatchRelay {
   /** So many sites would call the same nodes next, even if this round merged nothing. */
   private static final int WIDE_ROUND_NODES = 12;
 
-  /** Beyond this round trip, the few frames that that saves are not worth their detour. */
-  private static final long CHEAP_DETOUR_MILLIS = 20;
-
-  /** The network is fast if half of the nodes of a large round have replied within this time. */
-  private static final long FAST_REPLY_MILLIS = 30;
-
-  /** A node that spends this percentage of its time working is sent fewer and larger bundles. */
-  private static final int BUSY_LOAD = 60;
-
-  private static final int BUSY_NODE_MISSES = 2;
-
   /** On a fast network, a large round's stragglers are only busy, and get at least this long. */
   private static final long LEAST_PATIENCE_MILLIS = 40;
-
-  private static final long LONGEST_SHARING_MILLIS = 60;
 
   /** A round of this many leaves at once, and a bundle of this many takes no more. */
   private static final int MOST_BYTES = 1 << 20;
@@ -65,9 +51,10 @@ final class BatchRelay {
   /** Links do not say when they have drained, so a bundle that is held back looks this often. */
   private static final long CONGESTION_RETRY_MILLIS = 10;
 
-  private final IntUnaryOperator loads;
-  private final SharedRounds rounds;
-  private final SharedRounds.Member sharing;
+  private static final long NO_BEAT = Long.MIN_VALUE;
+
+  private final Beat beat;
+  private final boolean isNetworkSlow;
 
   /** By addressee. */
   private final Int2ObjectMap<Outgoing> gathering = new Int2ObjectLinkedOpenHashMap<>(0);
@@ -83,11 +70,16 @@ final class BatchRelay {
   private long heldBackBytes;
   private long retryAt = Long.MAX_VALUE;
   private boolean isWide;
-  private boolean isFast;
   private int lastRoundNodes;
   private long leftAt;
   private long givesUpAt;
+
+  /** The one that a round which is ready waits for. */
+  private long nextBeat = NO_BEAT;
+
+  /** The frames that this round would have taken if all had gone directly. */
   private int sources;
+
   private long reports;
   private long bytes;
 
@@ -99,11 +91,8 @@ final class BatchRelay {
     @Nullable DueCalls calls;
     CriticalPath criticalPath = CriticalPath.START;
     long bytes;
-    private int missedRounds;
 
-    /** How many reports have added to it. */
-    private int sources;
-
+    /** The last report that added a call to it. */
     private long lastSource = -1;
 
     private Outgoing(int node) {
@@ -111,10 +100,9 @@ final class BatchRelay {
     }
   }
 
-  BatchRelay(long query, SharedRounds rounds, IntUnaryOperator loads) {
-    this.loads = loads;
-    this.rounds = rounds;
-    this.sharing = rounds.newMember(query, this::roundEndsAt);
+  BatchRelay(Beat beat, boolean isNetworkSlow) {
+    this.beat = beat;
+    this.isNetworkSlow = isNetworkSlow;
   }
 
   /** For each report, even one without sealed batches. */
@@ -130,7 +118,7 @@ final class BatchRelay {
           new Message.SealedBatch(sender, sealedBatch.id(), sealedBatch.sealed()));
       bundle.criticalPath = bundle.criticalPath.longest(criticalPath);
       sources++;
-      bundle.sources++;
+
       bytes += sealedBatch.memoryBytes();
       bundle.bytes += sealedBatch.memoryBytes();
       if (bundle.bytes > MOST_BYTES) {
@@ -147,7 +135,7 @@ final class BatchRelay {
     }
     if (bundle.lastSource != reports) {
       bundle.lastSource = reports;
-      bundle.sources++;
+
       sources++;
       bundle.criticalPath = bundle.criticalPath.longest(criticalPath);
     }
@@ -186,7 +174,7 @@ final class BatchRelay {
 
   /** When the last round is over, whether or not there is anything for the next. */
   long roundEndsAt() {
-    int stragglers = isFast ? 0 : lastRoundNodes / STRAGGLERS;
+    int stragglers = isNetworkSlow ? lastRoundNodes / STRAGGLERS : 0;
     boolean isReady = awaited.size() <= stragglers || bytes > MOST_BYTES;
     return isReady ? Long.MIN_VALUE : givesUpAt;
   }
@@ -202,7 +190,7 @@ final class BatchRelay {
       return List.of();
     }
     List<Outgoing> candidates = new ArrayList<>(heldBack);
-    if (roundDueAt() <= now && !waitsForOtherQueries(now)) {
+    if (roundDueAt() <= now && !waitsForBeat(now)) {
       candidates.addAll(takeRound(now));
     }
     heldBack.clear();
@@ -229,70 +217,48 @@ final class BatchRelay {
     return bytes + heldBackBytes;
   }
 
-  /** The attempt is over. */
-  void close() {
-    sharing.withdraw();
-  }
-
   private void halfHaveReplied(long millis) {
     long patience = millis * 5 / 4 + SLACK_MILLIS;
     if (lastRoundNodes >= LARGE_ROUND_NODES) {
       patience = Math.max(patience, LEAST_PATIENCE_MILLIS);
-      rounds.halfReplied(millis);
-      isFast |= millis <= FAST_REPLY_MILLIS;
     }
     givesUpAt = Math.min(givesUpAt, leftAt + patience);
   }
 
   private long roundDueAt() {
-    boolean isEmpty = gathering.isEmpty() && full.isEmpty();
-    return isEmpty || sharing.isWaiting() ? Long.MAX_VALUE : roundEndsAt();
+    if (gathering.isEmpty() && full.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    return nextBeat == NO_BEAT ? roundEndsAt() : nextBeat;
   }
 
-  /**
-   * The wait is at most what the last round took beyond two round trips. So it grows with the
-   * nodes' load, which is when writes are worth saving, and not with their distance.
-   */
-  private boolean waitsForOtherQueries(long now) {
-    long lastRoundMillis = lastRoundNodes == 0 ? 0 : now - leftAt;
-    long millis = Math.min(LONGEST_SHARING_MILLIS, lastRoundMillis - 2 * rounds.roundTripMillis());
-    return gathering.size() >= LARGE_ROUND_NODES
-        && bytes <= MOST_BYTES
-        && sharing.waitUntil(now + Math.max(0, millis));
+  private boolean waitsForBeat(long now) {
+    if (nextBeat == NO_BEAT && gathering.size() >= LARGE_ROUND_NODES && bytes <= MOST_BYTES) {
+      nextBeat = beat.next(now);
+    }
+    return nextBeat > now;
   }
 
   private List<Outgoing> takeRound(long now) {
     List<Outgoing> leaving = new ArrayList<>(full);
-    gathering.values().stream().filter(bundle -> !staysBehind(bundle)).forEach(leaving::add);
-    int nodes = full.size() + gathering.size();
+    leaving.addAll(gathering.values());
     isWide =
-        leaving.size() < nodes
-            || 2 * sources >= 3 * nodes
-            || (nodes >= WIDE_ROUND_NODES && rounds.roundTripMillis() <= CHEAP_DETOUR_MILLIS);
-    for (Outgoing bundle : leaving) {
-      gathering.remove(bundle.node, bundle);
-      sources -= bundle.sources;
-      bytes -= bundle.bytes;
-    }
-    gathering.values().forEach(bundle -> bundle.missedRounds++);
+        2 * sources >= 3 * leaving.size() || (leaving.size() >= WIDE_ROUND_NODES && !isNetworkSlow);
     awaited.clear();
-    leaving.forEach(bundle -> awaited.add(bundle.node));
+    for (Outgoing bundle : leaving) {
+      awaited.add(bundle.node);
+      if (nextBeat != NO_BEAT) {
+        beat.sent(bundle.node, nextBeat);
+      }
+    }
     lastRoundNodes = awaited.size();
-    sharing.left(lastRoundNodes >= LARGE_ROUND_NODES);
     leftAt = now;
     givesUpAt = now + LONGEST_ROUND_MILLIS;
+    nextBeat = NO_BEAT;
+    gathering.clear();
     full.clear();
+    sources = 0;
+    bytes = 0;
     return leaving;
-  }
-
-  /**
-   * Where rounds are quick, a bundle that is smaller than the mean misses one, since more will
-   * probably come for its node. One for a busy node misses more. Every check leaves.
-   */
-  private boolean staysBehind(Outgoing bundle) {
-    boolean isSmall =
-        gathering.size() >= LARGE_ROUND_NODES && bundle.bytes * gathering.size() < bytes;
-    int mayMiss = loads.applyAsInt(bundle.node) >= BUSY_LOAD ? BUSY_NODE_MISSES : isSmall ? 1 : 0;
-    return isFast && bundle.checks.isEmpty() && bundle.missedRounds < mayMiss;
   }
 }

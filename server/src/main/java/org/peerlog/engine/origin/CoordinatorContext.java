@@ -20,7 +20,9 @@ public interface CoordinatorContext extends MessageSink {
 
   NodeHealth health();
 
-  SharedRounds rounds();
+  Beat beat();
+
+  PullPolicy pullPolicy();
 
   /** Should the account be revoked, {@link QueryCoordinator#shed} is called. */
   MemoryAccount openAccount(long query, Question question);

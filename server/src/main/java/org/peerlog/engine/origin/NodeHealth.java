@@ -2,8 +2,6 @@ package org.peerlog.engine.origin;
 
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -21,15 +19,9 @@ public final class NodeHealth {
   /** So a peer with two silent copies is known in about a second, however patient links are. */
   static final long LASTING_MILLIS = 750;
 
-  /** What a node says of its load is believed for this long. Later it is simply tried. */
-  private static final long LOAD_LAPSE_MILLIS = 400;
-
   private final IntSet lost = new IntLinkedOpenHashSet();
   private final Int2LongMap suspectedAt = new Int2LongLinkedOpenHashMap();
   private final Int2LongMap shunnedUntil = new Int2LongLinkedOpenHashMap();
-  private final Int2ObjectMap<HeardLoad> loads = new Int2ObjectOpenHashMap<>(0);
-
-  private record HeardLoad(int load, long at) {}
 
   public void lost(int node) {
     lost.add(node);
@@ -81,17 +73,6 @@ public final class NodeHealth {
 
   IntSet suspects() {
     return new IntOpenHashSet(suspectedAt.keySet());
-  }
-
-  public void heardLoad(int node, int load, long now) {
-    loads.put(node, new HeardLoad(load, now));
-  }
-
-  /** As a percentage of its time, or 0 if nothing has been heard of late. */
-  public int loadOf(int node, long now) {
-    return loads.get(node) instanceof HeardLoad heard && now - heard.at < LOAD_LAPSE_MILLIS
-        ? heard.load
-        : 0;
   }
 
   void shun(int node, long now) {

@@ -48,6 +48,9 @@ final class PulledWalk {
 
     /** That node has called a peer of which neither copy may be used. */
     void unreachable(int caller, Peer peer);
+
+    /** See {@link WalkEntry#REFUSED}. */
+    void refused(Peer peer);
   }
 
   PulledWalk(
@@ -132,7 +135,10 @@ final class PulledWalk {
     }
     subgoals.advance(number, wanted, 0, 0);
     if (node == sender) {
-      isAbandoned |= entry.has(WalkEntry.REFUSED);
+      if (entry.has(WalkEntry.REFUSED)) {
+        isAbandoned = true;
+        listener.refused(peer);
+      }
       int taken = entry.has(WalkEntry.KEPT) ? wanted : done;
       if (entry.has(WalkEntry.ANSWERED)
           && !subgoals.isDone(number, WalkEntry.OFFER)

@@ -124,7 +124,7 @@ public final class Site {
     evaluation = new QueryContext(directory, origin, terms.today(), limits, memory, workspace);
     agenda = new Agenda(workspace, memory, this::unreadBytes);
     outbox = new Outbox(memory, limits.batchBytes(), this::endSlice);
-    reporter = new Reporter(first, node, route.originNode(), id, limits, mayRelay);
+    reporter = new Reporter(first, node, route.originNode(), id, limits, mayRelay, terms.pulling());
     peers = new LocalPeers(context, directory, opening, evaluation, outbox);
     paths = new SitePaths(context.hints(), directory, memory, terms.today(), (int) id);
     inquiries = new Inquiries(node, id, new Self(), outbox, reporter.waits(), memory);

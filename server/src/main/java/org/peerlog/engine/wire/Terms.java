@@ -23,6 +23,7 @@ import org.peerlog.value.MalformedException;
  * @param mayRelay whether batches may be sealed and sent by way of the origin
  * @param offCopiesDigest of the origin's directory; a site whose own differs takes no part
  * @param isRetry whether an earlier attempt may have read versions that the origin never heard of
+ * @param pulling how calls travel, which changes no answer
  */
 public record Terms(
     long nonce,
@@ -34,7 +35,8 @@ public record Terms(
     boolean asWritten,
     boolean mayRelay,
     long offCopiesDigest,
-    boolean isRetry) {
+    boolean isRetry,
+    Pulling pulling) {
   /** Sent in their place to a node that is known to have them, since pins can run to kilobytes. */
   public static final byte[] KNOWN = {};
 
@@ -45,6 +47,7 @@ public record Terms(
   private static final int NO_RELAY = 2;
   private static final int HAS_OFF_COPIES = 4;
   private static final int IS_RETRY = 8;
+  private static final int HAS_PULLING = 16;
 
   /** A first attempt, from an origin that knows of no former copy that is off. */
   public Terms(
@@ -56,7 +59,18 @@ public record Terms(
       Int2ObjectMap<Pin> pins,
       boolean asWritten,
       boolean mayRelay) {
-    this(nonce, route, token, allowedMillis, today, pins, asWritten, mayRelay, 0, false);
+    this(
+        nonce,
+        route,
+        token,
+        allowedMillis,
+        today,
+        pins,
+        asWritten,
+        mayRelay,
+        0,
+        false,
+        Pulling.USUAL);
   }
 
   /**
@@ -73,7 +87,7 @@ public record Terms(
    * frames to each node, so a site must not take longer ones.
    */
   public static int mostBytes(Directory directory) {
-    return (16 << 10) + 32 * directory.peers().size() + 9 * directory.nodes().size();
+    return (16 << 10) + 36 * directory.peers().size() + 9 * directory.nodes().size();
   }
 
   public Pin pinOf(Peer peer) {
@@ -83,6 +97,7 @@ public record Terms(
   public byte[] encode() {
     var out = new ByteWriter(64).putLong(nonce);
     route.writeTo(out);
+    boolean hasPulling = !pulling.equals(Pulling.USUAL);
     out.putString(token)
         .putVarint(allowedMillis)
         .putValue(today)
@@ -90,7 +105,11 @@ public record Terms(
             (asWritten ? AS_WRITTEN : 0)
                 | (mayRelay ? 0 : NO_RELAY)
                 | (offCopiesDigest == 0 ? 0 : HAS_OFF_COPIES)
-                | (isRetry ? IS_RETRY : 0));
+                | (isRetry ? IS_RETRY : 0)
+                | (hasPulling ? HAS_PULLING : 0));
+    if (hasPulling) {
+      pulling.writeTo(out);
+    }
     if (offCopiesDigest != 0) {
       out.putLong(offCopiesDigest);
     }
@@ -115,7 +134,8 @@ public record Terms(
     String token = in.getName();
     long allowedMillis = in.getVarint();
     Date today = readDate(in);
-    int flags = in.getInt(AS_WRITTEN | NO_RELAY | HAS_OFF_COPIES | IS_RETRY);
+    int flags = in.getInt(AS_WRITTEN | NO_RELAY | HAS_OFF_COPIES | IS_RETRY | HAS_PULLING);
+    Pulling pulling = (flags & HAS_PULLING) == 0 ? Pulling.USUAL : Pulling.readFrom(in);
     long offCopiesDigest = (flags & HAS_OFF_COPIES) == 0 ? 0 : in.getLong();
     int pins = in.getCount();
     var terms =
@@ -129,7 +149,8 @@ public record Terms(
             (flags & AS_WRITTEN) != 0,
             (flags & NO_RELAY) == 0,
             offCopiesDigest,
-            (flags & IS_RETRY) != 0);
+            (flags & IS_RETRY) != 0,
+            pulling);
     for (int left = pins; left > 0; left--) {
       terms.pins.put(
           in.getInt(),

@@ -1,0 +1,182 @@
+package org.peerlog.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.engine.wire.Message;
+import org.peerlog.engine.wire.WalkEntry;
+import org.peerlog.value.Row;
+import org.peerlog.value.Value;
+
+/** The origin's half of a walk. Peer b buys from so many that its calls go by way of the origin. */
+class PulledWalkTest {
+  private static final String RULES =
+      """
+      source(P, C, S) :- bom(P, C, S).
+      source(P, X, M) :- bom(P, C, S), source@S(C, X, M).
+      """;
+  private static final String OPEN = RULES + ".export source, status.";
+  private static final String AUDIT = "?- source(top, P, M), status@M(P, S).";
+  private static final List<String> ROWS =
+      List.of("wing b good", "rib c good", "spar d bad", "skin e good");
+  private static final int C = 2;
+  private static final int D = 3;
+
+  private final List<Message> sent = new ArrayList<>();
+
+  @Test
+  void aPartThatSeveralBuyersNameIsVisitedOnce() {
+    Peers peers = consortium(OPEN);
+
+    // As in a round of many nodes, where no site forwards a call itself.
+    peers.tamper(
+        message -> note(message instanceof Message.Visit visit ? widened(visit) : message));
+
+    assertThat(peers.asAuditor(AUDIT).rows()).containsExactlyInAnyOrderElementsOf(ROWS);
+    assertThat(sent)
+        .filteredOn(Message.Visit.class::isInstance)
+        .flatMap(visit -> WalkEntries.read(((Message.Visit) visit).calls()))
+        .extracting(WalkEntries.Entry::peer)
+        .containsExactlyInAnyOrder(1, 2, 3, 4);
+    assertThat(sent).noneMatch(Message.Work.class::isInstance);
+  }
+
+  @Test
+  void aVisitDoesNotGetRoundAnExportThatLeavesOutTheTrueCaller() {
+    Peers peers = consortium(RULES + ".export status. .export source to a.");
+
+    for (int asked = 0; asked < 2; asked++) {
+      assertThat(peers.asAuditor(AUDIT).missing()).containsExactly("c denied");
+    }
+  }
+
+  @Test
+  void onlyTheFirstQueryStartsOverForAPeerThatRefusesVisits() {
+    Peers peers = consortium(RULES + ".export status. .export source to a, b.");
+
+    for (int attempts : new int[] {2, 1}) {
+      Peers.Answer answer = peers.asAuditor(AUDIT);
+      assertThat(answer.rows()).containsExactlyInAnyOrderElementsOf(ROWS);
+      assertThat(answer.missing()).isEmpty();
+      assertThat(answer.verdict().stats().attempts()).isEqualTo(attempts);
+    }
+    assertThat(peers.disclosedByCaller())
+        .contains("b: c source 1 1")
+        .doesNotContain("a: c source 1 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      ints = {
+        WalkEntry.ANSWERED | WalkEntry.CALLED,
+        WalkEntry.CALL | WalkEntry.OFFER | WalkEntry.KEPT,
+        WalkEntry.CALL | WalkEntry.OFFER | WalkEntry.REFUSED
+      })
+  void aBuyerCanNeitherAnswerForAMakerNorKeepItFromBeingAsked(int flags) {
+    Peers peers = consortium(OPEN);
+    editEntries(
+        peers,
+        entry ->
+            entry.peer() == D && entry.flags() == (WalkEntry.CALL | WalkEntry.OFFER)
+                ? entry.with(flags, Row.of(Value.of("good")))
+                : entry);
+    peers.changeStory('c', OPEN + "bom(none, none, c). status(rib, good).");
+    peers.changeStory('e', OPEN + "bom(none, none, e). status(skin, good).");
+
+    Peers.Answer answer = peers.asAuditor(AUDIT);
+
+    assertThat(answer.rows()).containsExactlyInAnyOrderElementsOf(ROWS);
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.verdict().stats().attempts()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"binding", "flags", "peer"})
+  void aGarbledEntryCostsAnAttemptAndNoRow(String field) {
+    Peers peers = consortium(OPEN);
+    var isFirst = new AtomicBoolean(true);
+    editEntries(
+        peers,
+        entry ->
+            entry.peer() == C && isFirst.getAndSet(false)
+                ? new WalkEntries.Entry(
+                    field.equals("flags") ? 64 : entry.flags(),
+                    field.equals("peer") ? 999 : C,
+                    field.equals("binding") ? Row.EMPTY : entry.binding(),
+                    entry.answers())
+                : entry);
+
+    Peers.Answer answer = peers.asAuditor(AUDIT);
+
+    assertThat(answer.rows()).containsExactlyInAnyOrderElementsOf(ROWS);
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.verdict().stats().attempts()).isEqualTo(2);
+  }
+
+  @Test
+  void aPartHasItsOwnRowThoughItsMakerIsSilent() {
+    Peers peers = consortium(OPEN);
+    peers.hold((_, to) -> to / 2 == D);
+
+    Peers.Answer answer =
+        peers.asAuditor(
+            "row(P, M, none) :- source(top, P, M). row(P, M, S) :- source(top, P, M), status@M(P,"
+                + " S). ?- row(P, M, S).");
+
+    assertThat(answer.rows()).contains("spar d none", "rib c good").doesNotContain("spar d bad");
+    assertThat(answer.missing()).containsExactly("d deadline");
+  }
+
+  private Peers consortium(String rulesOfC) {
+    return new Peers(
+        OPEN + "bom(top, wing, b). status(top, good).",
+        OPEN + "bom(wing, rib, c). bom(wing, spar, d). bom(wing, skin, e). status(wing, good).",
+        rulesOfC + "bom(rib, spar, d). status(rib, good).",
+        OPEN + "bom(none, none, d). status(spar, bad).",
+        OPEN + "bom(skin, spar, d). status(skin, good).");
+  }
+
+  private Message note(Message message) {
+    sent.add(message);
+    return message;
+  }
+
+  private static Message widened(Message.Visit visit) {
+    return new Message.Visit(
+        visit.query(),
+        visit.attempt(),
+        visit.id(),
+        visit.terms(),
+        visit.criticalPath(),
+        visit.millisLeft(),
+        /* isWide= */ true,
+        visit.shape(),
+        visit.inbox(),
+        visit.tag(),
+        visit.calls());
+  }
+
+  private static void editEntries(Peers peers, UnaryOperator<WalkEntries.Entry> edit) {
+    peers.tamper(
+        message -> {
+          if (!(message instanceof Message.Report report)) {
+            return message;
+          }
+          var copy = Forgeries.Report.copyOf(report);
+          copy.visited.replaceAll(
+              each ->
+                  new Message.Visited(
+                      each.addressDigest(),
+                      each.tag(),
+                      WalkEntries.write(
+                          WalkEntries.read(each.entries()).stream().map(edit).toList())));
+          return copy.build(report, report.site(), report.sequence());
+        });
+  }
+}
