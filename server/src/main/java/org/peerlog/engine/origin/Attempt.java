@@ -253,6 +253,12 @@ final class Attempt {
     return isSettled() && !ledger.hasWaits() && missing.isEmpty();
   }
 
+  /** About how much of its time a new attempt would have to spend again. */
+  long millisAtStake(long now) {
+    double kept = walk == null ? 0 : requireNonNull(subgoals).doneShare();
+    return (long) ((now - startedAt) * (1 - kept));
+  }
+
   boolean hasModeRefusal() {
     return hasModeRefusal;
   }

@@ -5,7 +5,8 @@ package org.peerlog.engine.origin;
  * That is always safe, but the node may be about to answer, and the work so far is thrown away.
  *
  * <p>Invariant: each hedge needs twice the silence of the last. So however often nodes are wrongly
- * suspected, a query makes only a few hedges that a lost link would not have forced anyway.
+ * suspected, a query that gets no further makes only a few hedges that a lost link would not have
+ * forced anyway.
  */
 final class Hedging {
   /** About how long a node has been silent by the time that it is suspected. */
@@ -21,6 +22,11 @@ final class Hedging {
   boolean isDue(long suspectedMillis, long attemptMillis) {
     return FIRST_MILLIS + suspectedMillis
         >= Math.max(FIRST_MILLIS << Math.min(hedges, MOST_DOUBLINGS), attemptMillis / AGE_DIVISOR);
+  }
+
+  /** The query has got further, and nothing of that will be thrown away. */
+  void reset() {
+    hedges = 0;
   }
 
   void made() {

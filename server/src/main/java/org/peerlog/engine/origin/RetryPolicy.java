@@ -35,7 +35,7 @@ final class RetryPolicy {
   }
 
   /**
-   * @param attempts so far, with the one that met the fault
+   * @param attempts since any work was last kept, with the one that met the fault
    * @param memoryPauses how often the query has waited for memory already
    * @param mayBeRefused whether its client can still be given 429
    */

@@ -75,13 +75,15 @@ final class StallProbes {
   /**
    * A wide query goes on moving long after one node has stopped, so it does not wait for a stall.
    * Once it has stalled, {@link #probeIfStalled} takes over, at its own slower pace.
+   *
+   * @param millisAtStake see {@link Attempt#millisAtStake}
    */
-  void probeQuietNodes(long now) {
+  void probeQuietNodes(long now, long millisAtStake) {
     if (now < lookAt) {
       return;
     }
     // It takes two looks to find a node quiet, and both must fit in the wait for a hedge.
-    lookAt = now + Math.max(LOOK_MILLIS, (now - startedAt) / Hedging.AGE_DIVISOR / 2);
+    lookAt = now + Math.max(LOOK_MILLIS, millisAtStake / Hedging.AGE_DIVISOR / 2);
     IntSet owing = new IntLinkedOpenHashSet();
     ledger.sample().forEach(each -> owing.add(each.message().node()));
     owing.remove(context.node());

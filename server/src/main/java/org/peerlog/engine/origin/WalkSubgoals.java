@@ -32,6 +32,11 @@ final class WalkSubgoals {
   private final SpillingRowSet subgoals;
   private byte[] states = {};
   private int untaken;
+
+  // Of parts, in this attempt.
+  private long partsTaken;
+  private long partsDone;
+
   private byte @Nullable [] shape;
 
   WalkSubgoals(MemoryAccount memory) {
@@ -45,6 +50,8 @@ final class WalkSubgoals {
       int done = (states[number] >> DONE_SHIFT) & BOTH;
       set(number, (states[number] & BOTH) | done << DONE_SHIFT | done << TAKEN_SHIFT);
     }
+    partsTaken = 0;
+    partsDone = 0;
     shape = shape == null ? encodedShape : shape;
     return Arrays.equals(shape, encodedShape);
   }
@@ -92,6 +99,11 @@ final class WalkSubgoals {
     return parts;
   }
 
+  /** How much of what sites have taken in this attempt is done, from 0 to 1. */
+  double doneShare() {
+    return partsTaken == 0 ? 0 : (double) partsDone / partsTaken;
+  }
+
   boolean hasUntaken() {
     return untaken > 0;
   }
@@ -110,6 +122,9 @@ final class WalkSubgoals {
 
   private void set(int number, int state) {
     untaken += Integer.signum(untakenParts(state)) - Integer.signum(untakenParts(states[number]));
+    int news = state & ~states[number];
+    partsTaken += Integer.bitCount(news & (BOTH << TAKEN_SHIFT));
+    partsDone += Integer.bitCount(news & (BOTH << DONE_SHIFT));
     states[number] = (byte) state;
   }
 
