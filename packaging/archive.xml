@@ -14,6 +14,12 @@
     <file>
       <source>${project.basedir}/../packaging/peerlog@.service</source>
     </file>
+    <file>
+      <source>${project.basedir}/../packaging/peerlog-monitor@.service</source>
+    </file>
+    <file>
+      <source>${project.basedir}/../packaging/peerlog-monitor@.timer</source>
+    </file>
   </files>
   <fileSets>
     <fileSet>

@@ -37,6 +37,8 @@ class DemoIT {
               "no bill of materials",
               "FINDINGS: 11 rows",
               "Complete",
+              "for acme: 1 new\n",
+              "TI-FLASH from northforge: expired on",
               port + "/#peer=acme&token=",
               "--stop");
       Launcher.run("cluster", "status", folder).expect(0);

@@ -26,6 +26,7 @@ import org.peerlog.cli.input.Source;
 import org.peerlog.cli.membership.AuthorityCommand;
 import org.peerlog.cli.membership.MemberCommand;
 import org.peerlog.cli.membership.OwnerCommand;
+import org.peerlog.cli.monitor.MonitorCommand;
 import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.MemoryAlarm;
@@ -59,6 +60,7 @@ public final class Main {
       List.of(
           DemoCommand.class,
           AuditCommand.class,
+          MonitorCommand.class,
           QueryCommand.class,
           WhyCommand.class,
           ExplainCommand.class,

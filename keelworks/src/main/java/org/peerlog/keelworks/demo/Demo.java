@@ -27,6 +27,12 @@ public final class Demo {
   public static final String AUDIT =
       "?- source@acme(\"K-7731\", Part, Maker), status@Maker(Part, Status).";
 
+  /** The shortest way down to the part whose certificate lapses during the demo. */
+  public static final List<String> CHAIN_TO_LAPSE =
+      List.of("K-7731", "TAIL-31", "BOLT-TI-01", "TI-BILLET", "TI-SCRAP", "TI-FLASH");
+
+  public static final String MAKER_OF_LAPSE = "northforge";
+
   /** Every expired certificate ran out this long before the day of the demo. */
   public static final int EXPIRED_DAYS_AGO = 96;
 

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.cli.monitor.Delivery;
+import org.peerlog.cli.monitor.Monitor;
 import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Screen;
@@ -14,6 +16,7 @@ import org.peerlog.cli.output.Table;
 import org.peerlog.cli.query.AuditResult;
 import org.peerlog.client.Answer;
 import org.peerlog.client.Cluster;
+import org.peerlog.client.PeerClient;
 import org.peerlog.client.Query;
 import org.peerlog.keelworks.demo.Demo;
 import picocli.CommandLine.Command;
@@ -29,6 +32,7 @@ import picocli.CommandLine.Option;
     sortOptions = false)
 public final class DemoCommand implements Callable<Integer> {
   private static final Duration PATIENCE = Duration.ofMinutes(5);
+  private static final int WARNING_DAYS = 60;
   private static final Path USUAL_FOLDER = Path.of("demo-cluster");
 
   @Option(names = "--stop", description = "Stop a demo that is running in the background.")
@@ -77,6 +81,9 @@ public final class DemoCommand implements Callable<Integer> {
             + Screen.count(DemoConsortium.load(cluster), "fact")
             + ".");
     int code = audit(cluster);
+    if (code == Exit.OK) {
+      code = showLapse(cluster);
+    }
     if (code != Exit.OK) {
       return code;
     }
@@ -101,6 +108,19 @@ public final class DemoCommand implements Callable<Integer> {
     return audit.verdict().isComplete() ? Exit.OK : Exit.INCOMPLETE;
   }
 
+  /** The monitor's first run is yesterday's, and goes unread. */
+  private int showLapse(Cluster cluster) throws IOException, InterruptedException {
+    PeerClient auditor = cluster.auditor(Demo.ORIGIN);
+    Path state = folder.resolve("monitor");
+    var _ = Monitor.run(auditor, state, WARNING_DAYS, Query.DEFAULT_DEADLINE, (_, _) -> {});
+    DemoConsortium.lapse(cluster);
+    Screen.say(
+        "\nOvernight, a certificate lapses five tiers down, and only its maker knows:\n  %s\n\nThe morning's `peerlog monitor` finds it:\n"
+            .formatted(String.join(" > ", Demo.CHAIN_TO_LAPSE)));
+    return Monitor.run(
+        auditor, state, WARNING_DAYS, Query.DEFAULT_DEADLINE, Delivery.STANDARD_OUTPUT);
+  }
+
   private void invite(Cluster cluster, boolean stays) {
     Cluster.Peer origin = cluster.peer(Demo.ORIGIN);
     // A browser sends no fragment to a server, so the token reaches no log.
@@ -109,7 +129,7 @@ public final class DemoCommand implements Callable<Integer> {
 
         See all of it, and why, in the console:
 
-          %s/#peer=%s&token=%s&ask=upstream&part=K-7731
+          %s/#peer=%s&token=%s
 
         Or audit a part here:  ./peerlog audit --cluster %s --at %s CARGO-HOOK
         Or ask your own questions:  ./peerlog shell --cluster %4$s --at %5$s\

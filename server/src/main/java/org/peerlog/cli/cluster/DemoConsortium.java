@@ -17,8 +17,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
+import org.peerlog.client.Changes;
 import org.peerlog.client.Cluster;
 import org.peerlog.client.PeerClient;
+import org.peerlog.client.Query;
 import org.peerlog.client.StandardRules;
 import org.peerlog.keelworks.demo.Demo;
 import org.peerlog.membership.ClusterInit;
@@ -82,6 +84,18 @@ final class DemoConsortium {
       }
     }
     return facts;
+  }
+
+  /** Has one part's certificate run out yesterday. */
+  static void lapse(Cluster cluster) throws IOException {
+    String part = Demo.CHAIN_TO_LAPSE.getLast();
+    PeerClient maker = cluster.owner(Demo.MAKER_OF_LAPSE);
+    var changes = new Changes().add("certificate", part, "AS9100", today().minusDays(1));
+    for (List<Object> row :
+        maker.ask(Query.of("?- certificate($part, S, Until, _).").with("part", part)).rows()) {
+      changes.remove("certificate", part, row.get(0), row.get(1));
+    }
+    maker.write(changes);
   }
 
   private static LocalDate today() {

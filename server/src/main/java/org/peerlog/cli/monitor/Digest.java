@@ -1,0 +1,59 @@
+package org.peerlog.cli.monitor;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * What one run has to tell. docs/monitor.md describes its fields.
+ *
+ * @param status {@code complete}, {@code incomplete}, or {@code failed} if there was no answer
+ */
+record Digest(
+    String id,
+    long number,
+    String peer,
+    String time,
+    String status,
+    String error,
+    String record,
+    long findings,
+    long accepted,
+    long expiring,
+    int withinDays,
+    List<Change> changes,
+    List<Absence> outOfReach,
+    List<String> backInReach) {
+  enum Kind {
+    NEW,
+    CHANGED,
+    EXPIRING,
+    ACCEPTED,
+    RESOLVED;
+
+    @JsonValue
+    String word() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /**
+   * @param was the former status, if that was another
+   * @param products the first few of those affected
+   */
+  record Change(
+      Kind kind,
+      String part,
+      String maker,
+      String status,
+      String was,
+      String expires,
+      String note,
+      int affected,
+      List<String> products,
+      List<String> addedProducts,
+      List<String> removedProducts) {}
+
+  /** A member that could not answer, in every run since a time. */
+  record Absence(String peer, String reason, String since) {}
+}

@@ -1,0 +1,115 @@
+package org.peerlog.cli.monitor;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import org.peerlog.cli.monitor.Digest.Change;
+import org.peerlog.cli.monitor.Digest.Kind;
+import org.peerlog.cli.output.Screen;
+
+/** A digest for a person. No supplier's text is in its subject, or can begin or break a line. */
+final class DigestText {
+  private static final int MOST_LINES = 100;
+  private static final int MOST_NAMES = 5;
+
+  private DigestText() {}
+
+  static String subject(Digest digest) {
+    var counts = new StringJoiner(", ").setEmptyValue("no change");
+    if (!digest.status().equals("complete")) {
+      counts.add(digest.status().equals("failed") ? "NO AUDIT" : "INCOMPLETE");
+    }
+    for (Kind kind : Kind.values()) {
+      if (!ofKind(digest, kind).isEmpty()) {
+        counts.add(ofKind(digest, kind).size() + " " + kind.word());
+      }
+    }
+    return "Peerlog digest %d for %s: %s".formatted(digest.number(), digest.peer(), counts);
+  }
+
+  static String of(Digest digest) {
+    List<String> lines = new ArrayList<>(List.of(subject(digest)));
+    section(lines, "Could not ask", digest.error().lines().toList());
+    section(
+        lines,
+        "Out of reach, so findings may be missing",
+        digest.outOfReach().stream()
+            .map(each -> "%s: %s, since %.10s".formatted(each.peer(), each.reason(), each.since()))
+            .toList());
+    section(lines, "No longer out of reach", digest.backInReach());
+    for (Kind kind : Kind.values()) {
+      section(lines, heading(kind), ofKind(digest, kind).stream().map(DigestText::line).toList());
+    }
+    lines.add("");
+    lines.add(
+        "%s: %s, %,d accepted, %,d expiring within %s."
+            .formatted(
+                digest.status().equals("complete") ? "In all" : "Last known",
+                Screen.count(digest.findings(), "finding"),
+                digest.accepted(),
+                digest.expiring(),
+                Screen.count(digest.withinDays(), "day")));
+    if (!digest.record().isEmpty()) {
+      lines.add("Signed record: " + digest.record());
+    }
+    // Chat services take a < for the start of a link or a mention.
+    return lines.stream()
+        .map(line -> Screen.harmless(line).replace("<", "\\u003c"))
+        .collect(joining("\n", "", "\n"));
+  }
+
+  private static List<Change> ofKind(Digest digest, Kind kind) {
+    return digest.changes().stream().filter(change -> change.kind() == kind).toList();
+  }
+
+  private static String heading(Kind kind) {
+    return switch (kind) {
+      case NEW -> "New findings";
+      case CHANGED -> "Changed";
+      case EXPIRING -> "About to expire";
+      case ACCEPTED -> "Accepted";
+      case RESOLVED -> "Resolved";
+    };
+  }
+
+  private static void section(List<String> lines, String heading, List<String> entries) {
+    if (!entries.isEmpty()) {
+      lines.addAll(List.of("", heading + ":"));
+      entries.stream().limit(MOST_LINES).forEach(entry -> lines.add("  " + entry));
+      if (entries.size() > MOST_LINES) {
+        lines.add(
+            "  ... and %,d more, which this digest's JSON lists"
+                .formatted(entries.size() - MOST_LINES));
+      }
+    }
+  }
+
+  private static String line(Change change) {
+    var words = new StringJoiner("; ", change.part() + " from " + change.maker() + ": ", "");
+    words.add(
+        switch (change.kind()) {
+          case EXPIRING -> "its last good day is " + change.expires();
+          case RESOLVED -> "was \"" + change.status() + "\"";
+          case NEW, CHANGED, ACCEPTED -> change.status();
+        });
+    if (!change.was().isEmpty()) {
+      words.add("was \"" + change.was() + "\"");
+    }
+    if (!change.note().isEmpty()) {
+      words.add(change.note());
+    }
+    names(words, "in ", change.products(), change.affected());
+    names(words, "newly in ", change.addedProducts(), change.addedProducts().size());
+    names(words, "gone from ", change.removedProducts(), change.removedProducts().size());
+    return words.toString();
+  }
+
+  private static void names(StringJoiner words, String lead, List<String> first, int all) {
+    if (all > 0) {
+      String more = all > MOST_NAMES ? " and %,d more".formatted(all - MOST_NAMES) : "";
+      words.add(first.stream().limit(MOST_NAMES).collect(joining(", ", lead, more)));
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package org.peerlog.cli.monitor;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.cli.audit.AuditRecord;
+import org.peerlog.cli.monitor.Digest.Absence;
+import org.peerlog.cli.output.Exit;
+import org.peerlog.cli.output.Failure;
+import org.peerlog.cli.output.Verdicts;
+import org.peerlog.client.Answer;
+import org.peerlog.client.Outcome;
+import org.peerlog.client.PeerClient;
+import org.peerlog.client.Query;
+import org.peerlog.client.Verdict;
+
+/** One run: it audits all products, makes a digest whatever happens, and sends those that wait. */
+public final class Monitor {
+  private final PeerClient peer;
+  private final int withinDays;
+  private final Duration deadline;
+  private final StateFolder folder;
+  private final Comparison comparison;
+
+  // What the run has come to.
+  private @Nullable Verdict verdict;
+  private @Nullable Failure failure;
+  private String record = "";
+
+  private Monitor(PeerClient peer, int withinDays, Duration deadline, StateFolder folder) {
+    this.peer = peer;
+    this.withinDays = withinDays;
+    this.deadline = deadline;
+    this.folder = folder;
+    this.comparison = new Comparison(folder.reported());
+  }
+
+  /** Returns the exit code. */
+  public static int run(
+      PeerClient peer, Path state, int withinDays, Duration deadline, Delivery delivery)
+      throws IOException, InterruptedException {
+    try (var folder = new StateFolder(state, peer.peer())) {
+      return new Monitor(peer, withinDays, deadline, folder).run(delivery);
+    }
+  }
+
+  private int run(Delivery delivery) throws IOException, InterruptedException {
+    try {
+      audit();
+    } catch (IOException | Failure e) {
+      failure = Failure.of(e);
+      if (folder.nextNumber() == 1 && failure.exitCode() == Exit.BAD_INPUT) {
+        throw failure; // Or a misspelt peer would have the folder for good.
+      }
+    }
+    String time = Instant.now().truncatedTo(ChronoUnit.SECONDS).toString();
+    Reported after = comparison.after(time, this::hasAnswered);
+    folder.commit(digest(time, after), after);
+    folder.sendAll(delivery);
+    if (failure != null) {
+      throw failure;
+    }
+    return after.outOfReach().isEmpty() ? Exit.OK : Exit.INCOMPLETE;
+  }
+
+  private void audit() throws IOException, InterruptedException {
+    Query portfolio = Query.ofForm("portfolio").signed();
+    Answer today = ask(portfolio);
+    Verdict reached = Verdicts.require(today.outcome());
+    List<PortfolioRow> rows = PortfolioRow.in(today);
+    record = folder.keep(AuditRecord.of(peer.peer(), portfolio, today)).toString();
+    comparison.addPortfolio(peer.peer(), rows, reached.missing());
+    verdict = reached;
+    Answer ahead =
+        ask(Query.ofForm("portfolio-expiring").with("days", withinDays).repeating(reached));
+    comparison.addExpiring(PortfolioRow.in(ahead), Verdicts.require(ahead.outcome()).missing());
+  }
+
+  /**
+   * Nobody is there to ask again, so it waits out a busy consortium for as long as one deadline.
+   */
+  private Answer ask(Query query) throws IOException, InterruptedException {
+    Instant end = Instant.now().plus(deadline);
+    while (true) {
+      Answer answer = peer.ask(query.within(deadline), Verdicts::reportWaiting);
+      if (!(answer.outcome() instanceof Outcome.Busy busy) || Instant.now().isAfter(end)) {
+        return answer;
+      }
+      Thread.sleep(busy.retryAfter());
+    }
+  }
+
+  private boolean hasAnswered(String member) {
+    return failure == null
+        && verdict != null
+        && (verdict.isComplete() || verdict.versions().containsKey(member));
+  }
+
+  private Digest digest(String time, Reported after) {
+    long findings = after.open().stream().filter(PortfolioRow::isFinding).count();
+    List<String> absent = after.outOfReach().stream().map(Absence::peer).toList();
+    return new Digest(
+        UUID.randomUUID().toString(),
+        folder.nextNumber(),
+        peer.peer(),
+        time,
+        verdict == null
+            ? "failed"
+            : failure == null && absent.isEmpty() ? "complete" : "incomplete",
+        failure == null ? "" : String.valueOf(failure.getMessage()),
+        record,
+        findings,
+        after.open().size() - findings,
+        after.expiring().size(),
+        withinDays,
+        comparison.changes(),
+        after.outOfReach(),
+        folder.reported().outOfReach().stream()
+            .map(Absence::peer)
+            .filter(each -> !absent.contains(each))
+            .toList());
+  }
+}

@@ -1,0 +1,141 @@
+package org.peerlog.cli.monitor;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.peerlog.cli.audit.AuditRecord;
+import org.peerlog.cli.output.Exit;
+import org.peerlog.cli.output.Failure;
+import org.peerlog.config.TextFiles;
+
+/**
+ * What the monitor keeps between runs. One run holds it at a time.
+ *
+ * <p>Invariant: a change counts as reported only once its digest is on disk, and both take effect
+ * in one replacement of {@code state.json}. So a run that is killed loses nothing.
+ */
+final class StateFolder implements Closeable {
+  private static final int FORMAT = 1;
+
+  /**
+   * @param made the number of the last digest
+   * @param sent the number of the last that was delivered, as were all before it
+   */
+  record State(int format, String peer, long made, long sent, Reported reported) {}
+
+  private final Path root;
+  private final FileChannel lock;
+  private State state;
+
+  StateFolder(Path root, String peer) throws IOException {
+    if (Files.exists(root) && !Files.isDirectory(root)) {
+      throw Failure.badInput(root + " is a file; give --state a folder");
+    }
+    this.root = root;
+    Files.createDirectories(root.resolve("digests"));
+    Files.createDirectories(root.resolve("records"));
+    this.lock = FileChannel.open(root.resolve("lock"), CREATE, WRITE);
+    try {
+      if (lock.tryLock() == null) {
+        throw new Failure(Exit.FAILED, "another monitor is using " + root);
+      }
+      this.state = read(root, peer);
+    } catch (IOException | RuntimeException e) {
+      lock.close();
+      throw e;
+    }
+  }
+
+  private static State read(Path root, String peer) {
+    Path file = root.resolve("state.json");
+    String advice = "restore it, or begin again with another folder";
+    if (!Files.exists(file)) {
+      if (Files.exists(numbered(root, "records", 1))
+          || Files.exists(numbered(root, "digests", 1))) {
+        throw Failure.badInput(file + " is missing; " + advice);
+      }
+      return new State(FORMAT, peer, 0, 0, Reported.NOTHING);
+    }
+    State state;
+    try {
+      state = MonitorJson.MAPPER.readValue(TextFiles.read(file), State.class);
+    } catch (JsonProcessingException _) {
+      state = null;
+    }
+    if (state == null || state.format != FORMAT) {
+      throw Failure.badInput(file + " is damaged, or is a later release's; " + advice);
+    }
+    if (!state.peer.equals(peer)) {
+      throw Failure.badInput(
+          "%s is the monitor of %s; give %s a folder of its own".formatted(root, state.peer, peer));
+    }
+    return state;
+  }
+
+  Reported reported() {
+    return state.reported;
+  }
+
+  long nextNumber() {
+    return state.made + 1;
+  }
+
+  /** Keeps the record for the next digest, and returns its file. */
+  Path keep(AuditRecord record) throws IOException {
+    Path file = nextFile("records");
+    record.write(file);
+    return file;
+  }
+
+  void commit(Digest digest, Reported reported) throws IOException {
+    ObjectNode json = MonitorJson.MAPPER.valueToTree(digest);
+    json.put("subject", DigestText.subject(digest)).put("text", DigestText.of(digest));
+    TextFiles.replace(nextFile("digests"), json.toPrettyString() + "\n");
+    save(new State(FORMAT, state.peer, nextNumber(), state.sent, reported));
+  }
+
+  /** Oldest first. It stops at the first that fails, so that they arrive in order. */
+  void sendAll(Delivery delivery) throws IOException, InterruptedException {
+    while (state.sent < state.made) {
+      Path file = numbered(root, "digests", state.sent + 1);
+      try {
+        delivery.send(MonitorJson.MAPPER.readTree(TextFiles.read(file)), file);
+      } catch (IOException e) {
+        throw new Failure(
+            Exit.FAILED,
+            "%s was not delivered: %s. The next run sends it, and any after it"
+                .formatted(file, e.getMessage()));
+      }
+      save(new State(FORMAT, state.peer, state.made, state.sent + 1, state.reported));
+    }
+  }
+
+  /** The state is saved before any other file, so that its loss can't pass for a first run. */
+  private Path nextFile(String kind) throws IOException {
+    if (state.made == 0) {
+      save(state);
+    }
+    return numbered(root, kind, nextNumber());
+  }
+
+  private void save(State next) throws IOException {
+    TextFiles.replace(root.resolve("state.json"), MonitorJson.MAPPER.writeValueAsString(next));
+    state = next;
+  }
+
+  private static Path numbered(Path root, String kind, long number) {
+    return root.resolve(kind).resolve("%05d.json".formatted(number));
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+}

@@ -1,0 +1,309 @@
+package org.peerlog.cli.monitor;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.peerlog.cli.InProcessCluster;
+import org.peerlog.cli.InProcessCluster.Result;
+import org.peerlog.cli.output.Failure;
+import org.peerlog.client.StandardRules;
+
+/** Acme's jet has a pump, with a seal in it. Its cart has a wheel, and that seal too. */
+@SuppressWarnings("NullAway.Init") // Set before the tests.
+class MonitorTest {
+  private static final Map<String, String> BILLS =
+      Map.of("pump", "bom(pump, seal, seal, 1).", "seal", "raw(seal).", "wheel", "raw(wheel).");
+  private static final List<String> SUPPLIERS = List.of("pump", "seal", "wheel");
+  private static final String VALID = "2099-01-01";
+  private static final byte[] SECRET = "a secret that is long enough".getBytes(UTF_8);
+
+  private static InProcessCluster cluster;
+
+  @TempDir Path folder;
+
+  private final List<Post> posts = new CopyOnWriteArrayList<>();
+  private volatile Receiver receiver = Receiver.WORKING;
+
+  private enum Receiver {
+    WORKING,
+    REFUSING,
+    LOSING_ITS_REPLY
+  }
+
+  private record Post(String id, String time, String signature, String body) {}
+
+  @BeforeAll
+  static void start(@TempDir Path nodes) throws Exception {
+    cluster = new InProcessCluster(nodes, List.of("acme", "pump", "seal", "wheel"));
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void certifyAll() throws IOException {
+    acmeHas("");
+    for (String supplier : SUPPLIERS) {
+      certify(supplier, VALID);
+    }
+  }
+
+  @Test
+  void noChangeIsLostRepeatedOrMadeUpWhileSuppliersAndTheWebhookFail() throws Exception {
+    HttpServer server =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::receive);
+    server.start();
+    var webhook =
+        new Webhook(
+            "http://localhost:" + server.getAddress().getPort() + "/",
+            "whsec_" + Base64.getEncoder().encodeToString(SECRET));
+    var random = new SplittableRandom(1);
+    List<Map<String, String>> truths = new ArrayList<>();
+    try {
+      for (int run = 40; run >= 0; run--) {
+        Map<String, String> truth = new HashMap<>();
+        for (String part : SUPPLIERS) {
+          String day = random.nextBoolean() ? VALID : "2020-01-0" + random.nextInt(1, 3);
+          certify(part, day);
+          if (!day.equals(VALID)) {
+            truth.put(part, "expired on " + day);
+          }
+          if (run > 0 && random.nextInt(5) == 0) {
+            breakRulesOf(part);
+          }
+        }
+        truths.add(truth);
+        receiver = run == 0 ? Receiver.WORKING : Receiver.values()[random.nextInt(3)];
+        try {
+          var _ = Monitor.run(cluster.owner("acme"), folder, 30, Duration.ofSeconds(30), webhook);
+          assertThat(receiver).isEqualTo(Receiver.WORKING);
+        } catch (Failure e) {
+          assertThat(e).hasMessageContaining("was not delivered");
+        }
+      }
+    } finally {
+      server.stop(0);
+    }
+    List<JsonNode> digests = signedDigestsOnceEach();
+    assertThat(digests).hasSameSizeAs(truths).hasSizeLessThan(posts.size());
+    assertThat(digests).anyMatch(digest -> digest.path("status").asText().equals("incomplete"));
+    Map<String, String> believed = new HashMap<>();
+    for (int run = 0; run < truths.size(); run++) {
+      assertThat(digests.get(run).path("number").asInt()).isEqualTo(run + 1);
+      follow(digests.get(run), believed, truths.get(run));
+    }
+  }
+
+  /** Each change must be true, and news. After a complete audit, the reader must know all. */
+  private static void follow(
+      JsonNode digest, Map<String, String> believed, Map<String, String> truth) {
+    boolean isComplete = digest.path("status").asText().equals("complete");
+    for (JsonNode change : digest.path("changes")) {
+      String part = change.path("part").asText();
+      String status = change.path("status").asText();
+      String kind = change.path("kind").asText();
+      assertThat(believed.containsKey(part)).as("%s", digest).isEqualTo(!kind.equals("new"));
+      if (kind.equals("resolved")) {
+        assertThat(isComplete).isTrue();
+        assertThat(truth).doesNotContainKey(part);
+        believed.remove(part);
+      } else {
+        assertThat(truth).containsEntry(part, status);
+        if (status.equals(believed.put(part, status))) {
+          assertThat(change.path("added_products").toString()).isEqualTo("[\"jet\"]");
+        }
+      }
+      assertThat(change.path("removed_products")).isEmpty();
+    }
+    if (isComplete) {
+      assertThat(believed).isEqualTo(truth);
+    }
+  }
+
+  @Test
+  void anOutageResolvesNothingAndHidesNoOtherSuppliersLapse() throws IOException {
+    certify("pump", "2020-01-01");
+    assertThat(monitor().expect(0).out())
+        .contains("1 new", "pump from pump: expired on 2020-01-01; in jet");
+    breakRulesOf("pump");
+    certify("wheel", "2020-01-02");
+    assertThat(monitor().expect(3).out())
+        .contains(
+            "INCOMPLETE, 1 new\n",
+            "pump: unknown_relation",
+            "wheel from wheel: expired on 2020-01-02; in cart, \"B\"",
+            "Last known: 2 findings");
+    certify("pump", "2020-01-01");
+    assertThat(monitor().expect(0).out()).contains("no change", "No longer out of reach:\n  pump");
+  }
+
+  @Test
+  void aCertificateOrAWaiverThatEndsSoonIsToldOnce() throws IOException {
+    LocalDate soon = LocalDate.now(ZoneOffset.UTC).plusDays(20);
+    certify("seal", soon.toString());
+    certify("wheel", "2020-01-01");
+    acmeHas("waiver(wheel, wheel, stock, dana, %s).".formatted(soon));
+    assertThat(monitor().expect(0).out())
+        .contains("2 expiring, 1 accepted", "seal from seal: its last good day is " + soon);
+    assertThat(monitor().expect(0).out())
+        .contains("no change", "0 findings, 1 accepted, 2 expiring");
+    acmeHas("waiver(wheel, wheel, stock, dana, 2020-01-01).");
+    assertThat(monitor().expect(0).out())
+        .contains(": 1 new\n", "1 finding, 0 accepted, 1 expiring");
+    cluster.run("acme", "verify", "--offline", folder.resolve("records/00003.json")).expect(0);
+  }
+
+  @Test
+  void anOutageDoesNotMakeAnUnneededWaiverExpire() throws IOException {
+    acmeHas(
+        "waiver(wheel, wheel, stock, dana, %s)."
+            .formatted(LocalDate.now(ZoneOffset.UTC).plusDays(9)));
+    breakRulesOf("wheel");
+    assertThat(monitor().expect(3).out()).contains("for acme: INCOMPLETE\n");
+  }
+
+  @Test
+  void aRunThatGetsNoAnswerSaysSoAndForgetsNothing() throws IOException {
+    certify("seal", "2020-01-01");
+    monitor().expect(0);
+    assertThat(monitor("--token", "expired").expect(1).out())
+        .contains("NO AUDIT", "token", "Last known: 1 finding");
+    assertThat(monitor().expect(0).out()).contains("digest 3 for acme: no change");
+  }
+
+  @Test
+  void aCommandGetsWhatFailedBeforeAndASuppliersTextStaysText() throws IOException {
+    acmeHas("bom(jet, \"$(false)\\nResolved:<!channel>\", seal, 1).");
+    assertThat(monitor("--command", "exit 7").expect(1).err()).contains("exited with 7");
+    Path mail = folder.resolve("mail");
+    monitor("--command", "{ echo \"[$PEERLOG_DIGEST_SUBJECT]\"; cat; } >> " + mail).expect(0);
+    assertThat(Files.readString(mail))
+        .containsSubsequence(
+            "[Peerlog digest 1 for acme: 1 new]",
+            "  $(false)\\nResolved:\\u003c!channel>",
+            "[Peerlog digest 2 for acme: no change]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--webhook, ftp://localhost/, https://",
+    "--webhook, http://localhost/, PEERLOG_WEBHOOK_SECRET",
+    "--command, '', is empty",
+    "--days, -1, from 0"
+  })
+  void aBadOptionIsNamedAndChangesNothing(String option, String value, String cause) {
+    assertThat(monitor(option, value).expect(2).err()).contains(cause);
+    assertThat(folder).isEmptyDirectory();
+  }
+
+  @Test
+  void aStateThatIsAnothersOrDamagedOrLostIsRefused() throws IOException {
+    monitor().expect(0);
+    assertThat(cluster.run("pump", "monitor", "--state", folder).expect(2).err())
+        .contains("the monitor of acme");
+    Files.writeString(folder.resolve("state.json"), "{\"format\": 1, \"peer\": \"acme\"}");
+    assertThat(monitor().expect(2).err()).contains("is damaged");
+    Files.delete(folder.resolve("state.json"));
+    assertThat(monitor().expect(2).err()).contains("is missing");
+    assertThat(folder.resolve("digests").toFile().list()).hasSize(1);
+  }
+
+  private void receive(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      var headers = exchange.getRequestHeaders();
+      String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+      if (receiver != Receiver.REFUSING) {
+        posts.add(
+            new Post(
+                headers.getFirst("webhook-id"),
+                headers.getFirst("webhook-timestamp"),
+                headers.getFirst("webhook-signature"),
+                body));
+      }
+      if (receiver != Receiver.LOSING_ITS_REPLY) {
+        exchange.sendResponseHeaders(receiver == Receiver.WORKING ? 204 : 503, -1);
+      }
+    }
+  }
+
+  private List<JsonNode> signedDigestsOnceEach() throws Exception {
+    Mac mac = Mac.getInstance("HmacSHA256");
+    mac.init(new SecretKeySpec(SECRET, "HmacSHA256"));
+    Map<String, String> bodies = new HashMap<>();
+    List<JsonNode> digests = new ArrayList<>();
+    for (Post post : posts) {
+      byte[] code = mac.doFinal(String.join(".", post.id, post.time, post.body).getBytes(UTF_8));
+      assertThat(post.signature).isEqualTo("v1," + Base64.getEncoder().encodeToString(code));
+      if (bodies.putIfAbsent(post.id, post.body) == null) {
+        digests.add(MonitorJson.MAPPER.readTree(post.body));
+      }
+      assertThat(bodies).containsEntry(post.id, post.body);
+    }
+    return digests;
+  }
+
+  private Result monitor(String... options) {
+    List<Object> words = new ArrayList<>(List.of("monitor", "--state", folder));
+    words.addAll(List.of(options));
+    return cluster.run("acme", words.toArray());
+  }
+
+  private static void acmeHas(String more) throws IOException {
+    cluster
+        .owner("acme")
+        .installRules(
+            StandardRules.text()
+                + """
+                site_certificate(acme, "AS9100", n, i, 2020-01-01, 2099-01-01).
+                part(jet). bom(jet, pump, pump, 1).
+                part(CART). bom(CART, wheel, wheel, 1). bom(CART, seal, seal, 1).
+                """
+                    .replace("CART", "\"cart, \\\"B\\\"\"")
+                + more);
+  }
+
+  /** Each supplier is named for the one part that it makes. */
+  private static void certify(String part, String until) throws IOException {
+    cluster
+        .owner(part)
+        .installRules(
+            StandardRules.text()
+                + "part(%1$s). certificate(%1$s, \"AS9100\", %2$s, 2019-01-01)."
+                    .formatted(part, until)
+                + BILLS.get(part));
+  }
+
+  private static void breakRulesOf(String supplier) throws IOException {
+    cluster.owner(supplier).installRules("");
+  }
+}
