@@ -19,12 +19,14 @@ import org.peerlog.value.Value;
  */
 final class Audit implements Findings {
   private final Judgement judgement;
+  private final Parts parts;
   private final @Nullable Long withinDays;
   private final MemoryAccount memory;
   private long findingsInside;
 
   Audit(Judgement judgement, MemoryAccount memory) {
     this.judgement = judgement;
+    this.parts = judgement.parts();
     this.withinDays = judgement.query().withinDays();
     this.memory = memory;
   }
@@ -55,10 +57,11 @@ final class Audit implements Findings {
       return due(withinDays).mapToObj(part -> dueRow(part, judgement.judge(part)));
     }
     // The product comes last, since its row counts the findings among the others.
-    int last = judgement.size() - 1;
+    int last = parts.size() - 1;
     int product = judgement.product() < 0 ? last : judgement.product();
     return IntStream.rangeClosed(0, last)
         .map(place -> place == last ? product : place < product ? place : place + 1)
+        .filter(parts::isListed)
         .mapToObj(this::countedRow);
   }
 
@@ -67,7 +70,7 @@ final class Audit implements Findings {
     if (rows(missing).noneMatch(each -> Arrays.equals(each, row))) {
       return null;
     }
-    int part = judgement.find(row[0], row[1]);
+    int part = parts.find(row[0], row[1]);
     return judgement.grounds(part, judgement.judge(part), part != judgement.product());
   }
 
@@ -81,8 +84,8 @@ final class Audit implements Findings {
     }
     Evidence shown = outcome.certificate();
     return new Value[] {
-      judgement.nameOf(part),
-      judgement.makerOf(part),
+      parts.nameOf(part),
+      parts.makerOf(part),
       outcome.status(),
       shown.standard(),
       shown.until(),
@@ -105,8 +108,8 @@ final class Audit implements Findings {
   }
 
   private IntStream due(long days) {
-    memory.reserve(3L * Long.BYTES * judgement.size()); // For the sort.
-    return IntStream.range(0, judgement.size())
+    memory.reserve(3L * Long.BYTES * parts.size()); // For the sort.
+    return parts.listed()
         .mapToLong(
             part -> {
               Outcome outcome = judgement.judge(part);
@@ -122,8 +125,8 @@ final class Audit implements Findings {
 
   private Value[] dueRow(int part, Outcome outcome) {
     return new Value[] {
-      judgement.nameOf(part),
-      judgement.makerOf(part),
+      parts.nameOf(part),
+      parts.makerOf(part),
       outcome.lastDay(),
       outcome.lastDay() instanceof Date last
           ? Value.of(last.epochDay() - judgement.today())

@@ -1,5 +1,8 @@
 package org.peerlog.form;
 
+import java.util.stream.IntStream;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -23,18 +26,25 @@ import org.peerlog.value.Value;
  * number in the set of parts, and a line is a part's name, its maker's and its supplier's.
  */
 final class Bills {
+  static final int COLUMNS = 3;
+
   private static final int ENTRY_BYTES = 96;
 
-  private final RowSet parts;
-  private final CountedRows lines;
+  private final Parts parts;
   private final MemoryAccount memory;
+  private final Tally tally;
+  private final BitSet withLines = new BitSet();
   private final BitSet traced = new BitSet();
 
-  // A use is a line whose part was reached. Uses are numbered in the order of these lists.
+  // A use is one line of one bill. Uses are numbered as they come.
   private final Chains usesOf;
-  private final IntArrayList assemblies = new IntArrayList();
-  private final IntArrayList components = new IntArrayList();
+  private final Ints assemblies;
+  private final Ints components;
+  private int uses;
   private final Int2ObjectMap<Value> nonMembers = new Int2ObjectOpenHashMap<>();
+
+  /** By assembly: the first part of its bill that was not reached. */
+  private final Int2IntMap firstUnreached = new Int2IntOpenHashMap();
 
   /**
    * One way in which a part comes into the bills.
@@ -43,30 +53,47 @@ final class Bills {
    */
   record Supply(@Nullable Value nonMember, IntList uses) {}
 
-  Bills(RowSet parts, MemoryAccount memory) {
+  Bills(Parts parts, MemoryAccount memory) {
     this.parts = parts;
     this.memory = memory;
-    lines = new CountedRows(memory);
+    tally = new Tally(memory);
     usesOf = new Chains(memory);
+    assemblies = new Ints(memory);
+    components = new Ints(memory);
   }
 
-  CountedRows lines() {
-    return lines;
+  /** Counts the lines that came outside a pack. */
+  Tally tally() {
+    return tally;
+  }
+
+  /** Only a part's own maker can say that it bought the part from a non-member. */
+  void add(int assembly, Row line) {
+    Row maker = line.columns(1, 1);
+    var supplier = new Row(line.bytes(), maker.to(), line.to());
+    int component = parts.number(new Row(line.bytes(), line.from(), maker.to()));
+    if (!supplier.equals(maker) && maker.equals(parts.row(assembly).dropFirst(1))) {
+      memory.reserve((long) ENTRY_BYTES + supplier.length());
+      nonMembers.put(uses, supplier.reader().getValue());
+    }
+    assemblies.set(uses, assembly);
+    components.set(uses, component);
+    usesOf.add(component);
+    uses++;
+    if (component != assembly) {
+      withLines.set(assembly);
+    }
   }
 
   /** A line that names only the part itself is no bill. */
   boolean hasLines(int part) {
-    return lines.of(part).stream().anyMatch(line -> !line.columns(0, 2).equals(parts.row(part)));
+    return withLines.get(part);
   }
 
-  /** The first line of the part's bill that is not among the parts, or null if they all are. */
+  /** The first line of the part's bill that was not reached, or null if they all were. */
   Value @Nullable [] unreachedLine(int part) {
-    return lines.of(part).stream()
-        .map(line -> line.columns(0, 2))
-        .filter(line -> parts.find(0, line) < 0)
-        .map(line -> line.values(2))
-        .min(Arrays::compare)
-        .orElse(null);
+    int first = firstUnreached.getOrDefault(part, -1);
+    return first < 0 ? null : parts.row(first).values(2);
   }
 
   /**
@@ -74,26 +101,21 @@ final class Bills {
    * line to a part that was not reached counts as an end, since it is a finding in itself.
    */
   void trace(IntPredicate isEnd, boolean isComplete) {
-    var waiting = new IntArrayList();
-    for (int part = 0; part < parts.size(); part++) {
-      memory.reserve(6L * Integer.BYTES * (1 + lines.size(part)));
-      boolean ends = isEnd.test(part);
-      for (Row line : lines.of(part)) {
-        int component = parts.find(0, line.columns(0, 2));
-        if (component >= 0) {
-          addUse(part, component, line);
-        } else {
-          ends |= isComplete; // Or else it may yet be reached, and lead round a loop.
+    memory.reserve((long) Integer.BYTES * parts.size());
+    parts.listed().filter(isEnd).forEach(traced::set);
+    for (int use = 0; use < uses; use++) {
+      if (!parts.isReached(componentOf(use))) {
+        noteUnreached(assemblyOf(use), componentOf(use));
+        if (isComplete) { // Or else it may yet be reached, and lead round a loop.
+          traced.set(assemblyOf(use));
         }
       }
-      if (ends) {
-        traced.set(part);
-        waiting.add(part);
-      }
     }
+    var waiting = new IntArrayList(parts.size());
+    traced.stream().forEach(waiting::add);
     while (!waiting.isEmpty()) {
       for (int use = usesOf.newest(waiting.popInt()); use != Chains.END; use = usesOf.older(use)) {
-        int assembly = assemblies.getInt(use);
+        int assembly = assemblyOf(use);
         if (!traced.get(assembly)) {
           traced.set(assembly);
           waiting.add(assembly);
@@ -102,37 +124,35 @@ final class Bills {
     }
   }
 
-  /** Only a part's own maker can say that it bought the part from a non-member. */
-  private void addUse(int assembly, int component, Row line) {
-    Row maker = line.columns(1, 1);
-    Row supplier = line.columns(2, 1);
-    if (!supplier.equals(maker) && maker.equals(parts.row(assembly).columns(1, 1))) {
-      memory.reserve((long) ENTRY_BYTES + supplier.length());
-      nonMembers.put(assemblies.size(), supplier.reader().getValue());
+  private void noteUnreached(int assembly, int component) {
+    Value[] first = unreachedLine(assembly);
+    if (first == null) {
+      memory.reserve(ENTRY_BYTES);
     }
-    usesOf.add(component);
-    assemblies.add(assembly);
-    components.add(component);
+    if (first == null || Arrays.compare(parts.row(component).values(2), first) < 0) {
+      firstUnreached.put(assembly, component);
+    }
   }
 
   IntList usesOf(int part) {
-    var uses = new IntArrayList();
+    var found = new IntArrayList();
     for (int use = usesOf.newest(part); use != Chains.END; use = usesOf.older(use)) {
-      uses.add(use);
+      found.add(use);
     }
-    return uses;
+    return found;
   }
 
-  int uses() {
-    return assemblies.size();
+  /** The uses of the parts that are listed. */
+  IntStream uses() {
+    return IntStream.range(0, uses).filter(use -> parts.isListed(componentOf(use)));
   }
 
   int assemblyOf(int use) {
-    return assemblies.getInt(use);
+    return assemblies.get(use);
   }
 
   int componentOf(int use) {
-    return components.getInt(use);
+    return components.get(use);
   }
 
   /** Whom the line names as the supplier, if that is not the part's maker. */
@@ -157,7 +177,7 @@ final class Bills {
       }
     }
     List<Supply> all = new ArrayList<>();
-    bought.forEach((supplier, uses) -> all.add(new Supply(supplier, uses)));
+    bought.forEach((supplier, some) -> all.add(new Supply(supplier, some)));
     if (!isResold && (isProduct || !made.isEmpty() || bought.isEmpty())) {
       all.add(new Supply(null, made));
     }

@@ -1,5 +1,8 @@
 package org.peerlog.form;
 
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.regex.Pattern;
@@ -16,6 +19,7 @@ import org.peerlog.value.Value;
  * @param until the certificate's last day, which a revocation may have brought forward
  */
 record Evidence(Value status, Value basis, Value count, Value standard, Value from, Value until) {
+  static final int COLUMNS = 6;
   static final Text CERTIFIED = Value.of("certified");
   static final Text BLANK = Value.of("");
 
@@ -50,6 +54,55 @@ record Evidence(Value status, Value basis, Value count, Value standard, Value fr
     return new Value[] {status, basis, count, standard, from, until};
   }
 
+  Evidence between(Date first, Date last) {
+    return new Evidence(status, basis, count, standard, first, last);
+  }
+
+  /**
+   * A maker's own finding counts most, with the certificate that it speaks of, and then the
+   * certificate that is nearest to a pass.
+   */
+  static Comparator<Evidence> precedence(Date today, Predicate<Evidence> isAccepted) {
+    return Comparator.comparingInt(Evidence::weightOfStatus)
+        .thenComparing(isAccepted::test)
+        .thenComparing(each -> each.startsBy(today.epochDay()))
+        .thenComparing(Evidence::until)
+        .thenComparing(STEADY_ORDER);
+  }
+
+  private int weightOfStatus() {
+    return status.equals(CERTIFIED)
+        ? -1
+        : (vouches() ? 0 : 4) + (saysBoughtOutside() ? 0 : 2) + (fitsStatus() ? 1 : 0);
+  }
+
+  /** Whether the rows are as many as each says, and have one basis. */
+  static boolean agree(List<Evidence> all) {
+    Value count = Value.of(all.size());
+    for (Evidence each : all) {
+      if (!each.count.equals(count) || !each.basis.equals(all.getFirst().basis)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** The last day to which these certificates hold from today without a gap. Null if none holds. */
+  static @Nullable Date coveredUntil(
+      Date today, List<Evidence> byStart, Predicate<Evidence> counts) {
+    Date last = null;
+    for (Evidence next : byStart) {
+      long uncovered = last == null ? today.epochDay() : last.epochDay() + 1L;
+      if (next.startsBy(uncovered)
+          && next.until() instanceof Date until
+          && until.epochDay() >= uncovered
+          && counts.test(next)) {
+        last = until;
+      }
+    }
+    return last;
+  }
+
   static boolean meansBill(Value basis) {
     return basis.equals(BILL) || basis.equals(BILL_AND_RAW);
   }
@@ -65,6 +118,9 @@ record Evidence(Value status, Value basis, Value count, Value standard, Value fr
 
   /** False if the status speaks of one certificate, and this row has another. */
   boolean fitsStatus() {
+    if (status.equals(CERTIFIED)) {
+      return true;
+    }
     String words = status.toString();
     if (words.startsWith("expired on ")) {
       return words.equals("expired on " + until);

@@ -4,15 +4,15 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.value.Value;
 
 /**
- * Extends a query whose rows are parts and their makers, so that it also fetches each one's
- * evidence and the standards that the origin accepts. The first column says which a row is.
+ * Extends a query whose rows are parts and their makers, so that it also fetches each one's dossier
+ * and the standards that the origin accepts. The first column says which a row is.
  *
- * <p>A part has a row of its own, which comes to the origin and not by way of its maker. So a maker
- * can't hide a part by saying nothing, or by failing.
+ * <p>It is one walk, and the call for the dossier is its continuation. A part has a row of its own
+ * too, so a maker can't hide a part by saying nothing.
  *
- * <p>Whatever is fetched from a maker is also counted: evidence by its node, and the rest by the
- * origin. An aggregate has a value only once all that it ranges over is known, so the count tells
- * whole evidence from partial evidence in an incomplete answer, whatever rules the maker runs.
+ * <p>A maker may give a sparse dossier, which has only the evidence. The origin then asks for the
+ * rest by itself, and counts it. An aggregate has a value only once all that it ranges over is
+ * known, so a pack or a count tells whole from partial in an incomplete answer.
  *
  * @param part the variable of {@code body} that names a part, as {@code maker} names its maker
  * @param root a part of the origin's own that has a row too. The query is then an audit of that
@@ -32,7 +32,8 @@ record EvidenceQuery(
     @Nullable String roots,
     @Nullable String covered,
     @Nullable Long withinDays) {
-  static final int EVIDENCE = 1;
+  static final int PART = 0;
+  static final int DOSSIER = 1;
   static final int ACCEPTED = 2;
   static final int LINE = 4;
   static final int LINE_COUNT = 5;
@@ -48,19 +49,32 @@ record EvidenceQuery(
   static final int ROOT = 15;
   static final int COVERED = 16;
 
-  private static final String EVIDENCE_RULES =
+  /** The first two rules must come first, and in this order, to be a continuation. */
+  private static final String WALK_RULES =
       """
       form_row(0, P, M, "", "", "", "", "", "", "") :- form_part(P, M).
+      form_row(1, P, M, Kind, V1, V2, V3, V4, V5, V6) :- DOSSIER.
       form_row(2, "", "", "", "", N, S, "", "", "") :- accepted(S), N = count { T : accepted(T) }.
       """;
 
+  private static final String DOSSIER_CALL =
+      "form_part(P, M), %s@M(P, Kind, V1, V2, V3, V4, V5, V6)";
+
+  /**
+   * Goes on only from a sparse dossier's row of kind 3 (a bill) or 4 (none). The rule must share the
+   * walk's call, so it uses every column of that, and its first test also needs {@code M}, which
+   * keeps the planner from moving the tests into the call.
+   */
+  private static final String IF_SPARSE =
+      "DOSSIER, Kind != M, Kind != 0, Kind != 1, Kind != 2,"
+          + " V1 = V1, V2 = V2, V3 = V3, V4 = V4, V5 = V5, V6 = V6";
+
   private static final String LINE_RULES =
       """
-      form_row(4, P, M, C, S, Supplier, "", "", "", "") :-
-          form_part(P, M), form__has_bill@M(P), component@M(P, C, S, _, Supplier).
-      form_row(5, P, M, Rows, "", "", "", "", "", "") :-
-          form_part(P, M), form__has_bill@M(P),
-          Rows = count { C, S, Supplier : component@M(P, C, S, _, Supplier) }.
+      form_row(4, P, M, C, S, Supplier, "", "", "", "") :- SPARSE,
+          Kind != 4, component@M(P, C, S, _, Supplier).
+      form_row(5, P, M, Rows, "", "", "", "", "", "") :- SPARSE,
+          Kind != 4, Rows = count { C, S, Supplier : component@M(P, C, S, _, Supplier) }.
       """;
 
   private static final String WAIVER_RULES =
@@ -71,24 +85,20 @@ record EvidenceQuery(
           Rows = count { P, M, Reason, By, Until : waived(P, M, Reason, By, Until), Until >= today }.
       """;
 
-  /** Rules that want the same columns share a call. Without {@code P = P} these would not. */
   private static final String STANDARD_RULES =
       """
-      form_row(6, "", M, S, "", "", "", "", "", "") :-
-          form_part(P, M), P = P, accepted@M(S).
-      form_row(7, "", M, Rows, "", "", "", "", "", "") :-
-          form_part(P, M), P = P, Rows = count { S : accepted@M(S) }.
+      form_row(6, "", M, S, "", "", "", "", "", "") :- SPARSE, accepted@M(S).
+      form_row(7, "", M, Rows, "", "", "", "", "", "") :- SPARSE, Rows = count { S : accepted@M(S) }.
       """;
 
   /** A part whose last day is the period's last is due, so the day after that is asked too. */
   private static final String LATER_RULES =
       """
       form_row(8, "", M, Dated, "", "", "", "", "", "") :- M = self, form__is_dated@M(Dated).
-      form_row(8, "", M, Dated, "", "", "", "", "", "") :-
-          form_part(P, M), P = P, form__is_dated@M(Dated).
+      form_row(8, "", M, Dated, "", "", "", "", "", "") :- SPARSE, form__is_dated@M(Dated).
       form_day(today).
       form_day(D) :- form_day(E), form_days(N), E < 9999-12-31, E - today <= N, D = E + 1.
-      form_row(9, P, M, S, B, N, C, F, U, D) :- form_part(P, M), form__is_dated@M(K), K != 0,
+      form_row(9, P, M, S, B, N, C, F, U, D) :- SPARSE, form__is_dated@M(K), K != 0,
           form_day(D), D > today, form__on_day__evidence@M(P, S, B, N, C, F, U, D).
       form_row(11, "", M, S, "", "", "", "", "", D) :- M = self, form__is_dated@M(K), K != 0,
           form_day(D), D > today, form__on_day__accepted@M(S, D).
@@ -97,26 +107,13 @@ record EvidenceQuery(
   /** Where a part's lines can't tell what an audit would reach from it, its sources are asked. */
   private static final String LATER_LINE_RULES =
       """
-      form_row(10, P, M, C, S, Supplier, "", "", "", D) :-
-          form_part(P, M), form__has_bill@M(P), form__is_dated@M(K), K != 0,
+      form_row(10, P, M, C, S, Supplier, "", "", "", D) :- SPARSE,
+          Kind != 4, form__is_dated@M(K), K != 0,
           form_day(D), D > today, form__on_day__component@M(P, C, S, _, Supplier, D).
-      form_row(12, P, M, C, S, "", "", "", "", D) :-
-          form_part(P, M), form__is_dated@M(K), K = 2, not form__has_bill@M(P),
-          form_day(D), form__on_day__source@M(P, C, S, D).
-      form_row(12, P, M, C, S, "", "", "", "", D) :-
-          form_part(P, M), form__is_dated@M(K), K = 3,
-          form_day(D), form__on_day__source@M(P, C, S, D).
-      """;
-
-  /**
-   * It comes first and repeats the body, so that it is the query's continuation: a part goes
-   * straight to its maker, and the origin keeps no table of it. The maker chooses the last column,
-   * but never the first.
-   */
-  private static final String ASK_MAKER =
-      """
-      form_row(1, %1$s, %2$s, Form_S, Form_B, Form_N, Form_C, Form_F, Form_U, Form_Counts) :- %3$s,
-          form__evidence@%2$s(%1$s, Form_S, Form_B, Form_N, Form_C, Form_F, Form_U, Form_Counts).
+      form_row(12, P, M, C, S, "", "", "", "", D) :- SPARSE,
+          Kind != 3, form__is_dated@M(K), K = 2, form_day(D), form__on_day__source@M(P, C, S, D).
+      form_row(12, P, M, C, S, "", "", "", "", D) :- SPARSE,
+          form__is_dated@M(K), K = 3, form_day(D), form__on_day__source@M(P, C, S, D).
       """;
 
   /** Whether each part's bill is fetched and checked. */
@@ -128,24 +125,21 @@ record EvidenceQuery(
    * @param hasWaivers whether the origin's rules offer any to its auditors
    */
   String text(boolean hasWaivers) {
+    String rows =
+        WALK_RULES
+            + (hasWaivers ? WAIVER_RULES : "")
+            + (followsBills() ? LINE_RULES : "")
+            + (withinDays == null ? "" : STANDARD_RULES + LATER_RULES)
+            + (withinDays == null || !followsBills() ? "" : LATER_LINE_RULES);
+    String dossier = DOSSIER_CALL.formatted(withinDays == null ? "form__dossier" : "form__outlook");
     return rules
-        + ASK_MAKER.formatted(part, maker, body)
-        + (root == null
-            ? ""
-            : ASK_MAKER.formatted("P", "M", "P = " + Form.constant(root) + ", M = self"))
-        + (roots == null ? "" : ASK_MAKER.formatted("P", "M", roots + "(P, M, _)"))
+        + rows.replace("SPARSE", IF_SPARSE).replace("DOSSIER", dossier)
         + "form_part(%s, %s) :- %s.\n".formatted(part, maker, body)
         + (root == null ? "" : "form_part(" + Form.constant(root) + ", self).\n")
         + (roots == null ? "" : rootRules(roots))
         + (covered == null ? "" : coveredRule(covered))
-        + EVIDENCE_RULES
-        + (hasWaivers ? WAIVER_RULES : "")
-        + (followsBills() ? LINE_RULES : "")
-        + (withinDays == null
-            ? ""
-            : "form_days(" + withinDays + ").\n" + STANDARD_RULES + LATER_RULES)
-        + (withinDays == null || !followsBills() ? "" : LATER_LINE_RULES)
-        + "?- form_row(Kind, Part, Maker, Status, Basis, Count, Standard, From, Until, Counts).";
+        + (withinDays == null ? "" : "form_days(" + withinDays + ").\n")
+        + "?- form_row(Kind, Part, Maker, C1, C2, C3, C4, C5, C6, C7).";
   }
 
   private static String rootRules(String roots) {

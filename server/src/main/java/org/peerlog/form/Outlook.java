@@ -25,13 +25,13 @@ final class Outlook {
   /** Numbers each kind of row, part and day. */
   private final RowSet groups;
 
-  private final CountedRows rows;
+  private final RowGroups rows;
 
   Outlook(MemoryAccount memory) {
     dated = new RowSet(memory);
     undated = new RowSet(memory);
     groups = new RowSet(memory);
-    rows = new CountedRows(memory);
+    rows = new RowGroups(memory);
   }
 
   /** Takes a row of one of the kinds that {@link EvidenceQuery} has for the coming days. */
@@ -53,8 +53,12 @@ final class Outlook {
         });
   }
 
+  void addUndated(Row member) {
+    undated.add(0, member);
+  }
+
   boolean isDated(Value member) {
-    return dated.find(0, Row.of(member)) >= 0;
+    return dated.size() > 0 && dated.find(0, Row.of(member)) >= 0;
   }
 
   /**
@@ -70,15 +74,16 @@ final class Outlook {
         .toList();
   }
 
-  List<Row> lines(int part, Date day) {
-    return rowsOf(EvidenceQuery.LATER_LINE, part, day);
+  /** Today's lines come with no day. Sources are not asked for where the lines tell enough. */
+  boolean hasSameBill(int part, Date today, Date day) {
+    return areSame(EvidenceQuery.LATER_LINE, part, Evidence.BLANK, day)
+        && areSame(EvidenceQuery.LATER_SOURCE, part, today, day);
   }
 
-  /** True also where the part's lines tell enough, so that its sources were not asked for. */
-  boolean hasSameSources(int part, Date one, Date other) {
-    int group = groups.find(tag(EvidenceQuery.LATER_SOURCE, part), Row.of(one));
-    List<Row> others = rowsOf(EvidenceQuery.LATER_SOURCE, part, other);
-    return others.size() == (group < 0 ? 0 : rows.size(group))
+  private boolean areSame(int kind, int part, Value one, Date other) {
+    int group = groups.find(tag(kind, part), Row.of(one));
+    List<Row> others = rowsOf(kind, part, other);
+    return others.size() == rowsOf(kind, part, one).size()
         && others.stream().allMatch(row -> rows.contains(group, row));
   }
 
@@ -87,7 +92,7 @@ final class Outlook {
     return group >= 0 && rows.contains(group, Row.of(standard));
   }
 
-  private List<Row> rowsOf(int kind, int part, Date day) {
+  private List<Row> rowsOf(int kind, int part, Value day) {
     int group = groups.find(tag(kind, part), Row.of(day));
     return group < 0 ? List.of() : rows.of(group);
   }

@@ -35,6 +35,7 @@ final class Portfolio implements Findings {
   private static final int PRODUCT_BYTES = 96;
 
   private final Judgement judgement;
+  private final Parts parts;
   private final @Nullable Long withinDays;
   private final MemoryAccount memory;
 
@@ -46,6 +47,7 @@ final class Portfolio implements Findings {
 
   Portfolio(Judgement judgement, MemoryAccount memory) {
     this.judgement = judgement;
+    this.parts = judgement.parts();
     this.withinDays = judgement.query().withinDays();
     this.memory = memory;
   }
@@ -81,7 +83,7 @@ final class Portfolio implements Findings {
       var nothing = Outcome.finding("there is no product to audit", Evidence.NONE, BLANK);
       return Stream.<Value[]>of(row(BLANK, judgement.origin(), nothing, new BitSet()));
     }
-    return IntStream.range(0, judgement.size())
+    return parts.listed()
         .boxed()
         .flatMap(part -> findings(part).entrySet().stream().map(each -> row(part, each)));
   }
@@ -89,7 +91,7 @@ final class Portfolio implements Findings {
   @Override
   public @Nullable String grounds(Value[] row, List<Missing> missing) {
     conclude(missing);
-    int part = row.length == columns().size() ? judgement.find(row[0], row[1]) : -1;
+    int part = row.length == columns().size() ? parts.find(row[0], row[1]) : -1;
     if (part < 0) {
       return null;
     }
@@ -102,20 +104,20 @@ final class Portfolio implements Findings {
 
   private void conclude(List<Missing> missing) {
     judgement.conclude(missing);
-    memory.reserve((long) Integer.BYTES * judgement.size());
+    memory.reserve((long) Integer.BYTES * parts.size());
     List<Integer> sorted =
-        IntStream.range(0, judgement.size())
+        parts.listed()
             .filter(part -> judgement.isRoot(part, PRODUCT))
             .boxed()
-            .sorted(comparing(judgement::nameOf))
+            .sorted(comparing(parts::nameOf))
             .toList();
-    places = new int[judgement.size()];
+    places = new int[parts.size()];
     Arrays.fill(places, -1);
     for (int place = 0; place < sorted.size(); place++) {
-      memory.reserve(PRODUCT_BYTES + 4L * judgement.nameOf(sorted.get(place)).mostEncodedBytes());
+      memory.reserve(PRODUCT_BYTES + 4L * parts.nameOf(sorted.get(place)).mostEncodedBytes());
       places[sorted.get(place)] = place;
     }
-    products = sorted.stream().map(judgement::nameOf).map(Portfolio::listed).toList();
+    products = sorted.stream().map(parts::nameOf).map(Portfolio::listed).toList();
   }
 
   /** In quotes if it could otherwise be taken for two. */
@@ -131,7 +133,7 @@ final class Portfolio implements Findings {
       return Map.of();
     }
     // A product's own audit finds fault with the other parts of its loop, and not with itself.
-    boolean isExempt = places[part] >= 0 && own.status().equals(Value.of(Judgement.LOOP));
+    boolean isExempt = places[part] >= 0 && own.status().equals(Value.of(BillFaults.LOOP));
     Map<Outcome, BitSet> found = new LinkedHashMap<>();
     Bills bills = judgement.bills();
     for (Bills.Supply supply : judgement.supplies(part)) {
@@ -166,7 +168,7 @@ final class Portfolio implements Findings {
 
   private Value[] row(int part, Map.Entry<Outcome, BitSet> finding) {
     return row(
-        judgement.nameOf(part), judgement.makerOf(part), finding.getKey(), finding.getValue());
+        parts.nameOf(part), parts.makerOf(part), finding.getKey(), finding.getValue());
   }
 
   private Value[] row(Value part, Value maker, Outcome outcome, BitSet affected) {

@@ -22,7 +22,7 @@ final class Waivers {
   static final int COLUMNS = 5;
 
   private final RowSet parts;
-  private final CountedRows byPart;
+  private final RowGroups byPart;
   private long size;
   private long count = -1;
 
@@ -41,7 +41,7 @@ final class Waivers {
 
   Waivers(MemoryAccount memory) {
     parts = new RowSet(memory);
-    byPart = new CountedRows(memory);
+    byPart = new RowGroups(memory);
   }
 
   void add(Row waiver) {
@@ -56,7 +56,7 @@ final class Waivers {
 
   /** The one that lasts longest. It may name either the part's buyer or the non-member. */
   @Nullable Waiver find(Value part, Value maker, @Nullable Value nonMember) {
-    if (size != count) {
+    if (size == 0 || size != count) {
       return null;
     }
     return Stream.of(maker, nonMember)

@@ -42,6 +42,7 @@ final class WhereUsed implements Findings {
   private static final int MEMBER_BYTES = 96;
 
   private final Judgement judgement;
+  private final Parts parts;
   private final Bills bills;
   private final Value part;
   private final Value maker;
@@ -57,6 +58,7 @@ final class WhereUsed implements Findings {
 
   WhereUsed(Judgement judgement, Value part, Value maker, MemoryAccount memory) {
     this.judgement = judgement;
+    this.parts = judgement.parts();
     this.bills = judgement.bills();
     this.part = part;
     this.maker = maker;
@@ -80,7 +82,7 @@ final class WhereUsed implements Findings {
 
   @Override
   public void add(Row row) {
-    if (Judgement.kindOf(row) == EvidenceQuery.COVERED) {
+    if (Dossiers.kindOf(row) == EvidenceQuery.COVERED) {
       memory.reserve(MEMBER_BYTES + 2L * row.length());
       covered.add(row.columns(2, 1).reader().getValue().toString());
     } else {
@@ -92,17 +94,17 @@ final class WhereUsed implements Findings {
   public Stream<Value[]> rows(List<Missing> missing) {
     judgement.conclude(missing);
     missing.forEach(each -> covered.remove(each.peer()));
-    int sought = judgement.find(part, maker);
+    int sought = parts.find(part, maker);
     findCauses(sought);
     return Stream.concat(
         Stream.<Value[]>of(ownRow(sought)),
-        IntStream.range(0, judgement.size())
+        parts.listed()
             .filter(each -> each != sought && causes[each] != NONE && kindOf(each) != null)
             .boxed()
             .sorted(
                 comparing((Integer each) -> !contains.get(each))
-                    .thenComparing(judgement::makerOf)
-                    .thenComparing(judgement::nameOf))
+                    .thenComparing(parts::makerOf)
+                    .thenComparing(parts::nameOf))
             .map(this::row));
   }
 
@@ -111,7 +113,7 @@ final class WhereUsed implements Findings {
     if (rows(missing).noneMatch(each -> Arrays.equals(each, row))) {
       return null;
     }
-    int assembly = judgement.find(row[0], row[1]);
+    int assembly = parts.find(row[0], row[1]);
     String named =
         "?- Assembly = %s, Maker = %s".formatted(Form.constant(row[0]), Form.constant(row[1]));
     if (assembly < 0) {
@@ -124,39 +126,39 @@ final class WhereUsed implements Findings {
     return named
         + ", source@Maker(Assembly, %s, %s)."
             .formatted(
-                Form.constant(judgement.nameOf(cause)), Form.constant(judgement.makerOf(cause)));
+                Form.constant(parts.nameOf(cause)), Form.constant(parts.makerOf(cause)));
   }
 
   private void findCauses(int sought) {
-    memory.reserve((long) PART_BYTES * (judgement.size() + bills.uses()));
-    through = new int[judgement.size()];
-    causes = new int[judgement.size()];
+    memory.reserve((long) PART_BYTES * (parts.size() + bills.uses().count()));
+    through = new int[parts.size()];
+    causes = new int[parts.size()];
     Arrays.fill(through, NONE);
     Arrays.fill(causes, NONE);
-    spread(IntStream.range(0, bills.uses()).filter(use -> isOfSought(use, sought)), contains);
+    spread(bills.uses().filter(use -> isOfSought(use, sought)), contains);
     var unknown = new BitSet();
-    for (int each = 0; each < judgement.size(); each++) {
-      if (each != sought && !contains.get(each) && judgement.unknownContents(each) != null) {
+    for (int each = 0; each < parts.size(); each++) {
+      if (parts.isListed(each) && each != sought && !contains.get(each) && judgement.unknownContents(each) != null) {
         unknown.set(each);
         causes[each] = each;
       }
     }
     spread(
-        IntStream.range(0, bills.uses())
+        bills.uses()
             .filter(use -> unknown.get(bills.componentOf(use)) || mayBeResold(use)),
         new BitSet());
   }
 
   private boolean mayBeResold(int use) {
     int component = bills.componentOf(use);
-    return part.equals(judgement.nameOf(component))
-        && (bills.nonMemberOf(use) != null || !bills.hasLines(component));
+    return part.equals(parts.nameOf(component))
+        && (bills.nonMemberOf(use) != null || (!bills.hasLines(component) && bills.assemblyOf(use) != component));
   }
 
   private boolean isOfSought(int use, int sought) {
     int component = bills.componentOf(use);
     return component == sought
-        || (maker.equals(bills.nonMemberOf(use)) && part.equals(judgement.nameOf(component)));
+        || (maker.equals(bills.nonMemberOf(use)) && part.equals(parts.nameOf(component)));
   }
 
   /**
@@ -166,9 +168,9 @@ final class WhereUsed implements Findings {
    */
   private void spread(IntStream uses, BitSet marked) {
     Comparator<Integer> byName =
-        comparing((Integer use) -> judgement.nameOf(bills.componentOf(use)))
+        comparing((Integer use) -> parts.nameOf(bills.componentOf(use)))
             .thenComparing(this::supplierOf)
-            .thenComparing(use -> judgement.makerOf(bills.componentOf(use)));
+            .thenComparing(use -> parts.makerOf(bills.componentOf(use)));
     boolean isFirst = true;
     for (IntList level = IntArrayList.toList(uses); !level.isEmpty(); isFirst = false) {
       var found = new IntArrayList();
@@ -196,7 +198,7 @@ final class WhereUsed implements Findings {
   private Value supplierOf(int use) {
     return bills.nonMemberOf(use) instanceof Value nonMember
         ? nonMember
-        : judgement.makerOf(bills.componentOf(use));
+        : parts.makerOf(bills.componentOf(use));
   }
 
   /** Null for a supplier's assembly, which is not the asker's to list. */
@@ -230,8 +232,8 @@ final class WhereUsed implements Findings {
             : Value.of(
                 "may contain the part, in %.200s from %.200s: %s"
                     .formatted(
-                        judgement.nameOf(cause),
-                        judgement.makerOf(cause),
+                        parts.nameOf(cause),
+                        parts.makerOf(cause),
                         requireNonNullElse(judgement.unknownContents(cause), RESOLD)));
     int use = through[assembly];
     Value line =
@@ -239,10 +241,10 @@ final class WhereUsed implements Findings {
             ? BLANK
             : Value.of(
                 "%.200s from %.200s"
-                    .formatted(judgement.nameOf(bills.componentOf(use)), supplierOf(use)));
+                    .formatted(parts.nameOf(bills.componentOf(use)), supplierOf(use)));
     return new Value[] {
-      judgement.nameOf(assembly),
-      judgement.makerOf(assembly),
+      parts.nameOf(assembly),
+      parts.makerOf(assembly),
       status,
       requireNonNull(kindOf(assembly)),
       line,

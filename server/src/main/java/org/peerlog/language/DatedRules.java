@@ -118,7 +118,7 @@ final class DatedRules {
   }
 
   /** See {@link FormRelations#IS_DATED}. */
-  private int datedness() {
+  int datedness() {
     if (!isForeseeable("source")) {
       return 3;
     }

@@ -1,5 +1,8 @@
 package org.peerlog.language;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.stream.Collectors;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,17 +33,11 @@ public final class FormRelations {
    */
   public static final String IS_DATED = PREFIX + "is_dated";
 
-  /** The rows of {@code evidence} with an added 0, and one row with their number and an added 1. */
-  private static final String EVIDENCE = PREFIX + "evidence";
-
-  /** Whether a part's {@code evidence} gives any basis but {@code raw} or {@code unknown}. */
-  private static final String HAS_BILL = PREFIX + "has_bill";
-
-  /** How many the set without the twins has. */
-  private static final int MOST_OTHERS = 3;
-
   private final Map<String, Relation> relations = new LinkedHashMap<>();
   private final int firstNumber;
+
+  /** The dossiers that this peer gives in full. */
+  private final Set<String> open = new HashSet<>();
 
   private record Twins(FormRelations set) {}
 
@@ -57,19 +54,30 @@ public final class FormRelations {
 
   /** Whether the relation only passes on a part's evidence, which is then not worth keeping. */
   public static boolean asksOncePerPart(String name) {
-    return name.equals(EVIDENCE) || name.equals(HAS_BILL);
+    return mayHave(name) && !name.startsWith(ON_DAY);
   }
 
-  /** The name of the peer's own relation that a call of this one rests on. */
+  /** The name of the peer's own relation whose export a call of this one needs. */
   public static String writtenName(String name) {
+    return writtenNames(name).getFirst();
+  }
+
+  /** The names of the peer's own relations that this one shows. */
+  public static List<String> writtenNames(String name) {
     if (name.startsWith(ON_DAY) && !name.equals(ON_DAY)) {
-      return name.substring(ON_DAY.length());
+      return List.of(name.substring(ON_DAY.length()));
     }
-    return switch (name) {
-      case IS_DATED -> "accepted";
-      case EVIDENCE, HAS_BILL -> "evidence";
-      default -> name;
-    };
+    return DossierRules.SHOWN.getOrDefault(
+        name, List.of(name.equals(IS_DATED) ? "accepted" : name));
+  }
+
+  /** The relation that answers a call of that name: itself, unless it is a dossier that is not open. */
+  public static String answering(String name, Program written) {
+    return DossierRules.SHOWN.containsKey(name)
+            && written.relation(name) == null
+            && !of(written, name).open.contains(name)
+        ? DossierRules.SPARSE
+        : name;
   }
 
   /** The set that has the relation of that name, if any does. */
@@ -111,14 +119,20 @@ public final class FormRelations {
 
   private static Twins twins(Program written) {
     List<Relation> twins = new DatedRules(written).twins();
-    return new Twins(new FormRelations(written, twins.stream(), MOST_OTHERS));
+    return new Twins(new FormRelations(written, twins.stream(), DossierRules.mostRelations() + 1));
   }
 
   private static FormRelations others(Program written) {
-    return new FormRelations(
-        written,
-        Stream.concat(
-            EvidenceRules.of(written).stream(), new DatedRules(written).isDatedRelation().stream()),
-        0);
+    var dated = new DatedRules(written);
+    Set<String> open =
+        DossierRules.SHOWN.keySet().stream()
+            .filter(name -> DossierRules.isOpen(name, written))
+            .filter(name -> !name.equals(DossierRules.OUTLOOK) || dated.datedness() == 0)
+            .collect(Collectors.toSet());
+    Stream<Relation> derived =
+        Stream.concat(DossierRules.of(written, open).stream(), dated.isDatedRelation().stream());
+    var made = new FormRelations(written, derived, 0);
+    made.open.addAll(open);
+    return made;
   }
 }

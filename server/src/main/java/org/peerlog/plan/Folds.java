@@ -1,5 +1,8 @@
 package org.peerlog.plan;
 
+import java.util.AbstractList;
+import java.util.function.IntFunction;
+import org.peerlog.value.Pack;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigDecimal;
@@ -9,12 +12,31 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Literal;
 import org.peerlog.value.Value;
 
-/** The aggregate functions, over the first column of each distinct tuple. */
+/** The aggregate functions, over distinct tuples. All but one read only the first column. */
 public final class Folds {
   private Folds() {}
 
-  /** What an aggregate's step puts in its slot. */
-  public static @Nullable Value apply(Step.Await step, List<Value> values) {
+  /**
+   * What an aggregate's step puts in its slot.
+   *
+   * @param tuples gives each by its place, so that they need never all be in memory
+   */
+  public static @Nullable Value apply(Step.Await step, int count, IntFunction<Value[]> tuples) {
+    if (step.fold() == Literal.Aggregate.Fold.PACK) {
+      return Pack.of(count, tuples);
+    }
+    var values =
+        new AbstractList<Value>() {
+          @Override
+          public Value get(int index) {
+            return tuples.apply(index)[0];
+          }
+
+          @Override
+          public int size() {
+            return count;
+          }
+        };
     try {
       Value result = apply(requireNonNull(step.fold()), values);
       return step.isTry() ? Value.of(1) : result;
@@ -30,6 +52,7 @@ public final class Folds {
   public static @Nullable Value apply(Literal.Aggregate.Fold fold, List<Value> values) {
     return switch (fold) {
       case COUNT -> Value.of(values.size());
+      case PACK -> Pack.of(values.size(), index -> new Value[] {values.get(index)});
       case SUM -> sum(values);
       case MIN -> values.isEmpty() ? null : Collections.min(values);
       case MAX -> values.isEmpty() ? null : Collections.max(values);

@@ -35,18 +35,7 @@ class ForgingSupplierTest {
   private static final int SEEDS = Integer.getInteger("seeds", 40);
   private static final int LIAR = 2;
   private static final List<String> PARTS = List.of("seal", "spring", "pump", "valve", "ore");
-  private static final Value BLANK = Value.of("");
-  private static final List<List<Value>> EVIDENCE_AND_COUNT =
-      List.of(
-          List.of(
-              Value.of("certified"),
-              Value.of("raw"),
-              Value.of(1),
-              Value.of("AS9100"),
-              Dates.of("2020-01-01"),
-              Dates.of("2030-01-01"),
-              Value.of(0)),
-          List.of(Value.of(1), BLANK, BLANK, BLANK, BLANK, BLANK, Value.of(1)));
+  private static final Row DOSSIER = Row.of(Forms.goodDossier("AS9100").toArray(Value[]::new));
 
   @Test
   void noFramesMakeAnAuditGreen() {
@@ -207,11 +196,7 @@ class ForgingSupplierTest {
       int maker = random.nextInt(2, 4);
       List<Value> part = List.of(Value.of(pick(PARTS)), Value.of(maker == 2 ? "c" : "d"));
       Row plain = Row.of(part.toArray(Value[]::new));
-      List<Row> forged =
-          EVIDENCE_AND_COUNT.stream()
-              .map(
-                  each -> Row.of(Stream.concat(part.stream(), each.stream()).toArray(Value[]::new)))
-              .toList();
+      List<Row> forged = List.of(plain.concat(DOSSIER));
       BiConsumer<CallHeader, List<Row>> offer =
           (header, rows) ->
               send(
@@ -294,7 +279,7 @@ class ForgingSupplierTest {
               .filter(each -> each.callee() == 1)
               .filter(
                   each ->
-                      !each.header().goal().relation().matches("component|evidence|form__evidence"))
+                      !each.header().goal().relation().matches("component|evidence|form__(dossier|outlook|bill)"))
               .filter(each -> each.address().inbox() == call.address().inbox())
               .map(Forgeries.Call::tag)
               .toList();
@@ -305,8 +290,8 @@ class ForgingSupplierTest {
       if (goal.relation().equals("form__is_dated") && goal.answerWidth() == 1) {
         return Row.of(Value.of(0));
       }
-      if (goal.relation().equals("form__evidence")) {
-        return Row.of(pick(EVIDENCE_AND_COUNT).toArray(Value[]::new));
+      if (goal.relation().matches("form__(dossier|outlook|bill)")) {
+        return DOSSIER;
       }
       return Row.of(
           IntStream.range(0, goal.answerWidth())

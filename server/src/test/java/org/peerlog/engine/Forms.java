@@ -1,5 +1,6 @@
 package org.peerlog.engine;
 
+import org.peerlog.value.Pack;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -109,6 +110,21 @@ final class Forms {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** The columns after the part, in the dossier of a raw part that passes. */
+  static List<Value> goodDossier(String standard) {
+    Value[] evidence = {
+      Value.of("certified"),
+      Value.of("raw"),
+      Value.of(1),
+      Value.of(standard),
+      Dates.of("2020-01-01"),
+      Dates.of("2030-01-01")
+    };
+    Value standards = Pack.of(1, _ -> new Value[] {Value.of(standard)});
+    Value blank = Value.of("");
+    return List.of(Value.of(0), Pack.of(1, _ -> evidence), blank, standards, blank, blank, blank);
   }
 
   /** The whole program of a member that makes one assembly, of one part. */

@@ -1,5 +1,6 @@
 package org.peerlog.engine;
 
+import com.fasterxml.jackson.databind.node.TextNode;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerlog.engine.Forms.RULES;
@@ -53,8 +54,7 @@ class FormsTest {
         .startsWith("certified");
 
     var denied = new Forms(BUYER, maker, regulator);
-    assertThat(upstream(denied).of("gearbox"))
-        .startsWith("the evidence conflicts, or only some of it came");
+    assertThat(upstream(denied).of("gearbox")).startsWith("no evidence from its maker (incomplete)");
     assertThat(upstream(denied).of("wing")).startsWith("certified");
 
     var silent = new Forms(BUYER, maker, regulator + " .export recall.");
@@ -64,17 +64,18 @@ class FormsTest {
 
   @Test
   void aMakerThatDefinesTheFormsOwnRelationSpeaksOnlyOfItsOwnEvidence() {
-    String forged =
-        """
-        .export form__evidence.
-        form__evidence(gearbox, certified, raw, 1, "OWN", 2020-01-01, 2030-01-01, 0).
-        form__evidence(gearbox, 1, "", "", "", "", "", 1).
-        """;
-    assertThat(upstream(new Forms(BUYER, RULES + forged)).of("gearbox"))
+    assertThat(upstream(new Forms(BUYER, RULES + forgedDossier("OWN"))).of("gearbox"))
         .startsWith("standard not accepted by a: OWN");
-    String twoCounts = forged + "form__evidence(gearbox, 2, \"\", \"\", \"\", \"\", \"\", 1).";
-    assertThat(upstream(new Forms(BUYER, RULES + twoCounts.replace("OWN", "AS9100"))).of("gearbox"))
+    String two = forgedDossier("AS9100") + forgedDossier("EN 9100");
+    assertThat(upstream(new Forms(BUYER, RULES + two)).of("gearbox"))
         .startsWith("the evidence conflicts, or only some of it came");
+  }
+
+  private static String forgedDossier(String standard) {
+    return Forms.goodDossier(standard).stream()
+        .skip(1)
+        .map(each -> TextNode.valueOf(each.toString()).toString())
+        .collect(joining(", ", ".export form__dossier. form__dossier(gearbox, 0, ", ").\n"));
   }
 
   @Test

@@ -30,18 +30,7 @@ class LyingSupplierTest {
   private static final int SEEDS = Integer.getInteger("seeds", 80);
   private static final int LIAR = 2;
   private static final List<String> PARTS = List.of("seal", "spring", "pump", "valve", "ore");
-  private static final Value BLANK = Value.of("");
-  private static final List<List<Value>> EVIDENCE_AND_COUNT =
-      List.of(
-          List.of(
-              Value.of("certified"),
-              Value.of("raw"),
-              Value.of(1),
-              Value.of("AS9100"),
-              Dates.of("2020-01-01"),
-              Dates.of("2030-01-01"),
-              Value.of(0)),
-          List.of(Value.of(1), BLANK, BLANK, BLANK, BLANK, BLANK, Value.of(1)));
+  private static final Row DOSSIER = Row.of(Forms.goodDossier("AS9100").toArray(Value[]::new));
 
   @Test
   void noFramesOfASupplierPassOrHideAnHonestMakersBadPart() {
@@ -180,8 +169,8 @@ class LyingSupplierTest {
     }
 
     private Row answerTo(Goal goal) {
-      if (goal.relation().equals("form__evidence")) {
-        return Row.of(pick(EVIDENCE_AND_COUNT).toArray(Value[]::new));
+      if (goal.relation().matches("form__(dossier|outlook|bill)")) {
+        return DOSSIER;
       }
       return Row.of(
           IntStream.range(0, goal.answerWidth())

@@ -114,11 +114,11 @@ class SiteLeaseTest {
   }
 
   @Test
-  void aCountOfEvidenceEndsWithTheExportOfEvidence() {
+  void aDossierEndsWithTheExportOfEvidence() {
     String evidence = "evidence(P, certified, raw, 0, 0, 0, 0) :- wanted@c(P).";
     var audited = new Peers("", ".export evidence. " + evidence, ".export wanted. wanted(nut).");
     audited.hold((_, to) -> to == 4);
-    var answer = audited.start("?- form__evidence@b(nut, S, _, _, _, _, _, K).", false, false);
+    var answer = audited.start("?- form__dossier@b(nut, K, E, _, _, _, _, _).", false, false);
     audited.pass(20);
     audited.supersede('b', evidence);
     audited.release();

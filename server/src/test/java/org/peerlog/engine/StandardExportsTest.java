@@ -34,7 +34,8 @@ class StandardExportsTest {
         "form__on_day__catalogue@b(X, _, today)",
         "form__on_day__component@b(X, bolt, a, _, _, today)",
         "form__evidence@b(X, _, _, _, _, _, _, _)",
-        "form__has_bill@b(X)"
+        "form__dossier@b(X, _, _, _, _, _, _, _)",
+        "form__outlook@b(X, _, _, _, _, _, _, _)"
       })
   void aCallThatLeadsUpwardIsDeniedAndNamesNoAssembly(String call) {
     var peers = new Peers(BOLT_MAKER, RIVAL);

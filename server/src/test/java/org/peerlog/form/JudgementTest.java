@@ -26,12 +26,13 @@ import org.peerlog.memory.MemoryBudget;
 import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.value.Date;
 import org.peerlog.value.Numeric;
+import org.peerlog.value.Pack;
 import org.peerlog.value.Row;
 import org.peerlog.value.Value;
 
 /**
- * A row is written as its kind, part, maker, status, basis, count, standard, two days, and 1 if it
- * only counts the others.
+ * A row is written as its kind, part, maker, status, basis, count, standard and two days. Evidence
+ * is given both in a pack and as the loose rows of a long dossier.
  */
 class JudgementTest {
   private static final String ACCEPTS = "2,,,,,1,AS9100,,";
@@ -154,14 +155,26 @@ class JudgementTest {
 
   /** Also checks that the order in which the rows come makes no difference. */
   private static List<String> rows(@Nullable Long days, String... given) {
-    var lines = new ArrayList<>(List.of(given));
-    long count = lines.stream().distinct().filter(line -> line.startsWith("1,p,b,")).count();
-    lines.addAll(List.of(ACCEPTS, "1,p,b," + count + ",,,,,,1", "6,,b,AS9100,,,,,", "7,,b,1,,,,,"));
+    List<Row> stated =
+        Stream.concat(Stream.of(given), Stream.of(ACCEPTS, "6,,b,AS9100,,,,,", "7,,b,1,,,,,"))
+            .distinct()
+            .map(JudgementTest::row)
+            .toList();
+    List<Row> loose = stated.stream().filter(row -> Dossiers.kindOf(row) == 1).toList();
     var answers = new ArrayList<List<String>>();
-    for (int seed = 0; seed < 8; seed++) {
-      Collections.shuffle(lines, new Random(seed));
+    for (int seed = 0; seed < 16; seed++) {
+      var rows = new ArrayList<>(stated);
+      Value[] summary = row("1,p,b,,-1,-1,,,").values();
+      summary[3] = Value.of(0);
+      summary[4] = Value.of(loose.size());
+      if (seed % 2 == 0) {
+        rows.removeAll(loose);
+        summary[4] = Pack.of(loose.size(), i -> loose.get(i).columns(4, 6).values());
+      }
+      rows.add(Row.of(summary));
+      Collections.shuffle(rows, new Random(seed));
       Audit judgement = judgement(days, 1 << 20);
-      lines.stream().distinct().forEach(line -> judgement.add(row(line)));
+      rows.forEach(judgement::add);
       answers.add(
           judgement
               .rows(List.of())
@@ -180,7 +193,7 @@ class JudgementTest {
   }
 
   private static Row row(String line) {
-    String[] cells = (line + ",0").split(",", -1);
+    String[] cells = (line.replaceFirst("^1,p,b,", "1,p,b,1,") + ",").split(",", -1);
     return Row.of(Stream.of(cells).limit(10).map(JudgementTest::value).toArray(Value[]::new));
   }
 

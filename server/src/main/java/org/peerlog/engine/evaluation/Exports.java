@@ -86,6 +86,10 @@ public final class Exports {
         || was.export() instanceof Export.Private) {
       return false;
     }
+    if (FormRelations.answering(relation, older).equals(relation)
+        && !FormRelations.answering(relation, newer).equals(relation)) {
+      return true;
+    }
     return !(newer.callable(relation) instanceof Relation now
         && (now.export() instanceof Export.Public || now.export().equals(was.export()))
         && (now.modes().equals(Modes.ANY)

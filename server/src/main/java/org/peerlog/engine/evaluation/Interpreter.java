@@ -1,5 +1,7 @@
 package org.peerlog.engine.evaluation;
 
+import java.util.Arrays;
+import java.util.function.IntFunction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -162,9 +164,9 @@ final class Interpreter {
     }
     int width = await.target().callee().goal().adornment().wanted();
     usage.fuel += answers.rows();
-    List<Value> firstColumn =
-        IntStream.range(0, answers.rows()).mapToObj(row -> answers.cells()[row * width]).toList();
-    if (!(Folds.apply(await, firstColumn) instanceof Value result)) {
+    IntFunction<Value[]> tuples =
+        row -> Arrays.copyOfRange(answers.cells(), row * width, (row + 1) * width);
+    if (!(Folds.apply(await, answers.rows(), tuples) instanceof Value result)) {
       return Branch.NONE;
     }
     frame[await.slot()] = result;

@@ -1,5 +1,6 @@
 package org.peerlog.engine.site;
 
+import org.peerlog.plan.Continuation;
 import org.peerlog.engine.evaluation.Exports;
 import org.peerlog.engine.evaluation.OwnReads;
 import org.peerlog.engine.evaluation.PeerContext;
@@ -22,6 +23,13 @@ record AnswerPrivacy(QueryContext query, int node, int originNode) {
    */
   boolean mayKeepContinuation(PeerContext peer, Plan plan, boolean isEntry) {
     return !plan.joinsCalls() && (!isEntry || Exports.isPublic(peer, plan));
+  }
+
+  /** Under an optional continuation the origin's own answers stay at the origin, whatever made them. */
+  static boolean keepsOwnAnswers(Plan plan, ReturnAddress address) {
+    return plan.source().isQueryText()
+        && address.continuation() instanceof Continuation continuation
+        && continuation.optional();
   }
 
   /** A continuation is run in the origin's name, so its answers may go nowhere else. */

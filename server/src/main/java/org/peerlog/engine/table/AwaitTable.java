@@ -136,7 +136,7 @@ final class AwaitTable extends CallTable {
     try {
       if (fold == null) {
         conclude(seed, holds);
-      } else if (Folds.apply(step, firstColumn(seed)) instanceof Value result) {
+      } else if (folded(seed) instanceof Value result) {
         context.memory.reserve(result.mostEncodedBytes());
         conclude(seed, new Outcome(onward, Row.of(result)));
       }
@@ -161,8 +161,7 @@ final class AwaitTable extends CallTable {
     parked.resumeLater(parked.newest(seed), Chains.END, outcome.point, outcome::value);
   }
 
-  /** Decodes each value only when the fold asks for it, so that they are never all in memory. */
-  private List<Value> firstColumn(int seed) {
+  private @Nullable Value folded(int seed) {
     var numbers = new IntArrayList();
     for (int each = answersBySeed.newest(seed);
         each != Chains.END;
@@ -170,17 +169,7 @@ final class AwaitTable extends CallTable {
       numbers.add(each);
     }
     context.agenda.spend(numbers.size());
-    return new AbstractList<>() {
-      @Override
-      public Value get(int index) {
-        return answers.row(numbers.getInt(index)).reader().getValue();
-      }
-
-      @Override
-      public int size() {
-        return numbers.size();
-      }
-    };
+    return Folds.apply(step, numbers.size(), index -> answers.row(numbers.getInt(index)).values());
   }
 
   /**

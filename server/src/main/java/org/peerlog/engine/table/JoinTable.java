@@ -2,6 +2,7 @@ package org.peerlog.engine.table;
 
 import static java.util.Objects.requireNonNull;
 
+import org.peerlog.plan.RowShortcut;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.collection.Chains;
 import org.peerlog.engine.collection.RowSet;
@@ -143,9 +144,8 @@ final class JoinTable extends CallTable {
         second.step() instanceof Step.Call call
             ? onward.match().then(call.match())
             : onward.match();
-    if (Projection.toEmit(both, second.next()) instanceof Projection projection) {
-      return new QueryRows(both.width(), projection);
-    }
+    RowShortcut shortcut = RowShortcut.of(both, second.next());
+    Inbox rows = shortcut == null ? null : new QueryRows(both.width(), shortcut.projection());
     var rest = new ResumePoint(onward.live(), both, second.next());
     var seen = new RowSet(context.memory);
     return new Inbox() {
@@ -156,6 +156,10 @@ final class JoinTable extends CallTable {
 
       @Override
       public void answer(long tag, Row answer) {
+        if (rows != null && shortcut != null && shortcut.covers(answer)) {
+          rows.answer(tag, answer);
+          return;
+        }
         int added = seen.add(0, answer);
         if (RowSet.isNew(added)) { // The first call of a query has one frame.
           parked.resumeLater(0, Chains.END, rest, () -> seen.row(added));

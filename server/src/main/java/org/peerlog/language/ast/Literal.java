@@ -71,7 +71,9 @@ public sealed interface Literal {
       COUNT,
       SUM,
       MIN,
-      MAX
+      MAX,
+      /** All columns of each tuple, as a {@link org.peerlog.value.Pack}. Only for the forms. */
+      PACK
     }
   }
 }

@@ -130,7 +130,8 @@ public final class Kinds {
                 aggregate.result(),
                 switch (aggregate.fold()) {
                   case COUNT, SUM -> NUMBER;
-                  case MIN, MAX -> inside(aggregate).kindsOf(aggregate.terms().getFirst());
+                  case PACK -> NUMBER | TEXT;
+          case MIN, MAX -> inside(aggregate).kindsOf(aggregate.terms().getFirst());
                 });
         case Literal.Negation _ -> {}
       }

@@ -181,7 +181,13 @@ public final class Planner {
    * modes. Exports are for the caller to check.
    */
   public @Nullable Plan planForOutsider(Goal goal, Program current) {
-    return current.equals(program) || fits(goal, current) ? plan(goal) : null;
+    return current.equals(program) || fits(goal, current) ? plan(answering(goal, current)) : null;
+  }
+
+  /** See {@link FormRelations#answering}. */
+  private static Goal answering(Goal goal, Program rules) {
+    String name = FormRelations.answering(goal.relation(), rules);
+    return name.equals(goal.relation()) ? goal : new Goal(name, goal.adornment(), goal.evidence());
   }
 
   /** What to tell the asker if the goal's relation exists but the call fits no mode; else null. */
@@ -278,6 +284,10 @@ public final class Planner {
   private @Nullable Plan planForForm(Goal goal) {
     if (goal.evidence() != Evidence.NONE || program.callable(goal.relation()) == null) {
       return null;
+    }
+    Goal answering = answering(goal, program);
+    if (!answering.equals(goal)) {
+      return plan(answering);
     }
     FormRelations derived = FormRelations.of(program, goal.relation());
     if (!forForms.containsKey(derived)) { // Making one spends fuel, so no lock may be held.

@@ -251,6 +251,7 @@ final class NestedLoops {
       case COUNT -> Value.of(firsts.size());
       case MIN -> firsts.isEmpty() ? null : firsts.getFirst();
       case MAX -> firsts.isEmpty() ? null : firsts.getLast();
+      case PACK -> throw new IllegalArgumentException("no text can name this fold");
       case SUM -> {
         Value sum = Value.of(0);
         for (Value each : firsts) {

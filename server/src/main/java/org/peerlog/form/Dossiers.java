@@ -1,0 +1,185 @@
+package org.peerlog.form;
+
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.collection.RowSet;
+import org.peerlog.memory.MemoryAccount;
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.ByteWriter;
+import org.peerlog.value.Int;
+import org.peerlog.value.MalformedException;
+import org.peerlog.value.Pack;
+import org.peerlog.value.Row;
+import org.peerlog.value.Value;
+
+/**
+ * Takes the rows of an {@link EvidenceQuery} apart as they arrive, and keeps what they say by the
+ * parts' numbers. A maker's rules may put any value in any column of its dossiers.
+ *
+ * <p>Invariant: a part's evidence is whole only if exactly one summary of it has come, with a sound
+ * pack or with as many loose rows as it announces. So are its lines.
+ */
+final class Dossiers {
+  // The kinds of a dossier's rows that hold something; see language.DossierRules.
+  private static final int SUMMARY = 0;
+  private static final int LOOSE_EVIDENCE = 1;
+  private static final int LOOSE_LINE = 2;
+
+  /** In place of a pack: the origin asks for these rows itself. */
+  private static final Row WITHHELD = Row.of(Value.of(-1));
+
+  private static final Value NO_LOOSE_ROWS = Value.of(0);
+  private static final Value NO_COUNT = Evidence.BLANK;
+
+  final Parts parts;
+  final EvidenceRows evidence;
+  final Bills bills;
+  final Standards standards;
+  final Outlook outlook;
+  final Waivers waivers;
+
+  private final boolean looksAhead;
+  private final RowSet roots;
+  private final RowSet packsOfStandards;
+  private final ByteWriter scratch = new ByteWriter(128);
+  private final ObjIntConsumer<Row> addEvidence;
+  private final ObjIntConsumer<Row> addLine;
+
+  Dossiers(EvidenceQuery query, MemoryAccount memory) {
+    looksAhead = query.withinDays() != null;
+    parts = new Parts(memory);
+    evidence = new EvidenceRows(memory);
+    bills = new Bills(parts, memory);
+    standards = new Standards(parts, memory);
+    outlook = new Outlook(memory);
+    waivers = new Waivers(memory);
+    roots = new RowSet(memory);
+    packsOfStandards = new RowSet(memory);
+    addEvidence = (row, part) -> evidence.add(part, row);
+    addLine = query.followsBills() ? (row, part) -> bills.add(part, row) : (_, _) -> {};
+  }
+
+  /** The number in a row's first column, or -1. */
+  static int kindOf(Row row) {
+    return row.reader().getValue() instanceof Int number
+        ? Math.clamp(number.value(), -1, Integer.MAX_VALUE)
+        : -1;
+  }
+
+  void add(Row row) {
+    int kind = kindOf(row);
+    switch (kind) {
+      case EvidenceQuery.PART -> partIn(row);
+      case EvidenceQuery.DOSSIER -> {
+        Row part = row.columns(1, 2);
+        addDossier(parts.reach(part), new Row(row.bytes(), part.to(), row.to()));
+      }
+      default -> addOther(kind, row);
+    }
+  }
+
+  private void addDossier(int part, Row dossier) {
+    switch (kindOf(dossier)) {
+      case SUMMARY -> {
+        addPack(part, dossier.columns(1, 1), Evidence.COLUMNS, evidence.tally(), addEvidence);
+        addPack(part, dossier.columns(2, 1), Bills.COLUMNS, bills.tally(), addLine);
+        if (looksAhead) {
+          addStandards(parts.row(part).dropFirst(1), dossier.columns(3, 1));
+        }
+      }
+      case LOOSE_EVIDENCE -> {
+        evidence.add(part, dossier.columns(1, Evidence.COLUMNS));
+        evidence.tally().countRow(part);
+      }
+      case LOOSE_LINE -> addLooseLine(part, dossier.columns(1, Bills.COLUMNS));
+      default -> {} // The query has acted on it.
+    }
+  }
+
+  private void addPack(int part, Row cell, int width, Tally tally, ObjIntConsumer<Row> add) {
+    if (textIn(cell) instanceof Row pack) {
+      tally.expect(part, unpack(part, pack, width, add) >= 0 ? NO_LOOSE_ROWS : NO_COUNT);
+    } else if (!cell.equals(WITHHELD)) {
+      tally.expect(part, cell.reader().getValue());
+    }
+  }
+
+  /** Returns the number of rows, or -1 if the pack is malformed. */
+  private int unpack(int part, Row pack, int width, ObjIntConsumer<Row> add) {
+    if (!(Pack.unpack(pack, scratch) instanceof Row values)) {
+      return -1;
+    }
+    int count = 0;
+    var row = new Row();
+    for (int at = values.from(); at < values.to(); at = row.to(), count++) {
+      try {
+        row.wrap(values.bytes(), at, values.to()).keepFirst(width);
+      } catch (MalformedException _) {
+        return -1;
+      }
+      add.accept(row, part);
+    }
+    return count;
+  }
+
+  /** The bytes of a text, or null for any other value. */
+  private static @Nullable Row textIn(Row cell) {
+    ByteReader in = cell.reader();
+    return in.getInt() == 0 ? null : in.getRow(in.remaining());
+  }
+
+  /** Each of an undated maker's parts brings the same pack. */
+  private void addStandards(Row maker, Row cell) {
+    if (textIn(cell) instanceof Row pack
+        && RowSet.isNew(packsOfStandards.add(0, maker.concat(cell)))) {
+      int count = unpack(0, pack, 1, (standard, _) -> standards.addMakers(maker, standard));
+      standards.expectMakers(maker, Value.of(count));
+      outlook.addUndated(maker);
+    }
+  }
+
+  private void addLooseLine(int part, Row line) {
+    addLine.accept(line, part);
+    bills.tally().countRow(part);
+  }
+
+  private void addOther(int kind, Row row) {
+    switch (kind) {
+      case EvidenceQuery.ACCEPTED -> standards.addOrigins(valueIn(row, 6), valueIn(row, 5));
+      case EvidenceQuery.LINE -> {
+        addLooseLine(partIn(row), row.columns(3, Bills.COLUMNS));
+        if (looksAhead) {
+          outlook.add(EvidenceQuery.LATER_LINE, row, () -> partIn(row));
+        }
+      }
+      case EvidenceQuery.LINE_COUNT -> bills.tally().expect(partIn(row), valueIn(row, 3));
+      case EvidenceQuery.MAKERS_STANDARD ->
+          standards.addMakers(row.columns(2, 1), row.columns(3, 1));
+      case EvidenceQuery.MAKERS_STANDARD_COUNT ->
+          standards.expectMakers(row.columns(2, 1), valueIn(row, 3));
+      case EvidenceQuery.IS_DATED,
+          EvidenceQuery.LATER_EVIDENCE,
+          EvidenceQuery.LATER_LINE,
+          EvidenceQuery.LATER_SOURCE,
+          EvidenceQuery.LATER_ACCEPTED ->
+          outlook.add(kind, row, () -> partIn(row));
+      case EvidenceQuery.WAIVER -> waivers.add(row.columns(1, Waivers.COLUMNS));
+      case EvidenceQuery.WAIVER_COUNT -> waivers.setCount(row.columns(3, 1));
+      case EvidenceQuery.ROOT -> roots.add(partIn(row), row.columns(3, 1));
+      default -> partIn(row);
+    }
+  }
+
+  private int partIn(Row row) {
+    return parts.reach(row.columns(1, 2));
+  }
+
+  private static Value valueIn(Row row, int column) {
+    return row.columns(column, 1).reader().getValue();
+  }
+
+  /** Whether the part is one of the query's many roots, and of that kind. */
+  boolean isRoot(int part, Value kind) {
+    return roots.size() > 0 && roots.find(part, Row.of(kind)) >= 0;
+  }
+}

@@ -1,0 +1,76 @@
+package org.peerlog.form;
+
+import java.util.BitSet;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.peerlog.engine.collection.RowSet;
+import org.peerlog.memory.MemoryAccount;
+import org.peerlog.value.Row;
+import org.peerlog.value.Value;
+
+/**
+ * Numbers each part and maker that a form meets, from 0. A part is <i>reached</i> if the query's
+ * walk gave it, and otherwise is only named in some line. It is <i>listed</i> if it is to be judged.
+ */
+final class Parts {
+  private final RowSet all;
+  private final BitSet reached = new BitSet();
+  private final BitSet listed = new BitSet();
+
+  Parts(MemoryAccount memory) {
+    all = new RowSet(memory);
+  }
+
+  int number(Row partAndMaker) {
+    return RowSet.numberOf(all.add(0, partAndMaker));
+  }
+
+  int reach(Row partAndMaker) {
+    int part = number(partAndMaker);
+    reached.set(part);
+    listed.set(part);
+    return part;
+  }
+
+  /** A part may travel to the origin by way of its maker. If that fails, its buyer's line counts. */
+  void listAllOf(Predicate<Value> isFailedMaker) {
+    for (int part = listed.nextClearBit(0); part < size(); part = listed.nextClearBit(part + 1)) {
+      listed.set(part, isFailedMaker.test(makerOf(part)));
+    }
+  }
+
+  /** With those that are not listed. */
+  int size() {
+    return all.size();
+  }
+
+  IntStream listed() {
+    return listed.stream();
+  }
+
+  boolean isListed(int part) {
+    return listed.get(part);
+  }
+
+  boolean isReached(int part) {
+    return reached.get(part);
+  }
+
+  /** A part's number, or -1 if it is not listed. */
+  int find(Value name, Value maker) {
+    int part = all.find(0, Row.of(name, maker));
+    return part >= 0 && isListed(part) ? part : -1;
+  }
+
+  Row row(int part) {
+    return all.row(part);
+  }
+
+  Value nameOf(int part) {
+    return all.row(part).reader().getValue();
+  }
+
+  Value makerOf(int part) {
+    return all.row(part).dropFirst(1).reader().getValue();
+  }
+}

@@ -1,0 +1,39 @@
+package org.peerlog.form;
+
+import org.peerlog.memory.MemoryAccount;
+import org.peerlog.value.Int;
+import org.peerlog.value.Value;
+
+/** Knows which numbered groups are whole: one count has come, and exactly that many rows. */
+final class Tally {
+  private static final int CONFLICTING = -1;
+
+  /** Each is a count plus one, or 0 while none has come. */
+  private final Ints expected;
+
+  private final Ints sizes;
+
+  Tally(MemoryAccount memory) {
+    expected = new Ints(memory);
+    sizes = new Ints(memory);
+  }
+
+  /** A second count is a conflict, and so is one that is no count. */
+  void expect(int group, Value count) {
+    long claimed = count instanceof Int number ? number.value() : -1;
+    boolean isSound = expected.get(group) == 0 && claimed >= 0 && claimed < Integer.MAX_VALUE;
+    expected.set(group, isSound ? (int) claimed + 1 : CONFLICTING);
+  }
+
+  void countRow(int group) {
+    sizes.set(group, sizes.get(group) + 1);
+  }
+
+  int size(int group) {
+    return sizes.get(group);
+  }
+
+  boolean isWhole(int group) {
+    return group >= 0 && expected.get(group) == sizes.get(group) + 1;
+  }
+}

@@ -1,0 +1,128 @@
+package org.peerlog.value;
+
+import java.util.function.IntFunction;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A set of rows as one text, so that they travel in one tuple and arrive whole or not at all.
+ *
+ * <p>The rows are sorted, and their values follow one another. A text of under 127 bytes is written
+ * as {@link ByteWriter} writes it. Any other value is a zero byte, a letter, a number and {@code ;}.
+ * The letter is {@code n} for a number, {@code d} for a date's days since 1970, and {@code t} for
+ * the length of a longer text, whose bytes follow. So a pack is valid UTF-8.
+ */
+public final class Pack {
+  private static final int LONGEST_SHORT_TEXT = 126;
+
+  /** Enough for the days of any date, and the length of any text. */
+  private static final int MOST_DIGITS = 8;
+
+  private Pack() {}
+
+  /** The packed rows, or their number if they do not fit in a text. */
+  public static Value of(int count, IntFunction<Value[]> rows) {
+    List<Value[]> sorted = new ArrayList<>(Math.min(count, 16));
+    int leastBytes = 0;
+    for (int i = 0; i < count; i++) {
+      Value[] row = rows.apply(i);
+      leastBytes += row.length + SizeLimits.textBytes(row, row.length);
+      if (leastBytes > SizeLimits.TEXT_BYTES) {
+        return Value.of(count);
+      }
+      sorted.add(row);
+    }
+    sorted.sort(Arrays::compare);
+    var out = new ByteWriter(leastBytes + 32);
+    for (Value[] row : sorted) {
+      for (Value value : row) {
+        put(value, out);
+      }
+    }
+    return out.size() > SizeLimits.TEXT_BYTES ? Value.of(count) : new Text(out.toArray());
+  }
+
+  private static void put(Value value, ByteWriter out) {
+    if (value instanceof Date date) {
+      putMark('d', Integer.toString(date.epochDay()), out);
+    } else if (!(value instanceof Text text)) {
+      putMark('n', value.toString(), out);
+    } else if (text.utf8().length <= LONGEST_SHORT_TEXT) {
+      out.putValue(text);
+    } else {
+      putMark('t', Integer.toString(text.utf8().length), out);
+      out.putRaw(text.utf8(), 0, text.utf8().length);
+    }
+  }
+
+  private static void putMark(char letter, String number, ByteWriter out) {
+    out.putByte(0).putByte(letter).putRaw(number.getBytes(US_ASCII), 0, number.length());
+    out.putByte(';');
+  }
+
+  /**
+   * All the values of a pack, as one row. Null if it is malformed, which a member's own may be.
+   *
+   * @param pack the bytes of the text. It is itself the result if it has only short texts.
+   * @param scratch holds any other result
+   */
+  public static @Nullable Row unpack(Row pack, ByteWriter scratch) {
+    byte[] bytes = pack.bytes();
+    int copied = pack.from();
+    int at = copied;
+    scratch.clear();
+    while (at < pack.to() && bytes[at] >= 0) {
+      if (bytes[at] > 0) {
+        at += bytes[at];
+        continue;
+      }
+      scratch.putRaw(bytes, copied, at - copied);
+      at = unpackMarked(bytes, at + 1, pack.to(), scratch);
+      copied = at;
+    }
+    if (at != pack.to()) {
+      return null;
+    }
+    return copied == pack.from() ? pack : scratch.putRaw(bytes, copied, at - copied).asRow();
+  }
+
+  /** Returns the place after the value, which is beyond the end if it is malformed. */
+  private static int unpackMarked(byte[] bytes, int letter, int end, ByteWriter out) {
+    int stop = letter + 1;
+    while (stop < end && bytes[stop] != ';') {
+      stop++;
+    }
+    if (stop >= end || !(number(bytes, letter + 1, stop) instanceof Numeric number)) {
+      return Integer.MAX_VALUE;
+    }
+    int next = stop + 1;
+    long whole = number instanceof Int exact ? exact.value() : Long.MIN_VALUE;
+    if (bytes[letter] == 'n') {
+      out.putValue(number);
+    } else if (bytes[letter] == 'd' && Date.ofEpochDay(whole) instanceof Date date) {
+      out.putValue(date);
+    } else if (bytes[letter] == 't' && whole >= 0 && whole <= end - next) {
+      out.putVarint(whole + 1).putRaw(bytes, next, (int) whole);
+      return next + (int) whole;
+    } else {
+      return Integer.MAX_VALUE;
+    }
+    return next;
+  }
+
+  private static @Nullable Numeric number(byte[] bytes, int from, int to) {
+    int first = bytes[from] == '-' ? from + 1 : from;
+    int small = 0;
+    int at = first;
+    for (; at < Math.min(to, first + MOST_DIGITS) && bytes[at] >= '0' && bytes[at] <= '9'; at++) {
+      small = 10 * small + bytes[at] - '0';
+    }
+    return at == to && at > first
+        ? Value.of(first == from ? small : -small)
+        : Numeric.parse(new String(bytes, from, to - from, US_ASCII));
+  }
+}

@@ -1,0 +1,112 @@
+package org.peerlog.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerlog.engine.Forms.RULES;
+import static org.peerlog.engine.Forms.assembly;
+import static org.peerlog.engine.Forms.made;
+import static org.peerlog.engine.Forms.raw;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A part's dossier is whole however long it is, and shows only what its caller may read. */
+class DossierTest {
+  private static final String BUYER = assembly("wing", "gearbox", "b");
+  private static final String MAKER = assembly("gearbox", "secret_cog", "b") + raw("secret_cog");
+  private static final String NARROW =
+      MAKER.replace("source, component,", "source,") + ".export component to c.";
+  private static final String ASK = "?- form__%s@b(gearbox, K, A, B, C, D, E, F).";
+  private static final String THOUSAND =
+      """
+      d(0). d(1). d(2). d(3). d(4). d(5). d(6). d(7). d(8). d(9).
+      cog(P) :- d(A), d(B), d(C), P = concat("cog-", text(100 * A + 10 * B + C)).
+      component(gearbox, P, c, 2, c) :- cog(P). has_bill(gearbox).
+      """;
+  private static final String MAKES_ANYTHING =
+      """
+      .export source, evidence, accepted. .mode evidence(+, ?, ?, ?, ?, ?, ?).
+      source(none, none, c). accepted("AS9100").
+      evidence(_P, certified, raw, 1, "AS9100", 2020-01-01, 2030-01-01).
+      """;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"dossier", "outlook"})
+  void aDossierIsOneTupleAndHasLinesOnlyIfComponentIsAsOpenAsEvidence(String name) {
+    Peers.Answer open = new Peers("", MAKER).asAuditor(ASK.formatted(name));
+    assertThat(open.rows()).singleElement().asString().contains("secret_cog");
+
+    var superseded = new Peers("", MAKER);
+    superseded.supersede('b', NARROW);
+    String moded = MAKER.replace(".mode component(+, ?,", ".mode component(+, +,");
+    moded = moded.replaceAll("(?m)^source\\(A, P, M\\) :-.*", "source(none, none, b).");
+    for (Peers peers : new Peers[] {new Peers("", NARROW), superseded, new Peers("", moded)}) {
+      Peers.Answer answer = peers.asAuditor(ASK.formatted(name));
+      assertThat(answer.missing()).isEmpty();
+      assertThat(peers.heardBy('a')).contains("certified").doesNotContain("secret_cog");
+    }
+  }
+
+  @Test
+  void theRelationThatPacksTheLinesCannotBeCalledByItself() {
+    var peers = new Peers("", NARROW);
+    assertThat(peers.asAuditor("?- form__packs@b(gearbox, E, L).").missing()).hasSize(1);
+    assertThat(peers.heardBy('a')).doesNotContain("secret_cog");
+  }
+
+  @Test
+  void anOpenDossierLosesItsLinesWhenComponentIsWithdrawn() {
+    String waits = "status(P, recalled) :- recall@c(P).";
+    var peers = new Peers("", MAKER + waits, ".export recall. recall(other).");
+    peers.hold((_, to) -> to == 4);
+    var answer = peers.start(ASK.formatted("dossier"), false, false);
+    peers.pass(20);
+    peers.supersede('b', NARROW + waits);
+    peers.release();
+    assertThat(peers.finish(answer).missing()).isEmpty();
+    assertThat(peers.heardBy('a')).contains("certified").doesNotContain("secret_cog");
+  }
+
+  @Test
+  void theOriginAsksForTheLinesOfAMakerThatExportsThemOnlyToIt() {
+    var forms = new Forms(BUYER, NARROW + ".export component to a.");
+    Forms.Result audit = forms.ask("upstream", "part", "wing");
+    assertThat(audit.missing()).isEmpty();
+    assertThat(audit.columns(2)).containsExactly("certified", "certified", "certified");
+    assertThat(forms.ask("expiring", "part", "wing", "days", "9").rows()).isEmpty();
+  }
+
+  @Test
+  void aBillThatIsTooLongForAPackIsCheckedLineByLine() {
+    String maker = RULES + made("gearbox") + THOUSAND;
+    var forms = new Forms(BUYER, maker, MAKES_ANYTHING);
+    assertThat(forms.ask("upstream", "part", "wing").columns(2))
+        .hasSize(1002)
+        .containsOnly("certified");
+    assertThat(forms.ask("expiring", "part", "wing", "days", "9").rows()).isEmpty();
+
+    String hides = maker.replace("P, M, _, _).", "P, M, _, _), P != \"cog-777\".");
+    assertThat(new Forms(BUYER, hides, MAKES_ANYTHING).ask("upstream", "part", "wing").of("gearbox"))
+        .startsWith("its bill has cog-777 from c, which the audit did not reach");
+  }
+
+  @Test
+  void evidenceThatIsTooLongForAPackIsJudgedRowByRow() {
+    var maker = new StringBuilder(RULES + raw("gearbox"));
+    for (int i = 0; i < 200; i++) {
+      maker.append("certificate(gearbox, \"a standard numbered %d\", 2030-01-01, 2020-01-01).".formatted(i));
+    }
+    assertThat(new Forms(BUYER, maker.toString()).ask("upstream", "part", "wing").of("gearbox"))
+        .startsWith("certified", "AS9100");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"rubbish\"", "\"\\u0002a\"", "2027-01-01", "3", "-2"})
+  void aMalformedDossierIsAFinding(String pack) {
+    String maker =
+        RULES + ".export form__dossier. form__dossier(gearbox, 0, %1$s, %1$s, 0, 0, 0, 0).".formatted(pack);
+    Forms.Result audit = new Forms(BUYER, maker).ask("upstream", "part", "wing");
+    assertThat(audit.missing()).isEmpty();
+    assertThat(audit.columns(0, 6)).contains("gearbox|finding");
+  }
+}
