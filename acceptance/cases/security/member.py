@@ -103,6 +103,16 @@ def date(day):
     return b"\0\x80" + bytes(days) + b"\0"
 
 
+def pack(*values):
+    """Rows as one text, as a dossier holds them. Their texts must be short."""
+    def packed(value):
+        if isinstance(value, str):
+            return chr(len(value.encode()) + 1) + value
+        return f"\0d{(value - datetime.date(1970, 1, 1)).days};" if isinstance(value, datetime.date) else f"\0n{value};"
+
+    return "".join(map(packed, values))
+
+
 def today():
     return date(datetime.datetime.now(datetime.timezone.utc).date())
 

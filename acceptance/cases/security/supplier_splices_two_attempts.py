@@ -19,7 +19,7 @@ import random
 import threading
 import time
 
-from member import BOUND, FAULT, IGNORED, REPORT, WORK, Attempt, Member, Reader, Refused, blob, date, entries, long, main, require, row, running, tag, varint
+from member import BOUND, FAULT, IGNORED, REPORT, WORK, Attempt, Member, Reader, Refused, blob, date, entries, long, main, pack, require, row, running, tag, varint
 
 OUTDATED = 11
 GIVEN = BOUND, 0xFE  # The second is Adornment.FIXED.
@@ -31,17 +31,18 @@ FROM, UNTIL = datetime.date(2020, 1, 1), datetime.date(2099, 1, 1)
 BILLS = [("B-1", "pump", "maker"), ("B-2", "gearbox", "maker"), ("B-2", "door", "maker")]
 FACTS = {
     "source": [("B-1", "pump", "maker"), ("B-1", "seal", "maker"), *(("B-2", part, "maker") for part in ("gearbox", "door", "rivet", "hinge"))],
-    "component": [(*line, 1, "maker") for line in BILLS],
-    "accepted": [("AS9100",)],
-    "makes": [(line[0],) for line in BILLS],
-    "evidence": [(line[0], "certified", "bill", 1, "AS9100", FROM, UNTIL) for line in BILLS],
-    "form__is_dated": [(0,)],
-    "form__has_bill": [(line[0],) for line in BILLS],
+    "form__inside": [("B-2", part, "maker") for part in ("gearbox", "door", "rivet", "hinge")],
+    "form__dossier": [], "form__outlook": [], "form__bill": [],
 }
-FACTS["form__evidence"] = [(*each, 0) for each in FACTS["evidence"]] + [(line[0], 1, "", "", "", "", "", 1) for line in BILLS]
+for assembly in ("B-1", "B-2"):
+    parts = [part for within, part, _ in BILLS if within == assembly]
+    summary = assembly, 0, pack("certified", "bill", 1, "AS9100", FROM, UNTIL), "".join(pack(part, "maker", "maker") for part in parts)
+    FACTS["form__dossier"].append((*summary, "", "", "", ""))
+    FACTS["form__outlook"].append((*summary, pack("AS9100"), "", "", ""))
+    FACTS["form__bill"].append((assembly, 0, pack("bill"), "".join(pack(part, "maker", 1, "maker") for part in parts), "", "", "", ""))
 FORMS = {  # The parameters, and the answer that the supplier plays with.
     "expiring": ({"part": "K-1", "days": 10}, ("source", ("B-1", "seal", "maker"))),
-    "quantities": ({"part": "K-2"}, ("component", ("B-2", "gearbox", "maker", 1, "maker"))),
+    "quantities": ({"part": "K-2"}, ("form__inside", ("B-2", "gearbox", "maker"))),
     "where-used": ({"part": "seal", "maker": "maker"}, ("source", ("B-1", "seal", "maker"))),
 }
 
@@ -119,7 +120,7 @@ class Site:
 
     def cut_short(self, form):
         def travels(call):
-            return b"form__evidence" in call[1][2]
+            return b"form__outlook" in call[1][2]
 
         time.sleep(2 * PAUSE)
         if form == "expiring":

@@ -21,12 +21,12 @@ import org.peerlog.value.Value;
  */
 final class Dossiers {
   // The kinds of a dossier's rows that hold something; see language.DossierRules.
-  private static final int SUMMARY = 0;
+  static final int SUMMARY = 0;
   private static final int LOOSE_EVIDENCE = 1;
-  private static final int LOOSE_LINE = 2;
+  static final int LOOSE_LINE = 2;
 
   /** In place of a pack: the origin asks for these rows itself. */
-  private static final Row WITHHELD = Row.of(Value.of(-1));
+  static final Row WITHHELD = Row.of(Value.of(-1));
 
   private static final Value NO_LOOSE_ROWS = Value.of(0);
   private static final Value NO_COUNT = Evidence.BLANK;
@@ -41,7 +41,7 @@ final class Dossiers {
   private final boolean looksAhead;
   private final RowSet roots;
   private final RowSet packsOfStandards;
-  private final ByteWriter scratch = new ByteWriter(128);
+  private final PackReader packs = new PackReader();
   private final ObjIntConsumer<Row> addEvidence;
   private final ObjIntConsumer<Row> addLine;
 
@@ -97,42 +97,18 @@ final class Dossiers {
   }
 
   private void addPack(int part, Row cell, int width, Tally tally, ObjIntConsumer<Row> add) {
-    if (textIn(cell) instanceof Row pack) {
-      tally.expect(part, unpack(part, pack, width, add) >= 0 ? NO_LOOSE_ROWS : NO_COUNT);
+    if (PackReader.isPack(cell)) {
+      tally.expect(part, packs.read(part, cell, width, add) >= 0 ? NO_LOOSE_ROWS : NO_COUNT);
     } else if (!cell.equals(WITHHELD)) {
       tally.expect(part, cell.reader().getValue());
     }
   }
 
-  /** Returns the number of rows, or -1 if the pack is malformed. */
-  private int unpack(int part, Row pack, int width, ObjIntConsumer<Row> add) {
-    if (!(Pack.unpack(pack, scratch) instanceof Row values)) {
-      return -1;
-    }
-    int count = 0;
-    var row = new Row();
-    for (int at = values.from(); at < values.to(); at = row.to(), count++) {
-      try {
-        row.wrap(values.bytes(), at, values.to()).keepFirst(width);
-      } catch (MalformedException _) {
-        return -1;
-      }
-      add.accept(row, part);
-    }
-    return count;
-  }
-
-  /** The bytes of a text, or null for any other value. */
-  private static @Nullable Row textIn(Row cell) {
-    ByteReader in = cell.reader();
-    return in.getInt() == 0 ? null : in.getRow(in.remaining());
-  }
-
   /** Each of an undated maker's parts brings the same pack. */
   private void addStandards(Row maker, Row cell) {
-    if (textIn(cell) instanceof Row pack
+    if (PackReader.isPack(cell)
         && RowSet.isNew(packsOfStandards.add(0, maker.concat(cell)))) {
-      int count = unpack(0, pack, 1, (standard, _) -> standards.addMakers(maker, standard));
+      int count = packs.read(0, cell, 1, (standard, _) -> standards.addMakers(maker, standard));
       standards.expectMakers(maker, Value.of(count));
       outlook.addUndated(maker);
     }

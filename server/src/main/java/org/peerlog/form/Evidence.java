@@ -163,8 +163,7 @@ record Evidence(Value status, Value basis, Value count, Value standard, Value fr
 
   /** Other words than the standard ones are marked, or {@code Certified} would read as a pass. */
   String makersFinding() {
-    String whole = status.toString();
-    String words = whole.substring(0, Math.min(whole.length(), 200));
+    String words = Outcome.shortened(status);
     return STANDARD_FINDING.matcher(words).matches() ? words : "its maker says: " + words;
   }
 }

@@ -49,11 +49,17 @@ record EvidenceQuery(
   static final int ROOT = 15;
   static final int COVERED = 16;
 
+  static final String GOAL = "?- form_row(Kind, Part, Maker, C1, C2, C3, C4, C5, C6, C7).";
+
   /** The first two rules must come first, and in this order, to be a continuation. */
   private static final String WALK_RULES =
       """
       form_row(0, P, M, "", "", "", "", "", "", "") :- form_part(P, M).
       form_row(1, P, M, Kind, V1, V2, V3, V4, V5, V6) :- DOSSIER.
+      """;
+
+  private static final String ACCEPTED_RULE =
+      """
       form_row(2, "", "", "", "", N, S, "", "", "") :- accepted(S), N = count { T : accepted(T) }.
       """;
 
@@ -126,20 +132,30 @@ record EvidenceQuery(
    */
   String text(boolean hasWaivers) {
     String rows =
-        WALK_RULES
+        ACCEPTED_RULE
             + (hasWaivers ? WAIVER_RULES : "")
             + (followsBills() ? LINE_RULES : "")
             + (withinDays == null ? "" : STANDARD_RULES + LATER_RULES)
             + (withinDays == null || !followsBills() ? "" : LATER_LINE_RULES);
-    String dossier = DOSSIER_CALL.formatted(withinDays == null ? "form__dossier" : "form__outlook");
     return rules
-        + rows.replace("SPARSE", IF_SPARSE).replace("DOSSIER", dossier)
+        + walk(withinDays == null ? "form__dossier" : "form__outlook", rows)
         + "form_part(%s, %s) :- %s.\n".formatted(part, maker, body)
         + (root == null ? "" : "form_part(" + Form.constant(root) + ", self).\n")
         + (roots == null ? "" : rootRules(roots))
         + (covered == null ? "" : coveredRule(covered))
         + (withinDays == null ? "" : "form_days(" + withinDays + ").\n")
-        + "?- form_row(Kind, Part, Maker, C1, C2, C3, C4, C5, C6, C7).";
+        + GOAL;
+  }
+
+  /**
+   * The rules that fetch that dossier for each row of {@code form_part}.
+   *
+   * @param more other rules. A body that begins with {@code SPARSE} goes on from a sparse dossier.
+   */
+  static String walk(String dossier, String more) {
+    return (WALK_RULES + more)
+        .replace("SPARSE", IF_SPARSE)
+        .replace("DOSSIER", DOSSIER_CALL.formatted(dossier));
   }
 
   private static String rootRules(String roots) {

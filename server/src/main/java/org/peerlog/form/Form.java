@@ -70,10 +70,7 @@ public final class Form {
     }
     values.keySet().forEach(this::value); // Checks those that the query does not use.
     String template = saved.at(name.equals(id + ".edges") ? "/picture/edges" : "/query").asText();
-    String filled =
-        STRING_COMMENT_OR_PARAMETER
-            .matcher(template)
-            .replaceAll(found -> Matcher.quoteReplacement(replacement(found.group())));
+    String filled = filled(template);
     evidence = has("judge") ? evidenceQuery(filled) : null;
     query = evidence != null ? evidence.text(true) : has("totals") ? totalsQuery(filled) : filled;
   }
@@ -125,7 +122,7 @@ public final class Form {
     Predicate<Value> isMember = new MemberNames(members);
     if (evidence == null) {
       return has("totals")
-          ? new QuantityTotals(value(saved.at("/totals/root").asText()), origin, isMember, memory)
+          ? new QuantityTotals(value(saved.at("/totals/root").asText()), origin, walksBills(), isMember, memory)
           : null;
     }
     var judgement = new Judgement(evidence, origin, today, isMember, memory);
@@ -136,6 +133,10 @@ public final class Form {
     return evidence.roots() == null
         ? new Audit(judgement, memory)
         : new Portfolio(judgement, memory);
+  }
+
+  private boolean walksBills() {
+    return saved.at("/totals/walk").asBoolean();
   }
 
   private boolean has(String field) {
@@ -153,13 +154,16 @@ public final class Form {
   }
 
   private String totalsQuery(String filled) {
+    String root = constant(value(saved.at("/totals/root").asText()));
+    if (walksBills()) {
+      return TotalsQuery.ofWalk(root);
+    }
     List<String> halves = halves(filled);
     List<String> columns = columnsOf(halves.get(1));
     if (columns.size() < 5) {
       throw invalid("must have a query whose rows are lines of bills");
     }
-    Value root = value(saved.at("/totals/root").asText());
-    return halves.get(0) + QuantityTotals.query(halves.get(1), columns, root);
+    return halves.get(0) + TotalsQuery.ofLines(halves.get(1), columns, root);
   }
 
   /** A body's variables in order of first appearance, without those that belong to an aggregate. */
@@ -188,6 +192,12 @@ public final class Form {
         judge.path("roots").textValue(),
         saved.at("/recall/covers").textValue(),
         judge.has("days") ? whole(judge.path("days").asText()) : null);
+  }
+
+  private String filled(String template) {
+    return STRING_COMMENT_OR_PARAMETER
+        .matcher(template)
+        .replaceAll(found -> Matcher.quoteReplacement(replacement(found.group())));
   }
 
   private String replacement(String token) {

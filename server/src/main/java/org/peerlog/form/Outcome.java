@@ -58,6 +58,12 @@ record Outcome(
         Value.of(status), worst.basis, worst.lastDay, worst.result, note, worst.waiver);
   }
 
+  /** As {@code %.200s} gives it. */
+  static String shortened(Value value) {
+    String whole = value.toString();
+    return whole.substring(0, Math.min(whole.length(), 200));
+  }
+
   static String sentences(Stream<String> some) {
     return some.filter(each -> !each.isEmpty()).distinct().collect(joining("; "));
   }

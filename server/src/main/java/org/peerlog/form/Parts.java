@@ -26,7 +26,10 @@ final class Parts {
   }
 
   int reach(Row partAndMaker) {
-    int part = number(partAndMaker);
+    return reach(number(partAndMaker));
+  }
+
+  int reach(int part) {
     reached.set(part);
     listed.set(part);
     return part;
@@ -60,6 +63,11 @@ final class Parts {
   int find(Value name, Value maker) {
     int part = all.find(0, Row.of(name, maker));
     return part >= 0 && isListed(part) ? part : -1;
+  }
+
+  /** By name, and then by maker. */
+  int compare(int one, int other) {
+    return Row.compareValues(all.row(one), all.row(other));
   }
 
   Row row(int part) {

@@ -1,5 +1,14 @@
 package org.peerlog.form;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.BitSet;
+import java.util.Arrays;
+import java.util.function.IntConsumer;
+import org.peerlog.engine.collection.Chains;
+import org.peerlog.engine.collection.RowSet;
 import static java.util.stream.Collectors.joining;
 
 import java.math.BigDecimal;
@@ -37,9 +46,12 @@ import org.peerlog.value.Value;
  * a part. Any other could contain anything, and so then no part has a total.
  */
 final class QuantityTotals implements Summary {
-  // Estimates of the heap, apart from the names.
-  private static final int ITEM_BYTES = 600;
-  private static final int LINE_BYTES = 96;
+  /** For a total of any length, a few ints, and a place in the sort. */
+  private static final int PART_BYTES = 192;
+
+  private static final int QUANTITY_BYTES = 128;
+  private static final int LINE_COLUMNS = 4;
+  private static final int NONE = -1;
 
   /** Totals are rounded to 18 places only when shown. Kept whole, they would grow at each level. */
   private static final MathContext WORKING_DIGITS = new MathContext(120, RoundingMode.HALF_EVEN);
@@ -47,80 +59,56 @@ final class QuantityTotals implements Summary {
   /** A number of this many digits before its point, or zeros after it, is out of range or is 0. */
   private static final int MOST_DIGITS = 20;
 
-  private static final Value LINE = Value.of(0);
-  private static final String SUPPLIER = "Supplier";
-
-  private static final Comparator<Item> BY_NAME =
-      Comparator.comparing((Item item) -> item.part).thenComparing(item -> item.maker);
-
-  private static final class Item {
-    final Value part;
-    final Value maker;
-    final List<Line> components = new ArrayList<>(0);
-    final List<Item> assemblies = new ArrayList<>(1);
-
-    /** Null if a quantity above it is negative, or is no number. */
-    @Nullable BigDecimal total = BigDecimal.ZERO;
-
-    boolean isRaw;
-
-    /** One buyer's word that it has the part from a non-member says nothing of another's line. */
-    boolean isFromMember;
-
-    boolean isTraced;
-    int unfinishedLines;
-    @Nullable Item loop;
-
-    Item(Value part, Value maker) {
-      this.part = part;
-      this.maker = maker;
-    }
-  }
-
-  private record Line(Item part, Value quantity) {}
-
-  private final Map<List<Value>, Item> items = new HashMap<>();
   private final Predicate<Value> isMember;
   private final MemoryAccount memory;
+  private final boolean needsDossiers;
+  private final PackReader packs = new PackReader();
 
-  QuantityTotals(Value product, Value maker, Predicate<Value> isMember, MemoryAccount memory) {
-    this.isMember = isMember;
-    this.memory = memory;
-    Item root = item(product, maker);
-    root.total = BigDecimal.ONE;
-    root.isFromMember = true;
-  }
+  /** The product is the first. A part counts as reached once its dossier has come. */
+  private final Parts parts;
+
+  private final BitSet raw = new BitSet();
+
+  /** One buyer's word that it has a part from a non-member says nothing of another's line. */
+  private final BitSet fromMembers = new BitSet();
+
+  // Lines are numbered as they come.
+  private final Chains linesIn;
+  private final Chains linesFor;
+  private final Ints assemblies;
+  private final Ints components;
+  private final Ints quantityNumbers;
+  private int lines;
+
+  private final RowSet distinctQuantities;
+  private final List<Value> quantities = new ArrayList<>();
+  private final Ints unfinishedLines;
+
+  /** For an unfinished part, once it is known: the number of a part on a loop above it, plus one. */
+  private final Ints loops;
 
   /**
-   * Extends a query whose rows are lines, so that it also asks each part's maker whether the part
-   * is raw. The first column says which a row is.
-   *
-   * @param columns the variables of the body. One called {@code Supplier} says who sold the part.
-   *     It is known by its name, or any other column might excuse a part from having a bill.
+   * @param needsDossiers whether the bills come from a walk, which may not reach every line's part
    */
-  static String query(String body, List<String> columns, Value product) {
-    String maker = columns.get(3);
-    String supplier = columns.indexOf(SUPPLIER) >= 5 ? SUPPLIER : maker;
-    List<String> rest = columns.stream().skip(5).filter(name -> !name.equals(SUPPLIER)).toList();
-    List<String> line = new ArrayList<>(columns.subList(0, 5));
-    line.add(supplier);
-    line.addAll(rest);
-    return """
-    form_part(%1$s, self).
-    form_part(%2$s, %3$s) :- %4$s, %5$s = %3$s.
-    form_row(0, %6$s) :- %4$s.
-    form_row(1, P, M, B, %7$s) :- form_part(P, M), evidence@M(P, _, B, _, _, _, _).
-    ?- form_row(%8$s).\
-    """
-        .formatted(
-            Form.constant(product),
-            columns.get(2),
-            maker,
-            body,
-            supplier,
-            String.join(", ", line),
-            String.join(", ", Collections.nCopies(line.size() - 3, "0")),
-            IntStream.rangeClosed(0, line.size()).mapToObj(i -> "C" + i).collect(joining(", ")));
+  QuantityTotals(
+      Value product,
+      Value maker,
+      boolean needsDossiers,
+      Predicate<Value> isMember,
+      MemoryAccount memory) {
+    this.isMember = isMember;
+    this.memory = memory;
+    this.needsDossiers = needsDossiers;
+    parts = new Parts(memory);
+    linesIn = new Chains(memory);
+    linesFor = new Chains(memory);
+    assemblies = new Ints(memory);
+    components = new Ints(memory);
+    quantityNumbers = new Ints(memory);
+    distinctQuantities = new RowSet(memory);
+    unfinishedLines = new Ints(memory);
+    loops = new Ints(memory);
+    fromMembers.set(parts.number(Row.of(product, maker)));
   }
 
   @Override
@@ -135,18 +123,65 @@ final class QuantityTotals implements Summary {
 
   @Override
   public void add(Row row) {
-    Value[] line = new Row().wrap(row).dropFirst(1).values();
-    if (!row.reader().getValue().equals(LINE)) {
-      item(line[0], line[1]).isRaw |= Evidence.meansRaw(line[2]);
+    int kind = Dossiers.kindOf(row);
+    if (kind == EvidenceQuery.PART) {
       return;
     }
-    memory.reserve(LINE_BYTES + line[4].mostEncodedBytes());
-    Item assembly = item(line[0], line[1]);
-    Item part = item(line[2], line[3]);
-    assembly.components.add(new Line(part, line[4]));
-    part.assemblies.add(assembly);
-    part.unfinishedLines++;
-    part.isFromMember |= line[5].equals(line[3]) || isMember.test(line[5]);
+    int part = parts.number(row.columns(1, 2));
+    switch (kind) {
+      case TotalsQuery.BASIS -> addBasis(row.columns(3, 1), part);
+      case TotalsQuery.LINE -> addLine(row.columns(3, LINE_COLUMNS), part);
+      default -> addDossier(new Row().wrap(row).dropFirst(3), part);
+    }
+  }
+
+  private void addDossier(Row dossier, int part) {
+    int kind = Dossiers.kindOf(dossier);
+    if (kind == Dossiers.LOOSE_LINE) {
+      addLine(dossier.columns(1, LINE_COLUMNS), part);
+    } else if (kind == Dossiers.SUMMARY) {
+      Row bases = dossier.columns(1, 1);
+      Row bill = dossier.columns(2, 1);
+      if (PackReader.isPack(bases) && !bill.equals(Dossiers.WITHHELD)) {
+        packs.read(part, bases, 1, this::addBasis);
+      }
+      if (!PackReader.isPack(bill) || packs.read(part, bill, LINE_COLUMNS, this::addLine) >= 0) {
+        parts.reach(part);
+      }
+    }
+  }
+
+  private void addBasis(Row basis, int part) {
+    if (Evidence.meansRaw(basis.reader().getValue())) {
+      raw.set(part);
+    }
+  }
+
+  private void addLine(Row line, int assembly) {
+    int part = parts.number(line.columns(0, 2));
+    Row quantity = line.columns(2, 1);
+    int added = distinctQuantities.add(0, quantity);
+    if (RowSet.isNew(added)) {
+      quantities.add(quantity.reader().getValue());
+      memory.reserve((long) QUANTITY_BYTES + quantity.length());
+    }
+    assemblies.set(lines, assembly);
+    components.set(lines, part);
+    quantityNumbers.set(lines++, RowSet.numberOf(added));
+    linesIn.add(assembly);
+    linesFor.add(part);
+    unfinishedLines.set(part, unfinishedLines.get(part) + 1);
+    if (line.columns(3, 1).equals(line.columns(1, 1))) {
+      fromMembers.set(part);
+      return;
+    }
+    Value[] cells = line.values(LINE_COLUMNS);
+    if (isMember.test(cells[3])) {
+      fromMembers.set(part);
+    }
+    if (cells[1].equals(Value.of(TotalsQuery.NON_MEMBER + cells[3]))) {
+      parts.reach(part); // There is nobody to ask.
+    }
   }
 
   /** The sum of some of the lines would be a wrong number, so an incomplete answer gives none. */
@@ -155,40 +190,77 @@ final class QuantityTotals implements Summary {
     if (!missing.isEmpty()) {
       return Stream.empty();
     }
-    var finished = new ArrayDeque<Item>();
-    items.values().stream().filter(item -> item.unfinishedLines == 0).forEach(finished::add);
-    while (finished.poll() instanceof Item assembly) {
-      for (Line line : assembly.components) {
-        line.part.total = sum(line.part.total, assembly.total, line.quantity);
-        if (--line.part.unfinishedLines == 0) {
-          finished.add(line.part);
+    memory.reserve((long) PART_BYTES * parts.size());
+    @Nullable BigDecimal[] totals = addUp();
+    int unknown = withUnknownContents();
+    int[] shown = all().filter(part -> linesFor.newest(part) != Chains.END || part == unknown).toArray();
+    IntArrays.mergeSort(shown, parts::compare);
+    return IntStream.of(shown)
+        .mapToObj(
+            part ->
+                new Value[] {
+                  parts.nameOf(part), parts.makerOf(part), quantity(part, totals[part], unknown)
+                });
+  }
+
+  private IntStream all() {
+    return IntStream.range(0, parts.size());
+  }
+
+  /** A total is null if a quantity above it is negative, or is no number. */
+  private @Nullable BigDecimal[] addUp() {
+    @Nullable BigDecimal[] totals = new BigDecimal[parts.size()];
+    Arrays.fill(totals, BigDecimal.ZERO);
+    totals[0] = BigDecimal.ONE;
+    var finished = IntArrayList.toList(all().filter(part -> unfinishedLines.get(part) == 0));
+    for (int next = 0; next < finished.size(); next++) {
+      int assembly = finished.getInt(next);
+      for (int line = linesIn.newest(assembly); line != Chains.END; line = linesIn.older(line)) {
+        int part = components.get(line);
+        Value each = quantities.get(quantityNumbers.get(line));
+        totals[part] = sum(totals[part], totals[assembly], each);
+        unfinishedLines.set(part, unfinishedLines.get(part) - 1);
+        if (unfinishedLines.get(part) == 0) {
+          finished.add(part);
         }
       }
     }
-    Item unknown = withUnknownContents();
-    return items.values().stream()
-        .filter(item -> !item.assemblies.isEmpty() || item == unknown)
-        .sorted(BY_NAME)
-        .map(item -> new Value[] {item.part, item.maker, quantity(item, unknown)});
+    return totals;
   }
 
-  /** A part that leads to nothing raw or bought, if there is one: for choice, one with no bill. */
-  private @Nullable Item withUnknownContents() {
-    var traced = new ArrayDeque<Item>();
-    items.values().stream().filter(item -> item.isRaw || !item.isFromMember).forEach(traced::add);
-    while (traced.poll() instanceof Item part) {
-      if (!part.isTraced) {
-        part.isTraced = true;
-        traced.addAll(part.assemblies);
+  /** A part that leads to nothing raw or bought, or NONE: for choice, one with no bill. */
+  private int withUnknownContents() {
+    var traced = new BitSet();
+    var waiting = IntArrayList.toList(all().filter(part -> raw.get(part) || !fromMembers.get(part)));
+    while (!waiting.isEmpty()) {
+      int part = waiting.popInt();
+      if (!traced.get(part) && !isUnread(part)) {
+        traced.set(part);
+        assembliesOf(part, waiting::add);
       }
     }
-    return items.values().stream()
-        .filter(item -> !item.isTraced)
+    return all()
+        .filter(part -> !traced.get(part))
+        .boxed()
         .min(
-            Comparator.comparing((Item item) -> !item.components.isEmpty())
-                .thenComparing(item -> item.unfinishedLines == 0)
-                .thenComparing(BY_NAME))
-        .orElse(null);
+            Comparator.comparing(this::hasBill)
+                .thenComparing(part -> unfinishedLines.get(part) == 0)
+                .thenComparing(parts::compare))
+        .orElse(NONE);
+  }
+
+  private boolean isUnread(int part) {
+    return needsDossiers && !parts.isReached(part);
+  }
+
+  private boolean hasBill(int part) {
+    return linesIn.newest(part) != Chains.END;
+  }
+
+  private void assembliesOf(int part, IntConsumer each) {
+    for (int line = linesFor.newest(part); line != Chains.END; line = linesFor.older(line)) {
+      each.accept(assemblies.get(line));
+    }
   }
 
   private static @Nullable BigDecimal sum(
@@ -216,42 +288,47 @@ final class QuantityTotals implements Summary {
     return Numeric.exactly(total.setScale(Numeric.MAX_PLACES, RoundingMode.HALF_EVEN));
   }
 
-  private static Value quantity(Item item, @Nullable Item unknown) {
-    if (item.unfinishedLines > 0) {
-      return Value.of("no total: %.200s contains itself".formatted(loopAbove(item).part));
+  private Value quantity(int part, @Nullable BigDecimal exact, int unknown) {
+    if (unfinishedLines.get(part) > 0) {
+      return Value.of("no total: " + Outcome.shortened(parts.nameOf(loopAbove(part))) + " contains itself");
     }
-    Numeric total = item.total == null ? null : rounded(item.total);
+    Numeric total = exact == null ? null : rounded(exact);
     if (total == null) {
       return Value.of("no total: a quantity is negative or too large");
     }
-    if (unknown == null) {
+    if (unknown == NONE) {
       return total;
     }
-    String why =
-        unknown.components.isEmpty() ? "has no bill and is not raw" : "leads to nothing raw";
+    String why = hasBill(unknown) ? "leads to nothing raw" : "has no bill and is not raw";
     return Value.of(
         "no total: at least %s, but %.200s from %.200s %s"
-            .formatted(total, unknown.part, unknown.maker, why));
+            .formatted(
+                total,
+                parts.nameOf(unknown),
+                parts.makerOf(unknown),
+                isUnread(unknown) ? "was not reached" : why));
   }
 
   /** An unfinished part always has an unfinished assembly, so going up must come round. */
-  private static Item loopAbove(Item start) {
-    Set<Item> path = new HashSet<>();
-    Item at = start;
-    while (at.loop == null && path.add(at)) {
-      at = at.assemblies.stream().filter(up -> up.unfinishedLines > 0).min(BY_NAME).orElseThrow();
+  private int loopAbove(int start) {
+    IntSet path = new IntOpenHashSet(2);
+    int at = start;
+    while (loops.get(at) == 0 && path.add(at)) {
+      at = firstUnfinishedAssemblyOf(at);
     }
-    Item loop = at.loop == null ? at : at.loop;
-    path.forEach(item -> item.loop = loop);
+    int loop = loops.get(at) == 0 ? at : loops.get(at) - 1;
+    path.forEach((int part) -> loops.set(part, loop + 1));
     return loop;
   }
 
-  private Item item(Value part, Value maker) {
-    return items.computeIfAbsent(
-        List.of(part, maker),
-        _ -> {
-          memory.reserve((long) ITEM_BYTES + part.mostEncodedBytes() + maker.mostEncodedBytes());
-          return new Item(part, maker);
-        });
+  private int firstUnfinishedAssemblyOf(int part) {
+    int first = NONE;
+    for (int line = linesFor.newest(part); line != Chains.END; line = linesFor.older(line)) {
+      int up = assemblies.get(line);
+      if (unfinishedLines.get(up) > 0 && (first == NONE || parts.compare(up, first) < 0)) {
+        first = up;
+      }
+    }
+    return first;
   }
 }

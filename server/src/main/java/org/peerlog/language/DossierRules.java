@@ -1,5 +1,7 @@
 package org.peerlog.language;
 
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -30,18 +32,30 @@ import org.peerlog.value.Pack;
  * with the evidence alone and a row of kind 3 or 4.
  */
 final class DossierRules {
-  static final String DOSSIER = "form__dossier";
+  private static final String DOSSIER = "form__dossier";
 
   /** For a form that looks ahead. A peer whose rules are dated gives the sparse one. */
   static final String OUTLOOK = "form__outlook";
 
-  static final String SPARSE = "form__evidence";
+  /** For totals. Its evidence is only the bases, and its lines have quantities. */
+  private static final String BILL = "form__bill";
 
-  /** The peer's own relations that each dossier shows. */
+  private static final String SPARSE = "form__evidence";
+
+  /** The walk for totals: like {@code source}, but by the lines alone, whatever that hides. */
+  private static final String INSIDE = "form__inside";
+
+  /** Answers in its place where the lines are not as open as {@code source}. */
+  private static final String SOURCE = "form__source";
+
+  /** The peer's own relations that each shows. It has the export of the first. */
   static final Map<String, List<String>> SHOWN =
       Map.of(
+          SOURCE, List.of("source"),
+          INSIDE, List.of("source", "component", "makes"),
           SPARSE, List.of("evidence"),
           DOSSIER, List.of("evidence", "component"),
+          BILL, List.of("evidence", "component", "makes"),
           OUTLOOK, List.of("evidence", "component", "accepted"));
 
   private static final Modes GIVEN_A_PART = new Modes(List.of(1L));
@@ -72,6 +86,22 @@ final class DossierRules {
               form__packs(P, E, L), L != text(L), E = E, component(P, C, M, _, S).
           form__outlook(_P, 4, "", "", "", "", "", "") :- A = max { S : accepted(S) }, A != text(A).
 
+          form__bill(P, 0, E, L, "", "", "", "") :-
+              form__packed_lines(P, L), E = max { B : evidence(P, _, B, _, _, _, _) }.
+          form__bill(P, 2, C, M, Q, S, "", "") :-
+              form__packed_lines(P, L), L != text(L), form__line(P, C, M, Q, S).
+          form__packed_lines(P, L) :- L = max { C, M, Q, S : form__line(P, C, M, Q, S) }.
+          form__line(P, C, M, Q, S) :- component(P, C, M, Q, S), S = M.
+          form__line(P, C, M, Q, S) :- component(P, C, M, Q, S), S != M, not makes(C).
+          form__line(P, C, Other, Q, S) :-
+              component(P, C, M, Q, S), S != M, makes(C), Other = concat("non-member ", S).
+
+          form__inside(A, P, M) :- form__followed(A, P, M).
+          form__inside(A, P, M) :- form__followed(A, C, S), form__inside@S(C, P, M).
+          form__followed(P, C, M) :- component(P, C, M, _, S), S = M.
+          form__followed(P, C, M) :- component(P, C, M, _, S), S != M, not makes(C).
+          form__source(A, P, M) :- source(A, P, M).
+
           form__evidence(P, 0, E, -1, -1, "", "", "") :- form__packed_evidence(P, E).
           form__evidence(P, 1, S, B, N, C, F, U) :-
               form__packed_evidence(P, E), E != text(E), evidence(P, S, B, N, C, F, U).
@@ -84,6 +114,10 @@ final class DossierRules {
           .mode form__dossier(+, ?, ?, ?, ?, ?, ?, ?).
           .mode form__outlook(+, ?, ?, ?, ?, ?, ?, ?).
           .mode form__evidence(+, ?, ?, ?, ?, ?, ?, ?).
+          .mode form__bill(+, ?, ?, ?, ?, ?, ?, ?).
+          .mode form__packed_lines(+, ?).
+          .decl source(a: text, p: text, m: text).
+          .decl makes(p: text).
           .decl evidence(p: text, s: text, b: text, n: int, c: text, f: date, u: date).
           .decl component(a: text, p: text, m: text, q: decimal, s: text).
           .decl accepted(s: text).
@@ -96,46 +130,55 @@ final class DossierRules {
     return RULES.relations().size();
   }
 
-  /** Whether whoever may ask for a part's evidence may also ask for all that the dossier shows. */
-  static boolean isOpen(String dossier, Program program) {
-    return program.relation("evidence") instanceof Relation evidence
-        && requireNonNull(SHOWN.get(dossier)).stream()
+  /** What answers in place of a relation that is not {@linkplain #isOpen open}. */
+  static String fallbackOf(String name) {
+    return name.equals(INSIDE) || name.equals(SOURCE) ? SOURCE : SPARSE;
+  }
+
+  /** Whether whoever may ask for the first relation that it shows may ask for them all. */
+  static boolean isOpen(String name, Program program) {
+    List<String> all = requireNonNull(SHOWN.get(name));
+    return standard(all.getFirst(), program) instanceof Relation first
+        && all.stream()
             .allMatch(
-                name ->
-                    program.relation(name) instanceof Relation shown
-                        && hasStandardArity(shown)
-                        && shown.modes().accept(column -> column == 0 && !name.equals("accepted"))
-                        && shown.export().includes(evidence.export()));
+                each ->
+                    standard(each, program) instanceof Relation shown
+                        && shown.modes().accept(column -> column == 0 && !each.equals("accepted"))
+                        && shown.export().includes(first.export()));
   }
 
   /**
-   * @param open the dossiers that are to have rules
+   * @param open those of {@link #SHOWN} that are to have rules
    */
   static List<Relation> of(Program program, Set<String> open) {
-    if (!(program.relation("evidence") instanceof Relation evidence)
-        || !hasStandardArity(evidence)) {
-      return List.of();
+    List<Relation> derived = new ArrayList<>();
+    for (Relation each : RULES.relations()) {
+      String name = each.name();
+      List<Rule> rules = each.rules().stream().map(DossierRules::packing).toList();
+      if (!(SHOWN.get(name) instanceof List<String> shown)) {
+        if (FormRelations.mayHave(name)) {
+          derived.add(new Relation(name, each.arity(), null, rules, new Export.Private(), GIVEN_A_PART));
+        }
+      } else if (standard(shown.getFirst(), program) instanceof Relation first) {
+        derived.add(
+            new Relation(
+                name,
+                each.arity(),
+                null,
+                open.contains(name) ? rules : List.of(),
+                first.export(),
+                open.contains(fallbackOf(name)) ? GIVEN_A_PART : Modes.NONE));
+      }
     }
-    return RULES.relations().stream()
-        .filter(each -> FormRelations.mayHave(each.name()))
-        .map(
-            each -> {
-              boolean isDossier = SHOWN.containsKey(each.name());
-              return new Relation(
-                  each.name(),
-                  each.arity(),
-                  null,
-                  isDossier && !open.contains(each.name())
-                      ? List.<Rule>of()
-                      : each.rules().stream().map(DossierRules::packing).toList(),
-                  isDossier ? evidence.export() : new Export.Private(),
-                  open.contains(SPARSE) ? GIVEN_A_PART : Modes.NONE);
-            })
-        .toList();
+    return derived;
   }
 
-  private static boolean hasStandardArity(Relation relation) {
-    return relation.arity() == requireNonNull(RULES.relation(relation.name())).arity();
+  /** The peer's relation of that name, if it has as many columns as the standard one. */
+  private static @Nullable Relation standard(String name, Program program) {
+    return program.relation(name) instanceof Relation own
+            && own.arity() == requireNonNull(RULES.relation(name)).arity()
+        ? own
+        : null;
   }
 
   private static Rule packing(Rule rule) {

@@ -76,7 +76,7 @@ public final class FormRelations {
     return DossierRules.SHOWN.containsKey(name)
             && written.relation(name) == null
             && !of(written, name).open.contains(name)
-        ? DossierRules.SPARSE
+        ? DossierRules.fallbackOf(name)
         : name;
   }
 

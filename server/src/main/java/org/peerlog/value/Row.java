@@ -161,6 +161,23 @@ public final class Row {
         == 0;
   }
 
+  /** Orders two rows of one width as their values are ordered, from the left. */
+  public static int compareValues(Row one, Row other) {
+    int at = one.from;
+    int otherAt = other.from;
+    while (one.isShortText(at) && other.isShortText(otherAt)) {
+      int end = at + one.bytes[at];
+      int otherEnd = otherAt + other.bytes[otherAt];
+      int order = Arrays.compareUnsigned(one.bytes, at + 1, end, other.bytes, otherAt + 1, otherEnd);
+      if (order != 0) {
+        return order;
+      }
+      at = end;
+      otherAt = otherEnd;
+    }
+    return at == one.to ? 0 : Arrays.compare(one.values(), other.values());
+  }
+
   /** Whoever does not know the seed can't choose rows that hash alike. */
   public long hash(long seed) {
     long multiplier = seed * 0x9E3779B97F4A7C15L | 1;

@@ -25,13 +25,13 @@ class DossierTest {
       """;
   private static final String MAKES_ANYTHING =
       """
-      .export source, evidence, accepted. .mode evidence(+, ?, ?, ?, ?, ?, ?).
-      source(none, none, c). accepted("AS9100").
+      .export source, component, evidence, accepted. .mode evidence(+, ?, ?, ?, ?, ?, ?).
+      source(none, none, c). component(none, none, c, 1, c). accepted("AS9100").
       evidence(_P, certified, raw, 1, "AS9100", 2020-01-01, 2030-01-01).
       """;
 
   @ParameterizedTest
-  @ValueSource(strings = {"dossier", "outlook"})
+  @ValueSource(strings = {"dossier", "outlook", "bill"})
   void aDossierIsOneTupleAndHasLinesOnlyIfComponentIsAsOpenAsEvidence(String name) {
     Peers.Answer open = new Peers("", MAKER).asAuditor(ASK.formatted(name));
     assertThat(open.rows()).singleElement().asString().contains("secret_cog");
@@ -73,6 +73,7 @@ class DossierTest {
     Forms.Result audit = forms.ask("upstream", "part", "wing");
     assertThat(audit.missing()).isEmpty();
     assertThat(audit.columns(2)).containsExactly("certified", "certified", "certified");
+    assertThat(forms.ask("quantities", "part", "wing").of("secret_cog")).containsExactly("1");
     assertThat(forms.ask("expiring", "part", "wing", "days", "9").rows()).isEmpty();
   }
 
@@ -86,8 +87,15 @@ class DossierTest {
     assertThat(forms.ask("expiring", "part", "wing", "days", "9").rows()).isEmpty();
 
     String hides = maker.replace("P, M, _, _).", "P, M, _, _), P != \"cog-777\".");
-    assertThat(new Forms(BUYER, hides, MAKES_ANYTHING).ask("upstream", "part", "wing").of("gearbox"))
+    var hiding = new Forms(BUYER, hides, MAKES_ANYTHING);
+    assertThat(hiding.ask("upstream", "part", "wing").of("gearbox"))
         .startsWith("its bill has cog-777 from c, which the audit did not reach");
+
+    assertThat(forms.ask("quantities", "part", "wing").of("cog-777")).containsExactly("2");
+    assertThat(hiding.ask("quantities", "part", "wing").of("cog-777")).containsExactly("2");
+    String narrow = hides.replace("source, component,", "source,") + ".export component to a.";
+    assertThat(new Forms(BUYER, narrow, MAKES_ANYTHING).ask("quantities", "part", "wing").of("cog-1"))
+        .containsExactly("no total: at least 2, but cog-777 from c was not reached");
   }
 
   @Test

@@ -82,6 +82,7 @@ final class Forms {
   Result askTotals(String lastLine, String part) {
     JsonNode saved = SAVED.deepCopy();
     var form = (ObjectNode) saved.findParent("totals");
+    form.withObjectProperty("totals").remove("walk");
     form.put("query", form.get("query").asText().replaceFirst("\\?-.*", lastLine));
     return ask(saved, "quantities", "part", part);
   }

@@ -1,5 +1,6 @@
 package org.peerlog.engine.origin;
 
+import org.peerlog.plan.RowShortcut;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -113,8 +114,8 @@ final class WalkRows {
 
   private boolean addJoined() {
     Row row = joinedRow();
-    if (start.joined() instanceof Projection projection) {
-      add(projection.apply(row, view));
+    if (start.joined() instanceof RowShortcut shortcut && shortcut.covers(row)) {
+      add(shortcut.projection().apply(row, view));
       return true;
     }
     if (forTables == null) {

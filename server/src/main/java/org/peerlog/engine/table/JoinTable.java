@@ -139,12 +139,15 @@ final class JoinTable extends CallTable {
         });
   }
 
-  private Inbox continuationInbox(Branch second) {
-    Match both =
-        second.step() instanceof Step.Call call
-            ? onward.match().then(call.match())
-            : onward.match();
-    RowShortcut shortcut = RowShortcut.of(both, second.next());
+  /** Matches an answer of the first call, followed by any of the second. */
+  private Match both(Branch second) {
+    return second.step() instanceof Step.Call call
+        ? onward.match().then(call.match())
+        : onward.match();
+  }
+
+  private Inbox continuationInbox(Branch second, @Nullable RowShortcut shortcut) {
+    Match both = both(second);
     Inbox rows = shortcut == null ? null : new QueryRows(both.width(), shortcut.projection());
     var rest = new ResumePoint(onward.live(), both, second.next());
     var seen = new RowSet(context.memory);
@@ -184,6 +187,7 @@ final class JoinTable extends CallTable {
     private final Continuation continuation;
     private final Inbox firstAnswers;
     private final Inbox target;
+    private final @Nullable RowShortcut shortcut;
 
     /** To the row that the first step's answer makes by itself, if it makes one. */
     private final @Nullable Projection alone;
@@ -193,7 +197,9 @@ final class JoinTable extends CallTable {
     ContinuedAnswers(Continuation continuation, Inbox firstAnswers, Branch[] next) {
       this.firstAnswers = firstAnswers;
       this.continuation = continuation;
-      this.target = continuationInbox(next[next.length - 1]);
+      Branch second = next[next.length - 1];
+      this.shortcut = RowShortcut.of(both(second), second.next());
+      this.target = continuationInbox(second, shortcut);
       this.alone =
           next.length > 1 ? Projection.toEmit(onward.match(), new Branch[] {next[0]}) : null;
     }
@@ -206,7 +212,7 @@ final class JoinTable extends CallTable {
           address,
           header.addressDigest(),
           context.tags.ofSeed(address.inbox(), 0),
-          target instanceof QueryRows rows ? rows.projection : null,
+          shortcut,
           alone);
     }
 

@@ -1,5 +1,6 @@
 package org.peerlog.engine.table;
 
+import org.peerlog.plan.RowShortcut;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.wire.ReturnAddress;
 import org.peerlog.engine.wire.WalkShape;
@@ -9,8 +10,8 @@ import org.peerlog.plan.Projection;
  * What the origin's coordinator needs in order to pull the walk that its query's first call begins.
  *
  * @param digest of the address
- * @param joined from an answer of both calls to the query's row. Null if that takes more work, for
- *     which the answer goes to the address's continuation inbox.
+ * @param joined from an answer of both calls to the query's row. An answer that takes more work
+ *     goes to the address's continuation inbox.
  * @param alone from an answer of the first call to the row that it makes by itself, if it makes one
  */
 public record WalkStart(
@@ -18,5 +19,5 @@ public record WalkStart(
     ReturnAddress address,
     long digest,
     long tag,
-    @Nullable Projection joined,
+    @Nullable RowShortcut joined,
     @Nullable Projection alone) {}

@@ -1,0 +1,37 @@
+package org.peerlog.form;
+
+import java.util.function.ObjIntConsumer;
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.ByteWriter;
+import org.peerlog.value.MalformedException;
+import org.peerlog.value.Pack;
+import org.peerlog.value.Row;
+
+/** Reads the {@link Pack} in one cell of a dossier. */
+final class PackReader {
+  private final ByteWriter scratch = new ByteWriter(128);
+  private final Row row = new Row();
+
+  /** Whether the cell is a text. Otherwise it may count rows that come by themselves. */
+  static boolean isPack(Row cell) {
+    return cell.reader().getInt() != 0;
+  }
+
+  /** Gives each row with the part's number. Returns how many, or -1 if the pack is malformed. */
+  int read(int part, Row cell, int width, ObjIntConsumer<Row> add) {
+    ByteReader text = cell.reader();
+    if (!(Pack.unpack(text.getRow(text.getInt() - 1), scratch) instanceof Row values)) {
+      return -1;
+    }
+    int count = 0;
+    for (int at = values.from(); at < values.to(); at = row.to(), count++) {
+      try {
+        row.wrap(values.bytes(), at, values.to()).keepFirst(width);
+      } catch (MalformedException _) {
+        return -1;
+      }
+      add.accept(row, part);
+    }
+    return count;
+  }
+}
