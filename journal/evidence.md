@@ -1,6 +1,6 @@
 # Audits that rest on evidence
 
-The form no longer uses the continuation that is described here, and costs more than is measured here. See [B26](bugs/B26-supplier-hides-a-part.md).
+The form has changed twice since. See [B26](bugs/B26-supplier-hides-a-part.md) and [dossiers](dossiers.md).
 
 ## The problem
 

@@ -1,11 +1,8 @@
 # B129: a large audit that was complete at 534a749 now ends with `limit`
 
-- Status: open
+- Status: mended
 - Promises: P27
 - Tests: language/large_audit_ends_with_limit.py
-- Kind: operations
-- Symptom: With 512 MiB of heap, `upstream` ends with `limit` above about 250,000 parts, and `quantities` above 40,000.
-- Workaround: Give the nodes more heap, or audit the sub-assemblies one by one.
 
 ## How it showed
 
@@ -19,7 +16,7 @@ the part in a table for each of those calls, which comes to about 1,700 bytes wh
 
 ## Fix
 
-It is partly mended. `upstream` now completes with 250,000 parts, and ends with `limit` at 300,000.
+[Dossiers](../dossiers.md) mended it: the case passes with its 400,000 parts. The rest of this page tells of the first, partial fix, after which `upstream` completed with 250,000 parts, and ended with `limit` at 300,000.
 
 Each node derives `form__evidence` from a peer's rules, which gives a part's evidence and its count in one call (`EvidenceRules`). That call is the query's continuation, so the origin keeps no table for it.
 The count is still an aggregate, which has a value only once the evidence is whole, and it needs no change to any member's rules. A maker that defines this relation itself can still speak only of its own evidence.

@@ -1,8 +1,5 @@
 #!/usr/bin/env python3
-"""An audit of 400,000 parts ends with `limit` in a heap of 512 MiB. At 534a749 it was complete.
-
-Since the form checks each maker's own lines, the maker's node has several tasks waiting for each part. 250,000 parts fit.
-"""
+"""An audit of 400,000 parts must be complete in a heap of 512 MiB, and not end with `limit`."""
 
 import json
 import sys

@@ -109,7 +109,8 @@ final class Audit implements Findings {
 
   private IntStream due(long days) {
     memory.reserve(3L * Long.BYTES * parts.size()); // For the sort.
-    return parts.listed()
+    return parts
+        .listed()
         .mapToLong(
             part -> {
               Outcome outcome = judgement.judge(part);

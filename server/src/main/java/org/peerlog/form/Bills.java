@@ -1,6 +1,5 @@
 package org.peerlog.form;
 
-import java.util.stream.IntStream;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -13,9 +12,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.collection.Chains;
-import org.peerlog.engine.collection.RowSet;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.Row;
 import org.peerlog.value.Value;

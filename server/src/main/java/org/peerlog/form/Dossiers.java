@@ -1,14 +1,9 @@
 package org.peerlog.form;
 
 import java.util.function.ObjIntConsumer;
-import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.collection.RowSet;
 import org.peerlog.memory.MemoryAccount;
-import org.peerlog.value.ByteReader;
-import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Int;
-import org.peerlog.value.MalformedException;
-import org.peerlog.value.Pack;
 import org.peerlog.value.Row;
 import org.peerlog.value.Value;
 
@@ -106,8 +101,7 @@ final class Dossiers {
 
   /** Each of an undated maker's parts brings the same pack. */
   private void addStandards(Row maker, Row cell) {
-    if (PackReader.isPack(cell)
-        && RowSet.isNew(packsOfStandards.add(0, maker.concat(cell)))) {
+    if (PackReader.isPack(cell) && RowSet.isNew(packsOfStandards.add(0, maker.concat(cell)))) {
       int count = packs.read(0, cell, 1, (standard, _) -> standards.addMakers(maker, standard));
       standards.expectMakers(maker, Value.of(count));
       outlook.addUndated(maker);

@@ -1,11 +1,11 @@
 package org.peerlog.form;
 
-import java.util.List;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.value.Date;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;

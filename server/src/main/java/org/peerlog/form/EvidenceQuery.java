@@ -63,13 +63,10 @@ record EvidenceQuery(
       form_row(2, "", "", "", "", N, S, "", "", "") :- accepted(S), N = count { T : accepted(T) }.
       """;
 
-  private static final String DOSSIER_CALL =
-      "form_part(P, M), %s@M(P, Kind, V1, V2, V3, V4, V5, V6)";
-
   /**
-   * Goes on only from a sparse dossier's row of kind 3 (a bill) or 4 (none). The rule must share the
-   * walk's call, so it uses every column of that, and its first test also needs {@code M}, which
-   * keeps the planner from moving the tests into the call.
+   * Goes on only from a sparse dossier's row of kind 3 (a bill) or 4 (none). The rule must share
+   * the walk's call, so it uses every column of that, and its first test also needs {@code M},
+   * which keeps the planner from moving the tests into the call.
    */
   private static final String IF_SPARSE =
       "DOSSIER, Kind != M, Kind != 0, Kind != 1, Kind != 2,"
@@ -155,7 +152,7 @@ record EvidenceQuery(
   static String walk(String dossier, String more) {
     return (WALK_RULES + more)
         .replace("SPARSE", IF_SPARSE)
-        .replace("DOSSIER", DOSSIER_CALL.formatted(dossier));
+        .replace("DOSSIER", "form_part(P, M), " + dossier + "@M(P, Kind, V1, V2, V3, V4, V5, V6)");
   }
 
   private static String rootRules(String roots) {

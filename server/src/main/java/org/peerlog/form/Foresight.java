@@ -11,10 +11,18 @@ import org.peerlog.value.Date;
 import org.peerlog.value.Value;
 
 /** Works out the last day on which a part passes, for a form that looks so many days ahead. */
-record Foresight(Standards standards, Outlook outlook, Value origin, Date today, long days, boolean followsBills) {
+record Foresight(
+    Standards standards,
+    Outlook outlook,
+    Value origin,
+    Date today,
+    long days,
+    boolean followsBills) {
   private static final String UNFORESEEN = "its evidence for the coming days may not all have come";
 
-  /** By certificates alone. A pass needs one that the origin accepts, and one that the maker does. */
+  /**
+   * By certificates alone. A pass needs one that the origin accepts, and one that the maker does.
+   */
   Date lastDay(int part, Evidence current, List<Evidence> all) {
     all.sort(comparing(Evidence::from));
     var last = (Date) current.until();

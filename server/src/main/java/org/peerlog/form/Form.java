@@ -122,7 +122,8 @@ public final class Form {
     Predicate<Value> isMember = new MemberNames(members);
     if (evidence == null) {
       return has("totals")
-          ? new QuantityTotals(value(saved.at("/totals/root").asText()), origin, walksBills(), isMember, memory)
+          ? new QuantityTotals(
+              value(saved.at("/totals/root").asText()), origin, walksBills(), isMember, memory)
           : null;
     }
     var judgement = new Judgement(evidence, origin, today, isMember, memory);

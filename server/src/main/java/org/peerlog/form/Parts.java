@@ -10,7 +10,8 @@ import org.peerlog.value.Value;
 
 /**
  * Numbers each part and maker that a form meets, from 0. A part is <i>reached</i> if the query's
- * walk gave it, and otherwise is only named in some line. It is <i>listed</i> if it is to be judged.
+ * walk gave it, and otherwise is only named in some line. It is <i>listed</i> if it is to be
+ * judged.
  */
 final class Parts {
   private final RowSet all;
@@ -35,7 +36,9 @@ final class Parts {
     return part;
   }
 
-  /** A part may travel to the origin by way of its maker. If that fails, its buyer's line counts. */
+  /**
+   * A part may travel to the origin by way of its maker. If that fails, its buyer's line counts.
+   */
   void listAllOf(Predicate<Value> isFailedMaker) {
     for (int part = listed.nextClearBit(0); part < size(); part = listed.nextClearBit(part + 1)) {
       listed.set(part, isFailedMaker.test(makerOf(part)));

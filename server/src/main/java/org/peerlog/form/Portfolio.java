@@ -9,7 +9,6 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Missing;
@@ -83,7 +82,8 @@ final class Portfolio implements Findings {
       var nothing = Outcome.finding("there is no product to audit", Evidence.NONE, BLANK);
       return Stream.<Value[]>of(row(BLANK, judgement.origin(), nothing, new BitSet()));
     }
-    return parts.listed()
+    return parts
+        .listed()
         .boxed()
         .flatMap(part -> findings(part).entrySet().stream().map(each -> row(part, each)));
   }
@@ -106,7 +106,8 @@ final class Portfolio implements Findings {
     judgement.conclude(missing);
     memory.reserve((long) Integer.BYTES * parts.size());
     List<Integer> sorted =
-        parts.listed()
+        parts
+            .listed()
             .filter(part -> judgement.isRoot(part, PRODUCT))
             .boxed()
             .sorted(comparing(parts::nameOf))
@@ -167,8 +168,7 @@ final class Portfolio implements Findings {
   }
 
   private Value[] row(int part, Map.Entry<Outcome, BitSet> finding) {
-    return row(
-        parts.nameOf(part), parts.makerOf(part), finding.getKey(), finding.getValue());
+    return row(parts.nameOf(part), parts.makerOf(part), finding.getKey(), finding.getValue());
   }
 
   private Value[] row(Value part, Value maker, Outcome outcome, BitSet affected) {

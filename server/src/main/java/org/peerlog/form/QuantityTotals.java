@@ -1,33 +1,25 @@
 package org.peerlog.form;
 
-import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.BitSet;
-import java.util.Arrays;
-import java.util.function.IntConsumer;
-import org.peerlog.engine.collection.Chains;
-import org.peerlog.engine.collection.RowSet;
-import static java.util.stream.Collectors.joining;
-
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.collection.Chains;
+import org.peerlog.engine.collection.RowSet;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.Numeric;
 import org.peerlog.value.Row;
@@ -67,6 +59,7 @@ final class QuantityTotals implements Summary {
   /** The product is the first. A part counts as reached once its dossier has come. */
   private final Parts parts;
 
+  private final BitSet inside = new BitSet();
   private final BitSet raw = new BitSet();
 
   /** One buyer's word that it has a part from a non-member says nothing of another's line. */
@@ -84,7 +77,9 @@ final class QuantityTotals implements Summary {
   private final List<Value> quantities = new ArrayList<>();
   private final Ints unfinishedLines;
 
-  /** For an unfinished part, once it is known: the number of a part on a loop above it, plus one. */
+  /**
+   * For an unfinished part, once it is known: the number of a part on a loop above it, plus one.
+   */
   private final Ints loops;
 
   /**
@@ -170,7 +165,6 @@ final class QuantityTotals implements Summary {
     quantityNumbers.set(lines++, RowSet.numberOf(added));
     linesIn.add(assembly);
     linesFor.add(part);
-    unfinishedLines.set(part, unfinishedLines.get(part) + 1);
     if (line.columns(3, 1).equals(line.columns(1, 1))) {
       fromMembers.set(part);
       return;
@@ -191,9 +185,11 @@ final class QuantityTotals implements Summary {
       return Stream.empty();
     }
     memory.reserve((long) PART_BYTES * parts.size());
+    findInside();
     @Nullable BigDecimal[] totals = addUp();
     int unknown = withUnknownContents();
-    int[] shown = all().filter(part -> linesFor.newest(part) != Chains.END || part == unknown).toArray();
+    int[] shown =
+        all().filter(part -> part > 0 || unfinishedLines.get(0) > 0 || unknown == 0).toArray();
     IntArrays.mergeSort(shown, parts::compare);
     return IntStream.of(shown)
         .mapToObj(
@@ -204,7 +200,24 @@ final class QuantityTotals implements Summary {
   }
 
   private IntStream all() {
-    return IntStream.range(0, parts.size());
+    return inside.stream();
+  }
+
+  /** A walk may also reach parts to which no line leads. */
+  private void findInside() {
+    inside.set(0);
+    for (var waiting = IntArrayList.of(0); !waiting.isEmpty(); ) {
+      for (int line = linesIn.newest(waiting.popInt());
+          line != Chains.END;
+          line = linesIn.older(line)) {
+        int part = components.get(line);
+        unfinishedLines.set(part, unfinishedLines.get(part) + 1);
+        if (!inside.get(part)) {
+          inside.set(part);
+          waiting.add(part);
+        }
+      }
+    }
   }
 
   /** A total is null if a quantity above it is negative, or is no number. */
@@ -231,7 +244,8 @@ final class QuantityTotals implements Summary {
   /** A part that leads to nothing raw or bought, or NONE: for choice, one with no bill. */
   private int withUnknownContents() {
     var traced = new BitSet();
-    var waiting = IntArrayList.toList(all().filter(part -> raw.get(part) || !fromMembers.get(part)));
+    var waiting =
+        IntArrayList.toList(all().filter(part -> raw.get(part) || !fromMembers.get(part)));
     while (!waiting.isEmpty()) {
       int part = waiting.popInt();
       if (!traced.get(part) && !isUnread(part)) {
@@ -290,7 +304,8 @@ final class QuantityTotals implements Summary {
 
   private Value quantity(int part, @Nullable BigDecimal exact, int unknown) {
     if (unfinishedLines.get(part) > 0) {
-      return Value.of("no total: " + Outcome.shortened(parts.nameOf(loopAbove(part))) + " contains itself");
+      return Value.of(
+          "no total: " + Outcome.shortened(parts.nameOf(loopAbove(part))) + " contains itself");
     }
     Numeric total = exact == null ? null : rounded(exact);
     if (total == null) {

@@ -9,7 +9,8 @@ import org.peerlog.value.Row;
 import org.peerlog.value.Value;
 
 /**
- * The standards that the origin accepts, and in a form that looks ahead, those that each maker does.
+ * The standards that the origin accepts, and in a form that looks ahead, those that each maker
+ * does.
  *
  * <p>Invariant: none of the origin's counts if they are more than it says.
  */

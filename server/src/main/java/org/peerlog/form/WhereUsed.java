@@ -98,7 +98,8 @@ final class WhereUsed implements Findings {
     findCauses(sought);
     return Stream.concat(
         Stream.<Value[]>of(ownRow(sought)),
-        parts.listed()
+        parts
+            .listed()
             .filter(each -> each != sought && causes[each] != NONE && kindOf(each) != null)
             .boxed()
             .sorted(
@@ -125,8 +126,7 @@ final class WhereUsed implements Findings {
     int cause = causes[assembly];
     return named
         + ", source@Maker(Assembly, %s, %s)."
-            .formatted(
-                Form.constant(parts.nameOf(cause)), Form.constant(parts.makerOf(cause)));
+            .formatted(Form.constant(parts.nameOf(cause)), Form.constant(parts.makerOf(cause)));
   }
 
   private void findCauses(int sought) {
@@ -138,21 +138,24 @@ final class WhereUsed implements Findings {
     spread(bills.uses().filter(use -> isOfSought(use, sought)), contains);
     var unknown = new BitSet();
     for (int each = 0; each < parts.size(); each++) {
-      if (parts.isListed(each) && each != sought && !contains.get(each) && judgement.unknownContents(each) != null) {
+      if (parts.isListed(each)
+          && each != sought
+          && !contains.get(each)
+          && judgement.unknownContents(each) != null) {
         unknown.set(each);
         causes[each] = each;
       }
     }
     spread(
-        bills.uses()
-            .filter(use -> unknown.get(bills.componentOf(use)) || mayBeResold(use)),
+        bills.uses().filter(use -> unknown.get(bills.componentOf(use)) || mayBeResold(use)),
         new BitSet());
   }
 
   private boolean mayBeResold(int use) {
     int component = bills.componentOf(use);
     return part.equals(parts.nameOf(component))
-        && (bills.nonMemberOf(use) != null || (!bills.hasLines(component) && bills.assemblyOf(use) != component));
+        && (bills.nonMemberOf(use) != null
+            || (!bills.hasLines(component) && bills.assemblyOf(use) != component));
   }
 
   private boolean isOfSought(int use, int sought) {

@@ -1,12 +1,12 @@
 package org.peerlog.language;
 
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Export;
 import org.peerlog.language.ast.Literal;
 import org.peerlog.language.ast.Literal.Aggregate;
@@ -27,9 +27,9 @@ import org.peerlog.value.Pack;
  * 4  nothing: it has none
  * </pre>
  *
- * <p>Invariant: a dossier has the export of {@code evidence}, and holds another relation's rows only
- * if that relation is open to all the same callers. Otherwise {@link #SPARSE} answers in its place,
- * with the evidence alone and a row of kind 3 or 4.
+ * <p>Invariant: a dossier has the export of {@code evidence}, and holds another relation's rows
+ * only if that relation is open to all the same callers. Otherwise {@link #SPARSE} answers in its
+ * place, with the evidence alone and a row of kind 3 or 4.
  */
 final class DossierRules {
   private static final String DOSSIER = "form__dossier";
@@ -62,8 +62,8 @@ final class DossierRules {
 
   /**
    * Each {@code max} stands for the packing fold, which has no name in the language. Like any
-   * aggregate, it has a value only once all that it ranges over is known. Rules share a call only if
-   * they use the same columns of it, hence {@code L = L}.
+   * aggregate, it has a value only once all that it ranges over is known. Rules share a call only
+   * if they use the same columns of it, hence {@code L = L}.
    */
   private static final Program RULES =
       FormRelations.parseForFree(
@@ -157,7 +157,8 @@ final class DossierRules {
       List<Rule> rules = each.rules().stream().map(DossierRules::packing).toList();
       if (!(SHOWN.get(name) instanceof List<String> shown)) {
         if (FormRelations.mayHave(name)) {
-          derived.add(new Relation(name, each.arity(), null, rules, new Export.Private(), GIVEN_A_PART));
+          derived.add(
+              new Relation(name, each.arity(), null, rules, new Export.Private(), GIVEN_A_PART));
         }
       } else if (standard(shown.getFirst(), program) instanceof Relation first) {
         derived.add(

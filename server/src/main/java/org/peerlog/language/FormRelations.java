@@ -1,14 +1,14 @@
 package org.peerlog.language;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.stream.Collectors;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Relation;
@@ -71,7 +71,9 @@ public final class FormRelations {
         name, List.of(name.equals(IS_DATED) ? "accepted" : name));
   }
 
-  /** The relation that answers a call of that name: itself, unless it is a dossier that is not open. */
+  /**
+   * The relation that answers a call of that name: itself, unless it is a dossier that is not open.
+   */
   public static String answering(String name, Program written) {
     return DossierRules.SHOWN.containsKey(name)
             && written.relation(name) == null

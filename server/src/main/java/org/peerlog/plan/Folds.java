@@ -1,15 +1,15 @@
 package org.peerlog.plan;
 
-import java.util.AbstractList;
-import java.util.function.IntFunction;
-import org.peerlog.value.Pack;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigDecimal;
+import java.util.AbstractList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Literal;
+import org.peerlog.value.Pack;
 import org.peerlog.value.Value;
 
 /** The aggregate functions, over distinct tuples. All but one read only the first column. */

@@ -1,20 +1,20 @@
 package org.peerlog.value;
 
-import java.util.function.IntFunction;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A set of rows as one text, so that they travel in one tuple and arrive whole or not at all.
  *
  * <p>The rows are sorted, and their values follow one another. A text of under 127 bytes is written
- * as {@link ByteWriter} writes it. Any other value is a zero byte, a letter, a number and {@code ;}.
- * The letter is {@code n} for a number, {@code d} for a date's days since 1970, and {@code t} for
- * the length of a longer text, whose bytes follow. So a pack is valid UTF-8.
+ * as {@link ByteWriter} writes it. Any other value is a zero byte, a letter, a number and {@code
+ * ;}. The letter is {@code n} for a number, {@code d} for a date's days since 1970, and {@code t}
+ * for the length of a longer text, whose bytes follow. So a pack is valid UTF-8.
  */
 public final class Pack {
   private static final int LONGEST_SHORT_TEXT = 126;

@@ -168,7 +168,8 @@ public final class Row {
     while (one.isShortText(at) && other.isShortText(otherAt)) {
       int end = at + one.bytes[at];
       int otherEnd = otherAt + other.bytes[otherAt];
-      int order = Arrays.compareUnsigned(one.bytes, at + 1, end, other.bytes, otherAt + 1, otherEnd);
+      int order =
+          Arrays.compareUnsigned(one.bytes, at + 1, end, other.bytes, otherAt + 1, otherEnd);
       if (order != 0) {
         return order;
       }

@@ -94,7 +94,8 @@ class DossierTest {
     assertThat(forms.ask("quantities", "part", "wing").of("cog-777")).containsExactly("2");
     assertThat(hiding.ask("quantities", "part", "wing").of("cog-777")).containsExactly("2");
     String narrow = hides.replace("source, component,", "source,") + ".export component to a.";
-    assertThat(new Forms(BUYER, narrow, MAKES_ANYTHING).ask("quantities", "part", "wing").of("cog-1"))
+    assertThat(
+            new Forms(BUYER, narrow, MAKES_ANYTHING).ask("quantities", "part", "wing").of("cog-1"))
         .containsExactly("no total: at least 2, but cog-777 from c was not reached");
   }
 
@@ -102,7 +103,8 @@ class DossierTest {
   void evidenceThatIsTooLongForAPackIsJudgedRowByRow() {
     var maker = new StringBuilder(RULES + raw("gearbox"));
     for (int i = 0; i < 200; i++) {
-      maker.append("certificate(gearbox, \"a standard numbered %d\", 2030-01-01, 2020-01-01).".formatted(i));
+      maker.append(
+          "certificate(gearbox, \"a standard numbered %d\", 2030-01-01, 2020-01-01).".formatted(i));
     }
     assertThat(new Forms(BUYER, maker.toString()).ask("upstream", "part", "wing").of("gearbox"))
         .startsWith("certified", "AS9100");
@@ -112,7 +114,9 @@ class DossierTest {
   @ValueSource(strings = {"\"rubbish\"", "\"\\u0002a\"", "2027-01-01", "3", "-2"})
   void aMalformedDossierIsAFinding(String pack) {
     String maker =
-        RULES + ".export form__dossier. form__dossier(gearbox, 0, %1$s, %1$s, 0, 0, 0, 0).".formatted(pack);
+        RULES
+            + ".export form__dossier. form__dossier(gearbox, 0, %1$s, %1$s, 0, 0, 0, 0)."
+                .formatted(pack);
     Forms.Result audit = new Forms(BUYER, maker).ask("upstream", "part", "wing");
     assertThat(audit.missing()).isEmpty();
     assertThat(audit.columns(0, 6)).contains("gearbox|finding");

@@ -11,7 +11,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.peerlog.client.StandardRules;
 import org.peerlog.engine.wire.Batch;
@@ -22,7 +21,6 @@ import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.ReturnAddress;
 import org.peerlog.plan.Continuation;
 import org.peerlog.plan.Goal;
-import org.peerlog.value.Dates;
 import org.peerlog.value.Row;
 import org.peerlog.value.Value;
 
@@ -279,7 +277,10 @@ class ForgingSupplierTest {
               .filter(each -> each.callee() == 1)
               .filter(
                   each ->
-                      !each.header().goal().relation().matches("component|evidence|form__(dossier|outlook|bill)"))
+                      !each.header()
+                          .goal()
+                          .relation()
+                          .matches("component|evidence|form__(dossier|outlook|bill)"))
               .filter(each -> each.address().inbox() == call.address().inbox())
               .map(Forgeries.Call::tag)
               .toList();

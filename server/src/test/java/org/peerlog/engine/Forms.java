@@ -1,6 +1,5 @@
 package org.peerlog.engine;
 
-import org.peerlog.value.Pack;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -23,6 +22,7 @@ import org.peerlog.form.Summary;
 import org.peerlog.language.Program;
 import org.peerlog.memory.MemoryBudget;
 import org.peerlog.value.Dates;
+import org.peerlog.value.Pack;
 import org.peerlog.value.Row;
 import org.peerlog.value.Value;
 

@@ -1,6 +1,5 @@
 package org.peerlog.engine;
 
-import com.fasterxml.jackson.databind.node.TextNode;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerlog.engine.Forms.RULES;
@@ -8,6 +7,7 @@ import static org.peerlog.engine.Forms.assembly;
 import static org.peerlog.engine.Forms.made;
 import static org.peerlog.engine.Forms.raw;
 
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -54,7 +54,8 @@ class FormsTest {
         .startsWith("certified");
 
     var denied = new Forms(BUYER, maker, regulator);
-    assertThat(upstream(denied).of("gearbox")).startsWith("no evidence from its maker (incomplete)");
+    assertThat(upstream(denied).of("gearbox"))
+        .startsWith("no evidence from its maker (incomplete)");
     assertThat(upstream(denied).of("wing")).startsWith("certified");
 
     var silent = new Forms(BUYER, maker, regulator + " .export recall.");

@@ -17,7 +17,6 @@ import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.ReturnAddress;
 import org.peerlog.plan.Goal;
-import org.peerlog.value.Dates;
 import org.peerlog.value.Row;
 import org.peerlog.value.Value;
 

@@ -65,9 +65,18 @@ class QuantityTotalsTest {
       String[] cell = line.split(" ", 3);
       Value quantity = requireNonNull(Numeric.parse(cell[2]));
       Value part = Value.of(cell[1]);
-      totals.add(Row.of(Value.of(TotalsQuery.LINE), Value.of(cell[0]), maker, part, maker, quantity, maker));
+      totals.add(
+          Row.of(
+              Value.of(TotalsQuery.LINE), Value.of(cell[0]), maker, part, maker, quantity, maker));
       if (Stream.of(lines).noneMatch(other -> other.startsWith(part + " "))) {
-        totals.add(Row.of(Value.of(TotalsQuery.BASIS), part, maker, Value.of("raw"), Value.of(0), Value.of(0)));
+        totals.add(
+            Row.of(
+                Value.of(TotalsQuery.BASIS),
+                part,
+                maker,
+                Value.of("raw"),
+                Value.of(0),
+                Value.of(0)));
       }
     }
     return totals.rows(List.of()).map(row -> row[0] + " " + row[2]).sorted().toList();

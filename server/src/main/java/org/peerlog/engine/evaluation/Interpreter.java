@@ -1,10 +1,9 @@
 package org.peerlog.engine.evaluation;
 
-import java.util.Arrays;
-import java.util.function.IntFunction;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.FormRelations;
 import org.peerlog.plan.Branch;

@@ -1,6 +1,5 @@
 package org.peerlog.engine.origin;
 
-import org.peerlog.plan.RowShortcut;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +8,7 @@ import org.peerlog.engine.table.WalkStart;
 import org.peerlog.engine.wire.BatchWriter;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.plan.Projection;
+import org.peerlog.plan.RowShortcut;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.MalformedException;

@@ -1,11 +1,11 @@
 package org.peerlog.engine.site;
 
-import org.peerlog.plan.Continuation;
 import org.peerlog.engine.evaluation.Exports;
 import org.peerlog.engine.evaluation.OwnReads;
 import org.peerlog.engine.evaluation.PeerContext;
 import org.peerlog.engine.evaluation.QueryContext;
 import org.peerlog.engine.wire.ReturnAddress;
+import org.peerlog.plan.Continuation;
 import org.peerlog.plan.Plan;
 import org.peerlog.value.MalformedException;
 
@@ -25,7 +25,9 @@ record AnswerPrivacy(QueryContext query, int node, int originNode) {
     return !plan.joinsCalls() && (!isEntry || Exports.isPublic(peer, plan));
   }
 
-  /** Under an optional continuation the origin's own answers stay at the origin, whatever made them. */
+  /**
+   * Under an optional continuation the origin's own answers stay at the origin, whatever made them.
+   */
   static boolean keepsOwnAnswers(Plan plan, ReturnAddress address) {
     return plan.source().isQueryText()
         && address.continuation() instanceof Continuation continuation

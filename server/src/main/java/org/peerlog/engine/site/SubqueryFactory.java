@@ -63,7 +63,8 @@ record SubqueryFactory(TableContext tables, AnswerPrivacy privacy) {
 
   private QueuedSubquery ofBindings(PeerTables at, Plan plan, CallHeader call, boolean isEntry) {
     CallHeader header =
-        privacy.mayKeepContinuation(at.peer(), plan, isEntry) || AnswerPrivacy.keepsOwnAnswers(plan, call.address())
+        privacy.mayKeepContinuation(at.peer(), plan, isEntry)
+                || AnswerPrivacy.keepsOwnAnswers(plan, call.address())
             ? call
             : tables.headers().withoutContinuation(call);
     ReturnAddress address = header.address();

@@ -2,7 +2,6 @@ package org.peerlog.engine.table;
 
 import static java.util.Objects.requireNonNull;
 
-import org.peerlog.plan.RowShortcut;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.collection.Chains;
 import org.peerlog.engine.collection.RowSet;
@@ -19,6 +18,7 @@ import org.peerlog.plan.Goal;
 import org.peerlog.plan.Match;
 import org.peerlog.plan.Plan;
 import org.peerlog.plan.Projection;
+import org.peerlog.plan.RowShortcut;
 import org.peerlog.plan.Step;
 import org.peerlog.plan.Target;
 import org.peerlog.value.Row;

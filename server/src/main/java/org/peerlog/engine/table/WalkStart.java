@@ -1,10 +1,10 @@
 package org.peerlog.engine.table;
 
-import org.peerlog.plan.RowShortcut;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.wire.ReturnAddress;
 import org.peerlog.engine.wire.WalkShape;
 import org.peerlog.plan.Projection;
+import org.peerlog.plan.RowShortcut;
 
 /**
  * What the origin's coordinator needs in order to pull the walk that its query's first call begins.

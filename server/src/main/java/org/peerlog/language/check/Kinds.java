@@ -131,7 +131,7 @@ public final class Kinds {
                 switch (aggregate.fold()) {
                   case COUNT, SUM -> NUMBER;
                   case PACK -> NUMBER | TEXT;
-          case MIN, MAX -> inside(aggregate).kindsOf(aggregate.terms().getFirst());
+                  case MIN, MAX -> inside(aggregate).kindsOf(aggregate.terms().getFirst());
                 });
         case Literal.Negation _ -> {}
       }
