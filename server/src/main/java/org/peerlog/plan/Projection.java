@@ -66,6 +66,15 @@ public final class Projection {
     return new Projection(operands);
   }
 
+  /** Bytes that differ for any two projections that do. */
+  public Row encoded() {
+    var out = new ByteWriter(columns.length + Long.BYTES);
+    for (int i = 0; i < columns.length; i++) {
+      out.putByte(columns[i]).putRaw(constants[i]);
+    }
+    return out.asRow();
+  }
+
   List<Operand> operands() {
     return operands;
   }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.wire.Batch;
 import org.peerlog.engine.wire.BatchReader;
 import org.peerlog.engine.wire.BatchWriter;
@@ -77,6 +78,13 @@ public final class Forgeries {
 
           @Override
           public void inquiry(Inquiry inquiry) {}
+
+          @Override
+          public void consult(
+              long site, int number, Row goal, int caller, int callee, Row binding) {}
+
+          @Override
+          public void consulted(long site, int number, @Nullable Row answers) {}
         });
     return calls;
   }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.WalkEntries;
 import org.peerlog.engine.wire.Batch;
 import org.peerlog.engine.wire.BatchReader;
@@ -141,6 +142,14 @@ final class Calls {
 
     @Override
     public void inquiry(Inquiry inquiry) {}
+
+    @Override
+    public void consult(long site, int number, Row goal, int caller, int callee, Row binding) {
+      peers.add(callee);
+    }
+
+    @Override
+    public void consulted(long site, int number, @Nullable Row answers) {}
 
     @Override
     public void hint(CallHeader header, long tag, Row path) {}

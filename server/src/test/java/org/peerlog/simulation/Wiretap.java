@@ -274,6 +274,12 @@ final class Wiretap {
     public void inquiry(Inquiry inquiry) {}
 
     @Override
+    public void consult(long site, int number, Row goal, int caller, int callee, Row binding) {}
+
+    @Override
+    public void consulted(long site, int number, @Nullable Row answers) {}
+
+    @Override
     public void hint(CallHeader header, long tag, Row path) {}
 
     @Override

@@ -5,7 +5,6 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.plan.Evidence;
 import org.peerlog.plan.Plan;
-import org.peerlog.store.Snapshot;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Row;
@@ -24,17 +23,12 @@ public final class Evaluator {
   /** The hash of a subgoal that is never remembered. */
   static final long NOT_CACHED = 0;
 
-  /** Enough for the ten thousand years that dates span. */
-  private static final int DAY_BITS = 22;
-
   private final PeerContext peer;
   private final Plan plan;
   private final Workspace workspace;
-  private final Snapshot snapshot;
-  private final long generation;
 
-  /** The plan's serial, and in the low bits the query's date. */
-  private final long planAndDay;
+  /** The store's generation, the query's date, and the plan. */
+  private final byte[] keyStart;
 
   private final boolean isQueryText;
   private final boolean isCached;
@@ -44,10 +38,10 @@ public final class Evaluator {
     this.peer = peer;
     this.plan = plan;
     workspace = peer.query.workspace;
-    snapshot = peer.snapshot;
-    generation = snapshot.generation();
+    long generation = peer.snapshot.generation();
     long day = peer.query.today.epochDay();
-    planAndDay = plan.serial() << DAY_BITS | (day & ((1 << DAY_BITS) - 1));
+    var key = new ByteWriter(32).putByte(Workspace.EXPANSION).putLong(generation).putVarint(day);
+    keyStart = key.putVarint(plan.serial()).toArray();
     isQueryText = plan.source().isQueryText();
     // A proof depends on who asks. A plan that reads no facts is quicker to run than to look up.
     isCached = !isQueryText && plan.goal().evidence() == Evidence.NONE && plan.readsFacts();
@@ -86,11 +80,7 @@ public final class Evaluator {
       }
       workspace.cache.misses.increment();
     }
-    Value[] frame = plan.newFrame(peer.name(), peer.query.today);
-    ByteReader in = binding.reader();
-    for (int i = 0; i < plan.bindingWidth(); i++) {
-      frame[Plan.BINDING_SLOT + i] = in.getValue();
-    }
+    Value[] frame = peer.frameFor(plan, binding);
     var usage = new Usage(peer.query.memory, isCached);
     Expansion expansion =
         interpret(usage, (interpreter, out) -> interpreter.run(plan.roots(), frame, out));
@@ -147,36 +137,19 @@ public final class Evaluator {
     if (binding.length() + expansion.effects().length() > ExpansionCache.LARGEST_ENTRY_BYTES) {
       return;
     }
-    ByteWriter entry = workspace.entry;
-    entry.clear();
-    entry.putLong(generation).putLong(planAndDay).putRow(binding);
-    entry.putVarint(snapshot.version()).putVarint(usage.lookups.size());
-    for (int i = 0; i < usage.lookups.size(); i++) {
-      entry.putFixedInt(usage.lookups.getInt(i));
-    }
-    entry.putVarint(usage.factsRead).putVarint(2L * usage.fuel + (expansion.isFinal() ? 1 : 0));
+    ByteWriter entry =
+        usage.writeBasis(peer.snapshot.version(), workspace.newEntry(keyStart).putRow(binding));
+    entry.putVarint(2L * usage.fuel + (expansion.isFinal() ? 1 : 0));
     workspace.cache.put(hash, entry.putRaw(expansion.effects()));
   }
 
   private @Nullable Expansion remembered(Row binding, long hash) {
+    if (!(workspace.remembered(hash, keyStart) instanceof ByteReader in
+        && in.getRow(workspace.view).equals(binding)
+        && peer.confirmsBasis(in))) {
+      return null;
+    }
     ByteWriter entry = workspace.entry;
-    entry.clear();
-    if (!workspace.cache.get(hash, entry)) {
-      return null;
-    }
-    ByteReader in = workspace.entryReader.wrap(workspace.view.wrap(entry.array(), 0, entry.size()));
-    if (in.getLong() != generation
-        || in.getLong() != planAndDay
-        || !in.getRow(workspace.view).equals(binding)) {
-      return null;
-    }
-    long version = in.getVarint();
-    for (int left = in.getInt(); left > 0; left--) {
-      if (!snapshot.isUnchanged(in.getFixedInt(), version)) {
-        return null;
-      }
-    }
-    peer.countFacts(in.getInt());
     int work = in.getInt();
     return workspace.expansion.set(
         entry.array(), in.position(), entry.size(), work >> 1, (work & 1) == 1);

@@ -12,6 +12,7 @@ import org.peerlog.language.Program;
 import org.peerlog.language.ast.Export;
 import org.peerlog.language.ast.Modes;
 import org.peerlog.language.ast.Relation;
+import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.plan.Callee;
 import org.peerlog.plan.Evidence;
 import org.peerlog.plan.Goal;
@@ -78,6 +79,16 @@ public final class Exports {
   /** Null unless any peer at all may call the goal. */
   public static @Nullable Plan planIfPublic(PeerContext peer, Goal goal) {
     return planForOutsider(peer, goal) instanceof Plan plan && isPublic(peer, plan) ? plan : null;
+  }
+
+  /** Null too if the peer's rules are too costly to plan, for which it is given up. */
+  public static @Nullable Plan planIfPublicAndAffordable(PeerContext peer, Goal goal) {
+    try {
+      return peer.isOutOfFuel() ? null : planIfPublic(peer, goal);
+    } catch (MemoryLimitException e) {
+      peer.giveUp(e);
+      return null;
+    }
   }
 
   /** Whether the newer rules may refuse a call from another peer that the older ones allow. */

@@ -1,9 +1,9 @@
 package org.peerlog.engine.evaluation;
 
 import java.util.Arrays;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.plan.Branch;
 import org.peerlog.plan.EvaluationException;
@@ -14,18 +14,22 @@ import org.peerlog.store.Page;
 import org.peerlog.value.Value;
 
 /**
- * Collects the answers of a call that is evaluated on the stack, with no table. That is possible
- * for a goal that needs no other peer and no recursion. It can't be paused and can't report an
- * error, so in either case it is abandoned, and its caller makes an ordinary call instead.
+ * Collects the answers of a call that is evaluated on the stack, with no table. It can't be paused
+ * and can't report an error, so in either case it is abandoned, and its caller makes an ordinary
+ * call instead.
  */
-final class InlineCall implements Output {
+class InlineCall implements Output {
+  /** So few answers are compared one by one, with no set. */
+  private static final int FEW_ANSWERS = 12;
+
   private final Plan plan;
   private final Value[] frame;
   private final int fuelLimit;
-  private Value @Nullable [] first;
+  private Value[] cells = Value.NONE;
+  private int rows;
 
-  /** By their columns other than a proof. There is seldom more than one, and then no map. */
-  private @Nullable Map<List<Value>, Value[]> several;
+  /** The answers but for their proofs, once there are more than a few. */
+  private @Nullable Set<List<Value>> keys;
 
   static final class Abandoned extends RuntimeException {
     Abandoned() {
@@ -39,45 +43,55 @@ final class InlineCall implements Output {
     this.fuelLimit = fuelLimit;
   }
 
-  boolean isOf(Plan otherPlan, Value[] otherFrame) {
+  final boolean isOf(Plan otherPlan, Value[] otherFrame) {
     int from = Plan.BINDING_SLOT;
     int to = from + plan.bindingWidth();
     return plan == otherPlan && Arrays.equals(frame, from, to, otherFrame, from, to);
   }
 
-  Page answers() {
-    if (several == null) {
-      return first == null ? Page.EMPTY : new Page(first, 1, null);
-    }
-    Value[] cells = several.values().stream().flatMap(Arrays::stream).toArray(Value[]::new);
-    return new Page(cells, several.size(), null);
+  final Value[] frame() {
+    return frame;
+  }
+
+  final int rows() {
+    return rows;
+  }
+
+  /** Those found so far. Later ones do not change the page. */
+  final Page answers() {
+    return rows == 0 ? Page.EMPTY : new Page(cells, rows, null);
   }
 
   @Override
-  public Plan plan() {
+  public final Plan plan() {
     return plan;
   }
 
   @Override
-  public int fuelLimit() {
+  public final int fuelLimit() {
     return fuelLimit;
   }
 
   @Override
-  public void answer(Operands columns, Value[] from) {
-    Value[] answer = columns.in(from);
-    if (!admits(answer, plan.goal().adornment().wanted())) {
+  public final void answer(Operands columns, Value[] from) {
+    add(columns.in(from));
+  }
+
+  /** Takes over the array. */
+  final void add(Value[] answer) {
+    int wanted = plan.goal().adornment().wanted();
+    if (!admits(answer, wanted) || !isNew(answer, wanted)) {
       return;
     }
-    if (first == null) {
-      first = answer;
-    } else if (plan.goal().adornment().wanted() > 0) {
-      if (several == null) {
-        several = new LinkedHashMap<>();
-        several.put(keyOf(first), first);
-      }
-      several.putIfAbsent(keyOf(answer), answer);
+    int size = rows++ * answer.length;
+    if (size == 0) {
+      cells = answer;
+      return;
     }
+    if (size == cells.length) {
+      cells = Arrays.copyOf(cells, 3 * size);
+    }
+    System.arraycopy(answer, 0, cells, size, answer.length);
   }
 
   @Override
@@ -86,16 +100,31 @@ final class InlineCall implements Output {
   }
 
   @Override
-  public void pause(Paused rest) {
+  public final void pause(Paused rest) {
     throw new Abandoned();
   }
 
   @Override
-  public void fail(EvaluationException error) {
+  public final void fail(EvaluationException error) {
     throw new Abandoned();
   }
 
-  private List<Value> keyOf(Value[] answer) {
-    return Arrays.asList(answer).subList(0, plan.goal().adornment().wanted());
+  private boolean isNew(Value[] answer, int wanted) {
+    int width = answer.length;
+    if (rows < FEW_ANSWERS) {
+      for (int row = 0; row < rows; row++) {
+        if (Arrays.equals(cells, row * width, row * width + wanted, answer, 0, wanted)) {
+          return false;
+        }
+      }
+      return true;
+    }
+    if (keys == null) {
+      keys = new HashSet<>();
+      for (int row = 0; row < rows; row++) {
+        keys.add(Arrays.asList(cells).subList(row * width, row * width + wanted));
+      }
+    }
+    return keys.add(Arrays.asList(answer).subList(0, wanted));
   }
 }

@@ -1,5 +1,6 @@
 package org.peerlog.engine.evaluation;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,7 +22,7 @@ final class InlineResults {
   private static final int VALUE_BYTES = 32;
 
   private final MemoryAccount memory;
-  private final Map<Call, Page> answers = new HashMap<>();
+  private final Map<Call, Result> answers = new HashMap<>();
   private final Set<Plan> abandoned = new HashSet<>();
 
   private record Call(Plan plan, List<Value> binding) {
@@ -34,18 +35,34 @@ final class InlineResults {
     }
   }
 
+  private record Result(Page answers, @Nullable IntList lookups) {}
+
   InlineResults(MemoryAccount memory) {
     this.memory = memory;
   }
 
-  @Nullable Page get(Plan plan, Value[] frame) {
-    return answers.get(new Call(plan, frame));
+  /** The usage then rests on all that the answers do. */
+  @Nullable Page get(Plan plan, Value[] frame, Usage usage) {
+    if (!(answers.get(new Call(plan, frame)) instanceof Result result)) {
+      return null;
+    }
+    if (result.lookups == null) {
+      usage.isRepeatable = false;
+    } else {
+      result.lookups.forEach(usage::dependOn);
+    }
+    return result.answers;
   }
 
-  void put(Plan plan, Value[] frame, Page found) {
+  /**
+   * @param lookups at least those that the answers rest on; null if they are not known
+   */
+  void put(Plan plan, Value[] frame, Page found, @Nullable IntList lookups) {
     var call = new Call(plan, frame);
-    memory.reserve(RESULT_BYTES + bytesOf(call.binding) + bytesOf(Arrays.asList(found.cells())));
-    answers.put(call, found);
+    List<Value> cells = Arrays.asList(found.cells()).subList(0, found.rows() * plan.answerWidth());
+    long lookupBytes = lookups == null ? 0 : (long) Integer.BYTES * lookups.size();
+    memory.reserve(RESULT_BYTES + bytesOf(call.binding) + bytesOf(cells) + lookupBytes);
+    answers.put(call, new Result(found, lookups));
   }
 
   /** Whether some binding could not be finished inline, so that no other need try. */

@@ -22,19 +22,22 @@ import org.peerlog.value.Value;
  * inline; all else goes to its {@link Output}.
  */
 @SuppressWarnings("IfChainToSwitch") // A switch on types is several times slower until compiled.
-final class Interpreter {
+class Interpreter {
   /** A lookup costs about as much as this many rows. */
   private static final int LOOKUP_FUEL = 4;
 
   /** An inline call that costs more is remembered for the rest of the query. */
-  private static final int CHEAP_FUEL = 48;
+  static final int CHEAP_FUEL = 48;
 
   /** Several rules of one relation often make the same inline call. */
   private static final int RECENT_CALLS = 8;
 
-  private final PeerContext peer;
-  private final Usage usage;
+  final PeerContext peer;
+  final Usage usage;
   private final List<InlineCall> recent = new ArrayList<>(0);
+
+  /** How many steps are on the stack. */
+  int nestedSteps;
 
   Interpreter(PeerContext peer, Usage usage) {
     this.peer = peer;
@@ -60,7 +63,9 @@ final class Interpreter {
         out.pause(new Paused.BetweenBranches(branches, i, frame.clone()));
         return;
       }
+      nestedSteps++;
       run(branches[i], frame, out);
+      nestedSteps--;
     }
   }
 
@@ -77,7 +82,11 @@ final class Interpreter {
     } else if (step instanceof Step.Forward forward) {
       out.call(branch, forward.target(), frame);
     } else if (step instanceof Step.Call call) {
-      if (call.refinement() == null && inline(call.target(), frame, out) instanceof Page answers) {
+      Page answers =
+          call.refinement() == null
+              ? inline(call.target(), frame, out)
+              : refined(call, call.refinement(), frame, out);
+      if (answers != null) {
         join(branch, call.match(), false, answers, 0, frame, out);
       } else {
         out.call(branch, call.target(), frame);
@@ -154,7 +163,7 @@ final class Interpreter {
 
   /** A negation or an aggregate. */
   private Branch[] await(Branch branch, Step.Await await, Value[] frame, Output out) {
-    if (!(inline(await.target(), frame, out) instanceof Page answers)) {
+    if (!(awaited(await.target(), frame, out) instanceof Page answers)) {
       out.call(branch, await.target(), frame);
       return Branch.NONE;
     }
@@ -172,8 +181,18 @@ final class Interpreter {
     return branch.next();
   }
 
+  /** As {@link #inline}, and then through the call's refinement. */
+  @Nullable Page refined(Step.Call step, Plan refinement, Value[] callerFrame, Output caller) {
+    return null;
+  }
+
+  /** As {@link #inline}, for a negation or an aggregate. */
+  @Nullable Page awaited(Target target, Value[] callerFrame, Output caller) {
+    return inline(target, callerFrame, caller);
+  }
+
   /** All the answers of a call, if they can be had now and on the stack; otherwise null. */
-  private @Nullable Page inline(Target target, Value[] callerFrame, Output caller) {
+  @Nullable Page inline(Target target, Value[] callerFrame, Output caller) {
     usage.fuel++;
     Plan plan = Exports.inlinePlan(peer, caller.plan(), target, callerFrame);
     boolean isNested = caller instanceof InlineCall;
@@ -200,11 +219,7 @@ final class Interpreter {
         return recent.get(i).answers();
       }
     }
-    if (peer.inlineResults != null && peer.inlineResults.get(plan, frame) instanceof Page answers) {
-      usage.isRepeatable = false; // The lookups that these rest on are no longer known.
-      return answers;
-    }
-    return null;
+    return peer.inlineResults == null ? null : peer.inlineResults.get(plan, frame, usage);
   }
 
   private @Nullable Page evaluate(InlineCall call, Value[] frame, Plan caller) {
@@ -222,7 +237,7 @@ final class Interpreter {
     Page answers = call.answers();
     if (usage.fuel - fuelBefore > CHEAP_FUEL
         && !FormRelations.asksOncePerPart(caller.goal().relation())) {
-      peer.inlineResults().put(call.plan(), frame, answers);
+      peer.inlineResults().put(call.plan(), frame, answers, /* lookups= */ null);
     } else if (recent.size() < RECENT_CALLS) {
       recent.add(call);
     } else {

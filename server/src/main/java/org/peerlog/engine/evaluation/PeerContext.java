@@ -2,7 +2,9 @@ package org.peerlog.engine.evaluation;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
@@ -12,10 +14,13 @@ import org.peerlog.engine.wire.FaultException;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.language.ast.Index;
 import org.peerlog.memory.MemoryLimitException;
+import org.peerlog.plan.Plan;
 import org.peerlog.plan.compiler.Planner;
 import org.peerlog.store.Page;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.UnreadableException;
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.Row;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
@@ -23,6 +28,8 @@ import org.peerlog.value.Value;
 public final class PeerContext {
   /** A return address may name any peer at all, and only statistics depend on this. */
   private static final int MOST_RECIPIENTS = 1 << 12;
+
+  private static final int TAKEN_BYTES = 48;
 
   final QueryContext query;
   final Snapshot snapshot;
@@ -35,6 +42,7 @@ public final class PeerContext {
   private final int id;
   private final Consumer<PeerContext> onUnreportedWork;
   private final BitSet recipients = new BitSet();
+  private final List<Taken> taken = new ArrayList<>(0);
   private boolean isReported = true;
   private boolean isOutOfFuel;
   private long unreportedEpoch;
@@ -111,7 +119,11 @@ public final class PeerContext {
 
   /** Counts a binding or an answer that this peer sends to another. */
   public void countTuple() {
-    tuplesShipped++;
+    countTuples(1);
+  }
+
+  public void countTuples(int count) {
+    tuplesShipped += count;
     noteWork();
   }
 
@@ -137,6 +149,51 @@ public final class PeerContext {
     tuplesShipped = 0;
     isReported = true;
     return work;
+  }
+
+  /** What that caller has taken through a plan. The result may be kept. */
+  public Taken takenBy(int caller, Plan plan) {
+    for (Taken each : taken) {
+      if (each.caller() == caller && each.plan() == plan) {
+        return each;
+      }
+    }
+    query.memory.reserve(TAKEN_BYTES);
+    taken.add(new Taken(caller, plan));
+    return taken.getLast();
+  }
+
+  public List<Taken> taken() {
+    return taken;
+  }
+
+  Value[] frameFor(Plan plan, Row binding) {
+    Value[] frame = plan.newFrame(name(), query.today);
+    ByteReader in = binding.reader();
+    for (int i = 0; i < plan.bindingWidth(); i++) {
+      frame[Plan.BINDING_SLOT + i] = in.getValue();
+    }
+    return frame;
+  }
+
+  /**
+   * Reads what {@link Usage#writeBasis} wrote, and says whether the lookups give the same in this
+   * peer's snapshot. If so, their facts are counted as read.
+   */
+  boolean confirmsBasis(ByteReader entry) {
+    long version = entry.getVarint();
+    int lookups = entry.getInt();
+    if (version == snapshot.version()) {
+      entry.skip(Integer.BYTES * lookups);
+    } else {
+      for (int i = 0; i < lookups; i++) {
+        if (!snapshot.isUnchanged(entry.getFixedInt(), version)) {
+          return false;
+        }
+      }
+    }
+    countFacts(entry.getInt());
+    return true;
   }
 
   void countFacts(int facts) {

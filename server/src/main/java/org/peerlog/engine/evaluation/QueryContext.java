@@ -54,6 +54,18 @@ public final class QueryContext {
     return origin;
   }
 
+  public Workspace workspace() {
+    return workspace;
+  }
+
+  public boolean isOwners() {
+    return isOwners;
+  }
+
+  public boolean isOriginProven() {
+    return isOriginProven;
+  }
+
   public void proveOrigin() {
     isOriginProven = true;
   }

@@ -1,13 +1,16 @@
 package org.peerlog.engine.evaluation;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Index;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.plan.Plan;
 import org.peerlog.store.Page;
 import org.peerlog.store.Snapshot;
+import org.peerlog.value.ByteWriter;
 import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Value;
 
@@ -16,7 +19,10 @@ final class Usage {
   /**
    * An expansion that rests on more lookups is not remembered, as checking it would cost too much.
    */
-  private static final int MOST_LOOKUPS = 128;
+  private static final int MOST_LOOKUPS = 1024;
+
+  /** How far back a lookup is looked for, so that it is not listed twice. */
+  private static final int RECENT_LOOKUPS = 32;
 
   /** Copying this many bytes costs about as much as one row. */
   private static final int BYTES_PER_FUEL = 64;
@@ -49,12 +55,30 @@ final class Usage {
 
   void dependOn(Index index, Value[] key) {
     if (isRepeatable) {
-      int keyHash = Snapshot.keyHash(index, key);
-      if (!lookups.contains(keyHash)) {
-        lookups.add(keyHash);
-      }
-      isRepeatable = lookups.size() <= MOST_LOOKUPS;
+      dependOn(Snapshot.keyHash(index, key));
     }
+  }
+
+  void dependOn(int keyHash) {
+    for (int i = Math.max(0, lookups.size() - RECENT_LOOKUPS); i < lookups.size(); i++) {
+      if (lookups.getInt(i) == keyHash) {
+        return;
+      }
+    }
+    isRepeatable = isRepeatable && lookups.size() < MOST_LOOKUPS && lookups.add(keyHash);
+  }
+
+  @Nullable IntList lookupsIfRepeatable() {
+    return isRepeatable ? new IntArrayList(lookups) : null;
+  }
+
+  /** Writes what a cache entry rests on: the version, the lookups, and how many facts they gave. */
+  ByteWriter writeBasis(long version, ByteWriter entry) {
+    entry.putVarint(version).putVarint(lookups.size());
+    for (int i = 0; i < lookups.size(); i++) {
+      entry.putFixedInt(lookups.getInt(i));
+    }
+    return entry.putVarint(factsRead);
   }
 
   /** Only what a query's own text reads is noted. */

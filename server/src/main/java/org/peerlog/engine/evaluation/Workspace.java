@@ -12,6 +12,10 @@ public final class Workspace {
 
   private static final int KEPT_BYTES = 64 << 10;
 
+  // The first byte of a cache entry.
+  static final int EXPANSION = 0;
+  static final int RECORD = 1;
+
   final ExpansionCache cache;
 
   /** A cache entry that is being read or written. */
@@ -23,11 +27,13 @@ public final class Workspace {
   final ByteReader entryReader = new ByteReader(entry.array());
   final Row view = new Row();
   final Expansion expansion = new Expansion();
+  final SubgoalRecord record = new SubgoalRecord();
 
   private final byte[] joinedBytes = new byte[512];
   private final Row joined = new Row();
   private final long[] expected = new long[PREFETCH_GROUP];
   private int expectedCount;
+  private int hits;
   private ByteWriter effects = new ByteWriter(256);
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads that prefetch.
@@ -56,6 +62,21 @@ public final class Workspace {
     expectedCount = 0;
   }
 
+  /** As {@link #expect}, for a record at that place in its group. */
+  public void expectRecord(int place, long hash) {
+    expected[place] = hash;
+  }
+
+  public void prefetchRecords(int count) {
+    expectedCount = count;
+    prefetch();
+  }
+
+  /** What {@link #expectRecord} was given. */
+  public long expectedRecord(int place) {
+    return expected[place];
+  }
+
   /** Counts fuel against the expansion being made, so that it pauses. False if there is none. */
   public boolean spendInExpansion(int fuel) {
     if (usage != null) {
@@ -73,6 +94,32 @@ public final class Workspace {
     System.arraycopy(first.bytes(), first.from(), joinedBytes, 0, first.length());
     System.arraycopy(second.bytes(), second.from(), joinedBytes, first.length(), second.length());
     return joined.wrap(joinedBytes, 0, length);
+  }
+
+  /** Adds the hits since the last call to the cache's count, which all workers share. */
+  public void publishHits() {
+    cache.hits.add(hits);
+    hits = 0;
+  }
+
+  void countHit() {
+    hits++;
+  }
+
+  /** The rest of the cache entry with this hash, if there is one that starts with these bytes. */
+  @Nullable ByteReader remembered(long hash, byte[] keyStart) {
+    entry.clear();
+    if (!cache.get(hash, entry)
+        || !entryReader.wrap(view.wrap(entry.array(), 0, entry.size())).isAt(keyStart)) {
+      return null;
+    }
+    entryReader.skip(keyStart.length);
+    return entryReader;
+  }
+
+  ByteWriter newEntry(byte[] keyStart) {
+    entry.clear();
+    return entry.putRaw(keyStart, 0, keyStart.length);
   }
 
   ByteWriter emptyEffects() {

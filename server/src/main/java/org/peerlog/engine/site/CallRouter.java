@@ -72,6 +72,7 @@ final class CallRouter implements Router {
   private final List<Agenda.Share> inboxOwners = new ArrayList<>();
   private final long firstInbox;
   private final Receiver local;
+  private final Consults consults;
   private final Visits visits;
   private final Row peerName = new Row();
   private final IntSet unlistedNodes = new IntArraySet();
@@ -103,7 +104,8 @@ final class CallRouter implements Router {
     lastCallee = query.origin().id();
     tables = tablesOf.apply(this);
     subqueries = new Subqueries(tables, query, peers, route.originNode());
-    visits = new Visits(parts, query.origin(), peers, tables, local::addVisited);
+    consults = new Consults(parts, peers, tables);
+    visits = new Visits(new Visits.Context(parts, query, peers, tables, consults, local));
   }
 
   Visits visits() {
@@ -318,7 +320,7 @@ final class CallRouter implements Router {
   }
 
   /** Takes in what the peers of one node, which may be this one, have for the peers here. */
-  private final class Receiver implements Batch {
+  private final class Receiver implements Batch, Visits.Tables {
     private final int sender;
 
     Receiver(int sender) {
@@ -327,11 +329,7 @@ final class CallRouter implements Router {
 
     @Override
     public void call(CallHeader header, int callerId, int callee, long tag, Row binding) {
-      if (!(directory.peer(callerId) instanceof Peer caller)
-          || callerId == callee
-          || !(this == local || caller.livesOn(sender))) {
-        throw new MalformedException("a node spoke for a peer that is not its own");
-      }
+      Peer caller = callerOf(callerId, callee);
       // Only such a call is told that it is complete, so it must not be made for another's table.
       if (header.kind() == CallHeader.Kind.CALL
           && (header.address().peer() != callerId || header.address().node() != sender)) {
@@ -340,19 +338,35 @@ final class CallRouter implements Router {
       if (directory.node(header.address().node()) == null) {
         admitUnlisted(header.address().node());
       }
-      add(limitEvidence(header, callerId), caller, callee, tag, binding);
-      if (this != local) {
-        visits.receivedDirectly(header, tag, callee, binding);
+      if (this == local
+          || !(directory.peer(callee) instanceof Peer to
+              && visits.takeDirect(header, tag, caller, to, binding))) {
+        add(limitEvidence(header, callerId), caller, callee, tag, binding);
+        giveHint(header, callee, tag, binding);
       }
-      giveHint(header, callee, tag, binding);
     }
 
-    private void addVisited(CallHeader header, Peer caller, int callee, long tag, Row row) {
-      add(header, caller, callee, tag, row);
-      giveHint(header, callee, tag, row);
+    @Override
+    public void consult(long site, int number, Row goal, int caller, int callee, Row binding) {
+      consults.serve(sender, site, number, goal, callerOf(caller, callee).id(), callee, binding);
     }
 
-    private void giveHint(CallHeader header, int callee, long tag, Row binding) {
+    @Override
+    public void consulted(long site, int number, @Nullable Row answers) {
+      consults.receive(sender, site, number, answers);
+    }
+
+    private Peer callerOf(int id, int callee) {
+      if (directory.peer(id) instanceof Peer caller
+          && id != callee
+          && (this == local || caller.livesOn(sender))) {
+        return caller;
+      }
+      throw new MalformedException("a node spoke for a peer that is not its own");
+    }
+
+    @Override
+    public void giveHint(CallHeader header, int callee, long tag, Row binding) {
       if (header.address().node() == route.originNode()
           && peers.called(callee) instanceof PeerContext peer
           && paths.includes(peer, header.goal())
@@ -398,7 +412,18 @@ final class CallRouter implements Router {
       }
     }
 
-    private void add(CallHeader header, Peer caller, int callee, long tag, Row binding) {
+    @Override
+    public void add(CallHeader header, Peer caller, int callee, long tag, Row binding) {
+      add(header, caller, callee, tag, binding, /* isCounted= */ false);
+    }
+
+    @Override
+    public void addCounted(CallHeader header, Peer caller, int callee, long tag, Row binding) {
+      add(header, caller, callee, tag, binding, /* isCounted= */ true);
+    }
+
+    private void add(
+        CallHeader header, Peer caller, int callee, long tag, Row binding, boolean isCounted) {
       lastCallee = callee;
       tables.setCaller(caller.id());
       Agenda.Share before = tables.agenda().current();
@@ -406,7 +431,9 @@ final class CallRouter implements Router {
         tables.agenda().workFor(callee);
       }
       if (subqueries.ofCall(header, caller, callee) instanceof Subquery subquery) {
-        subquery.countRequest();
+        if (!isCounted) {
+          subquery.countRequest();
+        }
         subquery.add(tag, binding);
       }
       tables.agenda().workFor(before);

@@ -7,7 +7,9 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -91,6 +93,9 @@ public final class Site {
   private long unreadBytes;
   private int lastSender;
   private long flushAtFuel;
+
+  /** How much more fuel the walk has had than the tables, since both have had work. */
+  private long walksLead;
 
   private record Arrival(int sender, Message.Ledgered message) {}
 
@@ -245,12 +250,12 @@ public final class Site {
       flushAtFuel = agenda.spent() + limits.flushFuel();
       int messages = peers.takeMessages();
       agenda.giveWay();
-      List<Integer> latePeers = agenda.peersWithTasks();
+      List<Integer> latePeers = latePeers();
       var progress =
           new Reporter.Progress(
               peers.takeWork(),
               messages,
-              agenda.deepestLevel(),
+              deepestLevel(),
               latePeers.isEmpty() ? List.of(busiestPeer()) : latePeers,
               criticalPath,
               millisLeft,
@@ -316,7 +321,21 @@ public final class Site {
   }
 
   private boolean hasTask() {
-    return !agenda.isEmpty() && !awaitsOrigin();
+    return (!agenda.isEmpty() || router.visits().hasWork()) && !awaitsOrigin();
+  }
+
+  /** -1 if no work is left. */
+  private int deepestLevel() {
+    return Math.max(agenda.deepestLevel(), router.visits().hasWork() ? 0 : -1);
+  }
+
+  private List<Integer> latePeers() {
+    if (!router.visits().hasWork()) {
+      return agenda.peersWithTasks();
+    }
+    Set<Integer> late = new LinkedHashSet<>(agenda.peersWithTasks());
+    router.visits().listQueues(late);
+    return List.copyOf(late);
   }
 
   private void confirmDirectory() {
@@ -395,7 +414,16 @@ public final class Site {
   /** A call's return address and tag may lead back here, and are only checked when answered. */
   private void runNextTask() {
     try {
-      agenda.runNext();
+      // Whichever has had less goes first, so neither can keep the other waiting.
+      long before = agenda.spent();
+      boolean areBothBusy = router.visits().hasWork() && !agenda.isEmpty();
+      boolean isWalks = areBothBusy ? walksLead <= 0 : agenda.isEmpty();
+      if (isWalks) {
+        router.visits().work();
+      } else {
+        agenda.runNext();
+      }
+      walksLead = areBothBusy ? walksLead + (isWalks ? 1 : -1) * (agenda.spent() - before) : 0;
     } catch (MalformedException e) {
       if (lastSender == node) {
         throw e;
@@ -425,7 +453,7 @@ public final class Site {
 
     @Override
     public int deepestTask() {
-      return agenda.deepestLevel();
+      return deepestLevel();
     }
 
     @Override

@@ -1,62 +1,92 @@
 package org.peerlog.engine.site;
 
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
-import org.peerlog.engine.evaluation.Exports;
 import org.peerlog.engine.evaluation.PeerContext;
-import org.peerlog.engine.table.Agenda;
+import org.peerlog.engine.evaluation.QueryContext;
+import org.peerlog.engine.exchange.WalkReply;
 import org.peerlog.engine.table.TableContext;
 import org.peerlog.engine.wire.CallHeader;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.ReturnAddress;
 import org.peerlog.engine.wire.WalkEntry;
 import org.peerlog.engine.wire.WalkShape;
-import org.peerlog.memory.MemoryLimitException;
-import org.peerlog.plan.Goal;
+import org.peerlog.plan.Evidence;
 import org.peerlog.value.MalformedException;
 import org.peerlog.value.Row;
 
-/** A site's part in a pulled walk: it takes the origin's visits, and gathers the open calls. */
+/**
+ * A site's part in a pulled walk. Open calls reach it in the origin's visits, in batches and from
+ * the tables, and it gives them all to the {@link LocalWalk}.
+ */
 final class Visits {
   private static final int CALL_AND_OFFER = WalkEntry.CALL | WalkEntry.OFFER;
+  private static final int WALK_BYTES = 1024;
 
-  private final CallRouter.Parts parts;
-  private final Peer origin;
-  private final LocalPeers peers;
+  private final Context site;
   private final TableContext tables;
-  private final Tables fallback;
+  private final Peer origin;
+
+  /** By their replies. Only a member that forges calls can give an attempt more than one. */
+  private final Map<WalkReply, LocalWalk> walks = new HashMap<>(2);
+
+  /** Those that have work, in the order of their turns. */
+  private final ArrayDeque<LocalWalk> busy = new ArrayDeque<>(1);
 
   /** The visit that has been only partly read. */
   private @Nullable Unfinished unfinished;
 
-  private record Unfinished(WalkEntry entry, CallHeader forward) {}
+  /** The header of the last visit, and the shape that it came from. */
+  private @Nullable CallHeader lastHeader;
 
-  /** Gives one binding to the tables. */
+  private byte[] lastShape = {};
+
+  private record Unfinished(WalkEntry entry, CallHeader header, LocalWalk walk) {}
+
+  /** What a walk needs of its site. */
+  record Context(
+      CallRouter.Parts parts,
+      QueryContext query,
+      LocalPeers peers,
+      TableContext tables,
+      Consults consults,
+      Tables fallback) {}
+
   interface Tables {
+    /** Gives one binding to the tables. */
     void add(CallHeader header, Peer caller, int callee, long tag, Row row);
+
+    /** The same, for one that the disclosure log has counted already. */
+    void addCounted(CallHeader header, Peer caller, int callee, long tag, Row row);
+
+    /** Tells the origin if a call from another peer has reached a known path. */
+    void giveHint(CallHeader header, int callee, long tag, Row binding);
   }
 
-  Visits(
-      CallRouter.Parts parts, Peer origin, LocalPeers peers, TableContext tables, Tables fallback) {
-    this.parts = parts;
-    this.origin = origin;
-    this.peers = peers;
-    this.tables = tables;
-    this.fallback = fallback;
+  Visits(Context site) {
+    this.site = site;
+    tables = site.tables;
+    origin = site.query.origin();
   }
 
   /** If {@link #isInVisit} afterwards, it must be given again. */
   void take(Message.Visit visit) {
     if (unfinished == null) {
-      WalkShape shape = WalkShape.decode(visit.shape());
-      ReturnAddress address = shape.address(parts.route(), visit.inbox());
+      CallHeader header = headerOf(visit);
+      int width = header.goal().adornment().given();
       unfinished =
           new Unfinished(
-              new WalkEntry(visit.calls(), visit.calls().length, shape.bindingWidth()),
-              tables.headers().of(CallHeader.Kind.FORWARD, shape.goal(), address));
+              new WalkEntry(visit.calls(), visit.calls().length, width),
+              header,
+              walkOf(header, visit.tag()));
     }
     while (unfinished.entry.next()) {
-      take(unfinished.forward, visit.tag(), unfinished.entry);
+      take(unfinished, visit.tag());
       tables.agenda().spend(1);
       if (!tables.agenda().hasFuel()) {
         return;
@@ -75,66 +105,108 @@ final class Visits {
    * @param header of the kind {@link CallHeader.Kind#OFFER_AND_FORWARD}
    */
   boolean offerAndCall(CallHeader header, long tag, PeerContext from, Peer to, Row binding) {
-    if (!isOfWalk(header)
-        || parts.route().nodeOf(to) == parts.node()
-        || parts.outbox().isWalkOverfull()) {
+    if (!isOfWalk(header) || site.parts.outbox().isWalkOverfull()) {
       return false;
     }
-    from.countTuple();
-    from.countMessage(to.id());
-    parts.outbox().walk(header, tag).call(from.id(), to.id(), binding);
-    return true;
+    LocalWalk walk = walkOf(header, tag);
+    return to.id() == from.id()
+        ? walk.call(
+            CALL_AND_OFFER,
+            from.id() == origin.id() && site.query.isOwners() ? origin.id() : tables.caller(),
+            to.id(),
+            binding)
+        : walk.pass(from, to, binding);
   }
 
-  /** A call has come directly from another site. If it is open, the origin hears that it has. */
-  void receivedDirectly(CallHeader header, long tag, int callee, Row row) {
-    if (header.kind() == CallHeader.Kind.OFFER_AND_FORWARD && isOfWalk(header)) {
-      Row binding = row.columns(0, header.goal().adornment().given());
-      parts.outbox().walk(header, tag).add(CALL_AND_OFFER | WalkEntry.KEPT, callee, binding);
+  /** Takes a call that has come in a batch, if it is an open one. Returns false if it is not. */
+  boolean takeDirect(CallHeader header, long tag, Peer caller, Peer callee, Row row) {
+    if (header.kind() != CallHeader.Kind.OFFER_AND_FORWARD || !isOfWalk(header)) {
+      return false;
     }
+    int width = header.goal().adornment().given();
+    if (!callee.equals(site.parts.directory().peer(row.columns(width, 1)))) {
+      throw new MalformedException("an offer to a peer that its row does not name");
+    }
+    Row binding = row.columns(0, width);
+    if (walkOf(header, tag).call(CALL_AND_OFFER, caller.id(), callee.id(), binding)) {
+      return true;
+    }
+    site.parts
+        .outbox()
+        .walk(header, tag)
+        .add(CALL_AND_OFFER | WalkEntry.KEPT, callee.id(), binding);
+    return false;
+  }
+
+  boolean hasWork() {
+    return !busy.isEmpty();
+  }
+
+  /** There must be work. */
+  void work() {
+    LocalWalk walk = busy.element();
+    walk.work();
+    busy.remove();
+    if (walk.keepsTurn()) {
+      busy.add(walk);
+    }
+  }
+
+  /** Before a report: tells the origin what is still queued, and adds the peers that it is for. */
+  void listQueues(Set<Integer> latePeers) {
+    for (LocalWalk walk : busy) {
+      walk.listQueue(latePeers);
+    }
+  }
+
+  private LocalWalk walkOf(CallHeader header, long tag) {
+    WalkReply key = site.parts.outbox().walk(header, tag);
+    LocalWalk walk = walks.get(key);
+    if (walk == null) {
+      tables.memory().reserve(WALK_BYTES);
+      walk = new LocalWalk(site, header, tag, busy::add);
+      walks.put(key, walk);
+    }
+    return walk;
+  }
+
+  private CallHeader headerOf(Message.Visit visit) {
+    if (lastHeader == null
+        || lastHeader.address().inbox() != visit.inbox()
+        || !Arrays.equals(lastShape, visit.shape())) {
+      WalkShape shape = WalkShape.decode(visit.shape());
+      ReturnAddress address = shape.address(site.parts.route(), visit.inbox());
+      lastHeader = tables.headers().of(CallHeader.Kind.OFFER_AND_FORWARD, shape.goal(), address);
+      lastShape = visit.shape();
+    }
+    return lastHeader;
   }
 
   private boolean isOfWalk(CallHeader header) {
     ReturnAddress address = header.address();
     return WalkShape.isOpen(address, header.goal())
-        && address.node() == parts.route().originNode()
+        && header.goal().evidence() == Evidence.NONE
+        && address.node() == site.parts.route().originNode()
         && address.peer() == origin.id()
         && address.level() == 0;
   }
 
-  private void take(CallHeader forward, long tag, WalkEntry entry) {
+  private void take(Unfinished visit, long tag) {
+    WalkEntry entry = visit.entry;
     if (entry.has(~CALL_AND_OFFER)) {
       throw new MalformedException("a visit with the flags of a reply");
     }
-    if (!(peers.open(entry.peer(), 0) instanceof PeerTables at)) {
+    if (visit.walk.call(entry.flags(), origin.id(), entry.peer(), entry.binding())
+        || !(site.peers.called(entry.peer()) instanceof PeerContext peer)) {
       return;
     }
-    CallHeader both = tables.headers().offerAndForward(forward);
-    Agenda.Share before = tables.agenda().workFor(entry.peer());
-    boolean isPublic = isPublic(at.peer(), forward.goal());
-    tables.agenda().workFor(before);
-    if (!isPublic) {
-      parts.outbox().walk(both, tag).add(WalkEntry.REFUSED, entry.peer(), entry.binding());
-    } else if (entry.has(WalkEntry.OFFER)) {
-      Row row = entry.binding().concat(Row.of(at.peer().name()));
-      fallback.add(
-          entry.has(WalkEntry.CALL) ? both : tables.headers().offer(forward),
-          origin,
-          entry.peer(),
-          tag,
-          row);
+    if (peer.isOutOfFuel()) {
+      tables.router().fail(0, peer.outOfFuel());
     } else {
-      fallback.add(forward, origin, entry.peer(), tag, entry.binding());
-    }
-  }
-
-  /** Rules that are too costly to plan are left for the tables to report. */
-  private static boolean isPublic(PeerContext peer, Goal goal) {
-    try {
-      return peer.isOutOfFuel() || Exports.planIfPublic(peer, goal) != null;
-    } catch (MemoryLimitException e) {
-      peer.giveUp(e);
-      return true;
+      site.parts
+          .outbox()
+          .walk(visit.header, tag)
+          .add(WalkEntry.REFUSED, peer.id(), entry.binding());
     }
   }
 }

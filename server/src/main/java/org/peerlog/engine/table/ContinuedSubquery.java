@@ -81,7 +81,7 @@ public final class ContinuedSubquery extends QueuedSubquery {
       return;
     }
     if (request.taken != null) {
-      request.taken.bindings++;
+      request.taken.addBinding();
     }
     if (isNegated && outcome == GoalTable.Outcome.EMPTY) {
       send(request, context.keptRow(request.kept));

@@ -9,6 +9,7 @@ import org.peerlog.engine.evaluation.Arguments;
 import org.peerlog.engine.evaluation.Evaluator;
 import org.peerlog.engine.evaluation.Expansion;
 import org.peerlog.engine.evaluation.Paused;
+import org.peerlog.engine.evaluation.Taken;
 import org.peerlog.plan.Branch;
 import org.peerlog.plan.Plan;
 import org.peerlog.plan.Step;
@@ -34,30 +35,6 @@ public class GoalTable implements Subgoal.Owner {
 
     static Outcome of(Expansion expansion) {
       return !expansion.isFinal() ? OPEN : expansion.isEmpty() ? EMPTY : COMPLETE;
-    }
-  }
-
-  /** What one caller has taken from this table, and the disclosure log does not have yet. */
-  public static final class Taken {
-    final int caller;
-    long bindings;
-    long tuples;
-
-    private Taken(int caller) {
-      this.caller = caller;
-    }
-
-    public long bindings() {
-      return bindings;
-    }
-
-    public long tuples() {
-      return tuples;
-    }
-
-    public void logged() {
-      bindings = 0;
-      tuples = 0;
     }
   }
 
@@ -95,15 +72,11 @@ public class GoalTable implements Subgoal.Owner {
     return level;
   }
 
-  public final Int2ObjectMap<Taken> takenByCaller() {
-    return taken;
-  }
-
   final Taken takenBy(int caller) {
     Taken known = taken.get(caller);
     if (known == null) {
       context.memory.reserve(CALLER_BYTES);
-      known = new Taken(caller);
+      known = evaluator.peer().takenBy(caller, plan());
       taken.put(caller, known);
     }
     return known;

@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.collection.RowSet;
 import org.peerlog.engine.evaluation.Arguments;
 import org.peerlog.engine.evaluation.Evaluator;
+import org.peerlog.engine.evaluation.Taken;
 import org.peerlog.engine.evaluation.Workspace;
 import org.peerlog.engine.wire.CallHeader;
 import org.peerlog.engine.wire.ReturnAddress;
@@ -31,7 +32,7 @@ public abstract class QueuedSubquery implements Subquery {
   private final long keyBits;
 
   private @Nullable TailCall lastTailCall;
-  private GoalTable.@Nullable Taken lastTaken;
+  private @Nullable Taken lastTaken;
 
   private record TailCall(int callSite, Callee callee, CallHeader header) {}
 
@@ -56,7 +57,7 @@ public abstract class QueuedSubquery implements Subquery {
 
   @Override
   public void countRequest() {
-    taken().bindings++;
+    taken().addBinding();
   }
 
   public final boolean discloses() {
@@ -99,8 +100,8 @@ public abstract class QueuedSubquery implements Subquery {
     return context.caller;
   }
 
-  private GoalTable.Taken taken() {
-    if (lastTaken == null || lastTaken.caller != caller()) {
+  private Taken taken() {
+    if (lastTaken == null || lastTaken.caller() != caller()) {
       lastTaken = table.takenBy(caller());
     }
     return lastTaken;
@@ -124,7 +125,7 @@ public abstract class QueuedSubquery implements Subquery {
     private final Agenda.Share share = context.agenda.current();
 
     /** Null unless its answers are logged. */
-    final GoalTable.@Nullable Taken taken = discloses ? taken() : null;
+    final @Nullable Taken taken = discloses ? taken() : null;
 
     /** What its answers are tagged with. */
     long tag;
@@ -179,14 +180,14 @@ public abstract class QueuedSubquery implements Subquery {
 
     void countAnswer() {
       if (taken != null) {
-        taken.tuples++;
+        taken.addTuples(1);
       }
     }
 
     /** The answers of a tail call within this peer are logged against this request's caller. */
     private TailCall beginTailCall(int callSite) {
       if (taken != null) {
-        context.caller = taken.caller;
+        context.caller = taken.caller();
       }
       return tailCall(callSite);
     }

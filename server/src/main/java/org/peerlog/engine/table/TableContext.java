@@ -77,6 +77,14 @@ public final class TableContext {
     walks = listener;
   }
 
+  public int caller() {
+    return caller;
+  }
+
+  public Waits waits() {
+    return waits;
+  }
+
   public int node() {
     return node;
   }

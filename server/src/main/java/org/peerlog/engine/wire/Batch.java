@@ -1,5 +1,6 @@
 package org.peerlog.engine.wire;
 
+import org.jspecify.annotations.Nullable;
 import org.peerlog.value.Row;
 
 /**
@@ -35,6 +36,20 @@ public interface Batch {
 
   /** From a call's return address: the call leads to this link, which is to be evaluated for it. */
   void start(CallHeader header, long tag, SubgoalId link);
+
+  /**
+   * One binding of a call that is to be answered whole, by {@link #consulted}.
+   *
+   * @param site the id of the one that asks
+   * @param number that site's for the call
+   * @param goal as {@link org.peerlog.plan.Goal#writeTo} writes it
+   */
+  void consult(long site, int number, Row goal, int caller, int callee, Row binding);
+
+  /**
+   * @param answers all of them, as a run of rows; null if the call is declined
+   */
+  void consulted(long site, int number, @Nullable Row answers);
 
   /** Between two sites, and for neither's tables. */
   void inquiry(Inquiry inquiry);

@@ -13,7 +13,9 @@ public final class BatchReader {
   private final CallHeaders interned;
   private final List<CallHeader> headers = new ArrayList<>(2);
   private final Row row = new Row();
+  private final Row consultedGoal = new Row();
   private long site;
+  private long consultingSite;
   private long lastTag;
   private long lastDigest;
 
@@ -49,17 +51,26 @@ public final class BatchReader {
         case BatchWriter.COMPLETE -> receiver.complete(site + subject, tag());
         case BatchWriter.HINT -> receiver.hint(header(subject), tag(), in.getRow(row));
         case BatchWriter.START -> receiver.start(header(subject), tag(), SubgoalId.readFrom(in));
-        case BatchWriter.SITE -> {
-          if (subject == 0) {
-            site = in.getLong();
-          } else {
-            receiver.inquiry(Inquiry.readFrom(subject, in));
-          }
-        }
+        case BatchWriter.SITE -> readBetweenSites(subject, receiver);
         default -> throw new MalformedException("an unknown kind of entry");
       }
     }
     return in.remaining() == 0;
+  }
+
+  private void readBetweenSites(int subject, Batch receiver) {
+    switch (subject) {
+      case 0 -> site = in.getLong();
+      case BatchWriter.CONSULTING_SITE -> consultingSite = in.getLong();
+      case BatchWriter.CONSULT -> {
+        int number = in.getInt();
+        Row goal = in.getRow(row).length() == 0 ? consultedGoal : consultedGoal.wrap(row);
+        receiver.consult(consultingSite, number, goal, in.getInt(), in.getInt(), in.getRow(row));
+      }
+      case BatchWriter.CONSULTED -> receiver.consulted(consultingSite, in.getInt(), in.getRow(row));
+      case BatchWriter.DECLINED -> receiver.consulted(consultingSite, in.getInt(), null);
+      default -> receiver.inquiry(Inquiry.readFrom(subject, in));
+    }
   }
 
   private CallHeader header(int number) {

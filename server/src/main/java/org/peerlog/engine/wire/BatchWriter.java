@@ -2,6 +2,7 @@ package org.peerlog.engine.wire;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Row;
@@ -18,9 +19,16 @@ public final class BatchWriter implements Batch {
   static final int COMPLETE = 3;
 
   /**
-   * With a subject of 0, gives the site's part of the inboxes that follow. Else an {@link Inquiry}.
+   * With a subject of 0, gives the site's part of the inboxes that follow. Else an {@link Inquiry},
+   * a {@link #CONSULT} or its reply.
    */
   static final int SITE = 4;
+
+  // Subjects of that kind, after those of inquiries.
+  static final int CONSULTING_SITE = 3;
+  static final int CONSULT = 4;
+  static final int CONSULTED = 5;
+  static final int DECLINED = 6;
 
   static final int HINT = 5;
   static final int START = 6;
@@ -46,6 +54,8 @@ public final class BatchWriter implements Batch {
   private final List<CallHeader> headers = new ArrayList<>(2);
   private long reservedFor = FIRST_BYTES;
   private long lastSite;
+  private long lastConsultingSite;
+  private Row lastConsultedGoal = Row.EMPTY;
   private long lastTag;
   private long lastDigest;
   private boolean hasCalls;
@@ -118,6 +128,33 @@ public final class BatchWriter implements Batch {
     reserve(inquiry.mostBytes());
     inquiry.writeTo(
         begin(SITE, inquiry instanceof Inquiry.Request ? Inquiry.REQUEST : Inquiry.REPLY));
+  }
+
+  /** An empty goal stands for the one before. */
+  @Override
+  public void consult(long site, int number, Row goal, int caller, int callee, Row binding) {
+    reserve(goal.length() + binding.length());
+    boolean repeats = goal.equals(lastConsultedGoal);
+    lastConsultedGoal = repeats ? lastConsultedGoal : goal.copy();
+    beginConsult(CONSULT, site, number).putRow(repeats ? Row.EMPTY : goal);
+    out.putVarint(caller).putVarint(callee).putRow(binding);
+  }
+
+  @Override
+  public void consulted(long site, int number, @Nullable Row answers) {
+    reserve(answers == null ? 0 : answers.length());
+    beginConsult(answers == null ? DECLINED : CONSULTED, site, number);
+    if (answers != null) {
+      out.putRow(answers);
+    }
+  }
+
+  private ByteWriter beginConsult(int subject, long site, int number) {
+    if (site != lastConsultingSite) {
+      lastConsultingSite = site;
+      begin(SITE, CONSULTING_SITE).putLong(site);
+    }
+    return begin(SITE, subject).putVarint(number);
   }
 
   /** Whether it gives its addressee a subgoal to evaluate. */

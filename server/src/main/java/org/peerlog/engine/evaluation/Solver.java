@@ -1,0 +1,275 @@
+package org.peerlog.engine.evaluation;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Peer;
+import org.peerlog.plan.Branch;
+import org.peerlog.plan.Goal;
+import org.peerlog.plan.Operands;
+import org.peerlog.plan.Plan;
+import org.peerlog.plan.Step;
+import org.peerlog.plan.Target;
+import org.peerlog.store.Page;
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.Row;
+import org.peerlog.value.SizeLimits;
+import org.peerlog.value.Value;
+
+/**
+ * Evaluates one subgoal wholly on the stack, with all the calls that it makes at its own peer, even
+ * recursive ones. A call to another peer is answered from what that peer has told this one. If it
+ * has not been asked yet, the result is void, and {@link #neededCall} says what to ask.
+ *
+ * <p>Recursion is by <i>linear tabling</i>: a call that meets itself takes the answers so far, and
+ * the outermost call of the cycle is run again until a pass finds nothing new.
+ *
+ * <p>Invariant: it gives exactly the answers that tables would, or else throws {@link
+ * InlineCall.Abandoned}. So it never reports a failure, and leaves all that is doubtful to them.
+ */
+final class Solver extends Interpreter {
+  /** No call that may be recursive begins below so many steps, which bounds the stack. */
+  private static final int MOST_NESTED_STEPS = 256;
+
+  private static final int BUCKETS = 32;
+  private static final int NO_CYCLE = Integer.MAX_VALUE;
+
+  private final int fuelLimit;
+  private final Row told;
+
+  /** Every call so far, in chains by plan. */
+  private final @Nullable Call[] calls = new Call[BUCKETS];
+
+  /** The rules whose negations and aggregates are being decided. */
+  private final List<Plan.Source> negating = new ArrayList<>(0);
+
+  private @Nullable Value subject;
+  private @Nullable Row neededCall;
+  private int depth;
+
+  /** The depth of the outermost unfinished call whose answers the present one has used. */
+  private int cycleDepth = NO_CYCLE;
+
+  private int passesWithNews;
+
+  private final class Call extends InlineCall {
+    final @Nullable Call next;
+
+    /** Its place on the stack, or 0 if it is not running. */
+    int runsAt;
+
+    /** Null until it has them all. */
+    @Nullable Page allAnswers;
+
+    Call(Plan plan, Value[] frame, @Nullable Call next) {
+      super(plan, frame, fuelLimit);
+      this.next = next;
+    }
+
+    /** Only tail calls come here. */
+    @Override
+    public void call(Branch branch, Target target, Value[] from) {
+      Page found = inline(target, from, this);
+      for (int row = 0, width = plan().answerWidth(); row < found.rows(); row++) {
+        usage.fuel++;
+        add(Arrays.copyOfRange(found.cells(), row * width, (row + 1) * width));
+      }
+    }
+  }
+
+  /**
+   * @param told pairs of rows: a {@link RemoteCall}, and all its answers as a run of rows
+   */
+  Solver(PeerContext peer, Usage usage, Row told) {
+    super(peer, usage);
+    this.fuelLimit = usage.fuel + peer.query.limits.inlineFuel();
+    this.told = told;
+  }
+
+  int fuelLimit() {
+    return fuelLimit;
+  }
+
+  /** The first {@link RemoteCall} whose answers it lacked, if any. */
+  @Nullable Row neededCall() {
+    return neededCall;
+  }
+
+  /** All the answers of a subgoal. */
+  Page answers(Plan plan, Value[] frame) {
+    subject = plan.bindingWidth() == 0 ? null : frame[Plan.BINDING_SLOT];
+    return solve(add(plan, frame));
+  }
+
+  /** Runs a subgoal's rules, and leaves its own tail calls to the output. */
+  void expand(Value[] frame, Output out) {
+    subject = out.plan().bindingWidth() == 0 ? null : frame[Plan.BINDING_SLOT];
+    run(out.plan().roots(), frame, out);
+  }
+
+  @Override
+  Page inline(Target target, Value[] callerFrame, Output caller) {
+    if (neededCall != null) {
+      return Page.EMPTY; // To throw would cost more than the rest of the work does.
+    }
+    if (target.local() != null) {
+      return answersOf(target.local().plan(), target.arguments(), callerFrame);
+    }
+    if (!target.arguments().last(callerFrame).equals(peer.name())) {
+      return toldAnswers(target, callerFrame);
+    }
+    if (nestedSteps < MOST_NESTED_STEPS
+        && Exports.planOwnCall(peer, caller.plan(), target.callee()) instanceof Plan plan) {
+      return answersOf(plan, target.arguments(), callerFrame);
+    }
+    throw new InlineCall.Abandoned();
+  }
+
+  @Override
+  Page refined(Step.Call step, Plan refinement, Value[] callerFrame, Output caller) {
+    Page found = inline(step.target(), callerFrame, caller);
+    var refined = new Call(refinement, refinement.newFrame(peer.name(), peer.query.today), null);
+    for (int row = 0, width = refinement.bindingWidth(); row < found.rows(); row++) {
+      spend(1);
+      System.arraycopy(found.cells(), row * width, refined.frame(), Plan.BINDING_SLOT, width);
+      run(refinement.roots(), refined.frame(), refined);
+    }
+    return refined.answers();
+  }
+
+  @Override
+  Page awaited(Target target, Value[] callerFrame, Output caller) {
+    if (target.local() != null) {
+      return inline(target, callerFrame, caller);
+    }
+    if (negating.contains(caller.plan().source())) {
+      throw new InlineCall.Abandoned();
+    }
+    negating.add(caller.plan().source());
+    int outerCycle = cycleDepth;
+    cycleDepth = NO_CYCLE;
+    Page found = inline(target, callerFrame, caller);
+    if (cycleDepth != NO_CYCLE) {
+      throw new InlineCall.Abandoned();
+    }
+    cycleDepth = outerCycle;
+    negating.removeLast();
+    return found;
+  }
+
+  private Page answersOf(Plan plan, Operands binding, Value[] callerFrame) {
+    int passed = 0;
+    Call call = calls[bucketOf(plan)];
+    for (; call != null && !isOf(call, plan, binding, callerFrame); call = call.next) {
+      passed++;
+    }
+    spend(1 + passed / BUCKETS);
+    if (call == null) {
+      call = add(plan, plan.newFrame(peer.name(), peer.query.today, binding, callerFrame));
+      if (peer.inlineResults != null && !isAboutSubject(call)) {
+        call.allAnswers = peer.inlineResults.get(plan, call.frame(), usage);
+      }
+    }
+    if (call.runsAt != 0) {
+      cycleDepth = Math.min(cycleDepth, call.runsAt);
+      return call.answers();
+    }
+    return call.allAnswers != null ? call.allAnswers : solve(call);
+  }
+
+  private Page solve(Call call) {
+    int fuelBefore = usage.fuel;
+    int outerCycle = cycleDepth;
+    call.runsAt = ++depth;
+    int newsBefore;
+    do {
+      cycleDepth = NO_CYCLE;
+      newsBefore = passesWithNews;
+      int rowsBefore = call.rows();
+      run(call.plan().roots(), call.frame(), call);
+      passesWithNews += call.rows() > rowsBefore ? 1 : 0;
+    } while (cycleDepth == depth && passesWithNews != newsBefore);
+    Page found = call.answers();
+    if (cycleDepth >= depth) {
+      call.allAnswers = found;
+      cycleDepth = NO_CYCLE;
+      if (usage.fuel - fuelBefore > CHEAP_FUEL && isOfUseToOtherSubgoals(call)) {
+        peer.inlineResults().put(call.plan(), call.frame(), found, usage.lookupsIfRepeatable());
+      }
+    }
+    cycleDepth = Math.min(cycleDepth, outerCycle);
+    call.runsAt = 0;
+    depth--;
+    return found;
+  }
+
+  private boolean isOfUseToOtherSubgoals(Call call) {
+    return told.length() == 0 && neededCall == null && !isAboutSubject(call);
+  }
+
+  private boolean isAboutSubject(Call call) {
+    for (int i = 0; i < call.plan().bindingWidth(); i++) {
+      if (call.frame()[Plan.BINDING_SLOT + i].equals(subject)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Page toldAnswers(Target target, Value[] callerFrame) {
+    Value[] arguments = target.arguments().in(callerFrame);
+    Value[] binding = Arrays.copyOf(arguments, arguments.length - 1);
+    if (!(peer.query.directory.peer(arguments[binding.length]) instanceof Peer callee)
+        || SizeLimits.textBytes(binding, binding.length) > SizeLimits.ROW_TEXT_BYTES) {
+      throw new InlineCall.Abandoned();
+    }
+    Goal goal = target.callee().goal();
+    Row wanted = RemoteCall.encode(goal, callee.id(), binding);
+    spend(1 + wanted.length() / Long.SIZE);
+    var view = new Row();
+    for (ByteReader in = told.reader(); in.remaining() > 0; in.getRow(view)) {
+      if (in.getRow(view).equals(wanted)) {
+        return decode(in.getRow(view), goal.answerWidth());
+      }
+    }
+    neededCall = wanted;
+    return Page.EMPTY;
+  }
+
+  private Page decode(Row answers, int width) {
+    List<Value> cells = new ArrayList<>(width);
+    int rows = 0;
+    for (ByteReader in = answers.reader(); in.remaining() > 0; rows++) {
+      Collections.addAll(cells, in.getRow(answers).values(width));
+    }
+    spend(rows);
+    return new Page(cells.toArray(Value.NONE), rows, null);
+  }
+
+  private Call add(Plan plan, Value[] frame) {
+    var call = new Call(plan, frame, calls[bucketOf(plan)]);
+    calls[bucketOf(plan)] = call;
+    return call;
+  }
+
+  private void spend(int fuel) {
+    usage.fuel += fuel;
+    if (usage.fuel > fuelLimit) {
+      throw new InlineCall.Abandoned();
+    }
+  }
+
+  private static int bucketOf(Plan plan) {
+    return plan.shapeHash() & (BUCKETS - 1);
+  }
+
+  private static boolean isOf(Call call, Plan plan, Operands binding, Value[] callerFrame) {
+    boolean isSame = call.plan() == plan;
+    for (int i = 0; isSame && i < plan.bindingWidth(); i++) {
+      isSame = call.frame()[Plan.BINDING_SLOT + i].equals(binding.at(i, callerFrame));
+    }
+    return isSame;
+  }
+}
