@@ -287,6 +287,16 @@ class FirstVersionTest {
     assertThat(answer.verdict().versions()).doesNotContainKey("b");
   }
 
+  @Test
+  void aDeadlineThatPassesWhileTheFormerNodeIsSilentNamesTheMovedPeer() {
+    Peers.Answer answer = askThenMoveAndWrite(true);
+    peers.hold((_, to) -> to == 2);
+    peers.skip(59_000);
+    peers.origin().lost(4);
+
+    assertThat(peers.finish(answer).missing()).contains("b version_gone");
+  }
+
   private Peers.Answer askThenMoveAndWrite(boolean hadRead) {
     peers = new Peers(1 << 20, "", ONE, ONE, ONE);
     peers.pass(50); // The nodes are older than the query.
