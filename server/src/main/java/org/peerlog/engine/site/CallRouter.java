@@ -79,27 +79,20 @@ final class CallRouter implements Router {
   private @Nullable BatchReader unfinished;
   private int lastCallee;
 
-  /** The parts of a site that the router connects. */
-  record Parts(
-      int node,
-      long siteId,
-      Directory directory,
-      Route route,
-      Outbox outbox,
-      SitePaths paths,
-      Inquiries inquiries) {}
-
   CallRouter(
-      Parts parts, QueryContext query, LocalPeers peers, Function<Router, TableContext> tablesOf) {
-    node = parts.node;
-    directory = parts.directory;
-    route = parts.route;
-    outbox = parts.outbox;
-    paths = parts.paths;
-    inquiries = parts.inquiries;
+      SiteParts parts,
+      QueryContext query,
+      LocalPeers peers,
+      Function<Router, TableContext> tablesOf) {
+    node = parts.node();
+    directory = parts.directory();
+    route = parts.route();
+    outbox = parts.outbox();
+    paths = parts.paths();
+    inquiries = parts.inquiries();
     this.query = query;
     this.peers = peers;
-    firstInbox = parts.siteId & ~ReturnAddress.MAX_INBOX;
+    firstInbox = parts.siteId() & ~ReturnAddress.MAX_INBOX;
     local = new Receiver(node);
     lastCallee = query.origin().id();
     tables = tablesOf.apply(this);

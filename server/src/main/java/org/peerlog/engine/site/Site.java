@@ -135,7 +135,7 @@ public final class Site {
     inquiries = new Inquiries(node, id, new Self(), outbox, reporter.waits(), memory);
     router =
         new CallRouter(
-            new CallRouter.Parts(node, id, directory, route, outbox, paths, inquiries),
+            new SiteParts(node, id, directory, route, outbox, paths, inquiries),
             evaluation,
             peers,
             self ->

@@ -50,7 +50,7 @@ final class Visits {
 
   /** What a walk needs of its site. */
   record Context(
-      CallRouter.Parts parts,
+      SiteParts parts,
       QueryContext query,
       LocalPeers peers,
       TableContext tables,
