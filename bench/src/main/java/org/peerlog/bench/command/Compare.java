@@ -58,7 +58,11 @@ public final class Compare implements Callable<Integer> {
 
   @Mixin SetupOptions options = new SetupOptions();
 
-  @Option(names = "--rivals", split = ",", description = "Default: postgres,neo4j.")
+  @Option(
+      names = "--rivals",
+      split = ",",
+      arity = "0..*",
+      description = "Default: postgres,neo4j. With no value, none.")
   List<Setup.Kind> rivals = List.of(Setup.Kind.POSTGRES, Setup.Kind.NEO4J);
 
   @Option(names = "--old", paramLabel = "LAUNCHER", description = "An older Peerlog to run too.")
