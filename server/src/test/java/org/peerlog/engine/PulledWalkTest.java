@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -131,6 +132,28 @@ class PulledWalkTest {
 
     assertThat(answer.rows()).contains("spar d none", "rib c good").doesNotContain("spar d bad");
     assertThat(answer.missing()).containsExactly("d deadline");
+  }
+
+  @Test
+  void eachPartKeepsItsOwnAnswersWhileALongQueueIsListed() {
+    var lines = new StringBuilder();
+    IntStream.rangeClosed(1, 200).forEach(line -> lines.append("line(%d). ".formatted(line)));
+    var peers =
+        new Peers(
+            OPEN + "bom(top, 0, b). status(top, good).",
+            OPEN
+                + lines
+                + """
+                .mode bom(+, ?, ?). .mode source(+, ?, ?). .mode status(+, ?).
+                bom(P, C, self) :- P <= 200, line(L), C = 200 * P + L.
+                status(P, P).
+                """);
+
+    Peers.Answer answer = peers.asAuditor(AUDIT);
+
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.cells).filteredOn(row -> !row.getFirst().equals(row.getLast())).isEmpty();
+    assertThat(answer.cells).hasSize(1 + 200 + 200 * 200);
   }
 
   private Peers consortium(String rulesOfC) {

@@ -237,9 +237,10 @@ final class LocalWalk {
   }
 
   private void list() {
+    var queuedView = new Row(); // The subgoal that is being run still needs the usual one.
     for (int i = Math.max(head, listed); i < tail; i++) {
       int peer = accountOf(queue[i]).stop.peer.id();
-      Row binding = subgoals.row((int) queue[i] >>> FLAG_BITS, view);
+      Row binding = subgoals.row((int) queue[i] >>> FLAG_BITS, queuedView);
       reply.add(((int) queue[i] & BOTH) | WalkEntry.KEPT, peer, binding);
     }
     listed = tail;
