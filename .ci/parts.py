@@ -130,7 +130,7 @@ def conformance_parts() -> Iterator[Part]:
 
 def promise_parts() -> Iterator[Part]:
     """The seeds are fixed, so that a change is judged on the faults that the code before it withstood."""
-    for seed, scenario in enumerate(["crash", "disk", "power", "network", "move"], start=5201):
+    for seed, scenario in enumerate(["crash", "disk", "power", "network", "move", "three-copies"], start=5201):
         check = ["acceptance/promise-check/check.py", scenario, f"--seed={seed}", "--as-listed"]
         command = [*RELEASED_PYTHON, *check, f"--keep={LOGS}/promises-{scenario}"]
         yield Part(f"promises-{scenario}", 6, command, least_cores=4, after="release")

@@ -10,17 +10,22 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** The nodes, peers and tokens in a {@code cluster.json}. Its clients share their connections. */
 public final class Cluster implements AutoCloseable {
   /** One process: where it listens, and the folder that holds all it needs. */
   public record Node(String name, URI url, Path folder) {}
 
-  /** One manufacturer: where its two copies are, and its tokens. */
-  public record Peer(
-      String name, Node primary, Node replica, String ownerToken, String auditorToken) {
-    public List<Node> copies() {
-      return List.of(primary, replica);
+  /** One manufacturer: where its two or three copies are, the primary first, and its tokens. */
+  public record Peer(String name, List<Node> copies, String ownerToken, String auditorToken) {
+    public Node primary() {
+      return copies.getFirst();
+    }
+
+    /** The first, if there are two. */
+    public Node replica() {
+      return copies.get(1);
     }
 
     @Override
@@ -67,8 +72,10 @@ public final class Cluster implements AutoCloseable {
                     name,
                     new Peer(
                         name,
-                        node(text(peer, "primary")),
-                        node(text(peer, "replica")),
+                        Stream.of("primary", "replica", "second_replica")
+                            .limit(peer.has("second_replica") ? 3 : 2)
+                            .map(role -> node(text(peer, role)))
+                            .toList(),
                         text(peer, "owner_token"),
                         text(peer, "auditor_token"))));
     boolean usesTls = nodes.values().stream().anyMatch(n -> "https".equals(n.url().getScheme()));

@@ -94,6 +94,11 @@ public final class Keyring {
     return new Caller(token.name(), token.role());
   }
 
+  /** Whether it has that token, live or not. */
+  public boolean knows(String secret) {
+    return byHash.containsKey(Token.hash(secret));
+  }
+
   /** By name. */
   public List<Token> tokens() {
     return byHash.values().stream()

@@ -1,6 +1,7 @@
 package org.peerlog.access;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
@@ -20,7 +21,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Moves;
@@ -38,7 +42,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The tokens of every peer on this node, kept in step with each peer's other copy.
+ * The tokens of every peer on this node, kept in step with each peer's other copies.
  *
  * <p>A copy offers its whole list to its partner when it starts and after each change, again and
  * again until the partner replies with its own. Tokens do not go through the peer's log, since
@@ -46,12 +50,18 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Invariant: only the primary changes the list. It signs what it sends, and takes back from the
  * replica only a list that it signed itself. The one exception is a new primary's {@link Takeover}.
+ *
+ * <p>Of two replicas, either may have the only other copy of a change. So a primary that starts
+ * sees both lists before it uses or sends its own.
  */
 public final class Keyrings implements Links.Listener, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Keyrings.class);
   private static final int NOBODY = -1;
   private static final Duration OFFER_AGAIN = Duration.ofSeconds(1);
   private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+  /** How long a new token waits for a second replica, so that it works at once at all that run. */
+  private static final Duration SECOND_REPLICA_WAIT = Duration.ofMillis(500);
 
   /** A node keeps one list of a peer for each time that its tokens were dropped. */
   private static final int MOST_LEFT_LISTS = 16;
@@ -100,6 +110,9 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     }
   }
 
+  /** A new token is safe on two disks. A revoked one works at any replica that has not heard. */
+  private record Change(CompletableFuture<Boolean> isDone, boolean needsEveryReplica) {}
+
   private static final class Exchange {
     final Text peer;
     final Term term;
@@ -114,7 +127,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     /** At the replica: what a dismissed primary had revoked, for its successor. */
     @Nullable SignedTokens farewell;
 
-    final List<CompletableFuture<Boolean>> waiting = new ArrayList<>();
+    final List<Change> waiting = new ArrayList<>();
 
     /** Starts at random, so that a reply to an earlier process confirms nothing. */
     long offer = ThreadLocalRandom.current().nextLong();
@@ -122,8 +135,11 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     /** Former copies repeat it in their answers. */
     final long question = ThreadLocalRandom.current().nextLong();
 
-    /** The node that has all of this keyring. A peer's other copy may move to one that has not. */
-    int confirmedBy = NOBODY;
+    /** The nodes that have all of this keyring. */
+    final Set<Integer> confirmedBy = new HashSet<>();
+
+    /** At the primary: the keys of the replicas whose lists it has seen in this term. */
+    final Set<String> seenLists = new HashSet<>();
 
     /** This copy's last own list, which is sent again and again while its partner is down. */
     @Nullable SignedTokens signed;
@@ -143,6 +159,8 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
 
     volatile Moves moves = Moves.NONE;
 
+    volatile String ownKey = "";
+
     Exchange(
         Text peer,
         Term term,
@@ -160,10 +178,6 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
 
     String subject() {
       return SignedTokens.subject(peer.toString(), term.droppedAtMillis);
-    }
-
-    String ownKey() {
-      return (term.isPrimary ? placement.primary() : placement.replica()).key();
     }
 
     String partnersKey() {
@@ -212,6 +226,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
       Exchange exchange = exchange(peer);
       boolean hasMoved = !exchange.placement.equals(placement);
       exchange.placement = placement;
+      exchange.ownKey = ownKey(peer, placement);
       exchange.moves = movesOf(peer, placement);
       later(
           ownWork(peer.name().toString()),
@@ -222,6 +237,16 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
             saveWhoIsHeard(exchange, false);
           });
     }
+  }
+
+  private String ownKey(Peer peer, Placement placement) {
+    List<String> keys = placement.keys();
+    return keys.get(Math.min(peer.nodes().indexOf(node), keys.size() - 1));
+  }
+
+  /** Replicas do not talk to each other. */
+  private List<Integer> partnersOf(Peer peer) {
+    return peer.primary() == node ? peer.othersThan(node) : List.of(peer.primary());
   }
 
   private Moves movesOf(Peer peer, Placement placement) {
@@ -304,7 +329,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
                     saved,
                     granted)
                 : null,
-            term.isPrimary || predecessor(peer).equals(placement.replica().key())
+            term.isPrimary || predecessor(peer).equals(ownKey(peer, placement))
                 ? new FormerReplicas(
                     saved,
                     granted,
@@ -316,6 +341,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     exchange.farewell = term.isPrimary ? null : granted.readFarewell(term.name());
     exchange.isCurrent = last != null && last.isCurrent && hosted.contains(peer.name());
     exchange.moves = movesOf(peer, placement);
+    exchange.ownKey = ownKey(peer, placement);
     byPeer.put(peer.name(), exchange);
     hosted.add(peer.name());
     if (last != null) {
@@ -341,6 +367,32 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   /** False until the partner's tokens have been merged: this disk may lack a revocation. */
   public boolean isCurrent(Peer peer) {
     return exchange(peer).isCurrent;
+  }
+
+  /** Whether only the owner can say if the replica's tokens are to be taken over. */
+  public boolean isInDoubt(Peer peer) {
+    return exchange(peer).isInDoubt && !exchange(peer).heardFromPartner;
+  }
+
+  /** For a copy that is in doubt or not current. It continues the words "this copy is". */
+  public String describeWait(Peer peer) {
+    if (isInDoubt(peer)) {
+      return "waiting for its owner: " + Takeover.IN_DOUBT;
+    }
+    if (!awaitsFormerCopy(peer)) {
+      return "waiting for its partner to say which tokens are revoked; ask the other copy, or try"
+          + " again shortly";
+    }
+    Directory now = directory.get();
+    String where =
+        awaitedNodes(exchange(peer), peer).stream()
+            .flatMap(id -> Stream.ofNullable(now.node(id)))
+            .map(former -> " (node " + former.name() + ")")
+            .collect(joining());
+    return "waiting to hear from a former copy which tokens are revoked"
+        + where
+        + "; ask the other copy. If that node is off for good, sign that with `peerlog owner place"
+        + " --former-is-off`";
   }
 
   /** Whether the peer would keep its tokens if its other copy were taken away. */
@@ -397,7 +449,9 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
         return;
       }
       exchange.waiting.add(
-          atBothCopies.completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS));
+          new Change(
+              atBothCopies.completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS),
+              token.revoked()));
     } catch (IOException e) {
       atBothCopies.completeExceptionally(e);
     }
@@ -478,12 +532,15 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     }
     Exchange exchange = byPeer.get(message.peer());
     Peer peer = directory.get().peer(message.peer());
-    if (exchange == null || peer == null || !peer.livesOn(node) || peer.partnerOf(node) != from) {
+    if (exchange == null
+        || peer == null
+        || !peer.livesOn(node)
+        || !partnersOf(peer).contains(from)) {
       LOG.warn("node {} sent tokens for a peer whose other copy it does not hold", from);
       return;
     }
     if (exchange.term.isPrimary == (peer.primary() == node)) {
-      take(exchange, peer, message);
+      take(exchange, peer, from, message);
     }
   }
 
@@ -512,7 +569,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
           if (takeRevocations(exchange, key, message.hashes()) || wasReplica) {
             offerAfresh(exchange);
           }
-        } else if (peer.primary() == node && peer.replica() == from) {
+        } else if (peer.primary() == node && peer.livesOn(from)) {
           takeFarewellOf(predecessor(peer), exchange, lists);
         }
       }
@@ -611,7 +668,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   public boolean mayPassOnFarewell(Peer peer, String key) {
     return !(byPeer.get(peer.name()) instanceof Exchange exchange)
         || exchange.isCurrent
-        || !signers.moves().apply(peer).newcomer().equals(exchange.ownKey())
+        || !signers.moves().apply(peer).newcomer().equals(exchange.ownKey)
         || wasPrimary(exchange, key);
   }
 
@@ -657,7 +714,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     for (SignedTokens list : lists) {
       // A replica that has met its primary has that one's list, and none of its own.
       if ((exchange.term.isPrimary || !exchange.heardFromPartner)
-          && list.isSignedByOneOf(List.of(exchange.ownKey()), exchange.subject())) {
+          && list.isSignedByOneOf(List.of(exchange.ownKey), exchange.subject())) {
         exchange.keyring.merge(list.tokens());
       }
     }
@@ -761,7 +818,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     news.tell(NOBODY, "restored", Keyrings::offerUnconfirmed);
   }
 
-  private void take(Exchange exchange, Peer peer, KeyringMessage message) {
+  private void take(Exchange exchange, Peer peer, int from, KeyringMessage message) {
     SignedTokens list = message.list();
     try {
       if (exchange.takeover != null) {
@@ -775,7 +832,12 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
             && !isInDoubt(exchange, exchange.takeover, list)) {
           return; // It will be offered again.
         }
-        takeBack(exchange, exchange.takeover, list, message.alsoRevoked());
+        takeBack(
+            exchange,
+            exchange.takeover,
+            list,
+            message.alsoRevoked(),
+            () -> noteListOf(from, exchange, peer));
       } else if (list != null && !message.isReply() && !exchange.heardFromPartner) {
         // The primary must see this disk's list before its own replaces it. Its reply will follow.
         send(exchange, false, exchange.offer);
@@ -789,18 +851,39 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
         saveWhoIsHeard(exchange, false);
       }
       if (!message.isReply()) {
-        send(exchange, true, message.offer());
+        send(exchange, true, message.offer(), other -> other == from);
       } else if (message.offer() == exchange.offer && exchange.heardFromPartner) {
-        exchange.confirmedBy = peer.partnerOf(node);
-        saveWhoIsHeard(exchange, true);
-        exchange.waiting.forEach(change -> change.complete(true));
-        exchange.waiting.clear();
-        if (exchange.takeover != null) {
-          finish(exchange, exchange.takeover);
-        }
+        confirmed(exchange, peer, from);
       }
     } catch (IOException e) {
       LOG.error("can't save the tokens of {}: {}", peer.name(), e.toString());
+    }
+  }
+
+  /** Returns whether every replica's list has been seen. */
+  private boolean noteListOf(int replica, Exchange exchange, Peer peer) {
+    Directory now = directory.get();
+    exchange.seenLists.add(now.keyOf(replica));
+    return partnersOf(peer).stream().map(now::keyOf).allMatch(exchange.seenLists::contains);
+  }
+
+  private void confirmed(Exchange exchange, Peer peer, int partner) throws IOException {
+    exchange.confirmedBy.add(partner);
+    if (!exchange.confirmedBy.containsAll(partnersOf(peer))) {
+      for (Change change : exchange.waiting) {
+        if (!change.needsEveryReplica) {
+          var _ =
+              change.isDone.completeOnTimeout(
+                  true, SECOND_REPLICA_WAIT.toMillis(), TimeUnit.MILLISECONDS);
+        }
+      }
+      return;
+    }
+    saveWhoIsHeard(exchange, true);
+    exchange.waiting.forEach(change -> change.isDone.complete(true));
+    exchange.waiting.clear();
+    if (exchange.takeover != null) {
+      finish(exchange, exchange.takeover);
     }
   }
 
@@ -831,7 +914,11 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
 
   /** The primary may be new, or on an old or empty disk. */
   private void takeBack(
-      Exchange exchange, Takeover takeover, @Nullable SignedTokens list, List<String> alsoRevoked)
+      Exchange exchange,
+      Takeover takeover,
+      @Nullable SignedTokens list,
+      List<String> alsoRevoked,
+      BooleanSupplier isLastList)
       throws IOException {
     List<Token> before = exchange.keyring.list();
     boolean isFirst = !exchange.heardFromPartner;
@@ -863,6 +950,9 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
       last.addAll(takeover.lastTokensOf(exchange.keyring.primarysList(), exchange.subject()));
       last.addAll(withRevocationsOf(list, takeover.lastTokensThatWereSeen(), before));
       exchange.keyring.merge(takeover.withRevocations(revoking(revoked, last)));
+    }
+    if (!isLastList.getAsBoolean() && isFirst) {
+      return;
     }
     // A replica on an empty disk has nothing to hand over, and its real disk may yet come back.
     if (!exchange.keyring.tokens().isEmpty()
@@ -921,12 +1011,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
    */
   private static void awaitOwnersWord(Exchange exchange) {
     if (!exchange.isInDoubt) {
-      LOG.error(
-          "{}: the replica's tokens were signed by an earlier primary than the last, and are not"
-              + " taken over. If the last one never ran, sign with `peerlog owner place"
-              + " --trust-earlier-primaries`. If it did, the list may be forged: say"
-              + " --drop-tokens.",
-          exchange.peer);
+      LOG.error("{}: {}", exchange.peer, Takeover.IN_DOUBT);
     }
     exchange.isInDoubt = true;
     exchange.isCurrent = exchange.keyring.tokens().isEmpty();
@@ -934,7 +1019,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
 
   private void offerAfresh(Exchange exchange) {
     exchange.offer++;
-    exchange.confirmedBy = NOBODY;
+    exchange.confirmedBy.clear();
     send(exchange, false, exchange.offer);
   }
 
@@ -947,21 +1032,26 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
       if (peer == null) {
         continue;
       }
-      exchange.waiting.removeIf(CompletableFuture::isDone);
+      exchange.waiting.removeIf(change -> change.isDone.isDone());
       if (hasNewKey) {
         offerAfresh(exchange); // The replica's list must bear the present primary's signature.
-      } else if (exchange.confirmedBy != peer.partnerOf(node)) {
-        send(exchange, false, exchange.offer);
+      } else if (!exchange.confirmedBy.containsAll(partnersOf(peer))) {
+        send(exchange, false, exchange.offer, other -> !exchange.confirmedBy.contains(other));
       }
     }
   }
 
   private void send(Exchange exchange, boolean isReply, long offer) {
+    send(exchange, isReply, offer, _ -> true);
+  }
+
+  private void send(Exchange exchange, boolean isReply, long offer, Predicate<Integer> isFor) {
     Peer peer = directory.get().peer(exchange.peer);
     if (peer != null && peer.livesOn(node) && exchange.equals(byPeer.get(exchange.peer))) {
+      List<Integer> partners = partnersOf(peer).stream().filter(isFor).toList();
       if (exchange.farewell != null && !exchange.heardFromPartner) {
         var farewell = new Revocations(exchange.peer, 0, List.of(), exchange.farewell);
-        links.send(peer.partnerOf(node), farewell.encode());
+        partners.forEach(other -> links.send(other, farewell.encode()));
       }
       var message =
           new KeyringMessage(
@@ -971,7 +1061,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
               offer,
               listOf(exchange, peer),
               exchange.heardFromPartner ? List.of() : exchange.keyring.revokedBesidePrimarysList());
-      links.send(peer.partnerOf(node), message.encode());
+      partners.forEach(other -> links.send(other, message.encode()));
       askFormerCopies(exchange, peer);
       links.flush();
     }

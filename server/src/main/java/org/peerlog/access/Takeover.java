@@ -36,6 +36,11 @@ import org.peerlog.trust.Placement;
  * is believed, and may be running, has itself said which tokens are revoked.
  */
 final class Takeover {
+  static final String IN_DOUBT =
+      "the replica's tokens were signed by an earlier primary than the last, and are not taken"
+          + " over. If the last one never ran, sign with `peerlog owner place"
+          + " --trust-earlier-primaries`. If it did, the list may be forged: say --drop-tokens.";
+
   private final TokenFile inData;
   private final TokenFile inNodeFolder;
   private final long placementMillis;

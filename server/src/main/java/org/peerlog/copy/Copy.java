@@ -10,13 +10,26 @@ import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Write;
 
-/** One of a peer's two copies, hosted on this node. Any thread may call. */
+/** One of a peer's copies, hosted on this node. Any thread may call. */
 public interface Copy {
   /** As in the newest directory. */
   Peer peer();
 
   /** Never blocks. */
   Status status();
+
+  /** Whether a read must first {@link #confirmLatest}, as at either of two replicas. */
+  default boolean isSkippable() {
+    return false;
+  }
+
+  /**
+   * Asks the other copies whether this one shows every write that has been acknowledged by now. It
+   * completes within seconds, on a replication thread. Never blocks.
+   */
+  default CompletableFuture<Boolean> confirmLatest() {
+    return CompletableFuture.completedFuture(true);
+  }
 
   /** As {@link #open}, and the node is stuck while this hangs. The caller must not pause in it. */
   default Reading openWatched(Pin pin) {

@@ -6,12 +6,16 @@ import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.replication.CopyRole;
 import org.peerlog.replication.CopyState;
 import org.peerlog.replication.Status;
 import org.peerlog.replication.UnavailableException;
@@ -27,6 +31,7 @@ final class CopyMeters {
 
   private final MeterRegistry registry;
   private final Map<Copy, Meter> watched = new ConcurrentHashMap<>();
+  private final Map<Copy, List<Lag>> lags = new ConcurrentHashMap<>();
   private final Timer acknowledged;
   private final Timer refused;
   private final Timer unavailable;
@@ -55,6 +60,7 @@ final class CopyMeters {
 
   /** Metrics need no token, so there is no gauge of the version: it tells how busy a member is. */
   void watch(Copy copy) {
+    lags.put(copy, List.of());
     watched.put(
         copy,
         Gauge.builder("peerlog.copy.paired", () -> copy.status().paired() ? 1 : 0)
@@ -63,7 +69,72 @@ final class CopyMeters {
             .register(registry));
   }
 
+  /** Only the primary knows how far behind its replicas are. */
+  void changed(HostedCopy copy, Status next) {
+    List<Status.OtherCopy> replicas = next.role() == CopyRole.PRIMARY ? next.others() : List.of();
+    List<Lag> known = lags.get(copy);
+    if (known != null && !areFor(known, replicas)) {
+      known =
+          lags.computeIfPresent(
+              copy,
+              (_, former) -> {
+                former.forEach(lag -> registry.remove(lag.gauge));
+                return replicas.stream().map(replica -> new Lag(copy, replica.node())).toList();
+              });
+    }
+    for (int i = 0; known != null && i < known.size(); i++) {
+      known.get(i).note(replicas.get(i));
+    }
+  }
+
+  private static boolean areFor(List<Lag> known, List<Status.OtherCopy> replicas) {
+    return known.size() == replicas.size()
+        && (known.isEmpty()
+            || (known.getFirst().node == replicas.getFirst().node()
+                && known.getLast().node == replicas.getLast().node()));
+  }
+
+  /** In seconds and not in versions, for the same reason. */
+  private final class Lag {
+    private static final long LEVEL = Long.MIN_VALUE;
+
+    final int node;
+    final Meter gauge;
+    private final AtomicLong sinceNanos = new AtomicLong(System.nanoTime());
+    private Status.@Nullable Contact last;
+
+    Lag(HostedCopy copy, int node) {
+      this.node = node;
+      gauge =
+          Gauge.builder("peerlog.replica.lag", this::seconds)
+              .description(
+                  "For how long a replica has been out of step, or has left writes unconfirmed")
+              .baseUnit("seconds")
+              .tag("peer", HostedCopy.nameOf(copy.peer()))
+              .tag("replica", copy.assignment().nameOfNode().apply(node))
+              .register(registry);
+    }
+
+    void note(Status.OtherCopy replica) {
+      if (replica.paired() && replica.versionsBehind() == 0) {
+        sinceNanos.set(LEVEL);
+      } else if (sinceNanos.get() == LEVEL
+          || (replica.paired() && !Objects.equals(last, replica.contact()))) {
+        sinceNanos.set(System.nanoTime());
+      }
+      last = replica.contact();
+    }
+
+    private double seconds() {
+      long since = sinceNanos.get();
+      return since == LEVEL ? 0 : (System.nanoTime() - since) / 1e9;
+    }
+  }
+
   void forget(Copy copy) {
+    if (lags.remove(copy) instanceof List<Lag> former) {
+      former.forEach(lag -> registry.remove(lag.gauge));
+    }
     Meter gauge = watched.remove(copy);
     if (gauge != null) {
       registry.remove(gauge);

@@ -53,6 +53,9 @@ final class SiteSlot {
   /** Whether it has ever asked its origin for a lease. */
   boolean hasAsked;
 
+  /** See {@link ReplicaReads}. */
+  boolean awaitsReplicas;
+
   SiteSlot(
       Message first,
       int originNode,

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.peerlog.engine.evaluation.Workspace;
 import org.peerlog.engine.origin.NodeHealth;
 import org.peerlog.engine.schedule.Scheduler;
 import org.peerlog.engine.schedule.TimerQueue;
+import org.peerlog.engine.site.FirstVersions;
 import org.peerlog.engine.site.Site;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.site.SiteOpening;
@@ -92,10 +94,15 @@ final class Sites {
   /** What an idle site takes, besides its terms. */
   private static final long SITE_BYTES = 4096;
 
+  private static final long CONFIRMATION_BYTES = 256;
+
   // For all senders together. Beyond these the oldest is forgotten, which changes no answer: a site
   // that opens again has a new id, and an origin does not mistake it for the old one.
   static final int MOST_FAILED_SITES = 1024;
   static final int MOST_TOMBSTONES = 16_384;
+
+  /** Beyond these a version is not held, which can make a retry incomplete but not wrong. */
+  private static final int MOST_UNCONFIRMED_HOLDS = 16_384;
 
   private final SiteContext context;
   private final EngineHost host;
@@ -111,6 +118,7 @@ final class Sites {
   private final Scheduler scheduler;
 
   private long tickAt = TimerQueue.NEVER;
+  private int unconfirmedHolds;
 
   /** By {@link #keyOf} their attempts. */
   private final Long2ObjectMap<SiteSlot> slots = new Long2ObjectLinkedOpenHashMap<>();
@@ -242,7 +250,19 @@ final class Sites {
       long now = host.nowMillis();
       long expiresAt = now + Math.min(hold.millisLeft(), LONGEST_MILLIS) + GRACE_MILLIS;
       var asker = new Asker(asking.id(), hold.token());
-      keptVersions.hold(hold.query(), origin, asker, peers, expiresAt, now);
+      Consumer<List<Peer>> keep =
+          some -> keptVersions.hold(hold.query(), origin, asker, some, expiresAt, host.nowMillis());
+      List<Peer> skippable = peers.stream().filter(context.snapshots()::isSkippable).toList();
+      keep.accept(peers.stream().filter(peer -> !skippable.contains(peer)).toList());
+      if (!skippable.isEmpty() && unconfirmedHolds < MOST_UNCONFIRMED_HOLDS) {
+        unconfirmedHolds += skippable.size();
+        ReplicaReads.confirm(
+            skippable,
+            context.snapshots(),
+            host,
+            timers,
+            keep.andThen(_ -> unconfirmedHolds -= skippable.size()));
+      }
     }
   }
 
@@ -500,10 +520,39 @@ final class Sites {
       var opening = new SiteOpening(first, terms, slot.kept.versions);
       slot.memory.reserve(opening.versions().memoryBytes());
       slot.site = new Site(context, workspace, tags, opening, slot.memory, host.randomLong());
+      confirmReplicas(slot, opening.versions(), route);
     } catch (MemoryLimitException e) {
       giveUp(slot, causeOf(e, origin.id()));
     }
     return slot;
+  }
+
+  /** The site waits for the skippable copies that its route uses, which is seldom any. */
+  private void confirmReplicas(SiteSlot slot, FirstVersions versions, Route route) {
+    List<Peer> due = new ArrayList<>(0);
+    for (Peer peer : context.snapshots().skippablePeers()) {
+      if (peer.id() == route.originPeer() && route.originNode() == context.node()) {
+        versions.noteConfirmed(peer); // The request has waited for that.
+      } else if (route.nodeOf(peer) == context.node() && !versions.mayRead(peer)) {
+        due.add(peer);
+      }
+    }
+    if (!due.isEmpty()) {
+      requireNonNull(slot.memory).reserve(CONFIRMATION_BYTES * due.size());
+      slot.awaitsReplicas = true;
+      ReplicaReads.confirm(
+          due,
+          context.snapshots(),
+          host,
+          timers,
+          confirmed -> {
+            confirmed.forEach(versions::noteConfirmed);
+            slot.awaitsReplicas = false;
+            if (slot.site != null && slot.site.hasWork()) {
+              slot.turns.ready();
+            }
+          });
+    }
   }
 
   private Message.Fault originUnknown(Message first) {
@@ -665,12 +714,14 @@ final class Sites {
 
     @Override
     public boolean hasWork() {
-      return site().hasWork();
+      return !slot.awaitsReplicas && site().hasWork();
     }
 
     @Override
     public void runSlice(CriticalPath criticalPath) {
-      work(slot, site(), criticalPath);
+      if (!slot.awaitsReplicas) {
+        work(slot, site(), criticalPath);
+      }
     }
 
     @Override

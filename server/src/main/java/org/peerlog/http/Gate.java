@@ -19,6 +19,7 @@ import org.peerlog.access.Role;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.Tokens;
 import org.peerlog.copy.Copy;
+import org.peerlog.copy.UnconfirmedCopy;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.directory.Peer;
 import org.peerlog.http.exchange.Call;
@@ -54,12 +55,11 @@ final class Gate {
     String secret = bearerToken(exchange.request());
     if (route.needs() != ApiRoute.Needs.NOTHING && !access.keyrings().isCurrent(peer)) {
       throw Refusal.unavailable(
-          (access.keyrings().awaitsFormerCopy(peer)
-                  ? "this copy of %s is waiting to hear from a former copy which tokens are"
-                      + " revoked; ask the other copy. If that node is off for good, sign that"
-                      + " with `peerlog owner place --former-is-off`"
-                  : "this copy of %s is waiting for its partner; ask the other copy, or try again"
-                      + " shortly")
+          "this copy of %s is %s".formatted(peer.name(), access.keyrings().describeWait(peer)));
+    }
+    if (copy.isSkippable() && !copy.status().paired() && mayBeNewToken(peer, keyring, secret)) {
+      throw Refusal.unavailable(
+          "this replica of %s does not know that token, and may have missed it, since it is out of step with the primary; ask another copy"
               .formatted(peer.name()));
     }
     Runnable tokenCheck = () -> checkStillGood(peer, keyring, secret);
@@ -69,7 +69,24 @@ final class Gate {
               exchange.authenticated(peer.id(), caller.alias(), tokenCheck);
               return authorise(
                   new Call(exchange, asRequested(exchange, caller), copy), route, secret);
-            });
+            })
+        .compose(
+            call ->
+                copy.isSkippable() || peer.maySkip(services.node().id())
+                    ? confirmLatest(call)
+                    : Future.succeededFuture(call));
+  }
+
+  /** Done here for every route, so that none can read a replica that writes have skipped. */
+  private static Future<Call> confirmLatest(Call call) {
+    Exchange exchange = call.exchange();
+    exchange.request().pause();
+    Future<Boolean> outcome =
+        Future.fromCompletionStage(call.copy().confirmLatest(), exchange.loop());
+    RequestDecoder.holdBodyUntil(outcome, exchange.client().channel().pipeline());
+    return outcome.map(
+        isLatest ->
+            isLatest ? call : new Call(exchange, call.caller(), new UnconfirmedCopy(call.copy())));
   }
 
   private Future<Caller> identify(Exchange exchange, Peer peer, Keyring keyring, String secret) {
@@ -86,6 +103,12 @@ final class Gate {
     }
     FairSemaphore turns = jwts.computeIfAbsent(peer.name(), _ -> new FairSemaphore(1));
     return checkSlowly(exchange, turns, () -> verify(requireNonNull(provider), secret));
+  }
+
+  private boolean mayBeNewToken(Peer peer, Keyring keyring, String secret) {
+    return !OwnerProof.looksLikeOne(secret)
+        && providerOf(peer, secret) == null
+        && !keyring.knows(secret);
   }
 
   private void checkStillGood(Peer peer, Keyring keyring, String secret) {

@@ -12,7 +12,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.peerlog.access.Role;
 import org.peerlog.access.Token;
 import org.peerlog.access.TokenFile;
@@ -37,11 +36,18 @@ import org.peerlog.trust.TrustException;
  * person may hold every key. Nothing is written until all the input has been checked.
  *
  * @param hosts one for each node; a host may repeat
+ * @param copies of each peer: 2 or 3
  */
-public record ClusterInit(Path folder, List<String> peers, List<String> hosts, int basePort) {
+public record ClusterInit(
+    Path folder, List<String> peers, List<String> hosts, int basePort, int copies) {
   private static final int PORTS_FOR_EACH_NODE = 2;
 
   private record Member(JoinRequest request, KeyPair keys) {}
+
+  /** With two copies of each peer. */
+  public ClusterInit(Path folder, List<String> peers, List<String> hosts, int basePort) {
+    this(folder, peers, hosts, basePort, 2);
+  }
 
   public static List<String> loopback(int nodes) {
     return Collections.nCopies(Math.max(nodes, 0), "127.0.0.1");
@@ -78,8 +84,12 @@ public record ClusterInit(Path folder, List<String> peers, List<String> hosts, i
    * @throws ConfigException if the input is wrong, or the folder is in use
    */
   public void run() {
-    if (hosts.size() < 2) {
-      throw new ConfigException("a cluster needs 2 nodes or more, since each peer has two copies");
+    if (copies != 2 && copies != 3) {
+      throw new ConfigException("a peer has 2 or 3 copies, not " + copies);
+    }
+    if (hosts.size() < copies) {
+      throw new ConfigException(
+          "a cluster needs %d nodes or more, one for each copy of a peer".formatted(copies));
     }
     if (peers.stream().distinct().count() < peers.size()) {
       throw new ConfigException("a peer is named twice; each needs a name of its own");
@@ -101,17 +111,13 @@ public record ClusterInit(Path folder, List<String> peers, List<String> hosts, i
     }
   }
 
-  private int primaryOf(int peer) {
-    return peer % hosts.size();
-  }
-
-  private int replicaOf(int peer) {
-    return (peer + 1) % hosts.size();
+  private IntStream nodesOf(int peer) {
+    return IntStream.range(peer, peer + copies).map(node -> node % hosts.size());
   }
 
   private List<String> peersOn(int node) {
     return IntStream.range(0, peers.size())
-        .filter(peer -> primaryOf(peer) == node || replicaOf(peer) == node)
+        .filter(peer -> nodesOf(peer).anyMatch(each -> each == node))
         .mapToObj(peers::get)
         .toList();
   }
@@ -124,8 +130,7 @@ public record ClusterInit(Path folder, List<String> peers, List<String> hosts, i
             keys,
             peers.get(peer),
             Instant.now(),
-            Placement.Host.of(members.get(primaryOf(peer)).request()),
-            Placement.Host.of(members.get(replicaOf(peer)).request()),
+            nodesOf(peer).mapToObj(node -> Placement.Host.of(members.get(node).request())).toList(),
             Placement.NOBODY);
     new OwnerFolder(folder.resolve("owners").resolve(placement.peer())).create(keys, placement);
     return placement;
@@ -157,7 +162,7 @@ public record ClusterInit(Path folder, List<String> peers, List<String> hosts, i
     List<Placement> placements =
         IntStream.range(0, peers.size()).parallel().mapToObj(i -> place(i, members)).toList();
     for (int i = 0; i < peers.size(); i++) {
-      register = register.withPeer(placements.get(i), primaryOf(i), replicaOf(i));
+      register = register.withPeer(placements.get(i), nodesOf(i).toArray());
     }
     var admin = AuthorityFolder.create(folder.resolve("authority"), register);
     SignedDirectory directory = admin.directory();
@@ -207,19 +212,22 @@ public record ClusterInit(Path folder, List<String> peers, List<String> hosts, i
         Token.mint("owner", Role.OWNER, null, register.placement(peer.name().toString()));
     Token.Minted auditor =
         Token.mint("auditor", Role.AUDITOR, null, register.placement(peer.name().toString()));
-    for (Path home : Stream.of(peer.primary(), peer.replica()).map(n -> home(name(n))).toList()) {
+    for (Path home : peer.nodes().stream().map(n -> home(name(n))).toList()) {
       try {
         TokenFile.of(home, peer.name().toString()).write(List.of(owner.token(), auditor.token()));
       } catch (IOException e) {
         throw new ConfigException("cannot write tokens in " + home + ": " + e.getMessage(), e);
       }
     }
-    return JsonNodeFactory.instance
-        .objectNode()
-        .put("primary", name(peer.primary()))
-        .put("replica", name(peer.replica()))
-        .put("owner_token", owner.secret())
-        .put("auditor_token", auditor.secret());
+    ObjectNode entry =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("primary", name(peer.primary()))
+            .put("replica", name(peer.replica()));
+    if (peer.hasThreeCopies()) {
+      entry.put("second_replica", name(peer.secondReplica()));
+    }
+    return entry.put("owner_token", owner.secret()).put("auditor_token", auditor.secret());
   }
 
   private Path home(String node) {

@@ -122,17 +122,20 @@ record DirectoryRules(IssuedCertificates issued, RemovedPeers removed, boolean i
   private Register withPlacement(
       Register register, Placement placement, boolean newOwner, List<JoinRequest> admitted) {
     String peer = placement.peer();
-    int first = willingNode(register, placement.primary(), peer, admitted);
-    int second = willingNode(register, placement.replica(), peer, admitted);
-    if (first == second) {
-      throw new ConfigException("the two copies of " + peer + " must be on different nodes");
+    int[] nodes =
+        placement.hosts().stream()
+            .mapToInt(host -> willingNode(register, host, peer, admitted))
+            .distinct()
+            .toArray();
+    if (nodes.length < placement.hosts().size()) {
+      throw new ConfigException("the copies of " + peer + " must be on different nodes");
     }
     if (register.peer(peer).isPresent()) {
       checkSuccession(register.placement(peer), placement, newOwner);
     } else {
       removed.lastPlacement(peer).ifPresent(last -> checkSuccession(last, placement, newOwner));
     }
-    return register.withPeer(placement, first, second);
+    return register.withPeer(placement, nodes);
   }
 
   /** The peer's nodes check the same, and would refuse the whole directory. */
@@ -155,7 +158,7 @@ record DirectoryRules(IssuedCertificates issued, RemovedPeers removed, boolean i
     for (Register.Node node : register.nodes()) {
       for (String peer : register.peersOn(node.address().id())) {
         Placement signed = register.placement(peer);
-        if (!List.of(signed.primary(), signed.replica()).contains(node.host())) {
+        if (!signed.hosts().contains(node.host())) {
           throw new ConfigException(
               ("node %s holds %s, whose owner has not signed for its new key or address; give the"
                       + " placement from `peerlog owner place` as well")

@@ -22,7 +22,7 @@ public record OwnerFolder(Path root) {
   /** Signs for two nodes, and first makes the folder and its key if need be. */
   public Placement place(
       String peer, JoinRequest primary, JoinRequest replica, OwnerChoices choices) {
-    return place(peer, Placement.Host.of(primary), Placement.Host.of(replica), choices);
+    return place(peer, List.of(Placement.Host.of(primary), Placement.Host.of(replica)), choices);
   }
 
   /** With no other choice than whether the peer keeps its tokens. */
@@ -31,10 +31,12 @@ public record OwnerFolder(Path root) {
     return place(peer, primary, replica, new OwnerChoices(!keepTokens, false, List.of()));
   }
 
-  private Placement place(
-      String peer, Placement.Host first, Placement.Host second, OwnerChoices choices) {
-    if (first.key().equals(second.key())) {
-      throw new ConfigException("the two copies of " + peer + " must be on different nodes");
+  /**
+   * @param hosts two or three, the primary first
+   */
+  public Placement place(String peer, List<Placement.Host> hosts, OwnerChoices choices) {
+    if (hosts.stream().map(Placement.Host::key).distinct().count() < hosts.size()) {
+      throw new ConfigException("the copies of " + peer + " must be on different nodes");
     }
     Instant now = Instant.now();
     Placement last = null;
@@ -44,12 +46,12 @@ public record OwnerFolder(Path root) {
         throw new ConfigException(
             root + " is the folder of " + last.peer() + "; each peer needs one of its own");
       }
-      Succession.checkSurvivor(last, first, second, choices);
+      Succession.checkSurvivor(last, hosts, choices);
       now = Instant.ofEpochMilli(Math.max(now.toEpochMilli(), last.signedAtMillis() + 1));
     }
     KeyPair keys = Files.exists(root.resolve(KEY)) ? keys() : Keys.generate();
-    History history = Succession.of(last, first, second, now.toEpochMilli(), choices);
-    Placement placement = Placement.sign(keys, peer, now, first, second, history.text());
+    History history = Succession.of(last, hosts, now.toEpochMilli(), choices);
+    Placement placement = Placement.sign(keys, peer, now, hosts, history.text());
     if (!Files.exists(root.resolve(KEY))) {
       TextFiles.createSecret(root.resolve(KEY), Pem.of(keys));
     }
@@ -66,7 +68,7 @@ public record OwnerFolder(Path root) {
     String key = Keys.fingerprint(primary.key());
     if (lastPlacement().orElse(null) instanceof Placement last
         && !last.names(key)
-        && awaitingTakeover.contains(last.replica().key())
+        && awaitingTakeover.stream().anyMatch(last::namesAsReplica)
         && last.history().formerPrimaries().stream().anyMatch(former -> !former.equals(key))) {
       throw new ConfigException(
           ("the replica of %s says that the primary at %s has not taken the tokens over, so the"

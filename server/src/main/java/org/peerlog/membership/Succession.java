@@ -2,7 +2,6 @@ package org.peerlog.membership;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.config.ConfigException;
 import org.peerlog.trust.History;
@@ -15,24 +14,17 @@ final class Succession {
   private Succession() {}
 
   static History of(
-      @Nullable Placement last,
-      Placement.Host primary,
-      Placement.Host replica,
-      long nowMillis,
-      OwnerChoices choices) {
+      @Nullable Placement last, List<Placement.Host> hosts, long nowMillis, OwnerChoices choices) {
+    Placement.Host primary = hosts.getFirst();
     History before = last == null ? History.NONE : last.history();
     boolean primaryChanges = last != null && !last.primary().key().equals(primary.key());
     return new History(
         primaryChanges ? nowMillis : before.primarySinceMillis(),
         last == null || choices.dropsTokens() ? List.of() : formerPrimaries(last, primary, choices),
         choices.dropsTokens() ? nowMillis : before.tokensDroppedAtMillis(),
-        last == null
-            ? List.of()
-            : formerCopies(last, primary, replica, nowMillis, choices.formerIsOff()),
+        last == null ? List.of() : formerCopies(last, hosts, nowMillis, choices.formerIsOff()),
         choices.survivorIsComplete()
-            ? List.of(
-                new CompleteCopy(primary.key(), nowMillis),
-                new CompleteCopy(replica.key(), nowMillis))
+            ? hosts.stream().map(host -> new CompleteCopy(host.key(), nowMillis)).toList()
             : choices.completeCopies(),
         choices.formerIsOff() ? nowMillis : before.signedOffAtMillis(),
         choices.trustsEarlierPrimaries(),
@@ -43,10 +35,8 @@ final class Succession {
    * The authority is offline, and takes a node that has long held the peer to have it still. Only
    * the owner can see that it is down or has lost its disk, while the one that is to leave is well.
    */
-  static void checkSurvivor(
-      Placement last, Placement.Host primary, Placement.Host replica, OwnerChoices choices) {
-    List<Placement.Host> staying =
-        Stream.of(primary, replica).filter(host -> last.names(host.key())).toList();
+  static void checkSurvivor(Placement last, List<Placement.Host> hosts, OwnerChoices choices) {
+    List<Placement.Host> staying = hosts.stream().filter(host -> last.names(host.key())).toList();
     if (staying.size() != 1 || choices.survivorIsComplete()) {
       return;
     }
@@ -86,15 +76,10 @@ final class Succession {
 
   /** The other copy may have missed any number of directories, so they are all repeated. */
   private static List<FormerCopy> formerCopies(
-      Placement last,
-      Placement.Host primary,
-      Placement.Host replica,
-      long nowMillis,
-      boolean areOff) {
+      Placement last, List<Placement.Host> hosts, long nowMillis, boolean areOff) {
     var copies = new ArrayList<>(last.history().formerCopies());
-    copies.add(new FormerCopy(last.primary(), nowMillis, false));
-    copies.add(new FormerCopy(last.replica(), nowMillis, false));
-    copies.removeIf(copy -> List.of(primary.key(), replica.key()).contains(copy.host().key()));
+    last.hosts().forEach(host -> copies.add(new FormerCopy(host, nowMillis, false)));
+    copies.removeIf(copy -> hosts.stream().anyMatch(host -> host.key().equals(copy.host().key())));
     copies.replaceAll(
         copy -> new FormerCopy(copy.host(), copy.leftAtMillis(), areOff || copy.isOff()));
     return latest(copies);

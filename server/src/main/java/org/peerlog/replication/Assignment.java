@@ -1,5 +1,6 @@
 package org.peerlog.replication;
 
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.ToIntFunction;
 import org.peerlog.directory.FormerCopy;
@@ -8,15 +9,30 @@ import org.peerlog.directory.Moves;
 /**
  * What one directory says of a copy.
  *
+ * @param others the peer's other copies, the primary first
  * @param nodeWithKey the number at which a key can be reached, or else this copy's own
  */
 public record Assignment(
     int node,
-    int partnerNode,
-    String partnerKey,
+    List<Other> others,
     Moves moves,
     ToIntFunction<String> nodeWithKey,
     IntFunction<String> nameOfNode) {
+
+  public record Other(int node, String key) {}
+
+  public boolean isOtherCopy(int otherNode) {
+    return others.getFirst().node == otherNode || others.getLast().node == otherNode;
+  }
+
+  /** As {@link #nodeWithKey}. */
+  int nodeOf(String key) {
+    return others.stream()
+        .filter(other -> other.key.equals(key))
+        .mapToInt(Other::node)
+        .findAny()
+        .orElseGet(() -> nodeWithKey.applyAsInt(key));
+  }
 
   /** For operators. The key is not this copy's own. */
   String describe(String key) {
@@ -39,9 +55,9 @@ public record Assignment(
     return nameOfNode.apply(nodeWithKey.applyAsInt(key)) + ".pem";
   }
 
-  /** Whether the two copies need not meet afresh when one assignment follows the other. */
+  /** Whether the copies need not meet afresh when one assignment follows the other. */
   public boolean continues(Assignment earlier) {
-    return partnerKey.equals(earlier.partnerKey)
+    return others.equals(earlier.others)
         && moves.present().stamp() == earlier.moves.present().stamp();
   }
 }

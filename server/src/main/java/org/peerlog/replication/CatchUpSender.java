@@ -13,7 +13,7 @@ import org.peerlog.value.MalformedException;
 
 /**
  * The sending side of a catch-up: the entries that the partner lacks if the log still has them, or
- * else a checkpoint. Nothing is written meanwhile, since writes need both copies.
+ * else a checkpoint. The entries that are written meanwhile follow.
  *
  * <p>Invariant: only a few frames are unconfirmed, and their bytes fit in a window that all copies
  * share, so memory is bounded at both ends and on the link.
@@ -22,7 +22,11 @@ final class CatchUpSender implements AutoCloseable {
   private final Store store;
   private final ReplicatorHost host;
   private final ReplicationLimits limits;
-  private final @Nullable Transfer checkpoint;
+  private final int node;
+
+  /** Null once it has been sent. */
+  private @Nullable Transfer checkpoint;
+
   private long nextVersion;
   private final SendWindow window;
 
@@ -34,17 +38,23 @@ final class CatchUpSender implements AutoCloseable {
 
   private boolean isInLine;
   private long sent;
-  private boolean finished;
 
-  CatchUpSender(Store store, ReplicatorHost host, ReplicationLimits limits, Position partnersEnd) {
+  /** How many frames the checkpoint took, once all have been sent. */
+  private long checkpointFrames;
+
+  CatchUpSender(
+      Store store, ReplicatorHost host, ReplicationLimits limits, int node, Position partnersEnd) {
+    this.node = node;
     this.store = store;
     this.host = host;
     this.limits = limits;
     nextVersion = partnersEnd.version() + 1;
     boolean logWillDo = partnersEnd.isIn(store) && nextVersion >= store.firstLoggedVersion();
     checkpoint = logWillDo ? null : host.checkpoint();
-    finished = logWillDo && nextVersion > store.lastVersion();
-    window = host.openWindow();
+    if (!logWillDo) {
+      nextVersion = store.lastVersion() + 1;
+    }
+    window = host.openWindow(node);
     nextBytes = usualBytes();
   }
 
@@ -58,6 +68,24 @@ final class CatchUpSender implements AutoCloseable {
     }
   }
 
+  private boolean isAtEnd() {
+    return checkpoint == null && nextVersion > store.lastVersion();
+  }
+
+  /** Whether the partner lacks only entries that are on their way. */
+  boolean hasSentAll() {
+    return isAtEnd() && !isInCheckpoint();
+  }
+
+  private boolean isInCheckpoint() {
+    return checkpoint != null || sent - unconfirmed.size() < checkpointFrames;
+  }
+
+  /** The last that need not be read from the log any more. */
+  long sentVersion() {
+    return nextVersion - 1;
+  }
+
   boolean awaitsConfirmation() {
     return !unconfirmed.isEmpty();
   }
@@ -67,8 +95,8 @@ final class CatchUpSender implements AutoCloseable {
    * or a burst of frames from a hostile partner would have a window read into memory for each.
    */
   void pour(Consumer<ReplicationMessage> partner) {
-    int room = host.isCongested() ? 1 : limits.catchUpFrames();
-    while (!finished && (isInLine || unconfirmed.size() < room)) {
+    int room = host.isCongested(node) ? 1 : limits.catchUpFrames();
+    while (!isAtEnd() && (isInLine || unconfirmed.size() < room)) {
       isInLine = !window.tryTake(nextBytes);
       if (isInLine) {
         return;
@@ -106,22 +134,25 @@ final class CatchUpSender implements AutoCloseable {
     nextBytes = usualBytes();
     Map<Long, Long> times = store.servedTimes(nextVersion, entries.getLast().version());
     nextVersion += entries.size();
-    finished = nextVersion > store.lastVersion();
     return new ReplicationMessage.Entries(entries, times);
   }
 
   private ReplicationMessage nextPiece(Transfer from) {
     byte[] part = from.next(limits.frameBytes());
-    finished = part == null;
-    return part == null
-        ? new ReplicationMessage.Install(sent)
-        : new ReplicationMessage.Piece(sent, part);
+    if (part != null) {
+      return new ReplicationMessage.Piece(sent, part);
+    }
+    checkpoint = null;
+    checkpointFrames = sent + 1;
+    nextBytes = usualBytes();
+    from.close();
+    return new ReplicationMessage.Install(sent);
   }
 
   String describe() {
-    return checkpoint == null
-        ? "sending the log to its partner"
-        : "sending a checkpoint to its partner";
+    return isInCheckpoint()
+        ? "sending a checkpoint to its partner"
+        : "sending the log to its partner";
   }
 
   @Override

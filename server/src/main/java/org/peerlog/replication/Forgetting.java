@@ -38,26 +38,36 @@ final class Forgetting {
    */
   void order(long before, Receipt receipt) {
     waiting.add(new Waiting(before, receipt));
-    saveAndSend(Math.max(before, store.forgotten().before()));
+    replica.accept(new Forget(save(Math.max(before, store.forgotten().before()))));
   }
 
   /**
-   * Goes once the logs match, and gives both copies the latest order. A new primary thereby puts
-   * its own code on a former one's.
+   * Goes once the logs match, and saves the latest order. A new primary thereby puts its own code
+   * on a former one's.
    *
    * @param atFormerCopies the latest that a roll call has heard of
    */
-  void match(Forgotten theirs, long atFormerCopies, boolean mustBelieve) {
+  void match(List<Forgotten> atReplicas, long atFormerCopies, boolean mustBelieve) {
     long before = store.forgotten().before();
-    if (theirs.before() <= store.lastVersion()
-        && (mustBelieve || theirs.equals(signed(theirs.before())))) {
-      before = Math.max(before, theirs.before());
+    for (Forgotten theirs : atReplicas) {
+      if (theirs.before() <= store.lastVersion()
+          && (mustBelieve || theirs.equals(signed(theirs.before())))) {
+        before = Math.max(before, theirs.before());
+      }
     }
     if (mustBelieve && atFormerCopies <= store.lastVersion()) {
       before = Math.max(before, atFormerCopies);
     }
     if (before > 0) {
-      saveAndSend(before);
+      save(before);
+    }
+  }
+
+  /** For a replica that is about to serve. */
+  void tell(Consumer<ReplicationMessage> newcomer) {
+    Forgotten order = store.forgotten();
+    if (order.before() > 0) {
+      newcomer.accept(new Forget(order));
     }
   }
 
@@ -81,12 +91,12 @@ final class Forgetting {
     waiting.clear();
   }
 
-  private void saveAndSend(long before) {
+  private Forgotten save(long before) {
     Forgotten order = signed(before);
     if (!order.equals(store.forgotten())) {
       store.forget(order);
     }
-    replica.accept(new Forget(order));
+    return order;
   }
 
   /** The epoch ties it to one history. Inverted it is negative, so no entry has this code. */

@@ -50,11 +50,7 @@ final class LargeWrite {
     }
   }
 
-  void taken(long index) {
-    if (index != taken || taken == sent) {
-      throw new MalformedException(
-          "the replica took part %d in place of %d".formatted(index, taken));
-    }
-    taken++;
+  void setUnconfirmed(int parts) {
+    taken = sent - parts;
   }
 }

@@ -2,10 +2,12 @@ package org.peerlog.replication;
 
 import java.util.List;
 import org.peerlog.directory.Roster;
+import org.peerlog.store.Store;
 
 /**
  * How a copy describes its synced log at a reconciliation.
  *
+ * @param isWhole whether it is serving, and no write can have been acknowledged without it
  * @param mac the {@link org.peerlog.store.Entry#mac} of its last entry
  * @param adopted the version at which it last began an epoch. Entries up to there may have been
  *     read, whether or not they were ever acknowledged. It is kept apart from the log, so damage to
@@ -14,9 +16,11 @@ import org.peerlog.directory.Roster;
  * @param known the last place that it knows the peer to have reached. It serves no log without it.
  * @param lacksKnown whether its own log is without that place
  * @param stamp see {@link Epochs#stamp}
+ * @param skippableUnder for a copy that serves and is not whole, the stamp of the placement under
+ *     which it last was in step as one of two replicas. Otherwise {@link Roster#NO_STAMP}.
  */
 record LogSummary(
-    boolean serving,
+    boolean isWhole,
     Position end,
     long mac,
     long adopted,
@@ -24,7 +28,8 @@ record LogSummary(
     Position known,
     boolean lacksKnown,
     Standing standing,
-    long stamp) {
+    long stamp,
+    long skippableUnder) {
   static final LogSummary UNKNOWN =
       new LogSummary(
           false,
@@ -36,6 +41,33 @@ record LogSummary(
           false,
           Standing.FOUNDING,
           Roster.NO_STAMP);
+
+  /** For a copy that is not skippable. */
+  LogSummary(
+      boolean isWhole,
+      Position end,
+      long mac,
+      long adopted,
+      List<Epochs.End> ends,
+      Position known,
+      boolean lacksKnown,
+      Standing standing,
+      long stamp) {
+    this(isWhole, end, mac, adopted, ends, known, lacksKnown, standing, stamp, Roster.NO_STAMP);
+  }
+
+  LogSummary withSkippableUnder(long placement) {
+    return new LogSummary(
+        isWhole, end, mac, adopted, ends, known, lacksKnown, standing, stamp, placement);
+  }
+
+  /**
+   * Whether that store has every entry which this copy knows to have reached two disks. That alone
+   * does not prove the rest unseen, since a power cut can take the last second's knowledge.
+   */
+  boolean isSettledIn(Store other) {
+    return adopted <= known.version() && known.isIn(other);
+  }
 
   /** Whether the log is known to have lost entries. */
   boolean isDamaged() {
@@ -49,14 +81,14 @@ record LogSummary(
 
   /** Whether damage has taken entries from one log that the other does not have either. */
   boolean isShortTogetherWith(LogSummary other) {
-    return !serving
-        && !other.serving
+    return !isWhole
+        && !other.isWhole
         && Math.max(adopted, other.adopted) > Math.max(end.version(), other.end.version());
   }
 
   /** Whether both are empty, though the peer is not known to be new. */
   boolean isEmptiedTogetherWith(LogSummary other) {
-    if (serving || other.serving || end.version() > 0 || other.end.version() > 0) {
+    if (isWhole || other.isWhole || end.version() > 0 || other.end.version() > 0) {
       return false;
     }
     List<Standing> both = List.of(standing, other.standing);

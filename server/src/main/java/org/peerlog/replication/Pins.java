@@ -24,9 +24,10 @@ public final class Pins {
     }
     long readable = status.version();
     long stored = status.storedVersion();
+    long newest = Math.max(stored, status.newestElsewhere());
     return switch (pin) {
       case Pin.Latest _ -> store.snapshot(readable, readable);
-      case Pin.AsOf(long version) when version > stored ->
+      case Pin.AsOf(long version) when version > newest ->
           new Reading.VersionGone(
               "version %d does not exist yet; the newest is %d".formatted(version, readable));
       case Pin.AsOf(long version) ->
@@ -42,7 +43,7 @@ public final class Pins {
         }
       }
       // It was on both disks when it was served, so both have gone back since.
-      case Pin.Served(long version) when version > stored && status.paired() ->
+      case Pin.Served(long version) when version > newest && status.paired() ->
           new Reading.VersionGone(
               "it went back to an older history while the query ran; ask again");
       // The partner served it, which proves what its lost confirmation would have said.

@@ -15,7 +15,6 @@ import org.peerlog.store.Part;
 import org.peerlog.store.StaleException;
 import org.peerlog.store.Store;
 import org.peerlog.store.Write;
-import org.peerlog.value.MalformedException;
 
 /**
  * The primary's writes, from arrival to outcome. Those that queue up during one sync share the
@@ -118,11 +117,11 @@ final class Pipeline {
     }
   }
 
-  void partTaken(long index) {
-    if (large == null) {
-      throw new MalformedException("the replica took a part that was not sent");
+  /** By the replica that is furthest behind. */
+  void partsUnconfirmed(int parts) {
+    if (large != null) {
+      large.setUnconfirmed(parts);
     }
-    large.taken(index);
   }
 
   private List<Entry> prepareGroup(long epoch) {

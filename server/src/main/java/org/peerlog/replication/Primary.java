@@ -1,5 +1,11 @@
 package org.peerlog.replication;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
 import org.peerlog.replication.Reconciliation.Phase;
 import org.peerlog.replication.ReplicationMessage.Confirm;
 import org.peerlog.replication.ReplicationMessage.Welcome;
@@ -14,127 +20,159 @@ import org.peerlog.value.Text;
 /**
  * The copy that calls reconciliations, decides which log is kept, and takes writes.
  *
- * <p>Invariant: an entry is synced here before it is sent, and readable here only once the replica
- * has confirmed it. It is acknowledged once the replica shows it too. Any doubt, such as a lost
- * frame, ends the reconciliation: the next one sorts it out.
+ * <p>Invariant: an entry is synced here before it is sent, and readable here only once a replica
+ * has confirmed it. It is acknowledged once a replica shows it too. Any doubt, such as a lost
+ * frame, ends that replica's reconciliation: the next one sorts it out.
+ *
+ * <p>Of two replicas, either may have the only other copy of a write. So a primary that is not
+ * whole compares its log with both before it opens an epoch. The other replica then joins that
+ * epoch once it has been sent the whole log, while writes go on.
  */
 final class Primary extends Replicator {
   /** How often the questions of a roll call are repeated while a write waits for it. */
   private static final int MOST_RETRIES_FOR_A_WRITE = 20;
 
+  /**
+   * For how many {@link ReplicationLimits#retryTicks} one replica may hold up a large write that
+   * the other could take. It is long, since a replica that misses one needs a whole checkpoint.
+   */
+  private static final int MOST_RETRIES_FOR_A_PART = 10;
+
   private final Pipeline pipeline;
   private final Forgetting forgetting;
 
-  /** Since the partner was last heard, or the last reconciliation ended. */
-  private int quietTicks;
+  /** The reconciliations that are sent every write. */
+  private final List<Reconciliation> following = new ArrayList<>(2);
 
-  private int failedReconciliations;
+  private long epoch;
 
-  /** Whether the last meeting found both copies empty, though the peer is not new. */
+  /** Whether a replica has opened this epoch, so that writes may be logged. */
+  private boolean hasShownInEpoch;
+
+  /** The newest version that a replica has shown in this epoch. */
+  private long acknowledged = -1;
+
+  /** Whether the last meeting found the copies empty, though the peer is not new. */
   private boolean isEmptied;
+
+  /** Whether two of the copies that are being matched had every write between them. */
+  private boolean isVouchedFor;
 
   Primary(Text peer, Store store, ReplicatorHost host, ReplicationLimits limits) {
     super(peer, CopyRole.PRIMARY, store, host, limits);
     pipeline = new Pipeline(store, limits, this::later, this::addMac);
-    forgetting = new Forgetting(store, host, this::send, this::later);
+    forgetting = new Forgetting(store, host, this::broadcast, this::later);
   }
 
   @Override
-  void seekPartner() {
+  void seek(Partner partner) {
     // Positive, so that it fits in a frame as an epoch, and never NO_RECONCILIATION.
-    convene(host.random() >>> 2 | 1, Phase.CALLING);
-    send(new ReplicationMessage.Hello(summary(), introduction()));
-    quietTicks = 0;
+    Reconciliation current = convene(partner, host.random() >>> 2 | 1, Phase.CALLING);
+    send(current, new ReplicationMessage.Hello(summary(), introduction()));
+    partner.quietTicks = 0;
   }
 
   @Override
-  void handle(long reconciliationId, ReplicationMessage message) {
+  void greeted(Partner partner, long reconciliationId, ReplicationMessage message) {
     if (message instanceof ReplicationMessage.Knock) {
-      seekPartner();
-      return;
+      seek(partner);
     }
-    Reconciliation current = reconciliation;
-    if (current == null || current.id != reconciliationId) {
-      return;
-    }
-    quietTicks = 0;
+  }
+
+  @Override
+  void handle(Reconciliation current, ReplicationMessage message) {
+    current.partner.quietTicks = 0;
     switch (message) {
-      case Welcome welcome when current.phase == Phase.CALLING -> compareLogs(current, welcome);
+      case Welcome welcome when current.phase == Phase.CALLING -> welcomed(current, welcome);
       case ReplicationMessage.Stamped _ -> current.isPartnerStamped = true;
       case ReplicationMessage.Adopted _ when current.phase == Phase.ADOPTING -> open(current);
       case ReplicationMessage.Opened _ when current.phase == Phase.OPENING -> {
         current.phase = Phase.OPEN;
-        failedReconciliations = 0;
-        show(store.lastVersion());
+        current.partner.failedReconciliations = 0;
+        showIfNew(current.partnersEnd().version());
       }
       case ReplicationMessage.Shown(long version) when current.phase == Phase.OPEN ->
           shown(current, version);
-      case ReplicationMessage.PartTaken(long index) when current.phase == Phase.OPEN ->
-          pipeline.partTaken(index);
+      case ReplicationMessage.PartTaken(long index) when current.phase == Phase.OPEN -> {
+        current.backlog.partTaken(index);
+        countTakenParts();
+      }
+      // Of the last frames of its catch-up, which the opening did not wait for.
+      case Confirm _ when current.phase == Phase.OPENING && hasThreeCopies -> {}
       case Confirm confirm when current.phase == Phase.OPEN -> confirmed(current, confirm.end());
       case ReplicationMessage.Forget(Forgotten order) when current.phase != Phase.CALLING ->
           forgetting.confirmed(order);
-      default -> catchUp(current, message);
+      default -> handleCommon(current, message);
     }
   }
 
-  /**
-   * A log that extends the other is kept whole: its extra writes may have been acknowledged. Of two
-   * logs that have forked, one is given up only if no client can have seen what it alone holds.
-   */
-  private void compareLogs(Reconciliation current, Welcome welcome) {
+  private void welcomed(Reconciliation current, Welcome welcome) {
     LogSummary theirs = welcome.summary();
     meet(current, theirs, welcome.introduction());
-    current.partnersOrder = welcome.forgotten();
     if (theirs.end().isIn(store) && !theirs.lacksKnown() && !theirs.known().isIn(store)) {
       // Or the code of a write that this copy still has would pass for proof that it lost one.
       throw new MalformedException("the replica claims a place that its own log can't have");
     }
-    LogSummary mine = summary();
-    boolean isShort = mine.isShortTogetherWith(theirs);
-    // A write waits here only if it is the owner's decision to begin afresh.
-    isEmptied = mine.isEmptiedTogetherWith(theirs) && !isShort && pipeline.isEmpty();
-    boolean mineWillDo = epochs.covers(theirs) && !mine.lacksKnown();
-    boolean theirsWillDo = welcome.holdsYours() && !theirs.lacksKnown();
-    if (isShort || isEmptied) {
-      send(new ReplicationMessage.Conflict());
-      enterConflict(current);
-    } else if (mineWillDo && theirs.end().isIn(store)) {
-      feed(current);
-    } else if (theirsWillDo && mayTake(theirs)) {
-      expect(theirs);
-      send(new ReplicationMessage.Fetch(Position.endOf(store)));
-    } else if (mineWillDo) {
-      feed(current);
-    } else if (theirsWillDo) {
-      leave(
-          ("the replica claims versions up to %d, with no proof that this node wrote them, and this"
-                  + " copy is at version %d. Neither has been changed. Keep both folders, and see"
-                  + " the runbook")
-              .formatted(theirs.end().version(), store.lastVersion()));
-    } else {
-      send(new ReplicationMessage.Conflict());
-      enterConflict(current);
+    current.partnersOrder = welcome.forgotten();
+    current.unjudged = welcome;
+    compareLogs();
+  }
+
+  /** The longest log first, so that the other is compared with the one that is kept. */
+  private void compareLogs() {
+    List<Reconciliation> due = reconciliations(each -> each.unjudged != null);
+    due.sort(Comparator.comparingLong(each -> -each.partnersEnd().version()));
+    for (Reconciliation current : due) {
+      // A checkpoint would undo the parts.
+      if (hasMetEnough()
+          && !pipeline.isAmidParts()
+          && !any(Reconciliation::isReceiving)
+          && current.isOn()) {
+        guard(current.partner, () -> compareLogs(current));
+      }
     }
   }
 
-  /**
-   * Whether to let the replica's log replace or extend this one. The replica's host must not be
-   * able to write, so it has to show that this disk has really gone back in time, by naming a later
-   * version with this node's own code. A copy that has not yet written as the primary, such as an
-   * empty one, has no such means, and must believe its partner. A copy that knows itself that it
-   * has lost entries, or that the peer has had another primary, needs no proof of that.
-   */
-  private boolean mayTake(LogSummary theirs) {
-    LogSummary mine = summary();
-    return mine.isDamaged()
-        || !isOwnWork(mine)
-        || mayLackAnotherPrimarysWrites()
-        || (isOwnWork(theirs) && theirs.end().version() > Math.max(mine.adopted(), readable()));
+  private boolean hasMetEnough() {
+    return isWhole() || partnersLogs().size() == partners.size();
   }
 
-  private boolean isOwnWork(LogSummary log) {
-    return log.end().version() > 0 && log.mac() == host.mac(log.end().version(), log.end().epoch());
+  private void compareLogs(Reconciliation current) {
+    isVouchedFor |= LogChoice.areTwoWholeTogether(this);
+    // A write waits here, for want of a replica, only if it is the decision to begin afresh.
+    LogChoice choice = LogChoice.of(this, requireNonNull(current.unjudged), !pipeline.isEmpty());
+    current.unjudged = null;
+    isEmptied = choice == LogChoice.EMPTIED;
+    if (choice != LogChoice.SEND && !current.ownEndAtStart.equals(Position.endOf(store))) {
+      // The replica has judged an earlier log than this, which must stand still for the next try.
+      List.copyOf(following).forEach(other -> leave(other.partner, "the logs are being compared"));
+      seek(current.partner);
+      return;
+    }
+    switch (choice) {
+      case SEND -> feed(current);
+      case FETCH -> fetch(current);
+      case UNPROVEN ->
+          leave(
+              current.partner,
+              ("the replica claims versions up to %d, with no proof that this node wrote them, and"
+                      + " this copy is at version %d. Neither has been changed. Keep both folders,"
+                      + " and see the runbook")
+                  .formatted(current.partnersEnd().version(), store.lastVersion()));
+      case EMPTIED, CONFLICT -> {
+        send(current, new ReplicationMessage.Conflict());
+        enterConflict(current);
+      }
+    }
+  }
+
+  private void fetch(Reconciliation current) {
+    for (Reconciliation other : reconciliations(each -> each != current && each.unjudged == null)) {
+      leave(other.partner, "the primary is catching up from the other replica");
+    }
+    expect(current.partnersLog);
+    current.takesLog = true;
+    send(current, new ReplicationMessage.Fetch(Position.endOf(store)));
   }
 
   private Entry addMac(Entry entry) {
@@ -142,18 +180,28 @@ final class Primary extends Replicator {
   }
 
   private void confirmed(Reconciliation current, Position end) {
-    if (end.version() < readable() || !end.isIn(store)) {
+    if (end.version() < current.partnersEnd().version() || !end.isIn(store)) {
       throw new MalformedException("the replica confirmed " + end + ", which was not sent");
     }
-    current.partnersEnd = end;
-    show(end.version());
+    current.reached(end);
+    current.backlog.confirmed(end.version());
+    showIfNew(end.version());
+    if (following.size() > 1) {
+      Reconciliation other = following.get(1 - following.indexOf(current));
+      if (other.backlog.bytes() - current.backlog.bytes() > limits.unconfirmedBytes()) {
+        leave(other.partner, "the replica has fallen too far behind, and will catch up");
+      }
+    }
   }
 
-  private void show(long version) {
-    secure(version);
-    sendReaders();
-    serve(version);
-    send(new ReplicationMessage.Show(version));
+  private void showIfNew(long version) {
+    if (version > readable() || !hasShownInEpoch) {
+      hasShownInEpoch = true;
+      secure(version);
+      readers.sendReaders(this::broadcast);
+      serve(version);
+      broadcast(new ReplicationMessage.Show(version));
+    }
   }
 
   private void shown(Reconciliation current, long version) {
@@ -161,8 +209,33 @@ final class Primary extends Replicator {
       throw new MalformedException("the replica shows version " + version + ", unasked");
     }
     current.shown = version;
-    servedByBoth(version);
-    pipeline.settle(version);
+    // A replica that lacks entries which the log has dropped needs a whole checkpoint.
+    long needed = version;
+    for (Partner partner : partners) {
+      if (partner.met() instanceof Reconciliation met) {
+        needed = Math.min(needed, met.needsLogAfter());
+      }
+    }
+    store.keepLogAfter(needed);
+    if (version > acknowledged) {
+      acknowledged = version;
+      store.noteServed(version);
+      pipeline.settle(version);
+    }
+  }
+
+  private void countTakenParts() {
+    following.stream()
+        .mapToInt(each -> each.backlog.parts())
+        .max()
+        .ifPresent(pipeline::partsUnconfirmed);
+  }
+
+  private void broadcast(ReplicationMessage message) {
+    for (Reconciliation each : following) {
+      each.backlog.sent(message);
+      send(each, message);
+    }
   }
 
   /**
@@ -177,137 +250,246 @@ final class Primary extends Replicator {
     if (isEmptied && write instanceof Write.Rules rules) {
       if (rules.afresh()) {
         pipeline.add(write, receipt);
-        restored();
+        seekPartners();
       } else {
-        later(() -> receipt.failed(new ConflictException(BOTH_EMPTY, 0)));
+        later(() -> receipt.failed(new ConflictException(StatusReport.BOTH_EMPTY, 0)));
       }
       return true;
     }
-    if (reconciliation == null
-        || reconciliation.phase == Phase.CALLING
-        || reconciliation.phase == Phase.MATCHING) {
+    if (!isInEpoch()) {
       return false;
-    }
-    if (pipeline.isEmpty()) {
-      quietTicks = 0;
     }
     pipeline.add(write, receipt);
     return true;
   }
 
+  private boolean isInEpoch() {
+    return !following.isEmpty() || any(each -> each.phase == Phase.ADOPTING);
+  }
+
   @Override
   boolean acceptOrderToForget(long before, Receipt receipt) {
-    if (hasStopped()
-        || reconciliation == null
-        || before > reconciliation.shown
-        || forgetting.waiting() >= limits.queuedWrites()) {
+    if (hasStopped() || before > acknowledged || forgetting.waiting() >= limits.queuedWrites()) {
       return false;
-    }
-    if (!isWaiting()) {
-      quietTicks = 0;
     }
     guard(() -> forgetting.order(before, receipt));
     return true;
   }
 
   @Override
+  void callRoll() {
+    if (isWhole()) {
+      var _ = stamping.advanceServing(partnersLogs());
+    } else if (hasMetEnough() && !isInEpoch() && !isStampedByReplica()) {
+      LogSummary mine = summary();
+      boolean needsNoLogs =
+          isVouchedFor || partnersLogs().stream().allMatch(mine::isEmptiedTogetherWith);
+      stamping.advanceMatching(partnersLogs(), any(each -> each.showsLostPlacement), needsNoLogs);
+    } else {
+      stamping.stop();
+    }
+  }
+
+  private boolean isStampedByReplica() {
+    return !hasThreeCopies && any(each -> each.isPartnerStamped);
+  }
+
+  @Override
   void sync() {
-    Reconciliation current = reconciliation;
-    if (current != null && current.phase == Phase.MATCHING) {
+    if (following.size() < partners.size()) {
+      matchLogs();
+    }
+    if (hasBacklog()) {
+      readers.keepReadersVersions();
+      pipeline.commitNext(epoch, this::broadcast);
+      pipeline.settle(acknowledged);
+    }
+  }
+
+  private void matchLogs() {
+    for (Reconciliation current : reconciliations(Reconciliation::isReceiving)) {
+      guard(current.partner, () -> syncFetched(current));
+    }
+    if (any(each -> each.unjudged != null)) {
+      compareLogs();
+      partners.forEach(this::pour);
+    }
+    List<Reconciliation> matching =
+        reconciliations(each -> each.phase == Phase.MATCHING && each.unjudged == null);
+    // One whose log was fetched can't be sent what is written meanwhile, so it goes first.
+    matching.sort(Comparator.comparing(each -> each.feed != null));
+    for (Reconciliation current : matching) {
+      guard(current.partner, () -> openOrJoin(current));
+    }
+  }
+
+  private void syncFetched(Reconciliation current) {
+    Confirm confirm = current.catchUpReceiver.sync();
+    current.takesLog = !Position.endOf(store).equals(current.partnersEnd());
+    if (confirm != null) {
+      send(current, confirm);
+    }
+  }
+
+  private void openOrJoin(Reconciliation current) {
+    if (!isInEpoch()) {
       openIfMatched(current);
-    } else if (current != null && hasBacklog()) {
-      keepReadersVersions();
-      pipeline.commitNext(current.id, this::send);
-      pipeline.settle(current.shown);
+    } else if (!hasShownInEpoch || pipeline.isAmidParts()) {
+      return;
+    } else if (current.feed == null
+        ? current.partnersEnd().equals(Position.endOf(store))
+        : current.feed.hasSentAll()) {
+      join(current);
+    } else if (current.feed == null) {
+      seek(current.partner);
     }
   }
 
   private void openIfMatched(Reconciliation current) {
-    Confirm confirm = current.catchUpReceiver.sync();
     Position end = Position.endOf(store);
-    if (end.equals(current.partnersEnd) && !awaitsRollCall(current)) {
-      current.close();
-      store.abandonPrepared();
-      // Before the new stamp, which ends the reason to believe an order of another primary's.
-      forgetting.match(
-          current.partnersOrder,
-          stamping.forgottenBefore(),
-          !isOwnWork(summary()) || mayLackAnotherPrimarysWrites());
-      if (end.version() > Math.max(summary().reached(), current.partnersLog.reached())) {
-        current.phase = Phase.ADOPTING;
-        send(new ReplicationMessage.Adopt(end));
-      } else {
-        open(current);
-      }
-    } else if (confirm != null) {
-      send(confirm);
+    if (!hasMetEnough()
+        || any(each -> each.isReceiving() || each.unjudged != null)
+        || !end.equals(current.partnersEnd())
+        || awaitsRollCall(current)) {
+      return;
+    }
+    current.close();
+    store.abandonPrepared();
+    // Before the new stamp, which ends the reason to believe an order of another primary's.
+    forgetting.match(
+        reconciliations(_ -> true).stream().map(each -> each.partnersOrder).toList(),
+        stamping.forgottenBefore(),
+        LogChoice.mustBelieve(this));
+    forgetting.tell(to(current));
+    if (end.version() > Math.max(summary().reached(), current.partnersLog.reached())) {
+      current.phase = Phase.ADOPTING;
+      send(current, new ReplicationMessage.Adopt(end));
+    } else {
+      open(current);
     }
   }
 
   /** Once the logs match. The replica is told why, so that either copy's status can say. */
   private boolean awaitsRollCall(Reconciliation current) {
     callRoll();
-    String wait = current.isPartnerStamped ? null : stamping.describeWait(current.partnersLog);
+    String wait = isStampedByReplica() ? null : stamping.describeWait(partnersLogs());
     String reason = wait == null ? "" : wait;
     if (!reason.equals(current.waitsFor)) {
       current.waitsFor = reason;
-      send(new ReplicationMessage.Waiting(reason));
+      send(current, new ReplicationMessage.Waiting(reason));
     }
     return wait != null;
   }
 
   private void open(Reconciliation current) {
-    epochs.open(current.partnersLog.ends(), stamping.present());
+    openEpoch(current);
+    epoch = current.id;
+    follow(current);
+  }
+
+  /** The replica takes its frames in order, so it will have this log when it comes to these. */
+  private void join(Reconciliation current) {
+    current.close();
+    current.waitsFor = "";
+    current.reached(Position.endOf(store));
+    readers.sendReaders(this::broadcast);
+    forgetting.tell(to(current));
+    follow(current);
+    send(current, new ReplicationMessage.Show(readable()));
+  }
+
+  private void follow(Reconciliation current) {
     current.phase = Phase.OPENING;
-    sendKeptVersions();
-    send(new ReplicationMessage.Open(Position.endOf(store)));
+    following.add(current);
+    readers.sendKeptVersions(to(current));
+    send(current, new ReplicationMessage.Open(Position.endOf(store)));
+  }
+
+  @Override
+  boolean mayBeAmidParts() {
+    return hasShownInEpoch;
   }
 
   @Override
   boolean hasBacklog() {
-    return reconciliation != null && reconciliation.phase == Phase.OPEN && pipeline.canCommit();
+    return hasShownInEpoch && pipeline.canCommit();
   }
 
   @Override
-  boolean isWaiting() {
-    return reconciliation == null
-        || !reconciliation.isPaired()
+  boolean isWaitingFor(Partner partner) {
+    return !(partner.reconciliation instanceof Reconciliation current)
+        || current.shown < readable()
         || !pipeline.isEmpty()
         || forgetting.waiting() > 0;
   }
 
   /** Links report a dead or paused node. Patience is for a live one whose disk hangs. */
   @Override
-  void waited() {
-    if (!isWaiting()) {
+  void waited(Partner partner) {
+    if (!isWaitingFor(partner)) {
+      partner.quietTicks = 0;
       return;
     }
-    quietTicks++;
-    int doublings = Math.min(failedReconciliations, MOST_DOUBLINGS);
-    if (reconciliation == null) {
+    int quietTicks = ++partner.quietTicks;
+    int doublings = Math.min(partner.failedReconciliations, MOST_DOUBLINGS);
+    if (!(partner.reconciliation instanceof Reconciliation current)) {
       if (quietTicks >= limits.retryTicks() << doublings) {
-        seekPartner();
+        seek(partner);
       }
-    } else if (!reconciliation.waitsFor.isEmpty() && !pipeline.isEmpty()) {
+    } else if (isHeldUp(current) && !pipeline.isEmpty() && !isInEpoch()) {
       // The decision to begin afresh must not take effect long after its owner has given up.
       if (quietTicks >= MOST_RETRIES_FOR_A_WRITE * limits.retryTicks()) {
-        leave(reconciliation.waitsFor);
+        leave(partner, current.waitsFor.isEmpty() ? UNREACHABLE : current.waitsFor);
       }
-    } else if (!reconciliation.waitsFor.isEmpty()) {
-      quietTicks = 0; // The replica owes nothing.
-      host.probe();
-    } else if (quietTicks >= limits.patienceTicks() << doublings && !pipeline.awaitsRules()) {
-      leave("the replica's node is up, but the replica does not respond");
+    } else if (isHeldUp(current)) {
+      partner.quietTicks = 0; // The replica owes nothing.
+      host.probe(partner.node);
+    } else if ((quietTicks >= limits.patienceTicks() << doublings && !pipeline.awaitsRules())
+        || (quietTicks >= MOST_RETRIES_FOR_A_PART * limits.retryTicks() && holdsUpParts(current))) {
+      leave(partner, "the replica's node is up, but the replica does not respond");
     } else {
-      host.probe();
+      host.probe(partner.node);
     }
+  }
+
+  /** By the roll call, or by the other replica. */
+  private static boolean isHeldUp(Reconciliation current) {
+    return !current.waitsFor.isEmpty() || current.unjudged != null;
+  }
+
+  private boolean holdsUpParts(Reconciliation current) {
+    return current.backlog.parts() > 0
+        && any(other -> other.phase == Phase.OPEN && other.backlog.parts() == 0);
   }
 
   @Override
   void parted(Reconciliation ended, String reason) {
-    pipeline.abandon(reason);
-    forgetting.abandon(reason);
-    quietTicks = 0;
-    failedReconciliations++;
+    ended.partner.quietTicks = 0;
+    ended.partner.failedReconciliations++;
+    isVouchedFor = false;
+    following.remove(ended);
+    if (isInEpoch()) {
+      countTakenParts();
+    } else {
+      hasShownInEpoch = false;
+      acknowledged = -1;
+      pipeline.abandon(reason);
+      forgetting.abandon(reason);
+    }
+  }
+
+  /** Of those in which the replica has described its log. */
+  private List<Reconciliation> reconciliations(Predicate<Reconciliation> isWanted) {
+    List<Reconciliation> found = new ArrayList<>(partners.size());
+    for (Partner partner : partners) {
+      if (partner.met() instanceof Reconciliation met && isWanted.test(met)) {
+        found.add(met);
+      }
+    }
+    return found;
+  }
+
+  private boolean any(Predicate<Reconciliation> isWanted) {
+    return !reconciliations(isWanted).isEmpty();
   }
 }

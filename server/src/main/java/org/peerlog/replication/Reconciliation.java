@@ -19,16 +19,26 @@ final class Reconciliation implements AutoCloseable {
     OPEN
   }
 
-  /** Random, and chosen by the primary. It is also the epoch of the entries written under it. */
+  final Partner partner;
+
+  /** Random, and chosen by the primary. If it opens an epoch, that has the same name. */
   final long id;
 
   final CatchUpReceiver catchUpReceiver;
+  final Backlog backlog = new Backlog();
+  final Position ownEndAtStart;
   Phase phase;
 
   /** As the partner described itself at the start. */
   LogSummary partnersLog = LogSummary.UNKNOWN;
 
-  Position partnersEnd = Position.START;
+  private Position partnersEnd = Position.START;
+
+  /** The replica's description, until the primary has chosen between the logs. */
+  ReplicationMessage.@Nullable Welcome unjudged;
+
+  /** Whether the partner may send its log. */
+  boolean takesLog;
 
   /** As the replica gave it at the start. Only the primary keeps this. */
   Forgotten partnersOrder = Forgotten.NOTHING;
@@ -48,31 +58,50 @@ final class Reconciliation implements AutoCloseable {
   /** Set at the copy whose log is kept. */
   @Nullable CatchUpSender feed;
 
-  Reconciliation(long id, Phase phase, Store store) {
+  Reconciliation(Partner partner, long id, Phase phase, Store store) {
+    this.partner = partner;
+    this.ownEndAtStart = Position.endOf(store);
     this.id = id;
     this.phase = phase;
     this.catchUpReceiver = new CatchUpReceiver(store);
   }
 
-  void match(LogSummary partner) {
+  void match(LogSummary theirs) {
     phase = Phase.MATCHING;
-    partnersLog = partner;
-    partnersEnd = partner.end();
+    partnersLog = theirs;
+    reached(theirs.end());
+  }
+
+  Position partnersEnd() {
+    return partnersEnd;
+  }
+
+  void reached(Position end) {
+    partnersEnd = end;
+    partner.storedVersion = end.version();
+  }
+
+  boolean isOn() {
+    return partner.reconciliation == this;
+  }
+
+  long needsLogAfter() {
+    return feed != null ? feed.sentVersion() : isPaired() ? shown : partnersEnd.version();
   }
 
   /** Whether this copy's log may still be changed to match its partner's. */
   boolean isReceiving() {
-    return phase == Phase.MATCHING && feed == null;
+    return phase == Phase.MATCHING && feed == null && takesLog;
   }
 
   boolean isPaired() {
     return shown >= 0;
   }
 
-  Status.Partner partner() {
+  Status.Contact contact() {
     CopyState state =
-        partnersLog.serving() || isPaired() ? CopyState.SERVING : CopyState.CATCHING_UP;
-    return new Status.Partner(state, partnersEnd.version());
+        partnersLog.isWhole() || isPaired() ? CopyState.SERVING : CopyState.CATCHING_UP;
+    return new Status.Contact(state, partnersEnd.version());
   }
 
   String describe() {

@@ -2,6 +2,7 @@ package org.peerlog.replication;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.replication.Reconciliation.Phase;
 import org.peerlog.replication.ReplicationMessage.Confirm;
 import org.peerlog.store.Entry;
@@ -19,35 +20,26 @@ import org.peerlog.value.Text;
  * becomes the latest only on the primary's word, so the primary can repeat any such answer alone.
  */
 final class Replica extends Replicator {
-  /** For how long a catch-up that this copy sends has gone unconfirmed. */
-  private int quietTicks;
-
-  private int abandonedCatchUps;
-
   Replica(Text peer, Store store, ReplicatorHost host, ReplicationLimits limits) {
     super(peer, CopyRole.REPLICA, store, host, limits);
   }
 
   @Override
-  void seekPartner() {
-    send(new ReplicationMessage.Knock());
+  void seek(Partner primary) {
+    send(primary.node, NO_RECONCILIATION, new ReplicationMessage.Knock());
   }
 
   @Override
-  void handle(long reconciliationId, ReplicationMessage message) {
-    if (message instanceof ReplicationMessage.Hello hello) {
-      welcome(reconciliationId, hello);
-      return;
+  void handle(Reconciliation current, ReplicationMessage message) {
+    current.partner.quietTicks = 0;
+    if (hasThreeCopies && needsEntriesSynced(message)) {
+      sync(); // The primary has gone on with the other replica's confirmation.
     }
-    Reconciliation current = reconciliation;
-    if (current == null || current.id != reconciliationId) {
-      return;
-    }
-    quietTicks = 0;
     switch (message) {
       case ReplicationMessage.Entries(List<Entry> entries, _) when current.phase == Phase.OPEN -> {
         for (Entry entry : entries) {
-          if (entry.epoch() != current.id) {
+          // One of two replicas may have joined an epoch that the other opened.
+          if (entry.epoch() != current.id && !hasThreeCopies) {
             throw new MalformedException("a write came from another epoch");
           }
         }
@@ -58,10 +50,10 @@ final class Replica extends Replicator {
           throw new MalformedException("a part of a write came out of turn");
         }
         store.appendPart(part);
-        send(new ReplicationMessage.PartTaken(part.index()));
+        send(current, new ReplicationMessage.PartTaken(part.index()));
       }
       case ReplicationMessage.Fetch(Position end) when current.isReceiving() -> {
-        current.partnersEnd = end;
+        current.reached(end);
         feed(current);
       }
       case ReplicationMessage.Waiting(String reason) when current.phase == Phase.MATCHING ->
@@ -70,26 +62,58 @@ final class Replica extends Replicator {
       case ReplicationMessage.Adopt(Position end) when current.phase == Phase.MATCHING -> {
         requireMatch(end);
         epochs.adopt();
-        send(new ReplicationMessage.Adopted());
+        send(current, new ReplicationMessage.Adopted());
       }
       case ReplicationMessage.Open open when current.phase == Phase.MATCHING -> open(current, open);
       case ReplicationMessage.Show(long version) when current.phase == Phase.OPEN ->
           show(current, version);
-      case ReplicationMessage.Forget(Forgotten order) -> forget(order);
-      default -> catchUp(current, message);
+      case ReplicationMessage.Forget(Forgotten order) -> forget(current, order);
+      default -> handleCommon(current, message);
     }
+  }
+
+  private boolean needsEntriesSynced(ReplicationMessage message) {
+    return switch (message) {
+      case ReplicationMessage.Entries _, ReplicationMessage.Piece _, ReplicationMessage.Readers _ ->
+          false;
+      case ReplicationMessage.Show(long version) -> version > store.lastVersion();
+      default -> true;
+    };
   }
 
   /**
    * The old reconciliation ends first, so none of its frames can change the log once it is
    * described.
    */
-  private void welcome(long reconciliationId, ReplicationMessage.Hello hello) {
-    Reconciliation current = convene(reconciliationId, Phase.MATCHING);
-    meet(current, hello.summary(), hello.introduction());
-    send(
-        new ReplicationMessage.Welcome(
-            summary(), epochs.covers(hello.summary()), introduction(), store.forgotten()));
+  @Override
+  void greeted(Partner primary, long reconciliationId, ReplicationMessage message) {
+    if (message instanceof ReplicationMessage.Hello(LogSummary theirs, var introduction)) {
+      Reconciliation current = convene(primary, reconciliationId, Phase.MATCHING);
+      meet(current, theirs, introduction);
+      current.takesLog = true;
+      send(
+          current,
+          new ReplicationMessage.Welcome(
+              summary(),
+              covers(theirs),
+              hasThreeCopies && theirs.isSettledIn(store),
+              introduction(),
+              store.forgotten()));
+    }
+  }
+
+  @Override
+  void callRoll() {
+    if (!isWhole()) {
+      stamping.stop();
+    } else if (stamping.advanceServing(partnersLogs())
+        && current() instanceof Reconciliation current) {
+      send(current, new ReplicationMessage.Stamped());
+    }
+  }
+
+  private @Nullable Reconciliation current() {
+    return partners.getFirst().reconciliation;
   }
 
   private void requireMatch(Position end) {
@@ -101,71 +125,78 @@ final class Replica extends Replicator {
   private void open(Reconciliation current, ReplicationMessage.Open open) {
     requireMatch(open.end());
     current.close();
-    epochs.open(current.partnersLog.ends(), stamping.present());
+    openEpoch(current);
     current.waitsFor = "";
     current.phase = Phase.OPEN;
-    abandonedCatchUps = 0;
-    current.partnersEnd = open.end();
+    current.partner.failedReconciliations = 0;
+    current.reached(open.end());
     secure(open.end().version());
-    sendKeptVersions();
-    send(new ReplicationMessage.Opened());
+    readers.sendKeptVersions(to(current));
+    send(current, new ReplicationMessage.Opened());
   }
 
-  private void forget(Forgotten order) {
+  private void forget(Reconciliation current, Forgotten order) {
     if (order.before() > store.lastVersion()) {
       throw new MalformedException("version " + order.before() + " is not here to be kept");
     }
     if (order.before() >= store.forgotten().before() && !order.equals(store.forgotten())) {
       store.forget(order);
     }
-    send(new ReplicationMessage.Forget(store.forgotten()));
+    send(current, new ReplicationMessage.Forget(store.forgotten()));
   }
 
   private void show(Reconciliation current, long version) {
-    if (version < readable() || version > current.partnersEnd.version()) {
+    if (version < readable() || version > current.partnersEnd().version()) {
       throw new MalformedException("version " + version + " can't be shown");
     }
     serve(version);
     current.shown = version;
-    servedByBoth(version);
-    send(new ReplicationMessage.Shown(version));
+    store.keepLogAfter(version);
+    store.noteServed(version);
+    send(current, new ReplicationMessage.Shown(version));
   }
 
   @Override
   void sync() {
-    Reconciliation current = reconciliation;
+    Reconciliation current = current();
     if (current != null && current.catchUpReceiver.hasEntries()) {
-      keepReadersVersions();
+      readers.keepReadersVersions();
     }
     Confirm confirm = current == null ? null : current.catchUpReceiver.sync();
     if (current == null || confirm == null) {
       return;
     }
     if (current.phase == Phase.OPEN) {
-      current.partnersEnd = confirm.end();
+      current.reached(confirm.end());
       secure(confirm.end().version());
-      sendReaders();
+      readers.sendReaders(to(current));
     }
-    send(confirm);
+    send(current, confirm);
   }
 
   /** A knock may be lost too, and only a probe is sure to show it. */
   @Override
-  boolean isWaiting() {
-    return reconciliation == null || !reconciliation.isPaired();
+  boolean isWaitingFor(Partner primary) {
+    return !primary.isPaired();
   }
 
   /** A primary that hangs must not keep the window that this node's other catch-ups need. */
   @Override
-  void waited() {
-    CatchUpSender feed = reconciliation == null ? null : reconciliation.feed;
-    int patience = limits.patienceTicks() << Math.min(abandonedCatchUps, MOST_DOUBLINGS);
-    if (feed != null && feed.awaitsConfirmation() && ++quietTicks >= patience) {
-      abandonedCatchUps++;
-      leave("the primary's node is up, but the primary does not respond");
-    } else if (isWaiting()) {
-      host.probe();
+  void waited(Partner primary) {
+    CatchUpSender feed = primary.reconciliation == null ? null : primary.reconciliation.feed;
+    int patience =
+        limits.patienceTicks() << Math.min(primary.failedReconciliations, MOST_DOUBLINGS);
+    if (feed != null && feed.awaitsConfirmation() && ++primary.quietTicks >= patience) {
+      primary.failedReconciliations++;
+      leave(primary, "the primary's node is up, but the primary does not respond");
+    } else if (isWaitingFor(primary)) {
+      host.probe(primary.node);
     }
+  }
+
+  @Override
+  boolean mayBeAmidParts() {
+    return current() instanceof Reconciliation current && current.phase == Phase.OPEN;
   }
 
   @Override
@@ -185,7 +216,8 @@ final class Replica extends Replicator {
 
   @Override
   void parted(Reconciliation ended, String reason) {
-    if (ended.phase == Phase.OPEN && !hasStopped()) {
+    // One of two replicas does not know what the other has confirmed.
+    if (ended.phase == Phase.OPEN && !hasStopped() && !hasThreeCopies) {
       epochs.leave(ended.id);
     }
   }

@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.peerlog.directory.Roster;
 import org.peerlog.replication.ReplicationMessage.Adopt;
 import org.peerlog.replication.ReplicationMessage.Adopted;
+import org.peerlog.replication.ReplicationMessage.AskLatest;
 import org.peerlog.replication.ReplicationMessage.Call;
 import org.peerlog.replication.ReplicationMessage.Confirm;
 import org.peerlog.replication.ReplicationMessage.Conflict;
@@ -17,8 +19,10 @@ import org.peerlog.replication.ReplicationMessage.Install;
 import org.peerlog.replication.ReplicationMessage.Introduction;
 import org.peerlog.replication.ReplicationMessage.KeptVersions;
 import org.peerlog.replication.ReplicationMessage.Knock;
+import org.peerlog.replication.ReplicationMessage.Latest;
 import org.peerlog.replication.ReplicationMessage.Leave;
 import org.peerlog.replication.ReplicationMessage.NextPart;
+import org.peerlog.replication.ReplicationMessage.NotServing;
 import org.peerlog.replication.ReplicationMessage.Open;
 import org.peerlog.replication.ReplicationMessage.Opened;
 import org.peerlog.replication.ReplicationMessage.PartTaken;
@@ -74,6 +78,17 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
   private static final int PRESENT = 41;
   private static final int STAMPED = 42;
   private static final int WAITING = 43;
+  private static final int ASK_LATEST = 50;
+  private static final int LATEST = 51;
+  private static final int NOT_SERVING = 52;
+
+  // How a summary begins, if not with 0.
+  private static final int WHOLE = 1;
+  private static final int SKIPPABLE = 2;
+
+  // The bits of a welcome.
+  private static final int HOLDS_YOURS = 1;
+  private static final int HOLDS_SETTLED = 2;
 
   private static final int LONGEST_KEY = 128;
 
@@ -89,12 +104,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
           case Knock _ -> out.putByte(KNOCK);
           case Hello(LogSummary summary, Introduction from) ->
               put(put(out.putByte(HELLO), summary), from);
-          case Welcome(
-                  LogSummary summary,
-                  boolean holdsYours,
-                  Introduction from,
-                  Forgotten order) ->
-              put(put(put(put(out.putByte(WELCOME), summary), holdsYours), from), order);
+          case Welcome welcome -> put(out.putByte(WELCOME), welcome);
           case Show(long version) -> out.putByte(SHOW).putVarint(version);
           case Shown(long version) -> out.putByte(SHOWN).putVarint(version);
           case Readers(List<OpenQuery> queries) -> putQueries(out.putByte(READERS), queries);
@@ -106,6 +116,12 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
           case Call(long placement) -> out.putByte(CALL).putLong(placement);
           case Present(String key, RollAnswer answer) ->
               put(out.putByte(PRESENT).putString(key), answer);
+          case AskLatest(long placement) -> out.putByte(ASK_LATEST).putLong(placement);
+          case Latest(long skippableUnder, Position shown, long safe, long forgottenBefore) ->
+              put(out.putByte(LATEST).putLong(skippableUnder), shown)
+                  .putVarint(safe)
+                  .putVarint(forgottenBefore);
+          case NotServing _ -> out.putByte(NOT_SERVING);
           case Stamped _ -> out.putByte(STAMPED);
           case Waiting(String reason) -> out.putByte(WAITING).putString(reason);
           case Conflict _ -> out.putByte(CONFLICT);
@@ -161,12 +177,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
     return switch (tag) {
       case KNOCK -> new Knock();
       case HELLO -> new Hello(summary(in), new Introduction(number(in), key(in), number(in)));
-      case WELCOME ->
-          new Welcome(
-              summary(in),
-              flag(in),
-              new Introduction(number(in), key(in), number(in)),
-              forgotten(in));
+      case WELCOME -> welcome(in);
       case SHOW -> new Show(number(in));
       case SHOWN -> new Shown(number(in));
       case READERS -> new Readers(queries(in));
@@ -175,6 +186,9 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
       case FORGET -> new Forget(forgotten(in));
       case CALL -> new Call(in.getLong());
       case PRESENT -> new Present(key(in), answer(in));
+      case ASK_LATEST -> new AskLatest(in.getLong());
+      case LATEST -> new Latest(in.getLong(), position(in), number(in), number(in));
+      case NOT_SERVING -> new NotServing();
       case STAMPED -> new Stamped();
       case WAITING -> new Waiting(in.getString());
       case CONFLICT -> new Conflict();
@@ -245,9 +259,12 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
   }
 
   private static ByteWriter put(ByteWriter out, LogSummary summary) {
-    put(put(out, summary.serving()), summary.end())
-        .putLong(summary.mac())
-        .putVarint(summary.adopted());
+    if (summary.skippableUnder() == Roster.NO_STAMP) {
+      out.putByte(summary.isWhole() ? WHOLE : 0);
+    } else {
+      out.putByte(SKIPPABLE).putLong(summary.skippableUnder());
+    }
+    put(out, summary.end()).putLong(summary.mac()).putVarint(summary.adopted());
     out.putVarint(summary.ends().size());
     summary.ends().forEach(end -> put(out.putVarint(end.epoch()), end.position()));
     return put(put(out, summary.known()), summary.lacksKnown())
@@ -360,8 +377,10 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
   }
 
   private static LogSummary summary(ByteReader in) {
+    int serves = in.getInt(SKIPPABLE);
+    long skippableUnder = serves == SKIPPABLE ? in.getLong() : Roster.NO_STAMP;
     return new LogSummary(
-        flag(in),
+        serves == WHOLE,
         position(in),
         in.getLong(),
         number(in),
@@ -369,7 +388,27 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
         position(in),
         flag(in),
         standing(in),
-        in.getLong());
+        in.getLong(),
+        skippableUnder);
+  }
+
+  private static Welcome welcome(ByteReader in) {
+    LogSummary summary = summary(in);
+    int holds = in.getInt(HOLDS_YOURS | HOLDS_SETTLED);
+    return new Welcome(
+        summary,
+        (holds & HOLDS_YOURS) != 0,
+        (holds & HOLDS_SETTLED) != 0,
+        new Introduction(number(in), key(in), number(in)),
+        forgotten(in));
+  }
+
+  private static ByteWriter put(ByteWriter out, Welcome welcome) {
+    put(out, welcome.summary())
+        .putByte(
+            (welcome.holdsYours() ? HOLDS_YOURS : 0)
+                | (welcome.holdsSettled() ? HOLDS_SETTLED : 0));
+    return put(put(out, welcome.introduction()), welcome.forgotten());
   }
 
   private static Standing standing(ByteReader in) {

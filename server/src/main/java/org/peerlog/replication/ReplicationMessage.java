@@ -55,10 +55,15 @@ sealed interface ReplicationMessage {
 
   /**
    * @param holdsYours whether the replica {@link Epochs#covers} the primary's log
+   * @param holdsSettled with three copies, whether that log {@link LogSummary#isSettledIn} its own
    * @param forgotten the last order to forget that the replica has
    */
   record Welcome(
-      LogSummary summary, boolean holdsYours, Introduction introduction, Forgotten forgotten)
+      LogSummary summary,
+      boolean holdsYours,
+      boolean holdsSettled,
+      Introduction introduction,
+      Forgotten forgotten)
       implements ReplicationMessage {}
 
   record Fetch(Position end) implements ReplicationMessage {}
@@ -140,6 +145,22 @@ sealed interface ReplicationMessage {
    * The logs match, but the primary's roll call has not ended. This is for the replica's status.
    */
   record Waiting(String reason) implements ReplicationMessage {}
+
+  /**
+   * For a {@link ReadIndex}. It and its answer have a random number in a reconciliation's place.
+   */
+  record AskLatest(long placement) implements ReplicationMessage {}
+
+  /**
+   * From a copy that serves under that placement.
+   *
+   * @param skippableUnder see {@link LogSummary#skippableUnder}
+   */
+  record Latest(long skippableUnder, Position shown, long safeVersion, long forgottenBefore)
+      implements ReplicationMessage {}
+
+  /** From any other. */
+  record NotServing() implements ReplicationMessage {}
 
   /** Ends the reconciliation. */
   record Leave(boolean stopped, String reason) implements ReplicationMessage {}

@@ -9,11 +9,8 @@ import org.peerlog.store.Transfer;
 
 /** All that a {@link Replicator} asks of the world, besides its store. */
 public interface ReplicatorHost {
-  /** To the partner, under the guarantees of a link: once and in order, or reported as lost. */
-  void send(byte[] frame);
-
-  /** To a node that once held the peer. The frame may be lost. */
-  void sendToFormer(int node, byte[] frame);
+  /** Under the guarantees of a link: once and in order, or reported as lost. */
+  void send(int node, byte[] frame);
 
   Assignment assignment();
 
@@ -30,14 +27,14 @@ public interface ReplicatorHost {
    */
   void save(CopyRecord record);
 
-  /** Asks for a sign of life from the partner's node. */
-  void probe();
+  /** Asks for a sign of life from that node. */
+  void probe(int node);
 
-  /** Whether much is already queued for the partner's node, by any copy. */
-  boolean isCongested();
+  /** Whether much is already queued for that node, by any copy. */
+  boolean isCongested(int node);
 
   /** For a catch-up that is about to begin. */
-  SendWindow openWindow();
+  SendWindow openWindow(int node);
 
   /** Queries must see this status before this call returns. */
   void publish(Status status);

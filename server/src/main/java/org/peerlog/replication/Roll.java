@@ -33,8 +33,11 @@ record Roll(
     SERVING,
     /** Its disk may be old, so its log is compared with the others'. */
     RESTARTED,
-    /** The owner is giving the facts up, so the others need only have stopped. */
-    AFRESH
+    /**
+     * The owner is giving the facts up, or two serving replicas have them all between them. So the
+     * others need only have stopped.
+     */
+    SETTLED
   }
 
   /**
@@ -123,16 +126,20 @@ record Roll(
     if (rosters.getLast().goOnFrom() instanceof LogPlace signed) {
       return has.test(Position.of(signed)) ? null : new Wait.WrongPlace(signed);
     }
-    return hasNeverMoved ? null : firstWithout(stamped::contains);
+    boolean hasThreeCopies = rosters.getLast().keys().size() > 2;
+    return hasNeverMoved && (!hasThreeCopies || stamped.isEmpty())
+        ? null
+        : firstWithout(stamped::contains);
   }
 
   /**
-   * Every write was on all the machines of its placement, and one disk at a time may be behind. An
-   * emptied one is known to be, so it can't be the only witness.
+   * Every write was on the primary of its placement and on a replica, and one disk at a time may be
+   * behind. An emptied one is known to be, so it can't be the only witness.
    */
   private @Nullable Wait firstWithout(Predicate<String> isStamped) {
     return rosters.stream()
-        .filter(roster -> roster.keys().stream().noneMatch(isStamped))
+        .filter(roster -> roster.keys().stream().limit(1).noneMatch(isStamped))
+        .filter(roster -> !roster.keys().stream().skip(1).allMatch(isStamped))
         .findFirst()
         .map(Wait.Emptied::new)
         .orElse(null);

@@ -53,14 +53,28 @@ final class Stamping {
     return epochs.stamp() == present();
   }
 
-  /** For a serving copy. Returns whether the store has just been stamped. */
-  boolean advanceServing(@Nullable LogSummary partner) {
+  /** Whether the history has that stamp, and this store's after it. */
+  boolean isLaterThan(long stamp) {
+    return moves().indexOf(stamp) >= 0 && moves().indexOf(stamp) < moves().indexOf(epochs.stamp());
+  }
+
+  /** It gets the stamp of a placement under which its record shows the two copies alone. */
+  void stampStoreOfFormat3(CopyRecord record) {
+    if (epochs.predatesStamps() && record.format3SettledAtMillis() > 0) {
+      moves().history().stream()
+          .filter(roster -> roster.placedAtMillis() == record.format3SettledAtMillis())
+          .forEach(roster -> epochs.stamp(roster.stamp()));
+    }
+  }
+
+  /** For a whole copy. Returns whether the store has just been stamped. */
+  boolean advanceServing(List<LogSummary> partners) {
     if (isStamped()) {
       stop();
       return false;
     }
-    advance(Roll.of(Roll.Mode.SERVING, moves(), List.of(epochs.stamp()), false, ownKeys), partner);
-    if (waitingFor(partner) != null) {
+    advance(Roll.of(Roll.Mode.SERVING, moves(), List.of(epochs.stamp()), false, ownKeys), partners);
+    if (waitingFor(partners) != null) {
       return false;
     }
     epochs.stamp(present());
@@ -68,59 +82,56 @@ final class Stamping {
     return true;
   }
 
-  /** For a primary that is not serving, and whose log is being made to match its partner's. */
-  void advanceMatching(Reconciliation meeting, boolean isAfresh) {
-    LogSummary partner = meeting.partnersLog;
-    Roll.Mode mode = isAfresh ? Roll.Mode.AFRESH : Roll.Mode.RESTARTED;
-    advance(
-        Roll.of(
-            mode,
-            moves(),
-            List.of(epochs.stamp(), partner.stamp()),
-            meeting.showsLostPlacement,
-            ownKeys),
-        partner);
+  /**
+   * For a primary that is not whole, and whose log is being made to cover its partners'.
+   *
+   * @param needsNoLogs see {@link Roll.Mode#SETTLED}
+   */
+  void advanceMatching(List<LogSummary> partners, boolean isPlacementLost, boolean needsNoLogs) {
+    var stamps = new ArrayList<>(List.of(epochs.stamp()));
+    partners.forEach(partner -> stamps.add(partner.stamp()));
+    Roll.Mode mode = needsNoLogs ? Roll.Mode.SETTLED : Roll.Mode.RESTARTED;
+    advance(Roll.of(mode, moves(), stamps, isPlacementLost, ownKeys), partners);
   }
 
   void stop() {
     call = null;
   }
 
-  private void advance(Roll roll, @Nullable LogSummary partner) {
+  private void advance(Roll roll, List<LogSummary> partners) {
     if (call == null || !call.roll.equals(roll)) {
       call = new RollCall(roll, host::random);
       quietTicks = 0;
     }
     Assignment now = host.assignment();
-    if (!roll.keys().equals(List.of(now.partnerKey()))) {
+    String partnerKey = now.others().getFirst().key();
+    if (now.others().size() > 1 || !roll.keys().equals(List.of(partnerKey))) {
       for (String key : call.due()) {
         ask(now, key, call.question());
       }
-    } else if (partner != null) {
+    } else if (!partners.isEmpty()) {
       // The two meet only under the same placement, and the meeting compares their logs.
-      call.take(now.partnerKey(), new RollAnswer(0, partner.stamp(), Reach.NONE, 0, true));
+      call.take(partnerKey, new RollAnswer(0, partners.getFirst().stamp(), Reach.NONE, 0, true));
     }
   }
 
   /** A key that the directory does not list can't be asked, and answers with its farewell. */
   private void ask(Assignment now, String key, long question) {
-    int node = now.nodeWithKey().applyAsInt(key);
+    int node = now.nodeOf(key);
     byte[] frame = new ReplicationFrame(peer, question, new Call(present())).encode();
-    if (key.equals(now.partnerKey())) {
-      outbox.accept(() -> host.send(frame));
-    } else if (node != now.node()) {
-      outbox.accept(() -> host.sendToFormer(node, frame));
+    if (node != now.node()) {
+      outbox.accept(() -> host.send(node, frame));
     }
   }
 
-  /** The partner asks. */
-  void answer(long question, Call asked, boolean isServing) {
+  /** Another copy asks. */
+  void answer(int node, long question, Call asked, boolean isServing) {
     if (asked.placement() == present()) {
       if (process == 0) {
         process = host.random() | 1;
       }
       var present = new Present(host.key(), epochs.answer(process, isServing));
-      outbox.accept(() -> host.send(new ReplicationFrame(peer, question, present).encode()));
+      outbox.accept(() -> host.send(node, new ReplicationFrame(peer, question, present).encode()));
     }
   }
 
@@ -128,7 +139,7 @@ final class Stamping {
   void take(int node, long question, Present present) {
     if (call != null
         && question == call.question()
-        && node == host.assignment().nodeWithKey().applyAsInt(present.key())) {
+        && node == host.assignment().nodeOf(present.key())) {
       call.take(present.key(), present.answer());
     }
   }
@@ -170,13 +181,13 @@ final class Stamping {
   }
 
   /** What the roll call under way lacks, for operators. Null if nothing, or there is none. */
-  @Nullable String describeWait(@Nullable LogSummary partner) {
-    return call != null && waitingFor(partner) instanceof Wait wait
+  @Nullable String describeWait(List<LogSummary> partners) {
+    return call != null && waitingFor(partners) instanceof Wait wait
         ? wait.describe(call.roll, peer.toString(), host.assignment(), Position.endOf(store))
         : null;
   }
 
-  private @Nullable Wait waitingFor(@Nullable LogSummary partner) {
+  private @Nullable Wait waitingFor(List<LogSummary> partners) {
     if (call == null) {
       return null;
     }
@@ -189,7 +200,8 @@ final class Stamping {
       silent.removeAll(moves().present().keys());
       return new Wait.Silent(silent);
     }
-    List<Epochs.End> partnersEnds = partner == null ? List.of() : partner.ends();
+    List<Epochs.End> partnersEnds =
+        partners.stream().flatMap(partner -> partner.ends().stream()).toList();
     return call.roll.judge(
         answers,
         epochs.stamp() == Roster.NO_STAMP ? List.of() : ownKeys,

@@ -1,5 +1,6 @@
 package org.peerlog.replication;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Roster;
 
@@ -10,11 +11,14 @@ import org.peerlog.directory.Roster;
  *     serving
  * @param safeVersion the newest that is known to be on both disks, and at least {@code version}
  * @param storedVersion the newest on this disk
- * @param paired whether both copies are in step, and so take writes
+ * @param paired whether it is in step with a partner, so that the peer takes writes
  * @param filledUnderMillis the last placement under which both copies met and matched their logs,
  *     since this one was opened; 0 if there is none
  * @param stamp the last placement whose roll call this store has passed, or {@link Roster#NO_STAMP}
- * @param partner null while it is out of reach
+ * @param isSkippable whether writes may have been acknowledged without it; see {@link
+ *     Replicator#confirmLatest}
+ * @param newestElsewhere a version that another copy may have served, if this one is skippable
+ * @param others the replicas for the primary, and the primary for a replica
  * @param reason for people: what keeps this copy from serving or the peer from taking writes; empty
  *     if nothing does
  */
@@ -27,7 +31,9 @@ public record Status(
     boolean paired,
     long filledUnderMillis,
     long stamp,
-    @Nullable Partner partner,
+    boolean isSkippable,
+    long newestElsewhere,
+    List<OtherCopy> others,
     String reason) {
 
   /** For a copy that knows of no version beyond the one that it offers. */
@@ -37,13 +43,38 @@ public record Status(
       long version,
       long storedVersion,
       boolean paired,
-      @Nullable Partner partner,
+      List<OtherCopy> others,
       String reason) {
-    this(role, state, version, version, storedVersion, paired, 0, Roster.NO_STAMP, partner, reason);
+    this(
+        role,
+        state,
+        version,
+        version,
+        storedVersion,
+        paired,
+        0,
+        Roster.NO_STAMP,
+        false,
+        0,
+        others,
+        reason);
   }
 
-  /** The other copy, as last heard of. */
-  public record Partner(CopyState state, long storedVersion) {}
+  /**
+   * @param contact null while it is out of reach
+   * @param versionsBehind how many of this copy's versions it is not known to have
+   * @param reason why it is not in step, or empty
+   */
+  public record OtherCopy(
+      int node, @Nullable Contact contact, boolean paired, long versionsBehind, String reason) {}
+
+  /** Another copy, as last heard of. */
+  public record Contact(CopyState state, long storedVersion) {}
+
+  /** With the first of the {@link #others}. */
+  public @Nullable Contact partner() {
+    return others.isEmpty() ? null : others.getFirst().contact;
+  }
 
   public boolean serving() {
     return state == CopyState.SERVING;

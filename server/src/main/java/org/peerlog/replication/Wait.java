@@ -78,7 +78,7 @@ sealed interface Wait {
                 : "",
             peer,
             now.requestFile(present.getFirst()),
-            now.requestFile(present.getLast()),
+            present.stream().skip(1).map(now::requestFile).collect(joining(" --second-replica ")),
             needsOff ? " --former-is-off" : "",
             needsPlace ? " --go-on-from " + end.place() : "");
   }

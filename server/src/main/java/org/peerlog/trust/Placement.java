@@ -8,14 +8,15 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.FormerCopy;
 import org.peerlog.directory.Moves;
 import org.peerlog.directory.Roster;
 
 /**
- * An owner's signed statement of which two nodes may hold its peer. The directory carries one for
- * each peer, and a node checks those of its own peers, so the administrator alone can't move a
- * copy.
+ * An owner's signed statement of which two or three nodes may hold its peer. The directory carries
+ * one for each peer, and a node checks those of its own peers, so the administrator alone can't
+ * move a copy.
  *
  * @param ownerKey the owner's public key, in Base64
  * @param signedAtMillis orders one owner's placements, so that an old one can't be used again
@@ -28,9 +29,11 @@ public record Placement(
     long signedAtMillis,
     Host primary,
     Host replica,
+    @Nullable Host secondReplica,
     String historyText,
     String signature) {
   public static final String NOBODY = "none";
+  static final String SECOND_REPLICA = "second-replica";
 
   /**
    * A node, as an owner names it. The address matters too, since clients bring their tokens there.
@@ -43,14 +46,38 @@ public record Placement(
     }
   }
 
+  /** With two copies. */
+  public Placement(
+      String peer,
+      String ownerKey,
+      long signedAtMillis,
+      Host primary,
+      Host replica,
+      String historyText,
+      String signature) {
+    this(peer, ownerKey, signedAtMillis, primary, replica, null, historyText, signature);
+  }
+
+  /** With two copies. */
   public static Placement sign(
       KeyPair owner, String peer, Instant now, Host primary, Host replica, String history) {
+    return sign(owner, peer, now, List.of(primary, replica), history);
+  }
+
+  /**
+   * @param hosts two or three, the primary first
+   */
+  public static Placement sign(
+      KeyPair owner, String peer, Instant now, List<Host> hosts, String history) {
+    Host primary = hosts.get(0);
+    Host replica = hosts.get(1);
+    Host second = hosts.size() > 2 ? hosts.get(2) : null;
     Claims.checkName("peer", peer);
     String key = Base64.getEncoder().encodeToString(owner.getPublic().getEncoded());
     long millis = now.toEpochMilli();
-    byte[] body = new Placement(peer, key, millis, primary, replica, history, "").body();
+    byte[] body = new Placement(peer, key, millis, primary, replica, second, history, "").body();
     String signature = Base64.getEncoder().encodeToString(Keys.sign(owner.getPrivate(), body));
-    return new Placement(peer, key, millis, primary, replica, history, signature);
+    return new Placement(peer, key, millis, primary, replica, second, history, signature);
   }
 
   public static boolean looksLikeOne(String text) {
@@ -61,6 +88,8 @@ public record Placement(
   public static Placement read(String text) {
     try {
       List<String[]> lines = text.lines().map(line -> line.split(" ", -1)).toList();
+      boolean hasThree = lines.get(6)[0].equals(SECOND_REPLICA);
+      int history = hasThree ? 7 : 6;
       var placement =
           new Placement(
               lines.get(1)[1],
@@ -68,8 +97,9 @@ public record Placement(
               Long.parseLong(lines.get(3)[1]),
               new Host(lines.get(4)[1], lines.get(4)[2]),
               new Host(lines.get(5)[1], lines.get(5)[2]),
-              lines.get(6)[1],
-              lines.get(7)[1]);
+              hasThree ? new Host(lines.get(6)[1], lines.get(6)[2]) : null,
+              lines.get(history)[1],
+              lines.get(history + 1)[1]);
       Claims.checkName("peer", placement.peer);
       placement.checkSignature();
       var _ = placement.history();
@@ -112,16 +142,28 @@ public record Placement(
   public Roster roster() {
     long stamp = HexFormat.fromHexDigitsToLong(Keys.sha256(body()), 0, 2 * Long.BYTES) | 1;
     return new Roster(
-        stamp,
-        signedAtMillis,
-        List.of(primary.key, replica.key),
-        moves().areAllOthersOff(),
-        history().goOnFrom());
+        stamp, signedAtMillis, keys(), moves().areAllOthersOff(), history().goOnFrom());
   }
 
-  /** Whether one of the two nodes has this key. */
+  /** The primary first. */
+  public List<Host> hosts() {
+    return secondReplica == null
+        ? List.of(primary, replica)
+        : List.of(primary, replica, secondReplica);
+  }
+
+  /** Those of the {@link #hosts}. */
+  public List<String> keys() {
+    return hosts().stream().map(Host::key).toList();
+  }
+
+  public boolean namesAsReplica(String key) {
+    return names(key) && !primary.key.equals(key);
+  }
+
+  /** Whether one of the nodes has this key. */
   public boolean names(String key) {
-    return primary.key.equals(key) || replica.key.equals(key);
+    return keys().contains(key);
   }
 
   public PublicKey owner() {
@@ -135,14 +177,18 @@ public record Placement(
 
   private byte[] body() {
     boolean isFirstFormat = History.isFirstFormat(historyText);
+    String second =
+        secondReplica == null
+            ? ""
+            : "\n" + SECOND_REPLICA + " " + secondReplica.url + " " + secondReplica.key;
     List<String> lines =
         List.of(
-            "peerlog-placement " + (isFirstFormat ? 1 : 2),
+            "peerlog-placement " + (secondReplica != null ? 3 : isFirstFormat ? 1 : 2),
             "peer " + peer,
             "owner " + ownerKey,
             "signed-at " + signedAtMillis,
             "primary " + primary.url + " " + primary.key,
-            "replica " + replica.url + " " + replica.key,
+            "replica " + replica.url + " " + replica.key + second,
             (isFirstFormat ? "former-primary " : "history ") + historyText);
     return (String.join("\n", lines) + "\n").getBytes(UTF_8);
   }

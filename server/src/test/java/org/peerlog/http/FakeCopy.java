@@ -79,7 +79,15 @@ final class FakeCopy implements Copy, Snapshot {
   public Status status() {
     long readable = state == CopyState.SERVING ? VERSION : 0;
     return new Status(
-        CopyRole.PRIMARY, state, readable, VERSION, true, new Status.Partner(state, VERSION), "");
+        CopyRole.PRIMARY,
+        state,
+        readable,
+        VERSION,
+        true,
+        List.of(
+            new Status.OtherCopy(
+                peer().replica(), new Status.Contact(state, VERSION), true, 0, "")),
+        "");
   }
 
   @Override

@@ -47,7 +47,8 @@ public final class SimulatedAuthority {
         placement(
             first,
             second,
-            Succession.of(isFolderLost ? null : lastSigned, first, second, nowMillis, choices));
+            Succession.of(
+                isFolderLost ? null : lastSigned, List.of(first, second), nowMillis, choices));
     isFolderLost = false;
   }
 

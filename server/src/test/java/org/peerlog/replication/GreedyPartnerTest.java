@@ -41,6 +41,6 @@ class GreedyPartnerTest {
   private void confirm(long frames) {
     var lie = new ReplicationMessage.Confirm(frames, new Position(0, 0));
     byte[] frame = new ReplicationFrame(SimulatedNode.PEER, reconciliation, lie).encode();
-    pair.primary.event(copy -> copy.received(frame));
+    pair.primary.receive(frame);
   }
 }

@@ -53,7 +53,7 @@ class HostileReplicaTest {
         new ReplicationFrame(
                 SimulatedNode.PEER,
                 id,
-                new ReplicationMessage.Welcome(claimed, true, REPLICA, Forgotten.NOTHING))
+                new ReplicationMessage.Welcome(claimed, true, false, REPLICA, Forgotten.NOTHING))
             .encode());
     pair.deliver(pair.replica);
     assertThat(isSending(pair.primary, ReplicationMessage.Fetch.class)).isFalse();
@@ -67,8 +67,8 @@ class HostileReplicaTest {
     if (primaryRestarts) {
       pair.restart(pair.primary, pair.primary.disk());
     } else {
-      pair.primary.event(Replicator::lost);
-      pair.primary.event(Replicator::restored);
+      pair.primary.losePartner();
+      pair.primary.regainPartner();
       pair.primary.flush();
     }
     long id = ReplicationFrame.decode(pair.primary.inFlight.remove()).reconciliation();
@@ -80,10 +80,10 @@ class HostileReplicaTest {
     var forged = new Entry(3, 99, "forged".getBytes(UTF_8));
     for (ReplicationMessage message :
         List.of(
-            new ReplicationMessage.Welcome(claimed, true, REPLICA, Forgotten.NOTHING),
+            new ReplicationMessage.Welcome(claimed, true, false, REPLICA, Forgotten.NOTHING),
             new ReplicationMessage.Entries(List.of(forged)))) {
       byte[] frame = new ReplicationFrame(SimulatedNode.PEER, id, message).encode();
-      pair.primary.event(copy -> copy.received(frame));
+      pair.primary.receive(frame);
     }
     pair.primary.flush();
     assertThat(pair.primary.disk().content()).doesNotContain("forged");
@@ -103,8 +103,8 @@ class HostileReplicaTest {
     pair.settle();
     pair.save("new 1", "new 2");
 
-    pair.primary.event(Replicator::lost);
-    pair.primary.event(Replicator::restored);
+    pair.primary.losePartner();
+    pair.primary.regainPartner();
     pair.primary.flush();
     long id = ReplicationFrame.decode(pair.primary.inFlight.remove()).reconciliation();
     var end = new Position(genuine.version(), genuine.epoch());
@@ -115,7 +115,7 @@ class HostileReplicaTest {
         new ReplicationFrame(
                 SimulatedNode.PEER,
                 id,
-                new ReplicationMessage.Welcome(claimed, true, REPLICA, Forgotten.NOTHING))
+                new ReplicationMessage.Welcome(claimed, true, false, REPLICA, Forgotten.NOTHING))
             .encode());
     pair.deliver(pair.replica);
     assertThat(isSending(pair.primary, ReplicationMessage.Fetch.class)).isFalse();

@@ -457,7 +457,7 @@ class MovesTest {
     b.isCutOff = true;
     peer.write(a);
     peer.deliverAll();
-    b.copy.event(Replicator::lost);
+    b.copy.losePartner();
     b.isCutOff = false;
   }
 

@@ -64,7 +64,7 @@ final class MovingPeer {
       oldestSerial = edition.serial;
       copy = new SimulatedNode(CopyRole.REPLICA, hosts.size(), Pair.LIMITS, logEntries, random);
       copy.key = edition.keys.get(node);
-      copy.toFormer = (to, frame) -> post(this, to, frame);
+      copy.toOthers = (to, frame) -> post(this, to, frame);
       copy.recordHazard = () -> hazard.run();
       copy.diskHazard = () -> hazard.run();
     }
@@ -236,8 +236,7 @@ final class MovingPeer {
     var next =
         new Assignment(
             host.node,
-            partner,
-            edition.keys.get(partner),
+            List.of(new Assignment.Other(partner, edition.keys.get(partner))),
             edition.moves,
             key -> edition.keys.contains(key) ? edition.keys.indexOf(key) : host.node,
             node -> "n" + node);
@@ -270,7 +269,7 @@ final class MovingPeer {
     }
     if (host.copy.owedRestoration && !host.isCutOff) {
       host.copy.owedRestoration = false;
-      host.copy.event(Replicator::restored);
+      host.copy.regainPartner();
     }
     host.copy.tick(1 + random.nextInt(3));
     hosts.forEach(this::collect);
@@ -311,7 +310,7 @@ final class MovingPeer {
 
   private void collect(Host host) {
     while (!host.copy.inFlight.isEmpty()) {
-      post(host, host.copy.assignment.partnerNode(), host.copy.inFlight.remove());
+      post(host, host.copy.partnerNode(), host.copy.inFlight.remove());
     }
   }
 
@@ -345,21 +344,13 @@ final class MovingPeer {
     Host from = letter.from;
     Host to = letter.to;
     if (from.isCutOff || to.isCutOff || !to.isRunning || !to.edition.lists(from)) {
-      if (from.copy.assignment.partnerNode() == to.node) {
-        from.copy.event(Replicator::lost);
+      if (from.copy.partnerNode() == to.node) {
+        from.copy.losePartner();
         from.copy.flush();
         from.copy.owedRestoration = true;
       }
     } else if (to.edition.holds(to)) {
-      boolean isPartner = to.copy.assignment.partnerNode() == from.node;
-      to.copy.event(
-          copy -> {
-            if (isPartner) {
-              copy.received(letter.frame);
-            } else {
-              copy.receivedFromFormer(from.node, letter.frame);
-            }
-          });
+      to.copy.event(copy -> copy.received(from.node, letter.frame));
       to.copy.flush();
       collect(to);
     } else if (to.edition.lists(to)) {

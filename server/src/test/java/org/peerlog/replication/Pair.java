@@ -117,7 +117,7 @@ final class Pair {
   void deliver(SimulatedNode from) {
     SimulatedNode to = from.equals(primary) ? replica : primary;
     byte[] frame = from.inFlight.remove();
-    to.event(copy -> copy.received(frame));
+    to.receive(frame);
     to.flush();
   }
 

@@ -107,8 +107,8 @@ class ReconciliationTest {
     var _ = pair.strand("a");
     pair.primary.readers = List.of(query(7));
     pair.replica.readers = List.of(query(8));
-    pair.primary.event(Replicator::lost);
-    pair.primary.event(Replicator::restored);
+    pair.primary.losePartner();
+    pair.primary.regainPartner();
     pair.primary.flush();
     pair.settle();
 
@@ -164,8 +164,8 @@ class ReconciliationTest {
   void aReplicaCannotChooseWhichVersionAServingPrimaryReads() {
     pair.save("a");
     pair.replica.keptVersions.put(query(7), 0L);
-    pair.primary.event(Replicator::lost);
-    pair.primary.event(Replicator::restored);
+    pair.primary.losePartner();
+    pair.primary.regainPartner();
     pair.primary.flush();
     pair.settle();
 
@@ -238,7 +238,7 @@ class ReconciliationTest {
     pair.restart(pair.primary, Image.EMPTY);
     pair.deliver(pair.primary);
 
-    pair.replica.event(copy -> copy.received(late));
+    pair.replica.receive(late);
     pair.replica.flush();
     assertThat(pair.replica.disk().content()).isEmpty();
   }

@@ -35,7 +35,11 @@ class ReplicationFrameTest {
       List.of(
           new ReplicationMessage.Knock(),
           new ReplicationMessage.Hello(SUMMARY, FROM),
-          new ReplicationMessage.Welcome(SUMMARY, true, FROM, new Forgotten(5, -6)),
+          new ReplicationMessage.AskLatest(-7),
+          new ReplicationMessage.Latest(-7, new Position(4, 9), 5, 2),
+          new ReplicationMessage.NotServing(),
+          new ReplicationMessage.Welcome(
+              LogSummary.UNKNOWN.withSkippableUnder(-7), true, true, FROM, new Forgotten(5, -6)),
           new ReplicationMessage.Show(300),
           new ReplicationMessage.Shown(300),
           new ReplicationMessage.Adopt(new Position(300, 7)),
@@ -107,7 +111,7 @@ class ReplicationFrameTest {
       frame[random.nextInt(frame.length)] = (byte) random.nextInt();
       SimulatedNode victim = random.nextBoolean() ? pair.primary : pair.replica;
       try {
-        victim.event(copy -> copy.received(frame));
+        victim.receive(frame);
       } catch (MalformedException expected) {
         assertThat(victim.status().paired()).isTrue();
       }

@@ -34,7 +34,7 @@ public final class ReplicatorFuzzer {
                 .putBytes(SimulatedNode.PEER.utf8())
                 .putLong(reconciliation)
                 .putRaw(message, 0, message.length);
-        victim.event(copy -> copy.received(frame.toArray()));
+        victim.receive(frame.toArray());
         victim.flush();
       }
       pair.settle();

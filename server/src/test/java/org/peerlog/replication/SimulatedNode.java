@@ -38,7 +38,11 @@ final class SimulatedNode implements ReplicatorHost {
 
   Runnable sendHazard = () -> {};
   Runnable recordHazard = () -> {};
-  BiConsumer<Integer, byte[]> toFormer = (_, _) -> {};
+  BiConsumer<Integer, byte[]> toOthers = (_, _) -> {};
+
+  /** Whether frames for the partner go to {@link #inFlight}, and not to {@link #toOthers}. */
+  boolean hasOneLink = true;
+
   Assignment assignment;
   String key;
 
@@ -77,7 +81,12 @@ final class SimulatedNode implements ReplicatorHost {
   SimulatedNode(
       CopyRole role, int id, ReplicationLimits limits, int logEntries, RandomGenerator random) {
     this.assignment =
-        new Assignment(id, 1 - id, "key" + (1 - id), Moves.NONE, _ -> id, node -> "n" + node);
+        new Assignment(
+            id,
+            List.of(new Assignment.Other(1 - id, "key" + (1 - id))),
+            Moves.NONE,
+            _ -> id,
+            node -> "n" + node);
     this.key = "key" + id;
     this.role = role;
     this.limits = limits;
@@ -85,7 +94,7 @@ final class SimulatedNode implements ReplicatorHost {
     this.random = random;
     this.secret = id;
     this.store = new SimulatedStore(Image.EMPTY, logEntries, () -> {});
-    this.status = new Status(role, CopyState.STOPPED, 0, 0, false, null, "not running");
+    this.status = new Status(role, CopyState.STOPPED, 0, 0, false, List.of(), "not running");
   }
 
   boolean isUp() {
@@ -116,7 +125,7 @@ final class SimulatedNode implements ReplicatorHost {
 
   void crash() {
     replicator = null;
-    status = new Status(role, CopyState.STOPPED, 0, 0, false, null, "not running");
+    status = new Status(role, CopyState.STOPPED, 0, 0, false, List.of(), "not running");
     owedLoss = false;
     owedRestoration = false;
     probed = false;
@@ -172,6 +181,22 @@ final class SimulatedNode implements ReplicatorHost {
     }
   }
 
+  int partnerNode() {
+    return assignment.others().getFirst().node();
+  }
+
+  void receive(byte[] fromPartner) {
+    event(copy -> copy.received(partnerNode(), fromPartner));
+  }
+
+  void losePartner() {
+    event(copy -> copy.lost(partnerNode()));
+  }
+
+  void regainPartner() {
+    event(copy -> copy.restored(partnerNode()));
+  }
+
   void flush() {
     event(Replicator::flush);
   }
@@ -181,14 +206,13 @@ final class SimulatedNode implements ReplicatorHost {
   }
 
   @Override
-  public void send(byte[] frame) {
-    inFlight.add(frame);
-    sendHazard.run();
-  }
-
-  @Override
-  public void sendToFormer(int node, byte[] frame) {
-    toFormer.accept(node, frame);
+  public void send(int node, byte[] frame) {
+    if (node == partnerNode() && hasOneLink) {
+      inFlight.add(frame);
+      sendHazard.run();
+    } else {
+      toOthers.accept(node, frame);
+    }
   }
 
   @Override
@@ -214,7 +238,7 @@ final class SimulatedNode implements ReplicatorHost {
   }
 
   @Override
-  public void probe() {
+  public void probe(int node) {
     probed = true;
   }
 
@@ -253,12 +277,12 @@ final class SimulatedNode implements ReplicatorHost {
   }
 
   @Override
-  public boolean isCongested() {
+  public boolean isCongested(int node) {
     return congested;
   }
 
   @Override
-  public SendWindow openWindow() {
+  public SendWindow openWindow(int node) {
     return new SendWindow() {
       private long held;
 

@@ -167,10 +167,10 @@ final class Simulation {
         toCrash.get().crash();
       }
       nodes.forEach(node -> node.inFlight.clear());
-      nodes.forEach(node -> node.event(Replicator::lost));
+      nodes.forEach(node -> node.losePartner());
       nodes.forEach(this::revive);
       nodes.getLast().inFlight.clear();
-      nodes.getFirst().event(Replicator::restored);
+      nodes.getFirst().regainPartner();
       for (int turn = 0, turns = oneOf(3, 4, 5, 5, 6, 7, 7, 9) + extraTurns; turn < turns; turn++) {
         SimulatedNode node = nodes.get(turn % 2);
         while (!other(node).inFlight.isEmpty()) {
@@ -324,7 +324,7 @@ final class Simulation {
       return;
     }
     from.owedLoss |= !other(from).isUp();
-    other(from).event(copy -> copy.received(frame));
+    other(from).receive(frame);
   }
 
   /** Later frames may still arrive, as they do over a new connection. */
@@ -336,11 +336,11 @@ final class Simulation {
   private void report(SimulatedNode node) {
     if (node.owedRestoration && other(node).isUp()) {
       node.owedRestoration = false;
-      node.event(Replicator::restored);
+      node.regainPartner();
     } else if (node.probed ? node.owedLoss || !other(node).isUp() : node.owedLoss && stormy) {
       node.owedLoss = false;
       node.owedRestoration = true;
-      node.event(Replicator::lost);
+      node.losePartner();
     }
     node.probed = false;
   }

@@ -38,8 +38,8 @@ class WriteTest {
   @Test
   void whateverOneCopyAnswersDuringAWriteOrAMeetingTheOtherCanRepeatAlone() {
     var _ = pair.strand("adopted");
-    pair.primary.event(Replicator::lost);
-    pair.primary.event(Replicator::restored);
+    pair.primary.losePartner();
+    pair.primary.regainPartner();
     pair.primary.flush();
     pair.runUntil(this::checkRepeatable);
     var _ = pair.send("a");
@@ -102,7 +102,7 @@ class WriteTest {
     assertThat(pair.primary.inFlight).as("pipelined").hasSize(2);
 
     while (!pair.primary.inFlight.isEmpty()) {
-      pair.replica.event(copy -> copy.received(pair.primary.inFlight.remove()));
+      pair.replica.receive(pair.primary.inFlight.remove());
     }
     pair.replica.flush();
     pair.settle();
@@ -127,7 +127,7 @@ class WriteTest {
     pair.primary.event(Replicator::tick);
     assertThat(pair.primary.probed).isTrue();
 
-    pair.primary.event(Replicator::lost);
+    pair.primary.losePartner();
     var later = pair.send("c");
     assertThat(underWay.exceptionNow()).isInstanceOf(UnavailableException.class);
     assertThat(later.exceptionNow()).hasMessageContaining("out of reach");

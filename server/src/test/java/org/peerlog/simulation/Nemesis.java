@@ -204,7 +204,7 @@ final class Nemesis {
       int node = dice.chance(0.5) ? peer.primary() : peer.replica();
       doom(peer, node, window);
       if (weather == Weather.RUINOUS) {
-        doom(peer, peer.partnerOf(node), window);
+        doom(peer, peer.othersThan(node).getFirst(), window);
       }
     }
   }
@@ -215,7 +215,7 @@ final class Nemesis {
     boolean ruins =
         directory.peers().stream()
             .filter(each -> wholeNode ? each.livesOn(id) : each.equals(peer))
-            .anyMatch(each -> isDoomed(each, each.partnerOf(id)));
+            .anyMatch(each -> isDoomed(each, each.othersThan(id).getFirst()));
     if (ruins && weather != Weather.RUINOUS) {
       return;
     }

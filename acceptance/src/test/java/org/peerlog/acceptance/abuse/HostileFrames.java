@@ -260,7 +260,7 @@ final class HostileFrames {
 
   private Volley replication() {
     Peer shared = peer(sizes.pick(Target.ON_HOSTILE_NODE));
-    int node = shared.partnerOf(folder.id());
+    int node = shared.othersThan(folder.id()).getFirst();
     long id = reconciliationAt.applyAsLong(node);
     int bytes = sizes.size(16, Lane.REPLICATION.mostFrameBytes() - (1 << 20));
     int count = sizes.size(1, bytes / 16);
@@ -284,7 +284,7 @@ final class HostileFrames {
             folder.credentials().keys(),
             sizes.size(1, ROOM_BYTES / (name.length() + 80)),
             name);
-    return new Volley(Lane.ACCESS, shared.partnerOf(folder.id()), repeat(frame));
+    return new Volley(Lane.ACCESS, shared.othersThan(folder.id()).getFirst(), repeat(frame));
   }
 
   /** Sites in an honest member's name, with the longest life, and perhaps with padded terms. */

@@ -52,7 +52,17 @@ public final class ClusterCommand {
               paramLabel = "PORT",
               defaultValue = "7400",
               description = "Each host's ports count up from here. Default: ${DEFAULT-VALUE}.")
-          int basePort) {
+          int basePort,
+      // With 3, writes go on while a replica is down. It is off because it costs a third disk, and
+      // a restarted primary waits for both replicas. Use it if writes must not wait for another
+      // company's machine. See journal/second-replica.md.
+      @Option(
+              names = "--copies",
+              paramLabel = "N",
+              defaultValue = "2",
+              description =
+                  "Copies of each peer. With 3, writes go on while a replica is down. Default: 2.")
+          int copies) {
     if (nodes != null && hosts != null) {
       throw Failure.badInput("give --nodes or --hosts, not both");
     }
@@ -62,9 +72,11 @@ public final class ClusterCommand {
     }
     List<String> peers = ClusterInit.readPeers(peerFile);
     if (hosts == null) {
-      hosts = ClusterInit.loopback(nodes == null ? Math.max(2, peers.size()) : nodes);
+      hosts =
+          ClusterInit.loopback(
+              nodes == null ? Math.max(Math.clamp(copies, 2, 3), peers.size()) : nodes);
     }
-    new ClusterInit(folder, peers, hosts, basePort).run();
+    new ClusterInit(folder, peers, hosts, basePort, copies).run();
     Screen.say(
         "Made %s: %s on %d nodes. Start it with `peerlog cluster up %s`."
             .formatted(folder, Screen.count(peers.size(), "peer"), hosts.size(), folder));
@@ -91,9 +103,13 @@ public final class ClusterCommand {
       noteRemote(supervisor, "Waiting for nodes on other machines, which must be started there: ");
       int started = supervisor.up(Supervisor.Lifetime.DETACHED, patience);
       Screen.say(
-          "Started %s. Both copies of %s are serving."
+          "Started %s. %s copies of %s are serving."
               .formatted(
-                  Screen.count(started, "node"), Screen.count(cluster.peers().size(), "peer")));
+                  Screen.count(started, "node"),
+                  cluster.peers().stream().anyMatch(peer -> peer.copies().size() > 2)
+                      ? "All"
+                      : "Both",
+                  Screen.count(cluster.peers().size(), "peer")));
     }
   }
 
@@ -147,16 +163,19 @@ public final class ClusterCommand {
   }
 
   private static List<Object> peerRow(Cluster.Peer peer, List<ClusterStatus.Copy> copies) {
-    List<ClusterStatus.Copy> both =
+    List<ClusterStatus.Copy> own =
         copies.stream()
             .filter(copy -> copy.peer().equals(peer))
-            .sorted(Comparator.comparing(copy -> copy.node().equals(peer.replica())))
+            .sorted(Comparator.comparingInt(copy -> peer.copies().indexOf(copy.node())))
             .toList();
-    long version = Math.max(both.getFirst().version(), both.getLast().version());
+    long version = own.stream().mapToLong(ClusterStatus.Copy::version).max().orElseThrow();
     return List.of(
         peer.name(),
-        peer.primary().name() + " " + both.getFirst().describe(),
-        peer.replica().name() + " " + both.getLast().describe(),
+        peer.primary().name() + " " + own.getFirst().describe(),
+        own.stream()
+            .skip(1)
+            .map(copy -> copy.node().name() + " " + copy.describe())
+            .collect(joining("; ")),
         version == ClusterStatus.NO_VERSION ? "-" : Long.valueOf(version));
   }
 }

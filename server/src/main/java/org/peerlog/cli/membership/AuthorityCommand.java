@@ -248,7 +248,10 @@ public final class AuthorityCommand {
             .formatted(
                 placement.peer(),
                 placement.primary().url(),
-                placement.replica().url(),
+                placement.replica().url()
+                    + (placement.secondReplica() instanceof Placement.Host second
+                        ? ", with a second at " + second.url()
+                        : ""),
                 Keys.fingerprint(placement.owner())));
   }
 

@@ -39,8 +39,8 @@ public final class OwnerCommand {
 
   @Command(
       description =
-          "Sign a placement of the peer on two nodes, for the administrator. This makes the"
-              + " folder and its key if they are new.",
+          "Sign a placement of the peer on two or three nodes, for the administrator. This makes"
+              + " the folder and its key if they are new.",
       sortOptions = false)
   void place(
       @Parameters(paramLabel = "FOLDER", description = FOLDER) Path folder,
@@ -57,6 +57,17 @@ public final class OwnerCommand {
               paramLabel = "NODE",
               description = "The node that will hold the other copy, and can read it all." + NODE)
           Path replica,
+      // It lets writes go on while a replica is down. It is off because it costs a third disk, and
+      // a restarted primary waits for both replicas. Use it if writes must not wait for another
+      // company's machine. See journal/second-replica.md.
+      @Option(
+              names = "--second-replica",
+              paramLabel = "NODE",
+              description =
+                  "A third copy, so that writes go on while either replica is down. Repeat it in"
+                      + " every placement, or it is dropped."
+                      + NODE)
+          @Nullable Path secondReplica,
       // It ends every token, even those that a thief has made. It is off because every honest
       // client then needs a new one too. Use it if a primary's key was stolen. Its gain was not
       // measured. See journal/bugs/B78-drop-tokens-keeps-them.md.
@@ -111,8 +122,12 @@ public final class OwnerCommand {
     JoinRequest first = request(primary);
     JoinRequest second = request(replica);
     var hosts = new ArrayList<>(List.of(Placement.Host.of(first), Placement.Host.of(second)));
-    owner.lastPlacement().ifPresent(last -> hosts.addAll(List.of(last.primary(), last.replica())));
-    CopyCheck.Findings found = CopyCheck.ask(peer, hosts);
+    if (secondReplica != null) {
+      hosts.add(Placement.Host.of(request(secondReplica)));
+    }
+    var asked = new ArrayList<>(hosts);
+    owner.lastPlacement().ifPresent(last -> asked.addAll(last.hosts()));
+    CopyCheck.Findings found = CopyCheck.ask(peer, asked);
     if (!dropTokens && !trustEarlierPrimaries) {
       owner.checkTokensCanFollow(first, found.awaitingTakeover());
     }
@@ -124,9 +139,11 @@ public final class OwnerCommand {
             trustEarlierPrimaries,
             found.complete(),
             goOnFrom);
-    Placement placement = owner.place(peer, first, second, choices);
+    Placement placement = owner.place(peer, hosts, choices);
     Screen.say("Primary  " + placement.primary().url() + "  " + placement.primary().key());
-    Screen.say("Replica  " + placement.replica().url() + "  " + placement.replica().key());
+    hosts.stream()
+        .skip(1)
+        .forEach(host -> Screen.say("Replica  " + host.url() + "  " + host.key()));
     for (History.FormerCopy copy : placement.history().formerCopies()) {
       if (copy.isOff()) {
         Screen.say("Off      " + copy.host().url() + "  " + copy.host().key());

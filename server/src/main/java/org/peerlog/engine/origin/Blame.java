@@ -221,8 +221,7 @@ final class Blame {
   /** A node may be up long before its copy serves, so only a copy's own word ends an absence. */
   private Missing presentReason(Debt debt) {
     if (context.directory().peer(debt.peer()) instanceof Peer peer) {
-      boolean isOutOfReach =
-          isOutOfReach(debt, peer, peer.primary()) && isOutOfReach(debt, peer, peer.replica());
+      boolean isOutOfReach = peer.nodes().stream().allMatch(node -> isOutOfReach(debt, peer, node));
       if (debt.absence() instanceof Missing absence) {
         if (isOutOfReach || !debts.hasReturned(peer.id())) {
           return absence;
@@ -254,7 +253,7 @@ final class Blame {
   /** For a peer that the origin itself finds no way to. */
   private Missing unreachable(Peer peer) {
     Missing missing = Missing.unreachable(peer);
-    if (routePlanner.lacksOriginAt(peer.primary()) || routePlanner.lacksOriginAt(peer.replica())) {
+    if (peer.nodes().stream().anyMatch(routePlanner::lacksOriginAt)) {
       missing =
           new Missing(
               missing.peer(),
@@ -265,8 +264,7 @@ final class Blame {
     if (whoMustUpgrade(peer).orElse(null) instanceof String upgrade) {
       missing = new Missing(missing.peer(), missing.reason(), missing.detail() + "; " + upgrade);
     }
-    IntStream witnesses =
-        IntStream.of(peer.primary(), peer.replica()).flatMap(routePlanner::witnessesAgainst);
+    IntStream witnesses = peer.nodes().stream().flatMapToInt(routePlanner::witnessesAgainst);
     for (int witness : witnesses.distinct().toArray()) {
       missing = attribute(missing, witness);
     }
@@ -278,7 +276,7 @@ final class Blame {
     Releases releases = context.links().releases();
     Directory directory = context.directory();
     var clauses = new StringJoiner("; ");
-    for (int copy : new int[] {peer.primary(), peer.replica()}) {
+    for (int copy : peer.nodes()) {
       IntStream.concat(IntStream.of(context.node()), routePlanner.witnessesAgainst(copy))
           .mapToObj(caller -> releases.whoMustUpgrade(directory, caller, copy))
           .flatMap(Optional::stream)

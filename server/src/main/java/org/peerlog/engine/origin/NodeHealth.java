@@ -53,7 +53,9 @@ public final class NodeHealth {
   }
 
   boolean isDown(Peer peer, long now) {
-    return isDown(peer.primary(), now) && isDown(peer.replica(), now);
+    return isDown(peer.primary(), now)
+        && isDown(peer.replica(), now)
+        && (!peer.hasThreeCopies() || isDown(peer.secondReplica(), now));
   }
 
   boolean suspectsAnyOf(IntSet nodes) {

@@ -184,8 +184,9 @@ final class RoutePlanner {
   private boolean needs(Peer peer, int node, IntSet avoided) {
     return peer.id() != originPeer
         && peer.livesOn(node)
-        && (avoided.contains(peer.partnerOf(node))
-            || isUnavailable(peer.id(), peer.partnerOf(node)));
+        && peer.othersThan(node).stream()
+            .mapToInt(other -> other)
+            .allMatch(other -> avoided.contains(other) || isUnavailable(peer.id(), other));
   }
 
   private Cut cutBetween(int reporter, int silent) {

@@ -117,9 +117,10 @@ final class StallProbes {
       // The other copy is probed as well, so that the next attempt need not stall to find that it
       // too is gone.
       if (suspects.add(node)
-          && context.directory().peer(each.message().peer()) instanceof Peer peer
-          && peer.partnerOf(node) != context.node()) {
-        context.links().probe(peer.partnerOf(node));
+          && context.directory().peer(each.message().peer()) instanceof Peer peer) {
+        peer.othersThan(node).stream()
+            .filter(other -> other != context.node())
+            .forEach(context.links()::probe);
       }
     }
     if (suspects.remove(context.node()) && checksAll) {

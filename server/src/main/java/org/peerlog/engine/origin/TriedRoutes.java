@@ -74,16 +74,14 @@ final class TriedRoutes {
   @Nullable DoubtedVersion doubt(Peer peer, int node, Message.PeerWork work, long now) {
     LossAges losses = work.losses();
     var doubted = new DoubtedVersion(work);
-    if (unlistedSince != Long.MAX_VALUE && isSince(unlistedSince, losses.eitherMillis(), now)) {
+    if (unlistedSince != Long.MAX_VALUE
+        && (peer.maySkip(node) || isSince(unlistedSince, losses.eitherMillis(), now))) {
       doubted.addWitness(Route.NOWHERE, unlistedSince);
     }
     for (Tried each : abandoned()) {
       if (each.directory.peer(peer.id()) instanceof Peer then
           && each.route.nodeOf(then) != Route.NOWHERE) {
-        long age =
-            !then.equals(peer)
-                ? losses.eitherMillis()
-                : each.route.nodeOf(then) == node ? losses.ownMillis() : losses.partnersMillis();
+        long age = lossAge(then, each.route.nodeOf(then), peer, node, losses);
         if (isSince(each.startedAt, age, now)) {
           doubted.addWitness(each.route.nodeOf(then), each.startedAt);
         }
@@ -92,16 +90,31 @@ final class TriedRoutes {
     return doubted.witnesses().isEmpty() ? null : doubted;
   }
 
+  /** How long ago the copy that was used may have lost a reader, as far as the reporter knows. */
+  private static long lossAge(Peer then, int used, Peer peer, int reporter, LossAges losses) {
+    if (then.maySkip(used)
+        && used != reporter
+        && !(then.equals(peer) && reporter == peer.primary())) {
+      return 0; // Writes may have gone on without it, and only the primary says when.
+    }
+    if (!then.equals(peer)) {
+      return losses.eitherMillis();
+    }
+    return used == reporter ? losses.ownMillis() : losses.partnersMillis();
+  }
+
   static boolean isSince(long startedAt, long ageMillis, long now) {
     return ageMillis <= now - startedAt + ROUNDING_MILLIS;
   }
 
-  /** The wanted peers that may have been read on this node, by the node of their other copy. */
+  /** The wanted peers that may have been read on this node, by the nodes of their other copies. */
   Int2ObjectMap<List<Integer>> peersOn(int node, Directory directory, Predicate<Peer> isWanted) {
     Int2ObjectMap<List<Integer>> byPartner = new Int2ObjectLinkedOpenHashMap<>(2);
     for (Peer peer : directory.peers()) {
       if (peer.livesOn(node) && isWanted.test(peer) && mayHaveUsed(peer, node)) {
-        byPartner.computeIfAbsent(peer.partnerOf(node), _ -> new ArrayList<>()).add(peer.id());
+        for (int other : peer.othersThan(node)) {
+          byPartner.computeIfAbsent(other, _ -> new ArrayList<>()).add(peer.id());
+        }
       }
     }
     return byPartner;
@@ -111,7 +124,7 @@ final class TriedRoutes {
   List<Integer> peersToHoldAt(int node, Directory directory, Predicate<Peer> isWanted) {
     return directory.peers().stream()
         .filter(peer -> peer.livesOn(node) && isWanted.test(peer))
-        .filter(peer -> mayHaveUsed(peer, node) || mayHaveUsed(peer, peer.partnerOf(node)))
+        .filter(peer -> peer.nodes().stream().anyMatch(copy -> mayHaveUsed(peer, copy)))
         .map(Peer::id)
         .toList();
   }
@@ -127,10 +140,13 @@ final class TriedRoutes {
     Int2ObjectMap<List<Integer>> byStayer = new Int2ObjectLinkedOpenHashMap<>(2);
     for (Peer peer : now.peers()) {
       if (before.peer(peer.id()) instanceof Peer then
-          && then.livesOn(peer.primary()) != then.livesOn(peer.replica())
+          && !peer.nodes().containsAll(then.nodes())
           && isWanted.test(peer)) {
-        int stayer = then.livesOn(peer.primary()) ? peer.primary() : peer.replica();
-        byStayer.computeIfAbsent(stayer, _ -> new ArrayList<>()).add(peer.id());
+        for (int node : peer.nodes()) {
+          if (then.livesOn(node)) {
+            byStayer.computeIfAbsent(node, _ -> new ArrayList<>()).add(peer.id());
+          }
+        }
       }
     }
     return byStayer;

@@ -2,6 +2,9 @@ package org.peerlog.engine.site;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntSets;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -33,9 +36,25 @@ public final class FirstVersions {
 
   public record First(Peer peer, long version, long epoch) {}
 
+  /** The skippable copies that are known to have every write from before the query. */
+  private IntSet confirmed = IntSets.emptySet();
+
   public FirstVersions(Snapshots snapshots, OpenQuery query) {
     this.snapshots = snapshots;
     this.query = query;
+  }
+
+  /** See {@link Snapshots#confirmLatest}. */
+  public void noteConfirmed(Peer peer) {
+    if (confirmed.isEmpty()) {
+      confirmed = new IntOpenHashSet(2);
+    }
+    confirmed.add(peer.id());
+  }
+
+  /** Whether the copy here may be read, at any version. */
+  public boolean mayRead(Peer peer) {
+    return !snapshots.isSkippable(peer) || confirmed.contains(peer.id());
   }
 
   /**

@@ -24,9 +24,10 @@ public record Route(
     IntSet suspected,
     IntSet shunned,
     LongSet unavailable) {
-  /** Neither copy may be used. */
+  /** No copy may be used. */
   public static final int NOWHERE = -1;
 
+  private static final int SHUNNED = 3;
   private static final int UNUSABLE = Integer.MAX_VALUE;
 
   public static long copy(int peer, int node) {
@@ -37,9 +38,26 @@ public record Route(
     if (peer.id() == originPeer) {
       return originNode;
     }
+    if (peer.hasThreeCopies()) {
+      return nodeAmongThree(peer);
+    }
     int primary = cost(peer, peer.primary());
     int replica = cost(peer, peer.replica());
     return replica < primary ? peer.replica() : primary < UNUSABLE ? peer.primary() : NOWHERE;
+  }
+
+  /** A replica must ask another copy before it answers, so a primary that is well is preferred. */
+  private int nodeAmongThree(Peer peer) {
+    int primary = cost(peer, peer.primary());
+    if (primary < SHUNNED) {
+      return peer.primary();
+    }
+    int first = cost(peer, peer.replica());
+    int second = cost(peer, peer.secondReplica());
+    if (Math.min(first, second) < primary) {
+      return second < first ? peer.secondReplica() : peer.replica();
+    }
+    return primary < UNUSABLE ? peer.primary() : NOWHERE;
   }
 
   /**
@@ -56,7 +74,7 @@ public record Route(
       return 4;
     }
     if (!shunned.isEmpty() && shunned.contains(node)) {
-      return 3;
+      return SHUNNED;
     }
     return node == originNode ? 0 : 1 + ((node ^ originNode) & 1);
   }

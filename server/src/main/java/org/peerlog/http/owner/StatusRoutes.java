@@ -35,8 +35,12 @@ public final class StatusRoutes {
   }
 
   public Future<?> status(Call call) {
-    ObjectNode reply =
-        thisCopy(call, call.copy().status()).put("peer", call.peer().name().toString());
+    Status status = call.copy().status();
+    ObjectNode reply = thisCopy(call, status).put("peer", call.peer().name().toString());
+    if (thisNode == call.peer().primary()) {
+      ArrayNode replicas = reply.putArray("replicas");
+      call.peer().othersThan(thisNode).forEach(node -> replicas.add(otherCopy(call, status, node)));
+    }
     reply
         .putObject("caller")
         .put("name", call.caller().name())
@@ -68,18 +72,33 @@ public final class StatusRoutes {
 
   public Future<?> copies(Call call) {
     Status status = call.copy().status();
-    ObjectNode other = place(call.peer(), call.peer().partnerOf(thisNode));
-    Status.Partner partner = status.partner();
-    if (partner == null) {
-      other.put("state", "out_of_touch");
-    } else if (partner.state() == CopyState.STOPPED) {
-      other.put("state", partner.state().label());
-    } else {
-      other.put("state", partner.state().label()).put("version", partner.storedVersion());
-    }
     ObjectNode reply = Json.object();
-    reply.putArray("copies").add(thisCopy(call, status)).add(other);
+    ArrayNode copies = reply.putArray("copies").add(thisCopy(call, status));
+    call.peer().othersThan(thisNode).forEach(node -> copies.add(otherCopy(call, status, node)));
     return call.exchange().reply(reply);
+  }
+
+  private ObjectNode otherCopy(Call call, Status status, int node) {
+    ObjectNode copy = place(call.peer(), node);
+    Status.OtherCopy other =
+        status.others().stream().filter(each -> each.node() == node).findAny().orElse(null);
+    if (other != null && other.contact() instanceof Status.Contact contact) {
+      copy.put("state", contact.state().label());
+      if (contact.state() != CopyState.STOPPED) {
+        copy.put("version", contact.storedVersion());
+      }
+    } else {
+      copy.put(
+          "state",
+          call.peer().maySkip(node) && call.peer().maySkip(thisNode) ? "unknown" : "out_of_touch");
+    }
+    if (other != null && status.serving() && thisNode == call.peer().primary()) {
+      copy.put("paired", other.paired()).put("behind", other.versionsBehind());
+      if (call.isOwner() && !other.reason().isEmpty()) {
+        copy.put("reason", other.reason());
+      }
+    }
+    return copy;
   }
 
   private ObjectNode thisCopy(Call call, Status status) {
@@ -91,7 +110,11 @@ public final class StatusRoutes {
     copy.put("paired", status.paired());
     // Any other reason may name the disk's files, which are no business of an auditor's.
     boolean maySeeReason = call.isOwner() || status.state() == CopyState.CONFLICT;
-    return maySeeReason && !status.reason().isEmpty() ? copy.put("reason", status.reason()) : copy;
+    String reason = status.reason();
+    if (reason.isEmpty() && (lacksTokens || keyrings.isInDoubt(call.peer()))) {
+      reason = "this copy is " + keyrings.describeWait(call.peer());
+    }
+    return maySeeReason && !reason.isEmpty() ? copy.put("reason", reason) : copy;
   }
 
   private ObjectNode place(Peer peer, int node) {

@@ -1,0 +1,159 @@
+package org.peerlog.copy;
+
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.replication.Assignment;
+import org.peerlog.replication.CopyRecord;
+import org.peerlog.replication.Replicator;
+import org.peerlog.replication.ReplicatorHost;
+import org.peerlog.replication.SendWindow;
+import org.peerlog.replication.Status;
+import org.peerlog.store.OpenQuery;
+import org.peerlog.store.ReaderLoss;
+import org.peerlog.store.Store;
+import org.peerlog.store.Transfer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Connects one copy's {@link Replicator} to its node's links and records, and to its readers. */
+final class NodeReplicatorHost implements ReplicatorHost {
+  private static final Logger LOG = LoggerFactory.getLogger(HostedCopy.class);
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private final HostedCopy copy;
+  private final CopyResources node;
+  private final Store disk;
+  private final Readers readers;
+  private final PositionMac mac;
+  private long shownVersion;
+
+  NodeReplicatorHost(HostedCopy copy, CopyResources node, Store disk) {
+    this.copy = copy;
+    this.node = node;
+    this.disk = disk;
+    this.readers = copy.readers();
+    this.mac = new PositionMac(node.secret(), copy.peer().name());
+  }
+
+  @Override
+  public void send(int other, byte[] frame) {
+    node.meters().bytesSent.increment(frame.length);
+    node.links().send(other, frame);
+    node.links().flush();
+  }
+
+  @Override
+  public String key() {
+    return node.key().get();
+  }
+
+  @Override
+  public Assignment assignment() {
+    return copy.assignment();
+  }
+
+  @Override
+  public @Nullable CopyRecord record() {
+    return node.records().get(copy.peer());
+  }
+
+  @Override
+  public void save(CopyRecord record) {
+    node.records().save(copy.peer(), record);
+  }
+
+  @Override
+  public void probe(int other) {
+    node.links().probe(other);
+  }
+
+  @Override
+  public boolean isCongested(int other) {
+    return node.links().isCongested(other);
+  }
+
+  @Override
+  public SendWindow openWindow(int other) {
+    return node.budgetFor().apply(other).open(copy::wake);
+  }
+
+  @Override
+  public void publish(Status next) {
+    shownVersion = next.version();
+    copy.publish(next);
+  }
+
+  @Override
+  public List<OpenQuery> readers() {
+    return readers.list(shownVersion);
+  }
+
+  @Override
+  public void keepVersionFor(List<OpenQuery> queries, long version) {
+    saveReaders(readers.keep(queries, version));
+  }
+
+  @Override
+  public void adoptKeptVersions(Map<OpenQuery, Long> versions) {
+    saveReaders(readers.adopt(versions));
+  }
+
+  private void saveReaders(Readers.Changes changes) {
+    if (!changes.added().isEmpty() || !changes.dropped().isEmpty()) {
+      disk.saveKeptVersions(changes.added(), changes.dropped());
+    }
+    saveReaderLosses();
+  }
+
+  @Override
+  public List<ReaderLoss> takeReaderLosses(boolean isMeeting) {
+    return readers.losses().takeNews(isMeeting);
+  }
+
+  @Override
+  public void heardReaderLosses(
+      List<ReaderLoss> losses, boolean isServing, long ownVersion, long partnersVersion) {
+    readers.losses().hear(losses, isServing, ownVersion, partnersVersion);
+    saveReaderLosses();
+  }
+
+  private void saveReaderLosses() {
+    List<ReaderLoss> losses = readers.losses().takeUnsaved();
+    if (!losses.isEmpty()) {
+      disk.saveReaderLosses(losses);
+    }
+  }
+
+  @Override
+  public void recallKeptVersions() {
+    readers.replaceVersions(disk.keptVersions());
+    readers.losses().recall(disk.readerLosses());
+  }
+
+  @Override
+  public Map<OpenQuery, Long> keptVersions() {
+    return readers.versions();
+  }
+
+  @Override
+  public Transfer checkpoint() {
+    node.meters().checkpoints.increment();
+    LOG.info(
+        "{}: sending a checkpoint of version {}",
+        HostedCopy.nameOf(copy.peer()),
+        disk.lastVersion());
+    return disk.transfer();
+  }
+
+  @Override
+  public long mac(long version, long epoch) {
+    return mac.of(version, epoch);
+  }
+
+  @Override
+  public long random() {
+    return RANDOM.nextLong();
+  }
+}

@@ -1,0 +1,40 @@
+package org.peerlog.replication;
+
+import org.jspecify.annotations.Nullable;
+import org.peerlog.replication.Reconciliation.Phase;
+
+/**
+ * A copy that this one matches its log with: the primary for a replica, and each replica for it.
+ */
+final class Partner {
+  final int node;
+
+  @Nullable Reconciliation reconciliation;
+
+  String whyApart = "waiting for the other copy, since this disk may be old or empty";
+
+  /** What it was when the last reconciliation ended, if that is why it ended. */
+  Status.@Nullable Contact lastContact;
+
+  /** The last version that it is known to have stored. */
+  long storedVersion;
+
+  /** Since it was last heard, or the last reconciliation ended. */
+  int quietTicks;
+
+  /** In a row. */
+  int failedReconciliations;
+
+  Partner(int node) {
+    this.node = node;
+  }
+
+  /** Null until both have described their logs. */
+  @Nullable Reconciliation met() {
+    return reconciliation == null || reconciliation.phase == Phase.CALLING ? null : reconciliation;
+  }
+
+  boolean isPaired() {
+    return reconciliation != null && reconciliation.isPaired();
+  }
+}

@@ -1,0 +1,112 @@
+package org.peerlog.replication;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.peerlog.store.OpenQuery;
+import org.peerlog.store.ReaderLoss;
+
+/**
+ * Tells partners which queries have read this copy, so that a query which a fault turns to another
+ * copy reads the same version there.
+ *
+ * <p>Invariant: a version is kept for a query only if it was the latest at some time after the
+ * query began. A replica that writes have skipped therefore keeps none until it has caught up.
+ */
+final class ReaderExchange {
+  private final Replicator copy;
+  private final ReplicatorHost host;
+  private long versionAtStart;
+
+  ReaderExchange(Replicator copy, ReplicatorHost host, long versionAtStart) {
+    this.copy = copy;
+    this.host = host;
+    this.versionAtStart = versionAtStart;
+  }
+
+  void succeed(ReaderExchange last) {
+    versionAtStart = last.versionAtStart;
+  }
+
+  /** Goes before a write is logged, whose sync then makes the readers' versions durable too. */
+  List<OpenQuery> keepReadersVersions() {
+    List<OpenQuery> queries = copy.isServing() ? host.readers() : List.of();
+    host.keepVersionFor(queries, copy.readable());
+    return queries;
+  }
+
+  /** Goes before any copy shows a new version. */
+  void sendReaders(Consumer<ReplicationMessage> partners) {
+    List<OpenQuery> queries = keepReadersVersions();
+    if (!queries.isEmpty()) {
+      partners.accept(new ReplicationMessage.Readers(queries));
+    }
+    sendLosses(partners, /* isMeeting= */ false);
+  }
+
+  /** Goes once the logs match, and before the partner can begin to serve. */
+  void sendKeptVersions(Consumer<ReplicationMessage> partner) {
+    sendLosses(partner, /* isMeeting= */ true);
+    sendReaders(partner);
+    Map<OpenQuery, Long> versions = host.keptVersions();
+    if (!versions.isEmpty()) {
+      partner.accept(new ReplicationMessage.KeptVersions(versions));
+    }
+  }
+
+  private void sendLosses(Consumer<ReplicationMessage> partners, boolean isMeeting) {
+    List<ReaderLoss> losses = host.takeReaderLosses(isMeeting);
+    if (!losses.isEmpty()) {
+      partners.accept(new ReplicationMessage.ReaderLosses(readersVersion(), losses));
+    }
+  }
+
+  /**
+   * The last version that may be given to a reader which this copy has lost. It saves its readers
+   * before it logs a write, so a reader that it did not save came after every write in its log.
+   */
+  private long readersVersion() {
+    return copy.isServing() ? copy.readable() : Math.min(versionAtStart, copy.store.lastVersion());
+  }
+
+  void take(Reconciliation from, ReplicationMessage.Readers theirs) {
+    if (hasMissedNoWrite(from)) {
+      host.keepVersionFor(theirs.queries(), copy.readable());
+    }
+  }
+
+  /** A copy that has missed no write has missed none of these, and is not to be told otherwise. */
+  void take(Reconciliation from, ReplicationMessage.KeptVersions theirs) {
+    if (!hasMissedNoWrite(from)) {
+      Map<OpenQuery, Long> held = new LinkedHashMap<>(theirs.versions());
+      held.replaceAll((_, version) -> Math.min(version, copy.store.lastVersion()));
+      host.adoptKeptVersions(held);
+    }
+  }
+
+  private boolean hasMissedNoWrite(Reconciliation from) {
+    return copy.isWhole() || (copy.isServing() && from.isPaired());
+  }
+
+  void take(Reconciliation from, ReplicationMessage.ReaderLosses theirs) {
+    if (copy.isServing()) {
+      long version = copy.readable();
+      host.heardReaderLosses(theirs.losses(), /* isServing= */ true, version, version);
+      return;
+    }
+    LogSummary partner = from.partnersLog;
+    // With two copies, no write was made while one was down.
+    long served =
+        copy.hasThreeCopies
+            ? 0
+            : Math.max(
+                copy.epochs.known().version(),
+                partner.isWhole() ? theirs.version() : partner.known().version());
+    host.heardReaderLosses(
+        theirs.losses(),
+        /* isServing= */ false,
+        Math.max(served, readersVersion()),
+        Math.max(served, Math.min(theirs.version(), copy.store.lastVersion())));
+  }
+}

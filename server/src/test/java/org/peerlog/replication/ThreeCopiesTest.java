@@ -1,0 +1,173 @@
+package org.peerlog.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.peerlog.replication.SimulatedStore.Image;
+import org.peerlog.replication.ThreeCopiesSimulation.Outcome;
+
+/** Node 0 is the primary. {@code -Dfirst=N -Dseeds=M} chooses the seeds of the long search. */
+class ThreeCopiesTest {
+  private final PlacedPeer peer = new PlacedPeer(new SplittableRandom(1), 5, List.of(0, 1, 2));
+
+  @BeforeEach
+  void found() {
+    assertThat(peer.heal()).isTrue();
+    write();
+  }
+
+  @Test
+  void noReadMissesAnAcknowledgedWriteInAnyStorm() {
+    search(0, 600);
+  }
+
+  @Test
+  @Tag("long")
+  void noReadMissesAnAcknowledgedWriteInManyMoreStorms() {
+    search(Long.getLong("first", 600), Long.getLong("seeds", 6000));
+  }
+
+  @Test
+  void aReplicaThatIsCutOffFromBothOthersAnswersNothing() {
+    cut(0, 2);
+    cut(1, 2);
+    assertThat(answers(2)).isFalse();
+    assertThat(answers(1)).isTrue();
+  }
+
+  @Test
+  void aReplicaThatReachesOnlyTheOtherReplicaAnswersUntilItMissesAWrite() {
+    cut(0, 2);
+    assertThat(answers(2)).isTrue();
+    write();
+    assertThat(answers(2)).isFalse();
+  }
+
+  @Test
+  void aReplicaThatMissedAnOrderToForgetAnswersNothing() {
+    cut(0, 2);
+    var order = peer.forget(0, 1);
+    peer.deliverAll();
+    assertThat(order).isCompletedWithValue(1L);
+    assertThat(answers(2)).isFalse();
+  }
+
+  @Test
+  void thePrimarySaysHowFarBehindEachReplicaIs() {
+    peer.kill(1);
+    write();
+    write();
+    assertThat(peer.node(0).status().others())
+        .extracting(Status.OtherCopy::versionsBehind)
+        .containsExactly(2L, 0L);
+  }
+
+  @Test
+  void aPrimaryOnAnOldDiskWaitsForTheReplicaThatHasTheLastWrite() {
+    Image old = peer.node(0).disk();
+    peer.kill(1);
+    write();
+    peer.kill(2);
+    restartOn(0, old);
+    peer.start(1);
+    peer.pass(100);
+    assertThat(answers(0)).isFalse();
+    assertThat(peer.node(0).status().reason()).contains("Start node n2");
+
+    assertThat(peer.heal()).isTrue();
+    assertThat(peer.node(1).status().version()).isEqualTo(2);
+  }
+
+  @Test
+  void oneReplicaIsNotBelievedOnceTheOtherTwoDisksAreEmpty() {
+    peer.kill(1);
+    write();
+    peer.kill(0);
+    restartOn(2, Image.EMPTY);
+    restartOn(0, Image.EMPTY);
+    assertThat(peer.heal()).isFalse();
+    assertThat(peer.node(0).status().reason())
+        .contains("--replica n1.pem --second-replica n2.pem --go-on-from 1-");
+  }
+
+  @Test
+  void aLargeWriteEndsThoughAReplicaHangsInTheMiddleOfIt() {
+    peer.linksOf(2).forEach(link -> link.isStalled = true);
+    var write = peer.write(0, 5);
+    peer.pass(25);
+    assertThat(write).isCompletedWithValue(2L);
+    assertThat(peer.heal()).isTrue();
+  }
+
+  @Test
+  void aLeftOverFolderThatEndsInAnUnconfirmedWriteDoesNotStopTheServingCopy() {
+    move(List.of(0, 1), false);
+    peer.pass(Replicator.UNSAVED_TICKS);
+    peer.link(0, 1).isStalled = true;
+    var unconfirmed = peer.write(0, 0);
+    Image leftOver = peer.node(0).disk();
+    // Both die, so nobody has proof that the write was not confirmed.
+    peer.kill(1);
+    restartOn(0, Image.EMPTY);
+    peer.link(0, 1).drop();
+    assertThat(peer.heal()).isTrue();
+    move(List.of(1, 3), true);
+    write();
+
+    peer.node(0).replaceDisk(leftOver);
+    move(List.of(1, 0), false);
+    assertThat(unconfirmed).isNotDone();
+    assertThat(peer.node(0).disk().content()).containsExactly("w1", "w3");
+  }
+
+  private static void search(long first, long seeds) {
+    List<Outcome> outcomes =
+        LongStream.range(first, first + seeds).parallel().mapToObj(ThreeCopiesTest::run).toList();
+    assertThat(outcomes.stream().mapToLong(Outcome::writes).sum()).isGreaterThan(40 * seeds);
+    assertThat(outcomes.stream().mapToLong(Outcome::readsAtReplicas).sum())
+        .isGreaterThan(10 * seeds);
+    assertThat(outcomes.stream().filter(Outcome::needsOperator).count()).isLessThan(seeds / 10);
+  }
+
+  private static Outcome run(long seed) {
+    try {
+      return new ThreeCopiesSimulation(seed).run();
+    } catch (RuntimeException e) {
+      throw new AssertionError("-Dfirst=" + seed + ": " + e.getMessage(), e);
+    }
+  }
+
+  private void move(List<Integer> placement, boolean othersAreOff) {
+    peer.place(placement, othersAreOff);
+    assertThat(peer.heal()).isTrue();
+  }
+
+  private void restartOn(int id, Image disk) {
+    peer.kill(id);
+    peer.node(id).replaceDisk(disk);
+    peer.start(id);
+  }
+
+  private void cut(int one, int other) {
+    peer.link(one, other).isCut = true;
+    peer.link(other, one).isCut = true;
+  }
+
+  private void write() {
+    var write = peer.write(peer.placement().getFirst(), 0);
+    peer.deliverAll();
+    assertThat(write).isCompleted();
+  }
+
+  private boolean answers(int id) {
+    var read = peer.read(id);
+    peer.pass(25);
+    assertThat(read).isCompleted();
+    return read.join();
+  }
+}
