@@ -138,13 +138,14 @@ final class NodeReplicatorHost implements ReplicatorHost {
   }
 
   @Override
-  public Transfer checkpoint() {
+  public Transfer checkpoint(byte[] bookmark) {
     node.meters().checkpoints.increment();
+    Transfer transfer = disk.transfer(bookmark);
     LOG.info(
         "{}: sending a checkpoint of version {}",
         HostedCopy.nameOf(copy.peer()),
-        disk.lastVersion());
-    return disk.transfer();
+        transfer.version());
+    return transfer;
   }
 
   @Override

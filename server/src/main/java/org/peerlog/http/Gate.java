@@ -9,6 +9,7 @@ import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.access.Caller;
@@ -57,13 +58,13 @@ final class Gate {
       throw Refusal.unavailable(
           "this copy of %s is %s".formatted(peer.name(), access.keyrings().describeWait(peer)));
     }
-    if (copy.isSkippable() && !copy.status().paired() && mayBeNewToken(peer, keyring, secret)) {
-      throw Refusal.unavailable(
-          "this replica of %s does not know that token, and may have missed it, since it is out of step with the primary; ask another copy"
-              .formatted(peer.name()));
-    }
+    Future<?> mayIdentify =
+        copy.isSkippable() && mayBeNewToken(peer, keyring, secret)
+            ? reachPrimary(exchange, copy)
+            : Future.succeededFuture();
     Runnable tokenCheck = () -> checkStillGood(peer, keyring, secret);
-    return identify(exchange, peer, keyring, secret)
+    return mayIdentify
+        .compose(_ -> identify(exchange, peer, keyring, secret))
         .map(
             caller -> {
               exchange.authenticated(peer.id(), caller.alias(), tokenCheck);
@@ -80,13 +81,32 @@ final class Gate {
   /** Done here for every route, so that none can read a replica that writes have skipped. */
   private static Future<Call> confirmLatest(Call call) {
     Exchange exchange = call.exchange();
+    return awaitWithBodyHeld(exchange, call.copy().confirmLatest(/* asksOnlyPrimary= */ false))
+        .map(
+            isLatest ->
+                isLatest
+                    ? call
+                    : new Call(exchange, call.caller(), new UnconfirmedCopy(call.copy())));
+  }
+
+  /** A client gives up at 401, so one of two replicas says that only if it can't have missed it. */
+  private static Future<?> reachPrimary(Exchange exchange, Copy copy) {
+    return awaitWithBodyHeld(exchange, copy.confirmLatest(/* asksOnlyPrimary= */ true))
+        .compose(
+            isReached ->
+                isReached
+                    ? Future.succeededFuture()
+                    : Future.failedFuture(
+                        Refusal.unavailable(
+                            "this replica does not know that token, and can't reach the primary,"
+                                + " which may have made it since; ask another copy")));
+  }
+
+  private static <T> Future<T> awaitWithBodyHeld(Exchange exchange, CompletionStage<T> stage) {
     exchange.request().pause();
-    Future<Boolean> outcome =
-        Future.fromCompletionStage(call.copy().confirmLatest(), exchange.loop());
+    Future<T> outcome = Future.fromCompletionStage(stage, exchange.loop());
     RequestDecoder.holdBodyUntil(outcome, exchange.client().channel().pipeline());
-    return outcome.map(
-        isLatest ->
-            isLatest ? call : new Call(exchange, call.caller(), new UnconfirmedCopy(call.copy())));
+    return outcome;
   }
 
   private Future<Caller> identify(Exchange exchange, Peer peer, Keyring keyring, String secret) {

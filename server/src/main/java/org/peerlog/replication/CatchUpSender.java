@@ -42,17 +42,17 @@ final class CatchUpSender implements AutoCloseable {
   /** How many frames the checkpoint took, once all have been sent. */
   private long checkpointFrames;
 
-  CatchUpSender(
-      Store store, ReplicatorHost host, ReplicationLimits limits, int node, Position partnersEnd) {
-    this.node = node;
+  CatchUpSender(Store store, ReplicatorHost host, ReplicationLimits limits, Reconciliation with) {
+    this.node = with.partner.node;
+    Position partnersEnd = with.partnersEnd();
     this.store = store;
     this.host = host;
     this.limits = limits;
     nextVersion = partnersEnd.version() + 1;
     boolean logWillDo = partnersEnd.isIn(store) && nextVersion >= store.firstLoggedVersion();
-    checkpoint = logWillDo ? null : host.checkpoint();
-    if (!logWillDo) {
-      nextVersion = store.lastVersion() + 1;
+    checkpoint = logWillDo ? null : host.checkpoint(with.partnersBookmark);
+    if (checkpoint != null) {
+      nextVersion = checkpoint.version() + 1;
     }
     window = host.openWindow(node);
     nextBytes = usualBytes();

@@ -172,6 +172,7 @@ final class Primary extends Replicator {
     }
     expect(current.partnersLog);
     current.takesLog = true;
+    offerToResume(current);
     send(current, new ReplicationMessage.Fetch(Position.endOf(store)));
   }
 

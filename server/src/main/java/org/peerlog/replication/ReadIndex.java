@@ -36,6 +36,7 @@ final class ReadIndex {
 
   private final Replicator copy;
   private final List<Consumer<Boolean>> unasked = new ArrayList<>();
+  private final List<Consumer<Boolean>> unaskedOfPrimary = new ArrayList<>();
   private final Map<Long, Round> rounds = new LinkedHashMap<>();
   private long newestElsewhere;
 
@@ -56,8 +57,8 @@ final class ReadIndex {
         || other == presentStamp;
   }
 
-  void add(Consumer<Boolean> read) {
-    unasked.add(read);
+  void add(boolean asksOnlyPrimary, Consumer<Boolean> read) {
+    (asksOnlyPrimary ? unaskedOfPrimary : unasked).add(read);
   }
 
   /** The newest version that another copy has said is on two disks, and so may have been read. */
@@ -99,14 +100,14 @@ final class ReadIndex {
   }
 
   boolean isIdle() {
-    return rounds.isEmpty() && unasked.isEmpty();
+    return rounds.isEmpty() && unasked.isEmpty() && unaskedOfPrimary.isEmpty();
   }
 
   /** Asks for the new reads, and tells those whose outcome is known. */
   void flush() {
-    if (!unasked.isEmpty()) {
-      ask();
-    }
+    List<Assignment.Other> others = copy.host.assignment().others();
+    ask(unasked, others);
+    ask(unaskedOfPrimary, others.subList(0, 1));
     for (Iterator<Round> each = rounds.values().iterator(); each.hasNext(); ) {
       Round round = each.next();
       boolean isConfirmed =
@@ -123,17 +124,23 @@ final class ReadIndex {
   void abandon() {
     rounds.values().forEach(round -> unasked.addAll(round.reads));
     rounds.clear();
+    unasked.addAll(unaskedOfPrimary);
+    unaskedOfPrimary.clear();
     unasked.forEach(read -> copy.later(() -> read.accept(false)));
     unasked.clear();
   }
 
-  private void ask() {
-    var round = new Round(unasked);
-    unasked.clear();
+  private void ask(List<Consumer<Boolean>> reads, List<Assignment.Other> whom) {
+    if (reads.isEmpty()) {
+      return;
+    }
+    var round = new Round(reads);
+    reads.clear();
     long question = copy.host.random();
     rounds.put(question, round);
     if (copy.isServing() && !copy.isWhole()) {
-      for (Assignment.Other other : copy.host.assignment().others()) {
+      for (Assignment.Other other : whom) {
+        copy.host.probe(other.node()); // So that a cut shows, even if the other copy answers.
         round.silentNodes.add(other.node());
         copy.send(other.node(), question, new AskLatest(copy.stamping.present()));
       }

@@ -37,6 +37,9 @@ final class Reconciliation implements AutoCloseable {
   /** The replica's description, until the primary has chosen between the logs. */
   ReplicationMessage.@Nullable Welcome unjudged;
 
+  /** How much of a checkpoint the partner has already; or empty. */
+  byte[] partnersBookmark = {};
+
   /** Whether the partner may send its log. */
   boolean takesLog;
 

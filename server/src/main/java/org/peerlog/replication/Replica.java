@@ -91,6 +91,7 @@ final class Replica extends Replicator {
       Reconciliation current = convene(primary, reconciliationId, Phase.MATCHING);
       meet(current, theirs, introduction);
       current.takesLog = true;
+      offerToResume(current);
       send(
           current,
           new ReplicationMessage.Welcome(

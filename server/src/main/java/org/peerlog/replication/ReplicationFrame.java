@@ -30,6 +30,7 @@ import org.peerlog.replication.ReplicationMessage.Piece;
 import org.peerlog.replication.ReplicationMessage.Present;
 import org.peerlog.replication.ReplicationMessage.ReaderLosses;
 import org.peerlog.replication.ReplicationMessage.Readers;
+import org.peerlog.replication.ReplicationMessage.Resume;
 import org.peerlog.replication.ReplicationMessage.Show;
 import org.peerlog.replication.ReplicationMessage.Shown;
 import org.peerlog.replication.ReplicationMessage.Stamped;
@@ -81,6 +82,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
   private static final int ASK_LATEST = 50;
   private static final int LATEST = 51;
   private static final int NOT_SERVING = 52;
+  private static final int RESUME = 53;
 
   // How a summary begins, if not with 0.
   private static final int WHOLE = 1;
@@ -122,6 +124,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
                   .putVarint(safe)
                   .putVarint(forgottenBefore);
           case NotServing _ -> out.putByte(NOT_SERVING);
+          case Resume(byte[] bookmark) -> out.putByte(RESUME).putBytes(bookmark);
           case Stamped _ -> out.putByte(STAMPED);
           case Waiting(String reason) -> out.putByte(WAITING).putString(reason);
           case Conflict _ -> out.putByte(CONFLICT);
@@ -189,6 +192,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
       case ASK_LATEST -> new AskLatest(in.getLong());
       case LATEST -> new Latest(in.getLong(), position(in), number(in), number(in));
       case NOT_SERVING -> new NotServing();
+      case RESUME -> new Resume(in.getBytes());
       case STAMPED -> new Stamped();
       case WAITING -> new Waiting(in.getString());
       case CONFLICT -> new Conflict();

@@ -91,6 +91,10 @@ sealed interface ReplicationMessage {
   @SuppressWarnings("ArrayRecordComponent") // Never compared, and never changed.
   record Piece(long index, byte[] bytes) implements ReplicationMessage {}
 
+  /** The sender's {@link org.peerlog.store.Store#bookmark}. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared, and never changed.
+  record Resume(byte[] bookmark) implements ReplicationMessage {}
+
   /** The checkpoint is whole, after this many pieces. */
   record Install(long pieces) implements ReplicationMessage {}
 

@@ -73,8 +73,8 @@ public interface ReplicatorHost {
   /** The store has just been opened or replaced. Only the versions that it has saved count. */
   void recallKeptVersions();
 
-  /** Takes a checkpoint of the store. */
-  Transfer checkpoint();
+  /** Takes a checkpoint of the store, for a partner with this bookmark. */
+  Transfer checkpoint(byte[] bookmark);
 
   /**
    * A message authentication code for a place in this peer's log, which only this node can make.

@@ -19,7 +19,7 @@ public interface Reception extends AutoCloseable {
    */
   void commit();
 
-  /** Deletes what has arrived, unless it was committed. */
+  /** Keeps what has arrived for {@link Store#bookmark}, unless it was refused or committed. */
   @Override
   void close();
 }

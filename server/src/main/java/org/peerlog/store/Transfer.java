@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
  * is read once from start to end, by one thread at a time.
  */
 public interface Transfer extends AutoCloseable {
+  /** Of the state that the receiver will have. */
+  long version();
+
   /**
    * Null after the last. A piece may pass the limit by one fact, or by one version's rules.
    *

@@ -331,7 +331,7 @@ final class PlacedPeer {
     Consumer<Boolean> read =
         mayRead -> outcome.complete(mayRead && judgeRead(node(id), atLeast, goneBefore, seen));
     if (node(id).status().isSkippable()) {
-      act(id, copy -> copy.confirmLatest(read));
+      act(id, copy -> copy.confirmLatest(/* asksOnlyPrimary= */ false, read));
     } else {
       read.accept(true);
     }

@@ -38,6 +38,7 @@ class ReplicationFrameTest {
           new ReplicationMessage.AskLatest(-7),
           new ReplicationMessage.Latest(-7, new Position(4, 9), 5, 2),
           new ReplicationMessage.NotServing(),
+          new ReplicationMessage.Resume(new byte[] {1, 2}),
           new ReplicationMessage.Welcome(
               LogSummary.UNKNOWN.withSkippableUnder(-7), true, true, FROM, new Forgotten(5, -6)),
           new ReplicationMessage.Show(300),

@@ -309,8 +309,8 @@ final class SimulatedNode implements ReplicatorHost {
   }
 
   @Override
-  public Transfer checkpoint() {
-    return store.transfer();
+  public Transfer checkpoint(byte[] bookmark) {
+    return store.transfer(bookmark);
   }
 
   /** Differs between the two nodes and between places, which is all that the protocol needs. */

@@ -376,7 +376,8 @@ final class SimulatedStore implements Store {
 
   /** A checkpoint that is cut into a few pieces whatever its size. */
   @Override
-  public Transfer transfer() {
+  public Transfer transfer(byte[] bookmark) {
+    long version = lastVersion();
     var out = new ByteWriter(64).putVarint(lastVersion());
     image.entries.forEach(
         entry -> out.putVarint(entry.epoch()).putBytes(entry.payload()).putLong(entry.mac()));
@@ -384,6 +385,11 @@ final class SimulatedStore implements Store {
     openFiles++;
     return new Transfer() {
       private int offset;
+
+      @Override
+      public long version() {
+        return version;
+      }
 
       @Override
       public byte @Nullable [] next(int maxBytes) {
@@ -397,6 +403,11 @@ final class SimulatedStore implements Store {
         openFiles--;
       }
     };
+  }
+
+  @Override
+  public byte[] bookmark() {
+    return new byte[0];
   }
 
   @Override

@@ -2,39 +2,45 @@ package org.peerlog.store.rocks;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.store.Reception;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.rocks.database.Database;
 import org.peerlog.store.rocks.database.MetadataKeys;
 import org.peerlog.store.rocks.database.StoreFolder;
 import org.peerlog.store.rocks.database.StoreHealth;
+import org.peerlog.store.rocks.database.TableFiles;
 import org.peerlog.store.rocks.database.Tuning;
 import org.peerlog.store.rocks.facts.Events;
 import org.peerlog.store.rocks.facts.OrderedWriter;
 import org.peerlog.store.rocks.facts.StoredIndex;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.MalformedException;
+import org.rocksdb.RocksDBException;
 
 /**
- * Builds a new database in a scratch folder, from another copy's {@link Records}.
+ * Builds a new database in a folder of its own, from another copy's {@link Records}.
  *
  * <p>Invariant: every record is checked before it is saved, and this node makes all the files and
  * buckets itself. So RocksDB never reads bytes of another node's choosing, and no later reader
  * meets anything larger than a log entry could have made.
  */
-final class IncomingRecords implements Reception {
+final class IncomingRecords implements AutoCloseable {
   /** About how much heap a batch takes. It may take twice that, to end between buckets. */
   private static final int BATCH_BYTES = 1 << 20;
 
   private static final int RECORD_OVERHEAD = 48;
+
+  /** A crash costs the transfer about this much. */
+  private static final int BOOKMARK_BYTES = 32 << 20;
+
+  /** Beyond this many files, an interruption leaves no further small one. */
+  private static final int MOST_SMALL_FILES = 32;
 
   /** Far more than any store has had, and far from the highest int. */
   private static final int MOST_INDEX_IDS = 1 << 29;
@@ -45,14 +51,17 @@ final class IncomingRecords implements Reception {
   private static final long MOST_VERSIONS = 1L << 60;
 
   private final Path folder;
-  private final StoreHealth health;
-  private final Consumer<Path> adopt;
   private final Database database;
-  private final OrderedWriter writer = new OrderedWriter();
+  private final TableFiles tables;
+  private final OrderedWriter writer;
   private final List<Map.Entry<byte[], byte[]>> records = new ArrayList<>();
   private final List<byte[]> events = new ArrayList<>();
   private int batchBytes;
   private byte[] lastKey = {};
+
+  /** The last event in the tables, if it ends its bucket. */
+  private byte @Nullable [] lastOfBucket;
+
   private int marks;
   private Schema lastReadable = Schema.empty();
   private boolean hasUnreadableRules;
@@ -62,39 +71,71 @@ final class IncomingRecords implements Reception {
   private @Nullable IndexWalk indexes;
   private @Nullable StoredIndex index;
 
-  IncomingRecords(Path folder, Tuning tuning, StoreHealth health, Consumer<Path> adopt) {
-    this.folder = folder;
-    this.health = health;
-    this.adopt = adopt;
+  /** Opens what the folder has, if anything. */
+  IncomingRecords(Path folder, Tuning tuning) throws IOException {
+    this.folder = Files.createDirectories(folder.resolve("db"));
+    this.tables = new TableFiles(folder.resolve("tables"), tuning);
+    this.writer = new OrderedWriter(tables);
     try {
-      this.database = new Database(folder, tuning, new StoreHealth(folder));
+      this.database = new Database(this.folder, tuning, new StoreHealth(folder));
     } catch (StoreFailedException e) {
-      throw stop(e);
+      tables.close();
+      throw e;
     }
   }
 
-  @Override
-  public void take(byte[] piece) {
+  /** Null if there is none. */
+  @Nullable Bookmark bookmark() {
+    return Bookmark.read(database);
+  }
+
+  void take(byte[] piece) throws RocksDBException, IOException {
     var in = new ByteReader(piece);
     if (progress == null) {
-      progress = Progress.decode(Records.getValue(in)).withEmptyLog();
+      byte[] header = Records.getValue(in);
+      progress =
+          header.length == 0 ? resume(in.getVarint()) : Progress.decode(header).withEmptyLog();
       require(
           0 <= progress.oldestVersion()
               && progress.oldestVersion() <= progress.lastVersion()
               && progress.lastVersion() < MOST_VERSIONS,
           "impossible versions");
     }
-    try {
-      while (in.remaining() > 0) {
-        takeRecord(in, progress.lastVersion());
-      }
-      save();
-    } catch (StoreFailedException e) {
-      throw stop(e);
+    while (in.remaining() > 0) {
+      takeRecord(in, progress.lastVersion());
+    }
+    saveRecords();
+    int whole = events.size();
+    while (whole > 0 && Events.sameBucket(events.get(whole - 1), lastKey)) {
+      whole--;
+    }
+    saveEvents(whole, /* endsBucket= */ true);
+    if (tables.unsyncedBytes() >= BOOKMARK_BYTES) {
+      saveBookmark();
     }
   }
 
-  private void takeRecord(ByteReader in, long lastVersion) {
+  private Progress resume(long oldestVersion) {
+    if (!(bookmark() instanceof Bookmark bookmark)) {
+      throw new MalformedException("the checkpoint continues one that is not here");
+    }
+    try {
+      tables.resume(bookmark.tables());
+    } catch (RocksDBException e) {
+      throw new MalformedException(
+          "the checkpoint continues one that is damaged: " + e.getMessage());
+    }
+    lastKey = bookmark.lastEvent();
+    lastOfBucket = lastKey;
+    if (oldestVersion <= bookmark.progress().oldestVersion()) {
+      return bookmark.progress();
+    }
+    // This mark has the versions swept that the first part still holds.
+    records.add(Map.entry(MetadataKeys.MARK.at(oldestVersion), Database.number(0)));
+    return bookmark.progress().retaining(oldestVersion);
+  }
+
+  private void takeRecord(ByteReader in, long lastVersion) throws RocksDBException {
     byte[] key = Records.getKey(in, lastKey);
     require(
         key.length > MetadataKeys.SPACE_BYTES && Arrays.compareUnsigned(lastKey, key) < 0,
@@ -107,8 +148,10 @@ final class IncomingRecords implements Reception {
     }
     batchBytes += key.length + RECORD_OVERHEAD;
     lastKey = key;
-    if (batchBytes > (space == 0 ? 1 : 2) * BATCH_BYTES) {
-      save();
+    if (space == 0 && batchBytes > BATCH_BYTES) {
+      saveRecords();
+    } else if (batchBytes > 2 * BATCH_BYTES) {
+      saveEvents(events.size(), /* endsBucket= */ false);
     }
   }
 
@@ -146,7 +189,7 @@ final class IncomingRecords implements Reception {
 
   private StoredIndex indexWith(int id) {
     if (indexes == null) {
-      save();
+      saveRecords();
       indexes = new IndexWalk(database.hold());
       index = indexes.next();
     }
@@ -159,51 +202,68 @@ final class IncomingRecords implements Reception {
     return index;
   }
 
-  private void takeEvent(byte[] event, StoredIndex owner, long lastVersion) {
+  private void takeEvent(byte[] event, StoredIndex owner, long lastVersion)
+      throws RocksDBException {
     require(
         owner.admits(event) && Events.version(Events.stamp(event)) <= lastVersion,
         "a fact that does not fit its relation, or is from after its last version");
+    require(
+        !events.isEmpty() || lastOfBucket == null || !Events.sameBucket(event, lastOfBucket),
+        "more of a bucket that had ended");
     if (batchBytes > BATCH_BYTES && !Events.sameBucket(event, lastKey)) {
-      save();
+      saveEvents(events.size(), /* endsBucket= */ true);
     }
     events.add(event);
   }
 
-  private void save() {
-    database.writeUnsynced(
-        batch -> {
-          records.forEach(record -> batch.put(record.getKey(), record.getValue()));
-          writer.write(batch, events);
-        });
-    records.clear();
-    events.clear();
-    batchBytes = 0;
+  private void saveRecords() {
+    if (!records.isEmpty()) {
+      database.writeUnsynced(
+          batch -> records.forEach(record -> batch.put(record.getKey(), record.getValue())));
+      records.clear();
+      batchBytes = 0;
+    }
   }
 
-  @Override
-  public void commit() {
+  private void saveEvents(int count, boolean endsBucket) throws RocksDBException {
+    if (count > 0) {
+      List<byte[]> saved = events.subList(0, count);
+      writer.write(saved, endsBucket);
+      lastOfBucket = endsBucket ? saved.getLast() : null;
+      saved.clear();
+      batchBytes = events.stream().mapToInt(event -> event.length + RECORD_OVERHEAD).sum();
+    }
+  }
+
+  /** The transfer has been interrupted. */
+  void suspend() throws RocksDBException, IOException {
+    if (tables.unsyncedBytes() > 0 && tables.count() < MOST_SMALL_FILES) {
+      saveBookmark();
+    }
+  }
+
+  private void saveBookmark() throws RocksDBException, IOException {
+    if (progress != null && lastOfBucket != null && !hasUnreadableRules) {
+      long epoch = new Log(database).epochAt(progress.lastVersion());
+      byte[] bookmark = new Bookmark(progress, epoch, lastOfBucket, tables.sync()).encode();
+      database.write(batch -> batch.put(MetadataKeys.PROGRESS.prefix(), bookmark));
+    }
+  }
+
+  /** Returns the folder of the whole database, which is closed and synced. */
+  Path finish() throws RocksDBException, IOException {
     if (progress == null) {
       throw new MalformedException("the checkpoint is empty");
     }
     require(
         !hasUnreadableRules, "rules that this release can't read; use the release that made it");
     byte[] encoded = progress.encode();
-    try {
-      database.write(batch -> batch.put(MetadataKeys.PROGRESS.prefix(), encoded));
-      database.close();
-      StoreFolder.sync(folder);
-    } catch (StoreFailedException e) {
-      throw stop(e);
-    } catch (IOException e) {
-      throw health.stop(e);
-    }
-    adopt.accept(folder);
-  }
-
-  /** The disk is at fault, but the store's own files are not damaged, and must not be set aside. */
-  private StoreFailedException stop(StoreFailedException failure) {
-    Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
-    return health.stop(new IOException(cause.getMessage(), failure));
+    saveEvents(events.size(), /* endsBucket= */ true);
+    database.write(batch -> batch.put(MetadataKeys.PROGRESS.prefix(), encoded));
+    tables.moveInto(database);
+    database.close();
+    StoreFolder.sync(folder);
+    return folder;
   }
 
   private static void require(boolean holds, String otherwise) {
@@ -214,7 +274,7 @@ final class IncomingRecords implements Reception {
 
   @Override
   public void close() {
+    tables.close();
     database.close();
-    StoreFolder.deleteScratch(folder);
   }
 }

@@ -13,6 +13,7 @@ import org.peerlog.store.rocks.facts.EventCursor;
 import org.peerlog.store.rocks.facts.Events;
 import org.peerlog.store.rocks.facts.StoredIndex;
 import org.peerlog.value.ByteWriter;
+import org.peerlog.value.MalformedException;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 
@@ -29,6 +30,7 @@ final class OutgoingRecords implements Transfer {
   private final Queue<MetadataKeys> kinds = new ArrayDeque<>(Records.KINDS);
   private final IndexWalk indexes;
   private @Nullable StoredIndex index;
+  private @Nullable Bookmark bookmark;
   private boolean hasBegun;
   private byte[] lastKey = {};
 
@@ -41,13 +43,53 @@ final class OutgoingRecords implements Transfer {
     this.indexes = new IndexWalk(moment);
   }
 
+  /**
+   * Sends only what follows the bookmark, as of its version, unless it names no event that this
+   * store could have.
+   */
+  static OutgoingRecords after(Bookmark bookmark, Moment moment, Progress progress) {
+    var records = new OutgoingRecords(moment, progress);
+    byte[] event = bookmark.lastEvent();
+    for (StoredIndex index = records.indexes.next();
+        index != null;
+        index = records.indexes.next()) {
+      if (admits(index, event)) {
+        records.bookmark = bookmark;
+        records.kinds.clear();
+        records.index = index;
+        records.lastKey = event;
+        records.resume = Arrays.copyOf(event, Events.bucketLength(event) + 1);
+        records.resume[records.resume.length - 1] = Events.SLOTS;
+        return records;
+      }
+    }
+    return new OutgoingRecords(moment, progress);
+  }
+
+  private static boolean admits(StoredIndex index, byte[] event) {
+    try {
+      return MetadataKeys.startsWith(event, MetadataKeys.space(index.id())) && index.admits(event);
+    } catch (MalformedException _) {
+      return false;
+    }
+  }
+
+  @Override
+  public long version() {
+    return (bookmark == null ? progress : bookmark.progress()).lastVersion();
+  }
+
   @Override
   public byte @Nullable [] next(int maxBytes) {
     var out = new ByteWriter(1024);
     if (!hasBegun) {
       hasBegun = true;
-      out.putBytes(progress.encode());
-      index = indexes.next();
+      if (bookmark == null) {
+        out.putBytes(progress.encode());
+        index = indexes.next();
+      } else {
+        out.putBytes(new byte[0]).putVarint(progress.oldestVersion());
+      }
     }
     while (!kinds.isEmpty()) {
       resume = moment.<byte @Nullable []>iterate(all -> putKind(all, out, maxBytes));
@@ -88,7 +130,6 @@ final class OutgoingRecords implements Transfer {
     return null;
   }
 
-  /** A piece ends between buckets if it can, since the rest of a divided bucket must spill. */
   private byte @Nullable [] putEvents(
       Cursor cursor, StoredIndex current, ByteWriter out, int maxBytes) throws RocksDBException {
     byte[] space = MetadataKeys.space(current.id());
@@ -97,8 +138,10 @@ final class OutgoingRecords implements Transfer {
       if (Arrays.equals(event, lastKey)) {
         continue; // A large write may have had the same row in two of its slices.
       }
-      if (out.size() >= maxBytes
-          || (out.size() > maxBytes / 4 * 3 && !Events.sameBucket(event, lastKey))) {
+      if (Events.version(Events.stamp(event)) > version()) {
+        continue;
+      }
+      if (out.size() >= maxBytes) {
         return event;
       }
       putKey(out, event);

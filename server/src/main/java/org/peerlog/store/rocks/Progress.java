@@ -28,7 +28,10 @@ record Progress(
   }
 
   static Progress decode(byte[] bytes) {
-    var in = new ByteReader(bytes);
+    return decode(new ByteReader(bytes));
+  }
+
+  static Progress decode(ByteReader in) {
     return new Progress(
         in.getVarint(),
         in.getVarint(),

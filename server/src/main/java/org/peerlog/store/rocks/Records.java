@@ -11,6 +11,9 @@ import org.peerlog.value.SizeLimits;
  * The form in which a store's state goes to the other copy: the {@link Progress}, the records of
  * the {@link #KINDS}, and then each index's events, with their keys in rising order. An event is a
  * key with no value. Each key leaves out the start that it shares with the one before.
+ *
+ * <p>One that goes on from a {@link Bookmark} has an empty progress, the sender's oldest version,
+ * and then the remaining events.
  */
 final class Records {
   /** In the order of their keys. The other kinds are the copy's own. */
@@ -29,6 +32,10 @@ final class Records {
   private static final int MOST_SHARED_BYTES = 127;
 
   private Records() {}
+
+  static boolean continuesAnother(byte[] firstPiece) {
+    return firstPiece.length > 0 && firstPiece[0] == 0;
+  }
 
   static void putKey(ByteWriter out, byte[] previous, byte[] key) {
     int shared = Math.min(Arrays.mismatch(previous, key), MOST_SHARED_BYTES);

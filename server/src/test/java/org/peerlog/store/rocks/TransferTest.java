@@ -12,6 +12,8 @@ import static org.peerlog.store.rocks.Fixtures.remove;
 import static org.peerlog.store.rocks.Fixtures.row;
 import static org.peerlog.store.rocks.Fixtures.write;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -40,9 +42,11 @@ class TransferTest {
 
   private final RocksStores stores = new RocksStores(Fixtures.SMALL);
   private final Store source;
-  private final Store receiver;
+  private final Path folder;
+  private Store receiver;
 
   TransferTest(@TempDir Path folder) {
+    this.folder = folder;
     source = stores.open(folder.resolve("a"));
     receiver = stores.open(folder.resolve("b"));
   }
@@ -103,6 +107,114 @@ class TransferTest {
     }
     assertThat(read(at(receiver, 2), "e")).hasSize(3000);
     assertThat(read(latest(receiver), "e")).isEmpty();
+  }
+
+  @ParameterizedTest(name = "in pieces of {0} bytes")
+  @ValueSource(ints = {700, 3000})
+  void aTransferThatIsInterruptedAgainAndAgainEndsAtTheVersionAtWhichItBegan(int pieceBytes) {
+    install(source, RULES + " .index e(b).");
+    write(source, add("e", spreadRows(3000)));
+    write(source, remove("e", spreadRows(1000)));
+    int transfers = 1;
+    for (; !receivePieces(8, pieceBytes); transfers++) {
+      assertThat(transfers).isLessThan(30);
+      write(source, remove("e", row(3000 - transfers, "part " + (3000 - transfers))));
+      write(source, add("e", row(5000 + transfers, "zz")));
+      reopenReceiver();
+    }
+    assertThat(transfers).isGreaterThan(2);
+    assertThat(receiver.lastVersion()).isEqualTo(3);
+    receiver.append(source.readLog(4, 1 << 20));
+    assertSameFacts(2);
+    assertThat(folder.resolve("b/incoming")).doesNotExist();
+  }
+
+  @Test
+  void aSweepBetweenTheHalvesOfATransferBringsNoRemovedFactBack() {
+    install(source, RULES);
+    write(source, add("e", spreadRows(3000)));
+    write(source, remove("e", spreadRows(3000)));
+    for (int pieces : new int[] {100, 101}) {
+      assertThat(receivePieces(pieces, 1)).isFalse();
+    }
+    Fixtures.sweep(source, 0);
+    Fixtures.sweep(source, 100 * DAY);
+    assertThat(receiver.bookmark()).isNotEmpty();
+    assertThat(receivePieces(1000, 1000)).isTrue();
+    assertThat(receiver.oldestVersion()).isEqualTo(3);
+    assertThat(read(latest(receiver), "e")).isEmpty();
+  }
+
+  @Test
+  void aTransferStartsOverIfTheRulesHaveChanged() {
+    install(source, RULES);
+    write(source, add("e", spreadRows(3000)));
+    assertThat(receivePieces(5, 1000)).isFalse();
+    install(source, RULES + " .index e(b).");
+    assertThat(receivePieces(1000, 1000)).isTrue();
+    assertSameFacts(2);
+  }
+
+  @Test
+  void aTransferStartsOverIfItsFirstPartIsDamaged() throws IOException {
+    install(source, RULES);
+    write(source, add("e", spreadRows(3000)));
+    assertThat(receivePieces(5, 1000)).isFalse();
+    Path table = folder.resolve("b/incoming/tables/0-0.table");
+    byte[] bytes = Files.readAllBytes(table);
+    bytes[100] ^= 1;
+    Files.write(table, bytes);
+    assertThatThrownBy(() -> receivePieces(1000, 1000)).isInstanceOf(MalformedException.class);
+    assertThat(receivePieces(1000, 1000)).isTrue();
+    assertSameFacts(2);
+  }
+
+  @Test
+  void aBucketThatOutgrowsABatchArrivesWholeAndCanBeWritten() {
+    install(source, RULES);
+    write(source, add("e", IntStream.range(0, 40_000).mapToObj(n -> row(2, "p" + n)).toList()));
+    write(source, add("e", row(1, "before"), row(3, "after"), row(99, "next")));
+    Fixtures.replace(receiver, source, 10_000);
+    write(source, add("e", row(4, "new")));
+    write(source, remove("e", row(3, "after")));
+    receiver.append(source.readLog(4, 1 << 20));
+    assertSameFacts(3);
+    assertThat(read(at(receiver, 3), "e", 3)).hasSize(1);
+    assertThat(read(latest(receiver), "e", 3)).isEmpty();
+    assertThat(read(latest(receiver), "e", 4)).hasSize(1);
+  }
+
+  /** Returns whether the transfer has ended. */
+  private boolean receivePieces(int most, int pieceBytes) {
+    try (Transfer transfer = source.transfer(receiver.bookmark());
+        Reception reception = receiver.receive()) {
+      for (int pieces = 0; pieces < most; pieces++) {
+        if (!(transfer.next(pieceBytes) instanceof byte[] piece)) {
+          reception.commit();
+          return true;
+        }
+        reception.take(piece);
+      }
+      return false;
+    }
+  }
+
+  private void reopenReceiver() {
+    receiver.close();
+    receiver = stores.open(folder.resolve("b"));
+  }
+
+  private void assertSameFacts(long fromVersion) {
+    for (long version = fromVersion; version <= source.lastVersion(); version++) {
+      for (var index : at(source, version).program().indexes()) {
+        assertThat(read(at(receiver, version), index, Value.NONE))
+            .isEqualTo(read(at(source, version), index, Value.NONE));
+      }
+    }
+  }
+
+  private static List<Value[]> spreadRows(int count) {
+    return IntStream.range(0, count).mapToObj(n -> row(n, "part " + n)).toList();
   }
 
   @Test

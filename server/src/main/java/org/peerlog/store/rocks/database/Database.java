@@ -274,7 +274,7 @@ public final class Database implements AutoCloseable {
     return List.of(families.get(0), families.get(1));
   }
 
-  private ColumnFamilyHandle longFamily() {
+  ColumnFamilyHandle longFamily() {
     return families.get(1);
   }
 

@@ -1,13 +1,16 @@
 package org.peerlog.store.rocks.facts;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.store.rocks.database.AtomicWrite;
+import org.peerlog.store.rocks.database.MetadataKeys;
+import org.peerlog.store.rocks.database.TableFiles;
 import org.peerlog.value.ByteWriter;
+import org.rocksdb.RocksDBException;
 
 /**
- * Fills an empty database with events that come in order, a batch at a time.
+ * Fills table files with events that come in order, a batch at a time.
  *
  * <p>Invariant: only the first batch that has events of a bucket packs any into it. So no bucket is
  * large, however its events are divided.
@@ -15,35 +18,55 @@ import org.peerlog.value.ByteWriter;
 public final class OrderedWriter {
   private static final byte[] NO_VALUE = {};
 
+  private final TableFiles files;
   private final ByteWriter packed = new ByteWriter(256);
+  private final List<byte[]> spilled = new ArrayList<>();
   private byte @Nullable [] lastBucket;
 
-  /** A bit for each slot of that bucket that has a spill mark. */
-  private int spilled;
+  public OrderedWriter(TableFiles files) {
+    this.files = files;
+  }
 
   /**
    * @param events distinct, in order, and after all the earlier ones
+   * @param endsBucket false if the last bucket may go on in the next batch
    */
-  public void write(AtomicWrite batch, List<byte[]> events) {
-    for (int from = 0; from < events.size(); ) {
+  public void write(List<byte[]> events, boolean endsBucket) throws RocksDBException {
+    for (int from = 0, to = 0; from < events.size(); from = to) {
       byte[] key = Arrays.copyOf(events.get(from), Events.bucketLength(events.get(from)));
-      boolean isNew = !Arrays.equals(key, lastBucket);
-      lastBucket = key;
-      spilled = isNew ? 0 : spilled;
-      packed.clear();
-      while (from < events.size() && Events.sameBucket(key, events.get(from))) {
-        from += writeSlot(batch, key, events.subList(from, events.size()), isNew);
+      while (to < events.size() && MetadataKeys.startsWith(events.get(to), key)) {
+        to++;
       }
-      if (isNew) {
-        batch.put(key, packed.toArray());
-      } else if (packed.size() > 0) {
-        batch.merge(key, packed);
+      if (Arrays.equals(key, lastBucket)) {
+        spilled.addAll(events.subList(from, to));
+      } else {
+        files.put(key, pack(key, events.subList(from, to), endsBucket || to < events.size()));
+        lastBucket = key;
       }
+      for (byte[] event : spilled) {
+        files.put(event, NO_VALUE);
+      }
+      spilled.clear();
     }
   }
 
+  /** A bucket's record precedes its events, so it must mark every slot that is yet to come. */
+  private byte[] pack(byte[] key, List<byte[]> events, boolean isWhole) {
+    packed.clear();
+    int firstOpenSlot = isWhole ? Events.SLOTS : events.getLast()[key.length];
+    int from = 0;
+    while (from < events.size() && events.get(from)[key.length] < firstOpenSlot) {
+      from += packSlot(key, events.subList(from, events.size()));
+    }
+    spilled.addAll(events.subList(from, events.size()));
+    for (int slot = firstOpenSlot; slot < Events.SLOTS; slot++) {
+      Bucket.putSpillMark(packed, slot);
+    }
+    return packed.toArray();
+  }
+
   /** Returns how many events the first slot has. */
-  private int writeSlot(AtomicWrite batch, byte[] key, List<byte[]> events, boolean mayPack) {
+  private int packSlot(byte[] key, List<byte[]> events) {
     int slot = events.getFirst()[key.length];
     int count = 0;
     long bytes = 0;
@@ -54,13 +77,10 @@ public final class OrderedWriter {
       count++;
       bytes += FactWriter.packedBytes(event, key);
     }
-    if (mayPack && bytes <= FactWriter.SLOT_BYTES) {
+    if (bytes <= FactWriter.SLOT_BYTES) {
       Bucket.putRuns(packed, events.subList(0, count), key.length);
-      return count;
-    }
-    events.subList(0, count).forEach(event -> batch.put(event, NO_VALUE));
-    if ((spilled >> slot & 1) == 0) {
-      spilled |= 1 << slot;
+    } else {
+      spilled.addAll(events.subList(0, count));
       Bucket.putSpillMark(packed, slot);
     }
     return count;
