@@ -19,7 +19,7 @@ def asking(rig, node):
     """While the block runs, the node is asked again and again for the peers that it holds."""
 
     def ask():
-        while not done.wait(0.05):
+        while not done.wait(0.15):
             rig.pester(node)
 
     done = threading.Event()

@@ -15,7 +15,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.replication.CopyRole;
 import org.peerlog.replication.CopyState;
 import org.peerlog.replication.Status;
 import org.peerlog.replication.UnavailableException;
@@ -69,9 +68,9 @@ final class CopyMeters {
             .register(registry));
   }
 
-  /** Only the primary knows how far behind its replicas are. */
+  /** Only a primary with two replicas can leave one behind. */
   void changed(HostedCopy copy, Status next) {
-    List<Status.OtherCopy> replicas = next.role() == CopyRole.PRIMARY ? next.others() : List.of();
+    List<Status.OtherCopy> replicas = next.others().size() > 1 ? next.others() : List.of();
     List<Lag> known = lags.get(copy);
     if (known != null && !areFor(known, replicas)) {
       known =
@@ -94,7 +93,7 @@ final class CopyMeters {
                 && known.getLast().node == replicas.getLast().node()));
   }
 
-  /** In seconds and not in versions, for the same reason. */
+  /** In whole seconds, since versions or shorter times would show each write. */
   private final class Lag {
     private static final long LEVEL = Long.MIN_VALUE;
 
@@ -127,7 +126,9 @@ final class CopyMeters {
 
     private double seconds() {
       long since = sinceNanos.get();
-      return since == LEVEL ? 0 : (System.nanoTime() - since) / 1e9;
+      return since == LEVEL
+          ? 0
+          : (double) TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - since);
     }
   }
 
