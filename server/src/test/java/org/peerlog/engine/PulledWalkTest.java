@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.WalkEntry;
 import org.peerlog.value.Row;
@@ -138,8 +139,10 @@ class PulledWalkTest {
   void eachPartKeepsItsOwnAnswersWhileALongQueueIsListed() {
     var lines = new StringBuilder();
     IntStream.rangeClosed(1, 200).forEach(line -> lines.append("line(%d). ".formatted(line)));
+    var rareReports = new EngineLimits(4096, Integer.MAX_VALUE, 1 << 20, 8 << 10, 0, 32_768, 400);
     var peers =
         new Peers(
+            rareReports,
             OPEN + "bom(top, 0, b). status(top, good).",
             OPEN
                 + lines

@@ -50,6 +50,10 @@ public final class QueryContext {
     return memory;
   }
 
+  public EngineLimits limits() {
+    return limits;
+  }
+
   public Peer origin() {
     return origin;
   }

@@ -46,7 +46,7 @@ final class LocalWalk {
   private static final int MOST_CONSULTS = 4;
 
   /** A long queue is listed as it grows, so that no one report must list it all. */
-  private static final int MOST_UNLISTED_BYTES = 256 << 10;
+  private static final int UNLISTED_SHARE_OF_BATCH = 4;
 
   private final Visits.Context site;
   private final CallHeader header;
@@ -354,7 +354,7 @@ final class LocalWalk {
       queue[tail++] = (long) account.number << Integer.SIZE | (long) subgoal << FLAG_BITS | fresh;
       addWorkFor(account.stop);
       unlistedBytes += WalkEntry.FRAMING_BYTES + binding.length();
-      if (unlistedBytes > MOST_UNLISTED_BYTES) {
+      if (unlistedBytes > site.query().limits().batchBytes() / UNLISTED_SHARE_OF_BATCH) {
         list();
       }
     }
