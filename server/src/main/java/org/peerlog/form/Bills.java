@@ -183,20 +183,13 @@ final class Bills {
     return all;
   }
 
-  /** The assemblies that have these uses, and all that contain those. */
-  BitSet above(IntList uses) {
-    var seen = new BitSet();
-    var waiting = new IntArrayList(uses);
-    for (int next = 0; next < waiting.size(); next++) {
-      int assembly = assemblyOf(waiting.getInt(next));
-      if (!seen.get(assembly)) {
-        seen.set(assembly);
-        for (int use = usesOf.newest(assembly); use != Chains.END; use = usesOf.older(use)) {
-          waiting.add(use);
-        }
-      }
-    }
-    return seen;
+  /** With {@link #olderUse}, it gives each use of the part, and then {@link Chains#END}. */
+  int newestUse(int part) {
+    return usesOf.newest(part);
+  }
+
+  int olderUse(int use) {
+    return usesOf.older(use);
   }
 
   boolean isTraced(int part) {

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Value;
 
 /**
@@ -64,8 +65,10 @@ record Outcome(
     return whole.substring(0, Math.min(whole.length(), 200));
   }
 
+  /** Cut short if they would not fit in a text, as for a part with hundreds of suppliers. */
   static String sentences(Stream<String> some) {
-    return some.filter(each -> !each.isEmpty()).distinct().collect(joining("; "));
+    String all = some.filter(each -> !each.isEmpty()).distinct().collect(joining("; "));
+    return SizeLimits.fits(Value.of(all)) ? all : all.substring(0, SizeLimits.TEXT_BYTES / 4) + "…";
   }
 
   Outcome withStatus(String words) {

@@ -1,9 +1,8 @@
 package org.peerlog.form;
 
-import static java.util.Comparator.comparing;
-import static java.util.stream.Collectors.joining;
 import static org.peerlog.form.Evidence.BLANK;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -26,23 +25,16 @@ import org.peerlog.value.Value;
  * accepted.
  *
  * <p>Invariant: a product is affected by exactly the findings of its own audit. So a number that is
- * bought from several non-members has a row for each of them.
+ * bought from several non-members has a row for each of them. A list of products that is too long
+ * for one text goes on in further rows.
  */
 final class Portfolio implements Findings {
   static final Text PRODUCT = Value.of("product");
-
-  private static final int PRODUCT_BYTES = 96;
 
   private final Judgement judgement;
   private final Parts parts;
   private final @Nullable Long withinDays;
   private final MemoryAccount memory;
-
-  /** The products' names in order, as they are shown. */
-  private List<String> products = List.of();
-
-  /** Each part's place among the products, or -1. */
-  private int[] places = {};
 
   Portfolio(Judgement judgement, MemoryAccount memory) {
     this.judgement = judgement;
@@ -77,82 +69,67 @@ final class Portfolio implements Findings {
 
   @Override
   public Stream<Value[]> rows(List<Missing> missing) {
-    conclude(missing);
+    Products products = conclude(missing);
     if (products.isEmpty() && missing.isEmpty()) {
       var nothing = Outcome.finding("there is no product to audit", Evidence.NONE, BLANK);
-      return Stream.<Value[]>of(row(BLANK, judgement.origin(), nothing, new BitSet()));
+      return Stream.<Value[]>of(row(BLANK, judgement.origin(), nothing, 0, BLANK, ""));
     }
     return parts
         .listed()
         .boxed()
-        .flatMap(part -> findings(part).entrySet().stream().map(each -> row(part, each)));
+        .mapMulti(
+            (part, rows) ->
+                findings(part, products)
+                    .forEach(
+                        (outcome, affected) ->
+                            rowsOf(part, outcome, affected, products).forEach(rows)));
   }
 
   @Override
   public @Nullable String grounds(Value[] row, List<Missing> missing) {
-    conclude(missing);
+    Products products = conclude(missing);
     int part = row.length == columns().size() ? parts.find(row[0], row[1]) : -1;
     if (part < 0) {
       return null;
     }
-    return findings(part).entrySet().stream()
-        .filter(each -> Arrays.equals(row, row(part, each)))
+    return findings(part, products).entrySet().stream()
+        .filter(
+            each ->
+                rowsOf(part, each.getKey(), each.getValue(), products).stream()
+                    .anyMatch(given -> Arrays.equals(row, given)))
         .findFirst()
-        .map(each -> judgement.grounds(part, each.getKey(), places[part] < 0))
+        .map(each -> judgement.grounds(part, each.getKey(), products.placeOf(part) < 0))
         .orElse(null);
   }
 
-  private void conclude(List<Missing> missing) {
+  private Products conclude(List<Missing> missing) {
     judgement.conclude(missing);
-    memory.reserve((long) Integer.BYTES * parts.size());
-    List<Integer> sorted =
-        parts
-            .listed()
-            .filter(part -> judgement.isRoot(part, PRODUCT))
-            .boxed()
-            .sorted(comparing(parts::nameOf))
-            .toList();
-    places = new int[parts.size()];
-    Arrays.fill(places, -1);
-    for (int place = 0; place < sorted.size(); place++) {
-      memory.reserve(PRODUCT_BYTES + 4L * parts.nameOf(sorted.get(place)).mostEncodedBytes());
-      places[sorted.get(place)] = place;
-    }
-    products = sorted.stream().map(parts::nameOf).map(Portfolio::listed).toList();
-  }
-
-  /** In quotes if it could otherwise be taken for two. */
-  private static String listed(Value product) {
-    String name = product.toString();
-    return name.contains(",") || name.contains("\"") ? Form.constant(product) : name;
+    return new Products(parts, judgement.bills(), part -> judgement.isRoot(part, PRODUCT), memory);
   }
 
   /** What is wrong with the part, and the places of the products that each thing affects. */
-  private Map<Outcome, BitSet> findings(int part) {
+  private Map<Outcome, BitSet> findings(int part, Products products) {
     Outcome own = judgement.judgeEvidence(part);
     if (!isListed(own)) {
       return Map.of();
     }
+    int place = products.placeOf(part);
     // A product's own audit finds fault with the other parts of its loop, and not with itself.
-    boolean isExempt = places[part] >= 0 && own.status().equals(Value.of(BillFaults.LOOP));
+    boolean isExempt = place >= 0 && own.status().equals(Value.of(BillFaults.LOOP));
     Map<Outcome, BitSet> found = new LinkedHashMap<>();
-    Bills bills = judgement.bills();
     for (Bills.Supply supply : judgement.supplies(part)) {
       Outcome outcome = own.result() == Result.PASS ? own : judgement.judge(part, own, supply);
       BitSet affected = found.computeIfAbsent(outcome, _ -> new BitSet());
-      BitSet above = bills.above(supply.uses());
-      if (supply.nonMember() == null) {
-        above.set(part);
+      products.addAbove(supply.uses(), affected);
+      if (isExempt) {
+        affected.clear(place);
+      } else if (place >= 0 && supply.nonMember() == null) {
+        affected.set(place);
       }
-      above.stream()
-          .filter(each -> places[each] >= 0 && !(isExempt && each == part))
-          .forEach(each -> affected.set(places[each]));
     }
     found.values().removeIf(affected -> isExempt && affected.isEmpty());
     if (isExempt && withinDays != null) {
-      found
-          .computeIfAbsent(Outcome.pass(own.basis(), own.lastDay()), _ -> new BitSet())
-          .set(places[part]);
+      found.computeIfAbsent(Outcome.pass(own.basis(), own.lastDay()), _ -> new BitSet()).set(place);
     }
     found.keySet().removeIf(outcome -> !isListed(outcome));
     return found;
@@ -167,13 +144,30 @@ final class Portfolio implements Findings {
         || last.epochDay() - judgement.today() <= withinDays;
   }
 
-  private Value[] row(int part, Map.Entry<Outcome, BitSet> finding) {
-    return row(parts.nameOf(part), parts.makerOf(part), finding.getKey(), finding.getValue());
+  private List<Value[]> rowsOf(int part, Outcome outcome, BitSet affected, Products products) {
+    List<Text> lists = products.lists(affected);
+    List<Value[]> rows = new ArrayList<>(lists.size());
+    for (Text list : lists) {
+      String remark = "";
+      if (lists.size() > 1) {
+        remark = "list " + (rows.size() + 1) + " of " + lists.size() + " of its products";
+      } else if (affected.isEmpty() && !products.isEmpty()) {
+        remark = "no bill that could be read says which products have it";
+      }
+      rows.add(
+          row(
+              parts.nameOf(part),
+              parts.makerOf(part),
+              outcome,
+              affected.cardinality(),
+              list,
+              remark));
+    }
+    return rows;
   }
 
-  private Value[] row(Value part, Value maker, Outcome outcome, BitSet affected) {
-    boolean isUnplaced = affected.isEmpty() && !products.isEmpty();
-    String where = isUnplaced ? "no bill that could be read says which products have it" : "";
+  private Value[] row(
+      Value part, Value maker, Outcome outcome, int affected, Text list, String remark) {
     Value daysLeft =
         outcome.lastDay() instanceof Date last
             ? Value.of(last.epochDay() - judgement.today())
@@ -184,10 +178,10 @@ final class Portfolio implements Findings {
       outcome.status(),
       withinDays == null ? outcome.certificate().standard() : outcome.lastDay(),
       withinDays == null ? outcome.certificate().until() : daysLeft,
-      Value.of(affected.cardinality()),
-      Value.of(affected.stream().mapToObj(products::get).collect(joining(", "))),
+      Value.of(affected),
+      list,
       outcome.result().text(),
-      Value.of(Outcome.sentences(Stream.of(outcome.note(), where)))
+      Value.of(Outcome.sentences(Stream.of(outcome.note(), remark)))
     };
   }
 }

@@ -58,6 +58,30 @@ class PortfolioTest {
   }
 
   @Test
+  void aListOfProductsThatIsTooLongForOneTextGoesOnInFurtherRows() {
+    List<String> names = IntStream.range(100, 300).mapToObj(n -> "k".repeat(97) + n).toList();
+    var bills = new StringBuilder(RULES);
+    names.forEach(name -> bills.append(made(name)).append("bom(" + name + ", pin, b, 1)."));
+    List<List<String>> rows =
+        new Forms(bills.toString(), RULES + "part(pin). raw(pin).").ask("portfolio").rows();
+    assertThat(rows).hasSize(3).allMatch(row -> row.get(6).length() <= 8192);
+    assertThat(rows).extracting(row -> row.get(5)).containsOnly("200");
+    assertThat(rows).flatMap(row -> List.of(row.get(6).split(", "))).isEqualTo(names);
+    assertThat(rows.getLast()).endsWith("finding", "list 3 of 3 of its products");
+  }
+
+  @Test
+  void aStatusThatNamesHundredsOfSuppliersStillFitsInAText() {
+    var bills = new StringBuilder(RULES + made("jet"));
+    for (int n = 0; n < 100; n++) {
+      bills.append("outside(%1$s). bom(jet, tape, %1$s, 1).".formatted("s".repeat(100) + n));
+    }
+    assertThat(new Forms(bills.toString()).ask("upstream", "part", "jet").of("tape").getFirst())
+        .startsWith("bought from non-member sss")
+        .hasSizeLessThan(8192);
+  }
+
+  @Test
   void aPeerWithNoProductsDoesNotPass() {
     assertThat(new Forms(RULES).ask("portfolio").columns(2, 7))
         .containsExactly("there is no product to audit|finding");

@@ -1,0 +1,91 @@
+package org.peerlog.form;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.peerlog.memory.MemoryAccount;
+import org.peerlog.value.ByteWriter;
+import org.peerlog.value.SizeLimits;
+import org.peerlog.value.Text;
+import org.peerlog.value.Value;
+
+/** A portfolio's products, each known by its place in the order of their names. */
+final class Products {
+  private static final int PRODUCT_BYTES = 64;
+  private static final byte[] SEPARATOR = {',', ' '};
+
+  /** As they are listed. */
+  private final byte[][] names;
+
+  /** By part, or -1. */
+  private final int[] places;
+
+  private final Bills bills;
+  private final Containment containment;
+
+  Products(Parts parts, Bills bills, IntPredicate isProduct, MemoryAccount memory) {
+    this.bills = bills;
+    memory.reserve((long) Integer.BYTES * parts.size());
+    int[] sorted = parts.listed().filter(isProduct).toArray();
+    IntArrays.mergeSort(sorted, parts::compare);
+    places = new int[parts.size()];
+    Arrays.fill(places, -1);
+    names = new byte[sorted.length][];
+    for (int place = 0; place < sorted.length; place++) {
+      places[sorted[place]] = place;
+      names[place] = listed(parts.nameOf(sorted[place]));
+      memory.reserve((long) PRODUCT_BYTES + names[place].length);
+    }
+    containment = new Containment(bills, places, memory);
+  }
+
+  /** In quotes if it could otherwise be taken for two, and shortened if it then fits no text. */
+  private static byte[] listed(Value product) {
+    String name = product.toString();
+    byte[] whole =
+        (name.contains(",") || name.contains("\"") ? Form.constant(product) : name).getBytes(UTF_8);
+    return whole.length <= SizeLimits.TEXT_BYTES
+        ? whole
+        : listed(Value.of(Outcome.shortened(product) + "…"));
+  }
+
+  boolean isEmpty() {
+    return names.length == 0;
+  }
+
+  /** -1 if the part is no product. */
+  int placeOf(int part) {
+    return places[part];
+  }
+
+  /** Adds the products that have one of these uses, at any depth. */
+  void addAbove(IntList uses, BitSet found) {
+    uses.forEach((int use) -> containment.addProductsWith(bills.assemblyOf(use), found));
+  }
+
+  /** Their names with commas between, in as few texts as hold them, and at least one. */
+  List<Text> lists(BitSet some) {
+    List<Text> lists = new ArrayList<>(1);
+    var list = new ByteWriter(64);
+    boolean isFirst = true;
+    for (int place = some.nextSetBit(0); place >= 0; place = some.nextSetBit(place + 1)) {
+      byte[] name = names[place];
+      if (!isFirst && list.size() + SEPARATOR.length + name.length > SizeLimits.TEXT_BYTES) {
+        lists.add(new Text(list.toArray()));
+        list.clear();
+      } else if (!isFirst) {
+        list.putRaw(SEPARATOR, 0, SEPARATOR.length);
+      }
+      list.putRaw(name, 0, name.length);
+      isFirst = false;
+    }
+    lists.add(new Text(list.toArray()));
+    return lists;
+  }
+}
