@@ -18,6 +18,11 @@ final class Parts {
   private final BitSet reached = new BitSet();
   private final BitSet listed = new BitSet();
 
+  /** A part's rows mostly come together. */
+  private final Row lastReached = new Row();
+
+  private int lastNumber;
+
   Parts(MemoryAccount memory) {
     all = new RowSet(memory);
   }
@@ -27,7 +32,11 @@ final class Parts {
   }
 
   int reach(Row partAndMaker) {
-    return reach(number(partAndMaker));
+    if (!partAndMaker.equals(lastReached)) {
+      lastNumber = reach(number(partAndMaker));
+      all.row(lastNumber, lastReached);
+    }
+    return lastNumber;
   }
 
   int reach(int part) {

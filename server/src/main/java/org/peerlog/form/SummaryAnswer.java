@@ -13,6 +13,7 @@ import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.api.Wait;
 import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.process.OwnThread;
+import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Row;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
@@ -25,6 +26,7 @@ import org.peerlog.value.Value;
  */
 public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
   private static final int BATCH_BYTES = 64 << 10;
+  private static final int FIRST_BYTES = 1 << 10;
 
   /** Summing up more than this takes longer than some milliseconds. */
   private static final int SMALL_BYTES = 256 << 10;
@@ -112,11 +114,15 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
           break;
         }
         List<Row> batch = new ArrayList<>();
-        for (long bytes = 0; bytes < BATCH_BYTES && rows.hasNext(); ) {
+        var block = new ByteWriter(delivered == 0 ? FIRST_BYTES : BATCH_BYTES + FIRST_BYTES);
+        while (block.size() < BATCH_BYTES && rows.hasNext()) {
           Value[] row = rows.next();
           findings += resultColumn >= 0 && row[resultColumn].equals(Result.FINDING.text()) ? 1 : 0;
-          batch.add(Row.of(row));
-          bytes += batch.getLast().length();
+          int from = block.size();
+          for (Value value : row) {
+            block.putValue(value);
+          }
+          batch.add(new Row(block.array(), from, block.size()));
         }
         client().rows(batch);
         delivered += batch.size();

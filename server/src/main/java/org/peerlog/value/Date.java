@@ -54,6 +54,18 @@ public final class Date extends Value {
     return epochDay;
   }
 
+  /** Writes what {@link #toString} gives, with no string made. */
+  public void writeTo(ByteWriter out) {
+    LocalDate day = LocalDate.ofEpochDay(epochDay);
+    out.putFixedInt(twoDigits(day.getYear() / 100) << 16 | twoDigits(day.getYear() % 100));
+    out.putFixedInt('-' << 24 | twoDigits(day.getMonthValue()) << 8 | '-');
+    out.putByte('0' + day.getDayOfMonth() / 10).putByte('0' + day.getDayOfMonth() % 10);
+  }
+
+  private static int twoDigits(int number) {
+    return ('0' + number / 10) << 8 | ('0' + number % 10);
+  }
+
   @Override
   public int hashCode() {
     return (int) KeyedHash.of(epochDay);

@@ -33,6 +33,7 @@ public final class AnswerLines {
   // Rows are nearly all of an answer, so they are written without the generator.
   private static final byte[] FIRST_ROW = "{\"rows\":[[".getBytes(US_ASCII);
   private static final byte[] FIRST_ROW_OF_DOCUMENT = "[".getBytes(US_ASCII);
+  private static final byte[] DATE_OPENING = "{\"date\":\"".getBytes(US_ASCII);
   private static final byte[] NEXT_ROW = ",[".getBytes(US_ASCII);
   private static final byte[] END_OF_ROWS = "]}\n".getBytes(US_ASCII);
 
@@ -95,6 +96,12 @@ public final class AnswerLines {
   }
 
   private void value(Value value) {
+    if (value instanceof Date date) {
+      written.put(DATE_OPENING);
+      date.writeTo(written.bytes);
+      written.bytes.putByte('"').putByte('}');
+      return;
+    }
     if (!(value instanceof Text text)) {
       written.put(JsonValues.of(value).getBytes(US_ASCII));
       return;

@@ -3,8 +3,10 @@ package org.peerlog.http.format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
-import java.util.StringJoiner;
 import java.util.regex.Pattern;
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.ByteWriter;
+import org.peerlog.value.Date;
 import org.peerlog.value.Row;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
@@ -17,6 +19,8 @@ public final class CsvLines {
   private static final Pattern FORMULA = Pattern.compile("[\\t\\r\\n]|(?U)\\s*+[-=+@＝＋－＠]");
   private static final Pattern NEEDS_QUOTES = Pattern.compile("[\",;\\t\\r\\n]");
 
+  private static final byte[] EMPTY_TEXT = {'"', '"'};
+
   private CsvLines() {}
 
   public static byte[] header(List<String> columns) {
@@ -24,17 +28,39 @@ public final class CsvLines {
   }
 
   public static byte[] row(Row row) {
-    var line = new StringJoiner(",", "", "\r\n");
-    for (Value value : row.values()) {
-      line.add(value instanceof Text ? field(value.toString()) : value.toString());
+    var line = new ByteWriter(row.length() + 32);
+    for (ByteReader in = row.reader(); in.remaining() > 0; ) {
+      if (in.position() > row.from()) {
+        line.putByte(',');
+      }
+      Value value = in.getValue();
+      if (value instanceof Date date) {
+        date.writeTo(line);
+      } else {
+        byte[] field = value instanceof Text text ? field(text) : value.toString().getBytes(UTF_8);
+        line.putRaw(field, 0, field.length);
+      }
     }
-    return line.toString().getBytes(UTF_8);
+    return line.putByte('\r').putByte('\n').toArray();
+  }
+
+  /** Nearly every text begins with a letter or a digit, and needs neither quotes nor decoding. */
+  private static byte[] field(Text text) {
+    byte[] utf8 = text.utf8();
+    if (utf8.length == 0) {
+      return EMPTY_TEXT;
+    }
+    boolean isPlain = Character.isLetterOrDigit(utf8[0]);
+    for (byte each : utf8) {
+      isPlain &= each >= ' ' && each != '"' && each != ',' && each != ';';
+    }
+    return isPlain ? utf8 : field(text.toString()).getBytes(UTF_8);
   }
 
   /** The text is another company's, so if a spreadsheet would run it, it gets an apostrophe. */
   private static String field(String text) {
     String harmless = FORMULA.matcher(text).lookingAt() ? "'" + text : text;
-    return harmless.isEmpty() || NEEDS_QUOTES.matcher(harmless).find()
+    return NEEDS_QUOTES.matcher(harmless).find()
         ? '"' + harmless.replace("\"", "\"\"") + '"'
         : harmless;
   }
