@@ -16,7 +16,7 @@ final class Containment {
   /** The results that are kept take at most this much for each part of the portfolio. */
   private static final int KEPT_BYTES_PER_PART = 128;
 
-  private static final int SET_BYTES = 48;
+  private static final long SET_BYTES = 48;
 
   private final Bills bills;
   private final int[] places;

@@ -126,8 +126,9 @@ record EvidenceQuery(
 
   /**
    * @param hasWaivers whether the origin's rules offer any to its auditors
+   * @param rootTerm what stands for the root, if there is one
    */
-  String text(boolean hasWaivers) {
+  String text(boolean hasWaivers, String rootTerm) {
     String rows =
         ACCEPTED_RULE
             + (hasWaivers ? WAIVER_RULES : "")
@@ -137,7 +138,7 @@ record EvidenceQuery(
     return rules
         + walk(withinDays == null ? "form__dossier" : "form__outlook", rows)
         + "form_part(%s, %s) :- %s.\n".formatted(part, maker, body)
-        + (root == null ? "" : "form_part(" + Form.constant(root) + ", self).\n")
+        + (root == null ? "" : "form_part(" + rootTerm + ", self).\n")
         + (roots == null ? "" : rootRules(roots))
         + (covered == null ? "" : coveredRule(covered))
         + (withinDays == null ? "" : "form_days(" + withinDays + ").\n")

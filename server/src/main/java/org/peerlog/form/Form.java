@@ -10,11 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.language.Program;
+import org.peerlog.language.Query;
 import org.peerlog.language.ast.Export;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.memory.MemoryAccount;
@@ -40,10 +42,18 @@ public final class Form {
       Pattern.compile(
           "(?d)\"(?:[^\"\\\\]|\\\\.)*+\"|%.*|([a-z]\\w*+)(?=\\s*\\()|\\d+\\.\\d+|@?\\w+|\\S");
 
+  private static final Pattern SUFFIX = Pattern.compile("\\.(query|edges)$");
+  private static final Pattern AROUND_BODY = Pattern.compile("(?md)^\\?-|\\.\\z");
+
   private final String name;
   private final JsonNode saved;
   private final Map<String, Value> values;
   private final Directory members;
+  private final String template;
+
+  /** The name of its first text parameter, if it has one. */
+  private final @Nullable String subject;
+
   private final String query;
   private final @Nullable EvidenceQuery evidence;
 
@@ -56,7 +66,7 @@ public final class Form {
     this.name = name;
     this.values = values;
     this.members = members;
-    String id = name.replaceFirst("\\.(query|edges)$", "");
+    String id = SUFFIX.matcher(name).replaceFirst("");
     saved =
         savedQueries
             .path("queries")
@@ -69,10 +79,14 @@ public final class Form {
       throw invalid("takes the parameters " + saved.path("parameters").findValuesAsText("name"));
     }
     values.keySet().forEach(this::value); // Checks those that the query does not use.
-    String template = saved.at(name.equals(id + ".edges") ? "/picture/edges" : "/query").asText();
-    String filled = filled(template);
-    evidence = has("judge") ? evidenceQuery(filled) : null;
-    query = evidence != null ? evidence.text(true) : has("totals") ? totalsQuery(filled) : filled;
+    template = saved.at(name.equals(id + ".edges") ? "/picture/edges" : "/query").asText();
+    subject =
+        saved.path("parameters").findValuesAsText("name").stream()
+            .filter(each -> value(each) instanceof Text)
+            .findFirst()
+            .orElse(null);
+    evidence = has("judge") ? evidenceQuery(filled(this::constantOf)) : null;
+    query = text(true, this::constantOf);
   }
 
   public String name() {
@@ -86,13 +100,35 @@ public final class Form {
 
   /** What the engine is asked at a peer with these rules. */
   public String queryFor(Program program) {
-    boolean hasWaivers =
-        program.relation("waived") instanceof Relation waived
-            && waived.arity() == Waivers.COLUMNS
-            && !(waived.export() instanceof Export.Private);
     return withFreeNames(
-        evidence == null || hasWaivers ? query : evidence.text(false),
-        taken -> program.relation(taken) != null);
+        text(hasWaivers(program), this::constantOf), taken -> program.relation(taken) != null);
+  }
+
+  /** As {@link #queryFor}, but the same for every subject, and before {@link #withFreeNames}. */
+  public String shapeFor(Program program) {
+    return text(
+        hasWaivers(program), each -> each.equals(subject) ? Query.SUBJECT : constantOf(each));
+  }
+
+  public @Nullable Text subject() {
+    return subject == null ? null : (Text) value(subject);
+  }
+
+  private static boolean hasWaivers(Program program) {
+    return program.relation("waived") instanceof Relation waived
+        && waived.arity() == Waivers.COLUMNS
+        && !(waived.export() instanceof Export.Private);
+  }
+
+  /**
+   * @param term what stands for each parameter
+   */
+  private String text(boolean hasWaivers, UnaryOperator<String> term) {
+    if (has("judge")) {
+      String root = saved.at("/judge/root").textValue();
+      return evidenceQuery(filled(term)).text(hasWaivers, root == null ? "" : term.apply(root));
+    }
+    return has("totals") ? totalsQuery(term) : filled(term);
   }
 
   /**
@@ -147,19 +183,19 @@ public final class Form {
   /** A query's rules, and then its body. */
   private List<String> halves(String filled) {
     // The first `?-` that begins a line. A constant can't hold one, since it holds no line feed.
-    List<String> halves = List.of(filled.strip().split("(?md)^\\?-|\\.\\z", 3));
+    List<String> halves = List.of(AROUND_BODY.split(filled.strip(), 3));
     if (halves.size() != 3) {
       throw invalid("must have a query that ends with a line `?- body.`");
     }
     return halves;
   }
 
-  private String totalsQuery(String filled) {
-    String root = constant(value(saved.at("/totals/root").asText()));
+  private String totalsQuery(UnaryOperator<String> term) {
+    String root = term.apply(saved.at("/totals/root").asText());
     if (walksBills()) {
       return TotalsQuery.ofWalk(root);
     }
-    List<String> halves = halves(filled);
+    List<String> halves = halves(filled(term));
     List<String> columns = columnsOf(halves.get(1));
     if (columns.size() < 5) {
       throw invalid("must have a query whose rows are lines of bills");
@@ -195,19 +231,23 @@ public final class Form {
         judge.has("days") ? whole(judge.path("days").asText()) : null);
   }
 
-  private String filled(String template) {
+  private String filled(UnaryOperator<String> term) {
     return STRING_COMMENT_OR_PARAMETER
         .matcher(template)
-        .replaceAll(found -> Matcher.quoteReplacement(replacement(found.group())));
+        .replaceAll(found -> Matcher.quoteReplacement(replacement(found.group(), term)));
   }
 
-  private String replacement(String token) {
+  private String replacement(String token, UnaryOperator<String> term) {
     if (token.equals("$members")) {
       return members.peers().stream()
           .map(peer -> "is_member(" + constant(peer.name()) + ").")
           .collect(joining(" "));
     }
-    return token.startsWith("$") ? constant(value(token.substring(1))) : token;
+    return token.startsWith("$") ? term.apply(token.substring(1)) : token;
+  }
+
+  private String constantOf(String parameter) {
+    return constant(value(parameter));
   }
 
   private Value value(String parameter) {

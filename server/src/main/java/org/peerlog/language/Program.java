@@ -29,6 +29,9 @@ public final class Program {
   /** A peer's program before its first write. */
   public static final Program EMPTY = new Program("", List.of(), List.of(), new Kinds());
 
+  /** The most that is kept of the queries that were asked under it, with their plans. */
+  public static final long SHAPE_BYTES = 1 << 20;
+
   private static final long PLAN_BYTES = 1 << 20;
   private static final long PLAN_BYTES_PER_CHARACTER = 16;
 
@@ -83,9 +86,9 @@ public final class Program {
     return PLAN_BYTES + PLAN_BYTES_PER_CHARACTER * source.length();
   }
 
-  /** With all that its two planners may keep. */
+  /** With all that its two planners, and the shapes of its queries, may keep. */
   public long bytesWithPlans() {
-    return bytes + 2 * planBytes();
+    return bytes + 2 * planBytes() + SHAPE_BYTES;
   }
 
   /** With the plans and derived relations that it has just now. */

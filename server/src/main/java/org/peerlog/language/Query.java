@@ -1,6 +1,7 @@
 package org.peerlog.language;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -12,6 +13,7 @@ import org.peerlog.language.ast.Relation;
 import org.peerlog.language.ast.Term;
 import org.peerlog.language.check.Safety;
 import org.peerlog.language.error.InvalidException;
+import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
 /**
@@ -21,12 +23,28 @@ import org.peerlog.value.Value;
  * @param columns the variables of the body that make up the answer
  * @param ordering null unless it has {@code order by} or {@code limit}. The engine ignores it, and
  *     finds every row.
+ * @param instance null unless it has a {@link Term.Subject}
  */
 public record Query(
     List<Relation> relations,
     List<Literal> body,
     List<Term.Variable> columns,
-    @Nullable Ordering ordering) {
+    @Nullable Ordering ordering,
+    @Nullable Instance instance) {
+  /** Stands for the subject in the text of a shape. */
+  public static final String SUBJECT = "$_subject";
+
+  /** Queries that differ only in one text, their subject, share a shape and its plans. */
+  public record Instance(Query shape, Text subject) {}
+
+  public Query(
+      List<Relation> relations,
+      List<Literal> body,
+      List<Term.Variable> columns,
+      @Nullable Ordering ordering) {
+    this(relations, body, columns, ordering, null);
+  }
+
   public Query(List<Relation> relations, List<Literal> body, List<Term.Variable> columns) {
     this(relations, body, columns, null);
   }
@@ -55,7 +73,30 @@ public record Query(
    */
   public static Query parse(
       String text, Program program, boolean owner, Map<String, Value> parameters) {
-    return new QueryReader(program, owner, parameters).read(text);
+    return new QueryReader(program, owner, constants(parameters)).read(text);
+  }
+
+  /** Reads a text that may have {@link #SUBJECT}. It can be run {@link #about} any text. */
+  public static Query parseShape(
+      String text, Program program, boolean owner, Map<String, Value> parameters) {
+    Map<String, Term> terms = constants(parameters);
+    terms.put(SUBJECT.substring(1), new Term.Subject());
+    return new QueryReader(program, owner, terms).read(text);
+  }
+
+  private static Map<String, Term> constants(Map<String, Value> parameters) {
+    Map<String, Term> terms = new HashMap<>();
+    parameters.forEach((name, value) -> terms.put(name, new Term.Constant(value)));
+    return terms;
+  }
+
+  public Query about(Text subject) {
+    return new Query(relations, body, columns, ordering, new Instance(this, subject));
+  }
+
+  /** The query under which its plans are kept. */
+  public Query shape() {
+    return instance == null ? this : instance.shape;
   }
 
   /** Whether its bodies can be ordered so that every local atom fits these modes. */

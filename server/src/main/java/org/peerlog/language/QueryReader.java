@@ -12,6 +12,7 @@ import org.peerlog.language.ast.Literal.Atom;
 import org.peerlog.language.ast.Modes;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.language.ast.Rule;
+import org.peerlog.language.ast.Term;
 import org.peerlog.language.check.Kinds;
 import org.peerlog.language.check.RowSizes;
 import org.peerlog.language.check.Safety;
@@ -26,17 +27,16 @@ import org.peerlog.language.parser.ClauseReader.Goal;
 import org.peerlog.language.parser.StatementParser;
 import org.peerlog.language.parser.Strictness;
 import org.peerlog.language.parser.Tokens;
-import org.peerlog.value.Value;
 
 /** Reads one query. Its errors describe only the relations that the asker may see. */
 final class QueryReader {
   private final Program program;
   private final boolean owner;
-  private final Map<String, Value> parameters;
+  private final Map<String, Term> parameters;
   private final Map<String, Draft> own = new LinkedHashMap<>();
   private @Nullable Goal goal;
 
-  QueryReader(Program program, boolean owner, Map<String, Value> parameters) {
+  QueryReader(Program program, boolean owner, Map<String, Term> parameters) {
     this.parameters = parameters;
     this.program = program;
     this.owner = owner;

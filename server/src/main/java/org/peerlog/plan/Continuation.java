@@ -50,10 +50,11 @@ public record Continuation(
         || !(second.callee() instanceof Callee.Named(Goal goal))
         || !(second.peer() instanceof Operand.Slot(int peerSlot))
         || second.arguments().contains(Operand.Slot.SELF)
+        || second.arguments().contains(Operand.Slot.SUBJECT)
         || second.arguments().contains(Operand.Slot.TODAY)) {
       return null;
     }
-    // The first step fills the slots after the peer's name and the date, one for each column.
+    // The first step fills the slots from the binding's on, one for each column.
     List<Operand> arguments =
         second.arguments().stream()
             .limit(goal.adornment().given())

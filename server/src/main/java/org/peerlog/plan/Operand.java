@@ -18,6 +18,9 @@ public sealed interface Operand {
     /** Slot 1 is the date of the query. It is no constant, so that queries can share plans. */
     public static final Slot TODAY = new Slot(1);
 
+    /** Slot 2 is the query's subject, for the same reason. Only a query's own text reads it. */
+    public static final Slot SUBJECT = new Slot(2);
+
     @Override
     public Value in(Value[] frame) {
       return frame[index];

@@ -5,15 +5,15 @@ import org.peerlog.value.Date;
 import org.peerlog.value.Value;
 
 /**
- * How to evaluate one goal. A frame starts with the peer's name, the query's date, and then the
- * binding. Equal only to itself.
+ * How to evaluate one goal. A frame starts with the peer's name, the query's date and subject, and
+ * then the binding. Equal only to itself.
  */
 public final class Plan {
   /** Stands for the name of a query's body. */
   public static final String QUERY = "?-";
 
   /** The slot of a frame at which the binding starts. */
-  public static final int BINDING_SLOT = 2;
+  public static final int BINDING_SLOT = 3;
 
   private static final AtomicLong SERIALS = new AtomicLong();
 
@@ -174,6 +174,7 @@ public final class Plan {
   /** The frame for a call whose binding is in its caller's frame. */
   public Value[] newFrame(Value peer, Date today, Operands binding, Value[] callers) {
     Value[] frame = newFrame(peer, today);
+    frame[Operand.Slot.SUBJECT.index()] = Operand.Slot.SUBJECT.in(callers);
     for (int i = 0; i < bindingWidth; i++) {
       frame[BINDING_SLOT + i] = binding.at(i, callers);
     }

@@ -143,6 +143,7 @@ class ProgramTest {
       case Variable variable -> variable.name();
       case Constant(var value) -> value.toString();
       case Term.Self _ -> "self";
+      case Term.Subject _ -> Query.SUBJECT;
       case Term.Today _ -> "today";
       case Expression.Call call ->
           call.function() + call.arguments().stream().map(ProgramTest::show).toList().toString();

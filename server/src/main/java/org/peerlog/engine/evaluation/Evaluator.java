@@ -92,7 +92,7 @@ public final class Evaluator {
 
   /** Goes on with a rule that was suspended at a call, given one answer of that call. */
   public Expansion resume(ResumePoint point, Row kept, Row answer) {
-    Value[] frame = plan.newFrame(peer.name(), peer.query.today);
+    Value[] frame = peer.newFrame(plan);
     ByteReader in = kept.reader();
     for (int slot : point.live()) {
       frame[slot] = in.getValue();

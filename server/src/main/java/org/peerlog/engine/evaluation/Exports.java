@@ -9,6 +9,7 @@ import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Question;
 import org.peerlog.language.FormRelations;
 import org.peerlog.language.Program;
+import org.peerlog.language.Query;
 import org.peerlog.language.ast.Export;
 import org.peerlog.language.ast.Modes;
 import org.peerlog.language.ast.Relation;
@@ -35,6 +36,9 @@ public final class Exports {
   public static Plan planQuery(PeerContext origin, Question question) {
     QueryContext query = origin.query;
     query.isOwners = question.isOwner();
+    if (question.query().instance() instanceof Query.Instance instance) {
+      query.subject = instance.subject();
+    }
     query.ownReads = query.isOwners ? null : new OwnReads();
     query.textPlanner =
         origin.planner.forQuery(

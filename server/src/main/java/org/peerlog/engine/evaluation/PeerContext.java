@@ -14,6 +14,7 @@ import org.peerlog.engine.wire.FaultException;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.language.ast.Index;
 import org.peerlog.memory.MemoryLimitException;
+import org.peerlog.plan.Operand;
 import org.peerlog.plan.Plan;
 import org.peerlog.plan.compiler.Planner;
 import org.peerlog.store.Page;
@@ -168,7 +169,7 @@ public final class PeerContext {
   }
 
   Value[] frameFor(Plan plan, Row binding) {
-    Value[] frame = plan.newFrame(name(), query.today);
+    Value[] frame = newFrame(plan);
     ByteReader in = binding.reader();
     for (int i = 0; i < plan.bindingWidth(); i++) {
       frame[Plan.BINDING_SLOT + i] = in.getValue();
@@ -206,6 +207,13 @@ public final class PeerContext {
       inlineResults = new InlineResults(query.memory);
     }
     return inlineResults;
+  }
+
+  /** A frame whose binding is still to be filled in. */
+  Value[] newFrame(Plan plan) {
+    Value[] frame = plan.newFrame(name(), query.today);
+    frame[Operand.Slot.SUBJECT.index()] = query.subject;
+    return frame;
   }
 
   Page read(Index index, Value[] key, boolean distinct) {

@@ -7,6 +7,7 @@ import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.plan.compiler.Planner;
 import org.peerlog.value.Date;
+import org.peerlog.value.Value;
 
 /** What evaluation needs to know of one query, at all the peers that it reaches on one node. */
 public final class QueryContext {
@@ -19,6 +20,9 @@ public final class QueryContext {
 
   /** Plans the query's own rules. Only the origin has it. */
   @Nullable Planner textPlanner;
+
+  /** At the origin, if the query is a shape that many share. */
+  Value subject = Value.of("");
 
   /** Whether this is the origin, and its owner is asking. */
   boolean isOwners;

@@ -130,7 +130,7 @@ final class Solver extends Interpreter {
   @Override
   Page refined(Step.Call step, Plan refinement, Value[] callerFrame, Output caller) {
     Page found = inline(step.target(), callerFrame, caller);
-    var refined = new Call(refinement, refinement.newFrame(peer.name(), peer.query.today), null);
+    var refined = new Call(refinement, peer.newFrame(refinement), null);
     for (int row = 0, width = refinement.bindingWidth(); row < found.rows(); row++) {
       spend(1);
       System.arraycopy(found.cells(), row * width, refined.frame(), Plan.BINDING_SLOT, width);

@@ -33,8 +33,15 @@ sealed interface CheckedQuery {
 
   /**
    * @param current the latest rules, whose exports apply even to an old version
+   * @param isPlanned whether it shares the plans of one of the {@link KeptShapes}
    */
-  record Sound(QueryRequest request, Query query, long version, Program program, Program current)
+  record Sound(
+      QueryRequest request,
+      Query query,
+      long version,
+      Program program,
+      Program current,
+      boolean isPlanned)
       implements CheckedQuery {
     Question askedIn(Call call) {
       return new Question(
@@ -57,7 +64,7 @@ sealed interface CheckedQuery {
      * left to the engine, which is quicker than going to another thread.
      */
     Future<?> prepare(Call call, Question question) {
-      if (isShort(request)) {
+      if (isPlanned || isShort(request)) {
         return Future.succeededFuture();
       }
       Planner planner = Planner.of(program);

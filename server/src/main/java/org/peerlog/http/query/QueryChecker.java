@@ -58,17 +58,21 @@ public final class QueryChecker {
     this.directory = directory;
   }
 
-  Future<?> check(Call call, Function<CheckedQuery, Future<?>> use) {
+  /**
+   * @param isOnlyRun false if the query is also to be proved or explained, which needs its
+   *     constants
+   */
+  Future<?> check(Call call, boolean isOnlyRun, Function<CheckedQuery, Future<?>> use) {
     HttpServerRequest http = call.exchange().request();
     if (http.method().equals(HttpMethod.GET)) {
       byte[] body = FormAddress.asBody(call.exchange().pathParameter("name"), http.uri());
-      return persist(call, QueryRequest.read(body, this::form), use);
+      return persist(call, QueryRequest.read(body, this::form), isOnlyRun, use);
     }
     return bodies.read(
         call.exchange(),
         PARSE_PATIENCE,
         body -> QueryRequest.read(body, this::form),
-        request -> persist(call, request, use));
+        request -> persist(call, request, isOnlyRun, use));
   }
 
   private Form form(String name, Map<String, Value> values) {
@@ -102,6 +106,7 @@ public final class QueryChecker {
   Future<?> checkSound(Call call, Function<CheckedQuery.Sound, Future<?>> use) {
     return check(
         call,
+        /* isOnlyRun= */ false,
         checked ->
             switch (checked) {
               case CheckedQuery.Sound sound -> use.apply(sound);
@@ -114,7 +119,8 @@ public final class QueryChecker {
             });
   }
 
-  private static Attempt attempt(Call call, QueryRequest request) {
+  private static Attempt attempt(
+      Call call, QueryRequest request, Function<Program, @Nullable Query> kept) {
     String origin = call.peer().name().toString();
     Long version = request.asOf().get(origin);
     // An old program is parsed in one turn, and charged below. If many were parsed by turns, they
@@ -129,16 +135,7 @@ public final class QueryChecker {
     return new Attempt(
         request,
         switch (reading) {
-          case Reading.Ready(Snapshot snapshot) -> {
-            call.exchange().memory().reserve(snapshot.oldProgramBytes());
-            snapshot.holdPrograms(call.exchange().memory(), call.peer().id());
-            yield new CheckedQuery.Sound(
-                request,
-                parse(call, request, snapshot.program()),
-                snapshot.version(),
-                snapshot.program(),
-                snapshot.currentProgram());
-          }
+          case Reading.Ready(Snapshot snapshot) -> sound(call, request, snapshot, kept);
           case Reading.VersionGone(String detail) ->
               new CheckedQuery.Unread(request, Missing.Reason.VERSION_GONE, detail);
           case Reading.Unavailable _ -> null;
@@ -146,20 +143,63 @@ public final class QueryChecker {
   }
 
   private static Future<?> persist(
-      Call call, QueryRequest request, Function<CheckedQuery, Future<?>> use) {
+      Call call, QueryRequest request, boolean isOnlyRun, Function<CheckedQuery, Future<?>> use) {
     if (request.toSign() != null && CsvAnswer.isWanted(call)) {
       throw Refusal.invalid("CSV has no place for a signature; ask for JSON");
     }
-    return read(call, request).compose(attempt -> proceed(call, attempt, use));
+    return read(call, request, isOnlyRun).compose(attempt -> proceed(call, attempt, use));
   }
 
-  private static Future<Attempt> read(Call call, QueryRequest request) {
+  private static CheckedQuery sound(
+      Call call, QueryRequest request, Snapshot snapshot, Function<Program, @Nullable Query> kept) {
+    call.exchange().memory().reserve(snapshot.oldProgramBytes());
+    snapshot.holdPrograms(call.exchange().memory(), call.peer().id());
+    Query planned = kept.apply(snapshot.program());
+    return new CheckedQuery.Sound(
+        request,
+        planned != null ? planned : parse(call, request, snapshot.program()),
+        snapshot.version(),
+        snapshot.program(),
+        snapshot.currentProgram(),
+        planned != null);
+  }
+
+  /**
+   * The query as an instance of a kept shape, or null. One with a mistake is read again as it was
+   * written, so that the message has the right place.
+   */
+  private static @Nullable Query kept(
+      Call call, QueryRequest request, Program program, boolean mayMake) {
+    if (!(QueryShape.of(request, program)
+        instanceof QueryShape.WithSubject(var shape, var subject))) {
+      return null;
+    }
+    var key = new KeptShapes.Key(shape, call.peer().name(), call.isOwner());
+    try {
+      KeptShapes shapes = KeptShapes.of(program);
+      Query query = mayMake ? shapes.findOrMake(key) : shapes.find(key);
+      return query == null || subject == null ? query : query.about(subject);
+    } catch (InvalidException _) {
+      return null;
+    }
+  }
+
+  private static Future<Attempt> read(Call call, QueryRequest request, boolean isOnlyRun) {
     Exchange exchange = call.exchange();
     // An old version's program may have to be parsed again.
-    if (CheckedQuery.isShort(request)
-        && !request.asOf().containsKey(call.peer().name().toString())) {
+    boolean isLatest = !request.asOf().containsKey(call.peer().name().toString());
+    boolean mayShare = isOnlyRun && isLatest;
+    Function<Program, @Nullable Query> shared =
+        program -> mayShare ? kept(call, request, program, /* mayMake= */ true) : null;
+    if (mayShare && request.form() != null) {
+      if (call.copy().open(new Pin.Latest()) instanceof Reading.Ready(Snapshot latest)
+          && kept(call, request, latest.program(), /* mayMake= */ false) instanceof Query query) {
+        return Future.succeededFuture(
+            new Attempt(request, sound(call, request, latest, _ -> query)));
+      }
+    } else if (isLatest && CheckedQuery.isShort(request)) {
       exchange.memory().reserve(SHORT_EXPANSION * request.query().length());
-      return Future.succeededFuture(attempt(call, request));
+      return Future.succeededFuture(attempt(call, request, shared));
     }
     return exchange.compute(
         request.deadline(),
@@ -167,7 +207,7 @@ public final class QueryChecker {
           long copies = COPIES_WHILE_PARSING * request.query().length();
           exchange.memory().reserve(copies);
           try {
-            return attempt(call, request);
+            return attempt(call, request, shared);
           } catch (DeadlineException e) {
             return new Attempt(request, late(request, e));
           } finally {
@@ -193,6 +233,6 @@ public final class QueryChecker {
         .loop()
         .owner()
         .timer(PIN_RETRY_MILLIS)
-        .compose(_ -> persist(call, last.request, use));
+        .compose(_ -> persist(call, last.request, /* isOnlyRun= */ false, use));
   }
 }

@@ -52,6 +52,7 @@ public final class QueryRoutes {
     call.exchange().strandedWhen(call.copy()::isStuck);
     return checker.check(
         call,
+        /* isOnlyRun= */ true,
         checked ->
             switch (checked) {
               case CheckedQuery.Sound sound ->

@@ -75,7 +75,7 @@ public sealed interface Expression
     int visited = 1;
     switch (expression) {
       case Term.Variable variable -> found.add(variable);
-      case Term.Constant _, Term.Self _, Term.Today _ -> {}
+      case Term.Constant _, Term.Self _, Term.Subject _, Term.Today _ -> {}
       case Arithmetic sum -> visited += collect(sum.left(), found) + collect(sum.right(), found);
       case Minus minus -> visited += collect(minus.operand(), found);
       case Call call -> {

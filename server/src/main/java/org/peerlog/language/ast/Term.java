@@ -31,6 +31,9 @@ public sealed interface Term extends Expression {
   /** The name of the peer that owns the rule. */
   record Self() implements Term {}
 
+  /** In a query's shape: a text that is given only when the query is run. */
+  record Subject() implements Term {}
+
   /** The date of the query, which is the same at every peer. */
   record Today() implements Term {}
 }

@@ -156,6 +156,7 @@ public final class Kinds {
         case Term.Variable variable -> variables.getOrDefault(variable.name(), ANY);
         case Term.Constant(var value) -> bit(value.kind());
         case Term.Self _ -> TEXT;
+        case Term.Subject _ -> TEXT;
         case Term.Today _ -> DATE;
         case Expression.Call call -> bit(call.function().kind());
         case Expression.Minus _ -> NUMBER;

@@ -60,20 +60,20 @@ public final class ClauseReader {
   /** The first occurrence of each variable that occurs outside all braces. */
   private final Map<String, Variable> outer = new HashMap<>();
 
-  private final @Nullable Map<String, Value> parameters;
+  private final @Nullable Map<String, Term> parameters;
   private @Nullable Braces braces;
   private int fresh;
   private int literals;
   private int operators;
 
-  private ClauseReader(@Nullable Map<String, Value> parameters) {
+  private ClauseReader(@Nullable Map<String, Term> parameters) {
     this.parameters = parameters;
   }
 
   /**
    * @param parameters those of the query that the rule is in; null for a peer's rule
    */
-  public static Rule rule(ClauseContext clause, @Nullable Map<String, Value> parameters) {
+  public static Rule rule(ClauseContext clause, @Nullable Map<String, Term> parameters) {
     var reader = new ClauseReader(parameters);
     var head =
         new Atom(
@@ -85,7 +85,7 @@ public final class ClauseReader {
     return new Rule(head, body);
   }
 
-  public static Goal goal(GoalContext goal, Map<String, Value> parameters) {
+  public static Goal goal(GoalContext goal, Map<String, Term> parameters) {
     var reader = new ClauseReader(parameters);
     List<Literal> body = reader.body(goal.body());
     List<Variable> columns =
@@ -303,7 +303,7 @@ public final class ClauseReader {
     return switch (token.getType()) {
       case DatalogLexer.VARIABLE -> variable(Tokens.name(context), Tokens.span(token));
       case DatalogLexer.SELF -> new Term.Self();
-      case DatalogLexer.PARAMETER -> new Term.Constant(Tokens.parameter(token, parameters));
+      case DatalogLexer.PARAMETER -> Tokens.parameter(token, parameters);
       case DatalogLexer.TODAY -> new Term.Today();
       case DatalogLexer.DATE -> new Term.Constant(Tokens.date(token));
       case DatalogLexer.INTEGER, DatalogLexer.DECIMAL ->

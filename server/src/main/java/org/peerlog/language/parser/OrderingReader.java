@@ -21,7 +21,7 @@ final class OrderingReader {
 
   /** Null if the query has neither. */
   static @Nullable Ordering read(
-      GoalContext goal, List<Term.Variable> columns, Map<String, Value> parameters) {
+      GoalContext goal, List<Term.Variable> columns, Map<String, Term> parameters) {
     if (goal.ORDER() == null && goal.limit == null) {
       return null;
     }
@@ -49,10 +49,10 @@ final class OrderingReader {
     return new Ordering.Key(column, context.DESC() != null);
   }
 
-  private static long limit(Token token, Map<String, Value> parameters) {
+  private static long limit(Token token, Map<String, Term> parameters) {
     Value limit =
         token.getType() == DatalogLexer.PARAMETER
-            ? Tokens.parameter(token, parameters)
+            ? valueOf(Tokens.parameter(token, parameters))
             : Tokens.number(token.getText(), Tokens.span(token));
     if (limit instanceof Int rows && rows.value() >= 0) {
       return rows.value();
@@ -62,5 +62,9 @@ final class OrderingReader {
         Tokens.span(token),
         "a limit is a number of rows",
         "give a whole number from 0 up");
+  }
+
+  private static Value valueOf(Term parameter) {
+    return parameter instanceof Term.Constant(Value value) ? value : Value.of("");
   }
 }

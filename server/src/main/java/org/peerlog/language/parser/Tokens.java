@@ -5,6 +5,7 @@ import java.util.Map;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.language.ast.Term;
 import org.peerlog.language.error.InvalidException;
 import org.peerlog.language.error.LanguageLimits;
 import org.peerlog.language.error.Span;
@@ -82,7 +83,7 @@ public final class Tokens {
   /**
    * @param parameters null in a peer's rules, which have none
    */
-  static Value parameter(Token token, @Nullable Map<String, Value> parameters) {
+  static Term parameter(Token token, @Nullable Map<String, Term> parameters) {
     if (parameters == null) {
       throw new InvalidException(
           "misplaced",
@@ -91,7 +92,7 @@ public final class Tokens {
           "write a constant or a variable here");
     }
     String name = token.getText().substring(1);
-    Value value = parameters.get(name);
+    Term value = parameters.get(name);
     if (value == null) {
       throw new InvalidException(
           "unknown_parameter",

@@ -141,7 +141,8 @@ public final class Planner {
    * @param mayRead which of this program's relations the asker may see
    */
   public Planner forQuery(Query query, Program current, Predicate<String> mayRead) {
-    return prepared.get(query) instanceof PreparedQuery ready && ready.suits(current, mayRead)
+    return prepared.get(query.shape()) instanceof PreparedQuery ready
+            && ready.suits(current, mayRead)
         ? ready.planner()
         : new Planner(this, query, current, mayRead);
   }
@@ -155,6 +156,16 @@ public final class Planner {
     for (Planner planner : List.of(this, asWritten())) {
       planner.prepared.put(query, PreparedQuery.of(planner, query, evidence, current, mayRead));
     }
+  }
+
+  /**
+   * Lets all queries of this shape share their plans, until {@link #forget}. This program must be
+   * its peer's newest.
+   *
+   * @param evidence for which to make every plan now, or null to make each on first use
+   */
+  public void share(Query shape, @Nullable Evidence evidence, Predicate<String> mayRead) {
+    prepared.put(shape, PreparedQuery.of(this, shape, evidence, program, mayRead));
   }
 
   boolean defines(String relation) {
@@ -172,7 +183,9 @@ public final class Planner {
 
   public void forget(Query query) {
     prepared.remove(query);
-    asWritten().prepared.remove(query);
+    if (asWritten.get() instanceof Planner other) {
+      other.prepared.remove(query);
+    }
   }
 
   /**

@@ -25,7 +25,11 @@ import org.peerlog.plan.Target;
  */
 record PreparedQuery(Planner planner, Program current, Map<String, Boolean> readable) {
   static PreparedQuery of(
-      Planner outer, Query query, Evidence evidence, Program current, Predicate<String> mayRead) {
+      Planner outer,
+      Query query,
+      @Nullable Evidence evidence,
+      Program current,
+      Predicate<String> mayRead) {
     Map<String, Boolean> readable = new ConcurrentHashMap<>();
     Planner planner =
         outer.forQuery(
@@ -34,7 +38,9 @@ record PreparedQuery(Planner planner, Program current, Map<String, Boolean> read
             name -> outer.defines(name) && readable.computeIfAbsent(name, mayRead::test));
     Set<Goal> met = new HashSet<>();
     Deque<Branch[]> unvisited = new ArrayDeque<>();
-    unvisited.add(planner.plan(query, evidence).roots());
+    if (evidence != null) {
+      unvisited.add(planner.plan(query, evidence).roots());
+    }
     while (unvisited.poll() instanceof Branch[] branches) {
       for (Branch branch : branches) {
         unvisited.push(branch.next());

@@ -34,7 +34,7 @@ final class Slots {
 
   Slots() {
     while (count < Plan.BINDING_SLOT) {
-      allocate(true); // The peer's name and today's date are as good as constants.
+      allocate(true); // The peer's name, the date and the subject are as good as constants.
     }
   }
 
@@ -73,6 +73,7 @@ final class Slots {
           requireNonNull(variables.get(variable.name()), variable.name());
       case Term.Constant(var value) -> new Operand.Constant(value);
       case Term.Self _ -> Operand.Slot.SELF;
+      case Term.Subject _ -> Operand.Slot.SUBJECT;
       case Term.Today _ -> Operand.Slot.TODAY;
       case Expression.Call call ->
           new Operand.Call(call.function(), call.arguments().stream().map(this::operand).toList());

@@ -272,6 +272,7 @@ final class NestedLoops {
       case Variable variable -> values.get(variable.name());
       case Term.Constant(var value) -> value;
       case Term.Self _ -> self;
+      case Term.Subject _ -> throw new IllegalArgumentException("a shape has no answer");
       case Term.Today _ -> today;
       case Expression.Call call -> call(call);
       case Expression.Minus(var operand) ->

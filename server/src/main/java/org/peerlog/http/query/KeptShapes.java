@@ -1,0 +1,90 @@
+package org.peerlog.http.query;
+
+import java.util.LinkedHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.language.Program;
+import org.peerlog.language.Query;
+import org.peerlog.memory.Fuel;
+import org.peerlog.plan.Evidence;
+import org.peerlog.plan.compiler.Planner;
+import org.peerlog.value.Text;
+
+/**
+ * The shapes that were last asked under one program, each parsed, checked and planned once. They go
+ * when the program does. Safe for many threads.
+ *
+ * <p>Invariant: they take at most {@link Program#SHAPE_BYTES}, and the program's planner holds the
+ * plans of exactly those that are kept.
+ */
+final class KeptShapes {
+  /** A short query is planned by the engine, when it is first run. This bounds its plans. */
+  private static final long PLAN_BYTES_PER_CHARACTER = 256;
+
+  private final Program program;
+  private final LinkedHashMap<Key, Kept> byLastUse = new LinkedHashMap<>(8, 0.75f, true);
+  private long bytes;
+
+  /** What a query may read depends on where it is asked, and by whom. */
+  record Key(QueryShape shape, Text peer, boolean isOwner) {}
+
+  private record Kept(Query query, long bytes) {}
+
+  private KeptShapes(Program program) {
+    this.program = program;
+  }
+
+  /** The program must be its peer's newest. */
+  static KeptShapes of(Program program) {
+    return program.attachment(KeptShapes.class, KeptShapes::new);
+  }
+
+  synchronized @Nullable Query find(Key key) {
+    return byLastUse.get(key) instanceof Kept kept ? kept.query : null;
+  }
+
+  /**
+   * Null if the shape is too large to keep.
+   *
+   * @throws org.peerlog.language.error.InvalidException if it is not a sound query
+   */
+  @Nullable Query findOrMake(Key key) {
+    if (find(key) instanceof Query known) {
+      return known;
+    }
+    var size = new AtomicLong(key.shape.bytes());
+    Fuel.Payer weigher = (_, more) -> size.addAndGet(more);
+    Query query = Fuel.observedBy(weigher, () -> key.shape.parse(program, key.isOwner));
+    Planner planner = Planner.of(program);
+    Predicate<String> mayRead = Planner.readableAt(key.peer, program, program, key.isOwner);
+    int length = key.shape.text().length();
+    boolean isShort = !key.shape.isForm();
+    size.addAndGet(isShort ? PLAN_BYTES_PER_CHARACTER * length : 0);
+    var _ =
+        Fuel.observedBy(
+            weigher,
+            () -> {
+              planner.share(query, isShort ? null : Evidence.NONE, mayRead);
+              return planner;
+            });
+    return keep(key, new Kept(query, size.get()), planner);
+  }
+
+  private synchronized @Nullable Query keep(Key key, Kept made, Planner planner) {
+    if (made.bytes > Program.SHAPE_BYTES / 2 || byLastUse.containsKey(key)) {
+      planner.forget(made.query);
+      return find(key);
+    }
+    long before = bytes;
+    byLastUse.put(key, made);
+    bytes += made.bytes;
+    while (bytes > Program.SHAPE_BYTES) {
+      Kept oldest = byLastUse.pollFirstEntry().getValue();
+      planner.forget(oldest.query);
+      bytes -= oldest.bytes;
+    }
+    program.countAttached(bytes - before);
+    return made.query;
+  }
+}
