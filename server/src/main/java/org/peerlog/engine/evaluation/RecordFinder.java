@@ -115,6 +115,7 @@ public final class RecordFinder {
       workspace.dropLargeBuffer();
       usage.releaseMemory();
     }
+    peer.countFacts(usage.factsRead);
     if (usage.isRepeatable
         && binding.length() + told.length() + body.size() < ExpansionCache.LARGEST_ENTRY_BYTES) {
       ByteWriter entry = workspace.newEntry(keyStart).putByte(wanted).putRow(binding).putRow(told);
