@@ -88,6 +88,10 @@ public final class ExpansionCache {
     return sum;
   }
 
+  boolean has(long hash) {
+    return addressOf(hash, head) >= 0;
+  }
+
   /** Appends the entry to {@code out}, which holds rubbish if this returns false. */
   boolean get(long hash, ByteWriter out) {
     long address = addressOf(hash, head);

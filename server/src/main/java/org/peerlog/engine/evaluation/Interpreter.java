@@ -74,9 +74,7 @@ class Interpreter {
     if (step instanceof Step.Emit emit) {
       out.answer(emit.answer(), frame);
     } else if (step instanceof Step.Lookup lookup) {
-      Value[] key = lookup.key().in(frame);
-      if (out.admits(key, key.length)) {
-        Page page = read(lookup, key, branch.distinct(), out);
+      if (lookUp(branch, lookup, frame, out) instanceof Page page) {
         join(branch, lookup.match(), lookup.negated(), page, 0, frame, out);
       }
     } else if (step instanceof Step.Forward forward) {
@@ -246,9 +244,14 @@ class Interpreter {
     return answers;
   }
 
-  private Page read(Step.Lookup lookup, Value[] key, boolean distinct, Output out) {
+  /** Null if the key is too long, for which the rule has failed. */
+  @Nullable Page lookUp(Branch branch, Step.Lookup lookup, Value[] frame, Output out) {
+    Value[] key = lookup.key().in(frame);
+    if (!out.admits(key, key.length)) {
+      return null;
+    }
     usage.dependOn(lookup.index(), key);
-    return counted(lookup, peer.read(lookup.index(), key, distinct), true, out);
+    return counted(lookup, peer.read(lookup.index(), key, branch.distinct()), true, out);
   }
 
   private Page counted(Step.Lookup lookup, Page page, boolean isFirst, Output out) {

@@ -47,6 +47,8 @@ public final class PeerContext {
   private boolean isReported = true;
   private boolean isOutOfFuel;
   private long unreportedEpoch;
+  private long surveyedIndexes;
+  private long emptyIndexes;
   private long factsRead;
   private long tuplesShipped;
 
@@ -222,6 +224,16 @@ public final class PeerContext {
     } catch (UnreadableException _) {
       throw new FaultException(new FaultCause.CopyUnavailable(id));
     }
+  }
+
+  /** As {@link Snapshot#isEmpty}. It is asked only of the first 64 indexes, and once of each. */
+  boolean isEmpty(Index index) {
+    long bit = index.ordinal() < Long.SIZE ? 1L << index.ordinal() : 0;
+    if ((surveyedIndexes & bit) != bit) {
+      surveyedIndexes |= bit;
+      emptyIndexes |= snapshot.isEmpty(index) ? bit : 0;
+    }
+    return (emptyIndexes & bit) != 0;
   }
 
   Page nextPage(Page page) {

@@ -7,6 +7,7 @@ import org.peerlog.engine.wire.WalkEntry;
 import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.plan.Plan;
 import org.peerlog.plan.Projection;
+import org.peerlog.store.KeyHashes;
 import org.peerlog.store.Page;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
@@ -98,6 +99,14 @@ public final class RecordFinder {
     return null;
   }
 
+  /** If the cache lacks that record: see {@link Snapshot#prefetch}. */
+  public void prefetchFacts(Row binding, long hash, boolean isSecondStep) {
+    if (binding.length() > 0 && !workspace.cache.has(hash)) {
+      int valueHash = KeyHashes.ofValue(binding.reader().getValue());
+      workspace.prefetched += peer.snapshot.prefetch(valueHash, isSecondStep);
+    }
+  }
+
   /** Works a record out, and remembers it. */
   public SubgoalRecord make(int wanted, Row binding, long hash, Row told) {
     workspace.cache.misses.increment();
@@ -128,7 +137,7 @@ public final class RecordFinder {
 
   private void solve(int wanted, Row binding, Row told, Usage usage, ByteWriter body) {
     var solver = new Solver(peer, usage, told);
-    var calls = new ByteWriter(0);
+    var calls = new ByteWriter(64);
     int contents = 0;
     if (walked != null && (wanted & WalkEntry.CALL) != 0) {
       try {
@@ -177,7 +186,7 @@ public final class RecordFinder {
   }
 
   private static Row encode(Page answers, int width) {
-    var out = new ByteWriter(0);
+    var out = new ByteWriter(width * 16);
     for (int row = 0; row < answers.rows(); row++) {
       out.putRow(Arrays.copyOfRange(answers.cells(), row * width, (row + 1) * width));
       if (out.size() > SubgoalRecord.MOST_PART_BYTES) {

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
+import org.peerlog.language.ast.Index;
 import org.peerlog.plan.Branch;
 import org.peerlog.plan.Goal;
 import org.peerlog.plan.Operands;
@@ -42,6 +43,12 @@ final class Solver extends Interpreter {
   /** Every call so far, in chains by plan. */
   private final @Nullable Call[] calls = new Call[BUCKETS];
 
+  /** By its index's ordinal, the last lookup of one value. A part's rules share most of theirs. */
+  private final @Nullable Read[] reads = new Read[BUCKETS];
+
+  /** A bit for each index that is empty, and that the usage is known to rest on as such. */
+  private long emptyIndexes;
+
   /** The rules whose negations and aggregates are being decided. */
   private final List<Plan.Source> negating = new ArrayList<>(0);
 
@@ -53,6 +60,8 @@ final class Solver extends Interpreter {
   private int cycleDepth = NO_CYCLE;
 
   private int passesWithNews;
+
+  private record Read(int index, Value key, boolean isDistinct, Page page) {}
 
   private final class Call extends InlineCall {
     final @Nullable Call next;
@@ -107,6 +116,54 @@ final class Solver extends Interpreter {
   void expand(Value[] frame, Output out) {
     subject = out.plan().bindingWidth() == 0 ? null : frame[Plan.BINDING_SLOT];
     run(out.plan().roots(), frame, out);
+  }
+
+  @Override
+  @Nullable Page lookUp(Branch branch, Step.Lookup lookup, Value[] frame, Output out) {
+    usage.fuel++;
+    if (isEmpty(lookup.index()) || leadsNowhere(branch)) {
+      return Page.EMPTY;
+    }
+    if (lookup.key().size() != 1) {
+      return super.lookUp(branch, lookup, frame, out);
+    }
+    int index = lookup.index().ordinal();
+    Value key = lookup.key().at(0, frame);
+    if (reads[index % BUCKETS] instanceof Read last
+        && last.index == index
+        && last.key.equals(key)
+        && (branch.distinct() || !last.isDistinct)) {
+      return last.page;
+    }
+    Page page = super.lookUp(branch, lookup, frame, out);
+    if (page != null) {
+      reads[index % BUCKETS] = new Read(index, key, branch.distinct(), page);
+    }
+    return page;
+  }
+
+  /** Whether all that follows is a join with an empty relation. */
+  private boolean leadsNowhere(Branch branch) {
+    for (Branch next : branch.next()) {
+      if (!(next.step() instanceof Step.Lookup lookup
+          && !lookup.negated()
+          && isEmpty(lookup.index()))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean isEmpty(Index index) {
+    if (!peer.isEmpty(index)) {
+      return false;
+    }
+    long bit = 1L << index.ordinal();
+    if ((emptyIndexes & bit) == 0) {
+      emptyIndexes |= bit;
+      usage.dependOn(index, Value.NONE);
+    }
+    return true;
   }
 
   @Override

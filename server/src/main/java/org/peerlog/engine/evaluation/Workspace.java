@@ -37,7 +37,7 @@ public final class Workspace {
   private ByteWriter effects = new ByteWriter(256);
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads that prefetch.
-  private long prefetched;
+  long prefetched;
 
   public Workspace(ExpansionCache cache) {
     this.cache = cache;

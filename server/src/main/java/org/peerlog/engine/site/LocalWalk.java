@@ -40,6 +40,7 @@ import org.peerlog.value.Row;
 final class LocalWalk {
   private static final int BOTH = WalkEntry.CALL | WalkEntry.OFFER;
   private static final int FLAG_BITS = 2;
+  private static final int MISSES_BEFORE_PREFETCH = 1;
   private static final int STOP_BYTES = 256;
 
   /** A subgoal that needs more calls to other peers, one after another, is left to the tables. */
@@ -76,6 +77,9 @@ final class LocalWalk {
   private int listed;
 
   private int unlistedBytes;
+
+  /** How many records of the present group the cache has lacked. */
+  private int misses;
 
   private final ArrayDeque<Consult> resumable = new ArrayDeque<>(0);
   private final Row view = new Row();
@@ -214,7 +218,13 @@ final class LocalWalk {
     // The whole group is put down to one of its peers, which is fair on average.
     agenda.workFor(accountOf(queue[head]).stop.peer.id());
     int done = 0;
+    misses = 0;
     do {
+      if (misses == MISSES_BEFORE_PREFETCH) {
+        prefetchFacts(done, count, /* isSecondStep= */ false);
+        prefetchFacts(done, count, /* isSecondStep= */ true);
+        misses++;
+      }
       long entry = queue[head++];
       run(
           accountOf(entry),
@@ -233,6 +243,18 @@ final class LocalWalk {
       if (stop.subgoalsDue > 0) {
         latePeers.add(stop.peer.id());
       }
+    }
+  }
+
+  /** For the rest of a group, whose first so many have been run. */
+  private void prefetchFacts(int done, int count, boolean isSecondStep) {
+    for (int i = done; i < count; i++) {
+      long entry = queue[head + i - done];
+      Row binding = subgoals.row((int) entry >>> FLAG_BITS, view);
+      accountOf(entry)
+          .stop
+          .records
+          .prefetchFacts(binding, workspace.expectedRecord(i), isSecondStep);
     }
   }
 
@@ -255,6 +277,7 @@ final class LocalWalk {
     SubgoalRecord record = stop.records.remembered(flags, binding, hash, told);
     if (record == null) {
       agenda.workFor(stop.peer.id());
+      misses++;
       record = stop.records.make(flags, binding, hash, told);
     }
     agenda.spend(record.fuel());

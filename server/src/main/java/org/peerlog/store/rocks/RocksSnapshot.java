@@ -11,6 +11,7 @@ import org.peerlog.store.Page;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.SortedPage;
 import org.peerlog.store.StoreFailedException;
+import org.peerlog.store.UnreadableException;
 import org.peerlog.store.rocks.facts.Events;
 import org.peerlog.store.rocks.facts.Scan;
 import org.peerlog.store.rocks.facts.SortKeys;
@@ -34,6 +35,9 @@ final class RocksSnapshot implements Snapshot {
 
   /** A rule often reads several relations by the same value, and one record has them all. */
   private HashIndex.@Nullable KeyRecord lastRecord;
+
+  /** Between those reads, it may look another value up. */
+  private HashIndex.@Nullable KeyRecord recordBefore;
 
   RocksSnapshot(StoreState state, long version, Schema schema, Schema currentSchema) {
     this.state = state;
@@ -95,6 +99,30 @@ final class RocksSnapshot implements Snapshot {
   }
 
   @Override
+  public boolean isEmpty(Index index) {
+    long seenAt = schema.seenEmptyAt().get(index.ordinal());
+    if (seenAt > 0 && isUnchanged(KeyHashes.ofRelation(index.relation()), seenAt)) {
+      return true;
+    }
+    if (seenAt < 0 || version != state.progress().lastVersion()) {
+      return false;
+    }
+    try {
+      Page first = read(index, Value.NONE);
+      boolean isEmpty = first.rows() == 0 && first.rest() == null;
+      schema.seenEmptyAt().set(index.ordinal(), isEmpty ? version : -1);
+      return isEmpty;
+    } catch (UnreadableException _) {
+      return false; // The lookup will meet that too, if it needs the disk.
+    }
+  }
+
+  @Override
+  public long prefetch(int valueHash, boolean isSecondStep) {
+    return state.hashIndexes().prefetch(valueHash, isSecondStep);
+  }
+
+  @Override
   public SortedPage readSorted(String relation, byte @Nullable [] from, int mostFacts) {
     try {
       StoredIndex index = schema.indexes(relation).getFirst();
@@ -127,6 +155,11 @@ final class RocksSnapshot implements Snapshot {
     HashIndex file = state.hashIndexes().fileOf(index);
     if (file == null) {
       return null;
+    }
+    if (lastRecord != null && !lastRecord.isOf(file, key[0])) {
+      HashIndex.KeyRecord other = recordBefore;
+      recordBefore = lastRecord;
+      lastRecord = other;
     }
     HashIndex.KeyRecord record =
         lastRecord != null && lastRecord.isOf(file, key[0]) ? lastRecord : null;

@@ -33,6 +33,8 @@ public final class HashIndex implements AutoCloseable {
   /** A damaged directory must not make a reader allocate without limit. */
   static final int MOST_BIN_BYTES = 16 << 20;
 
+  private static final int CACHE_LINE_BYTES = 64;
+
   /** The facts of one leading value in all of a file's indexes. */
   public static final class KeyRecord {
     private final HashIndex file;
@@ -131,6 +133,20 @@ public final class HashIndex implements AutoCloseable {
       in.skip(length);
     }
     return new KeyRecord(this, lead, valueHash, bin, 0, 0);
+  }
+
+  /** See {@link org.peerlog.store.Snapshot#prefetch}. */
+  long prefetch(int valueHash, boolean isSecondStep) {
+    try {
+      long from = mapped.getAtIndex(POSITION, HashIndexLayout.partOf(valueHash, layout.bins()));
+      return isSecondStep && from >= 0 && from < mapped.byteSize() - 2 * CACHE_LINE_BYTES
+          ? (long) mapped.get(ValueLayout.JAVA_BYTE, from)
+              + mapped.get(ValueLayout.JAVA_BYTE, from + CACHE_LINE_BYTES)
+              + mapped.get(ValueLayout.JAVA_BYTE, from + 2 * CACHE_LINE_BYTES)
+          : from;
+    } catch (IllegalStateException | InternalError _) {
+      return 0; // A lookup will notice.
+    }
   }
 
   private byte[] readBin(int number) throws IOException {

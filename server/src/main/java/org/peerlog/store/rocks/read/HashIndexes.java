@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -50,6 +51,7 @@ public final class HashIndexes {
 
   private final List<HashIndex> files = new ArrayList<>();
   private volatile Int2ObjectMap<HashIndex> byIndexId = Int2ObjectMaps.emptyMap();
+  private volatile @Nullable HashIndex largest;
   private boolean closed;
 
   /**
@@ -96,6 +98,13 @@ public final class HashIndexes {
   /** Null if no file has this index. */
   public @Nullable HashIndex fileOf(StoredIndex index) {
     return byIndexId.get(index.id());
+  }
+
+  /**
+   * See {@link org.peerlog.store.Snapshot#prefetch}. Indexes that are read together share a file.
+   */
+  public long prefetch(int valueHash, boolean isSecondStep) {
+    return largest instanceof HashIndex file ? file.prefetch(valueHash, isSecondStep) : 0;
   }
 
   /** Gives up a file that can't be read. Its indexes come due to be built again like any others. */
@@ -223,6 +232,10 @@ public final class HashIndexes {
     Int2ObjectMap<HashIndex> next = new Int2ObjectOpenHashMap<>();
     files.forEach(file -> file.layout().indexes().forEach(id -> next.put((int) id, file)));
     byIndexId = next;
+    largest =
+        files.stream()
+            .max(Comparator.comparingLong(file -> file.layout().fileBytes()))
+            .orElse(null);
   }
 
   /** Leaves the files for the next start. The database must have been closed. */
