@@ -19,10 +19,14 @@ public final class Projection {
 
   private final Row[] constants;
   private final int constantBytes;
+  private final Run[] runs;
   private final List<Operand> operands;
 
   /** Whether the result is neighbouring columns of the source, in their order. */
   private final boolean isRange;
+
+  /** Some constants, and then some neighbouring columns of the source. Either may be none. */
+  private record Run(Row constants, int first, int count) {}
 
   /**
    * @param operands constants, and slots that stand for the source's columns
@@ -41,6 +45,7 @@ public final class Projection {
       follows &= columns[0] >= 0 && columns[i] == columns[0] + i;
     }
     isRange = follows;
+    runs = runsOf(columns, constants);
   }
 
   /**
@@ -86,27 +91,62 @@ public final class Projection {
     if (isRange) {
       view.wrap(source).dropFirst(columns.length == 0 ? 0 : columns[0]).keepFirst(columns.length);
     } else {
-      var out = new ByteWriter(source.length() + constantBytes);
-      Row rest = new Row().wrap(source);
-      int restColumn = 0;
-      for (int i = 0; i < columns.length; i++) {
-        if (columns[i] == CONSTANT) {
-          out.putRaw(constants[i]);
-          continue;
-        }
-        if (columns[i] < restColumn) {
-          rest.wrap(source);
-          restColumn = 0;
-        }
-        int from = rest.dropFirst(columns[i] - restColumn).from();
-        out.putRaw(rest.bytes(), from, rest.dropFirst(1).from() - from);
-        restColumn = columns[i] + 1;
-      }
+      var out = new ByteWriter(usualBytes(source));
+      writeRuns(source, out);
       view.wrap(out.array(), 0, out.size());
     }
     if (!SizeLimits.fits(view)) {
       throw MemoryLimitException.tooLarge();
     }
     return view;
+  }
+
+  /** The most that the result takes, unless it repeats a column. */
+  public int usualBytes(Row source) {
+    return source.length() + constantBytes;
+  }
+
+  /** As {@link #apply}, but adds the result to a buffer, and returns a view of it there. */
+  public Row append(Row source, ByteWriter out) {
+    int from = out.size();
+    writeRuns(source, out);
+    var row = new Row(out.array(), from, out.size());
+    if (!SizeLimits.fits(row)) {
+      throw MemoryLimitException.tooLarge();
+    }
+    return row;
+  }
+
+  private void writeRuns(Row source, ByteWriter out) {
+    Row rest = new Row().wrap(source);
+    int restColumn = 0;
+    for (Run run : runs) {
+      out.putRaw(run.constants);
+      if (run.count > 0) {
+        if (run.first < restColumn) {
+          rest.wrap(source);
+          restColumn = 0;
+        }
+        int from = rest.dropFirst(run.first - restColumn).from();
+        out.putRaw(rest.bytes(), from, rest.dropFirst(run.count).from() - from);
+        restColumn = run.first + run.count;
+      }
+    }
+  }
+
+  private static Run[] runsOf(int[] columns, Row[] constants) {
+    List<Run> runs = new ArrayList<>();
+    for (int i = 0; i < columns.length; ) {
+      var leading = new ByteWriter(0);
+      while (i < columns.length && columns[i] == CONSTANT) {
+        leading.putRaw(constants[i++]);
+      }
+      int start = i;
+      while (i < columns.length && columns[i] == columns[start] + i - start) {
+        i++;
+      }
+      runs.add(new Run(leading.asRow(), i > start ? columns[start] : 0, i - start));
+    }
+    return runs.toArray(Run[]::new);
   }
 }

@@ -47,6 +47,9 @@ public final class RowSet {
   private byte[] chunk = Row.EMPTY.bytes();
   private int chunkUsed;
 
+  @SuppressWarnings("UnusedVariable") // Without it, the compiler would drop the loads.
+  private long prefetched;
+
   public RowSet(MemoryAccount memory) {
     this.memory = memory;
   }
@@ -71,10 +74,33 @@ public final class RowSet {
    * rows with equal keys, the first is kept.
    */
   public int add(long tag, Row key, Row row) {
+    return add(hash(tag, key), tag, key, row);
+  }
+
+  /** Starts the loads that adding rows with these hashes will need, so that they overlap. */
+  void prefetch(int[] hashes, int count) {
+    if (size == 0) {
+      return;
+    }
+    int mask = slots.length - 1;
+    long loaded = 0;
+    for (int i = 0; i < count; i++) {
+      loaded += slots[hashes[i] & mask];
+    }
+    for (int i = 0; i < count; i++) {
+      long entry = slots[hashes[i] & mask];
+      if ((int) (entry >> Integer.SIZE) == hashes[i] && entry != 0) {
+        long location = locations[(int) entry - 1];
+        loaded += chunkOf(location)[offsetOf(location)];
+      }
+    }
+    prefetched = loaded;
+  }
+
+  int add(int hash, long tag, Row key, Row row) {
     if (size == locations.length) {
       grow();
     }
-    int hash = hash(tag, key);
     int slot = slotOf(hash, tag, key);
     if (slots[slot] != 0) {
       return ~((int) slots[slot] - 1);
@@ -116,7 +142,7 @@ public final class RowSet {
     return size;
   }
 
-  private static int hash(long tag, Row key) {
+  static int hash(long tag, Row key) {
 
     return (int) key.hash(HashCommon.mix(SecretSeed.VALUE + tag));
   }

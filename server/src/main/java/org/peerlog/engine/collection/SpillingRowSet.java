@@ -19,6 +19,9 @@ import org.peerlog.value.SecretSeed;
  * row may begin with another.
  */
 public final class SpillingRowSet {
+  /** So many rows are added together, which lets their waits for memory overlap. */
+  public static final int GROUP = 32;
+
   private static final int PARTITIONS = 64;
   private static final int FIRST_SLOTS = 16;
 
@@ -38,6 +41,7 @@ public final class SpillingRowSet {
   private final RowBuffer spilled;
 
   private final ByteWriter numbered = new ByteWriter(0);
+  private final int[] hashes = new int[GROUP];
   private int size;
   private int unreviewedBytes;
 
@@ -60,19 +64,33 @@ public final class SpillingRowSet {
     return size;
   }
 
-  /** The result is as for {@link RowSet#add}. */
-  public int add(Row row) {
+  /**
+   * Adds at most a {@link #GROUP} of rows.
+   *
+   * @param results gets what {@link RowSet#add} would give for each
+   */
+  public void addAll(List<Row> rows, int from, int count, int[] results) {
     if (!partitions.isEmpty()) {
-      return addSpilled(row);
+      for (int i = 0; i < count; i++) {
+        results[i] = addSpilled(rows.get(from + i));
+      }
+      return;
     }
-    int added = onHeap.add(0, row);
+    for (int i = 0; i < count; i++) {
+      Row row = rows.get(from + i);
+      hashes[i] = RowSet.hash(0, row);
+      unreviewedBytes += ROW_OVERHEAD_BYTES + row.length();
+    }
+    onHeap.prefetch(hashes, count);
+    for (int i = 0; i < count; i++) {
+      Row row = rows.get(from + i);
+      results[i] = onHeap.add(hashes[i], 0, row, row);
+    }
     size = onHeap.size();
-    unreviewedBytes += ROW_OVERHEAD_BYTES + row.length();
     if (unreviewedBytes > REVIEW_BYTES) {
       unreviewedBytes = 0;
       spillIfLarge();
     }
-    return added;
   }
 
   /** Gives each row with its number. A row is valid only during its call, which must add none. */

@@ -20,6 +20,7 @@ final class DistinctRows {
   private final BitSet found = new BitSet(0);
   private final BitSet ofWalk = new BitSet(0);
 
+  private final int[] added = new int[SpillingRowSet.GROUP];
   private long markBytes;
 
   DistinctRows(MemoryAccount memory) {
@@ -54,11 +55,14 @@ final class DistinctRows {
 
   private List<Row> addAll(List<Row> rows, BitSet marks) {
     List<Row> fresh = new ArrayList<>(rows.size());
-    for (Row row : rows) {
-      int added = sent.add(row);
-      marks.set(RowSet.numberOf(added));
-      if (RowSet.isNew(added)) {
-        fresh.add(row);
+    for (int from = 0; from < rows.size(); from += added.length) {
+      int count = Math.min(added.length, rows.size() - from);
+      sent.addAll(rows, from, count, added);
+      for (int i = 0; i < count; i++) {
+        marks.set(RowSet.numberOf(added[i]));
+        if (RowSet.isNew(added[i])) {
+          fresh.add(rows.get(from + i));
+        }
       }
     }
     long bytes = ((long) found.size() + ofWalk.size()) / Byte.SIZE;

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
+import org.peerlog.engine.collection.SpillingRowSet;
 import org.peerlog.engine.table.WalkStart;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Route;
@@ -40,6 +41,7 @@ final class PulledWalk {
   /** By peer, the last node that named a new subgoal there. */
   private final Int2IntMap callers = new Int2IntOpenHashMap();
 
+  private final int[] numbers = new int[SpillingRowSet.GROUP];
   private boolean isAbandoned;
 
   interface Listener extends WalkRows.Sink {
@@ -88,15 +90,17 @@ final class PulledWalk {
     byte[] bytes = visited.entries();
     long allowance = FREE_EXPANSION_BYTES + (long) MOST_EXPANSION * bytes.length;
     try {
-      for (var entry = new WalkEntry(bytes, bytes.length, start.shape().bindingWidth());
-          !isAbandoned && entry.next(); ) {
-        if (entry.has(WalkEntry.ANSWERED)) {
-          allowance -= rows.bytesOnceJoined(entry.binding(), entry.answers());
-        }
-        if (allowance >= 0 && directory.peer(entry.peer()) instanceof Peer peer) {
-          take(sender, entry, peer);
-        } else {
-          isAbandoned = true;
+      var entry = new WalkEntry(bytes, bytes.length, start.shape().bindingWidth());
+      for (int count; !isAbandoned && (count = subgoals.numberNext(entry, numbers)) > 0; ) {
+        for (int i = 0; i < count && !isAbandoned && entry.next(); i++) {
+          if (entry.has(WalkEntry.ANSWERED)) {
+            allowance -= rows.bytesOnceJoined(entry.binding(), entry.answers());
+          }
+          if (allowance >= 0 && directory.peer(entry.peer()) instanceof Peer peer) {
+            take(sender, entry, numbers[i], peer);
+          } else {
+            isAbandoned = true;
+          }
         }
       }
     } catch (MalformedException e) {
@@ -123,13 +127,13 @@ final class PulledWalk {
     return callers.getOrDefault(peer, route.originNode());
   }
 
-  private void take(int sender, WalkEntry entry, Peer peer) {
+  private void take(int sender, WalkEntry entry, int number, Peer peer) {
     int node = route.nodeOf(peer);
     int done =
         (entry.has(WalkEntry.CALLED) ? WalkEntry.CALL : 0)
             | (entry.has(WalkEntry.ANSWERED) ? WalkEntry.OFFER : 0);
     int wanted = (entry.flags() & WalkSubgoals.BOTH) | done;
-    int number = subgoals.numberOf(entry.subgoal());
+
     if ((wanted & WalkEntry.OFFER) != 0 && !subgoals.isWanted(number, WalkEntry.OFFER)) {
       rows.reached(entry.binding(), peer);
     }

@@ -54,7 +54,7 @@ final class WalkRows {
   void reached(Row binding, Peer peer) {
     if (start.alone() instanceof Projection alone) {
       beginRow(binding, peer);
-      add(alone.apply(joinedRow(), view));
+      add(alone, joinedRow());
     }
   }
 
@@ -115,7 +115,7 @@ final class WalkRows {
   private boolean addJoined() {
     Row row = joinedRow();
     if (start.joined() instanceof RowShortcut shortcut && shortcut.covers(row)) {
-      add(shortcut.projection().apply(row, view));
+      add(shortcut.projection(), row);
       return true;
     }
     if (forTables == null) {
@@ -126,13 +126,13 @@ final class WalkRows {
   }
 
   /** A block is never written over, since the listener may keep its rows. */
-  private void add(Row row) {
+  private void add(Projection projection, Row source) {
     int capacity = block.array().length;
-    if (block.size() + row.length() > capacity) {
+    int bytes = projection.usualBytes(source);
+    if (block.size() + bytes > capacity || block.size() > BLOCK_BYTES) {
       flush();
-      block = new ByteWriter(Math.max(row.length(), Math.clamp(4L * capacity, 512, BLOCK_BYTES)));
+      block = new ByteWriter(Math.max(bytes, Math.clamp(4L * capacity, 512, BLOCK_BYTES)));
     }
-    int from = block.size();
-    rows.add(new Row(block.putRaw(row).array(), from, block.size()));
+    rows.add(projection.append(source, block));
   }
 }

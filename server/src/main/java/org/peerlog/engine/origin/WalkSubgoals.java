@@ -1,6 +1,8 @@
 package org.peerlog.engine.origin;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.collection.RowSet;
@@ -30,6 +32,7 @@ final class WalkSubgoals {
 
   private final MemoryAccount memory;
   private final SpillingRowSet subgoals;
+  private final List<Row> group = new ArrayList<>();
   private byte[] states = {};
   private int untaken;
 
@@ -57,16 +60,22 @@ final class WalkSubgoals {
   }
 
   /**
-   * @param subgoal see {@link WalkEntry#subgoal}
+   * Numbers the subgoals of the next few entries, without moving the cursor, and returns how many.
+   *
+   * @param numbers has room for a {@link SpillingRowSet#GROUP}
    */
-  int numberOf(Row subgoal) {
-    int number = RowSet.numberOf(subgoals.add(subgoal));
-    if (number == states.length) {
-      int more = Math.max(256, number / 2);
-      memory.reserve(more);
-      states = Arrays.copyOf(states, number + more);
+  int numberNext(WalkEntry cursor, int[] numbers) {
+    int count = cursor.peekSubgoals(group, numbers.length);
+    subgoals.addAll(group, 0, count, numbers);
+    for (int i = 0; i < count; i++) {
+      numbers[i] = RowSet.numberOf(numbers[i]);
     }
-    return number;
+    if (subgoals.size() > states.length) {
+      int more = Math.max(256, states.length / 2);
+      memory.reserve(more);
+      states = Arrays.copyOf(states, states.length + more);
+    }
+    return count;
   }
 
   boolean isWanted(int number, int part) {

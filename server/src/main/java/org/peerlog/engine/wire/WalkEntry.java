@@ -1,5 +1,6 @@
 package org.peerlog.engine.wire;
 
+import java.util.List;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.MalformedException;
@@ -75,6 +76,29 @@ public final class WalkEntry {
       in.getRow(answers);
     }
     return true;
+  }
+
+  /**
+   * Points views at the {@link #subgoal}s of the next entries, which are not checked yet, and
+   * returns how many. The list is made longer as needed.
+   */
+  public int peekSubgoals(List<Row> views, int most) {
+    var ahead = new ByteReader(bytes, in.position(), in.position() + in.remaining());
+    int count = 0;
+    for (; count < most && ahead.remaining() > 0; count++) {
+      boolean hasAnswers = (ahead.getByte() & ANSWERED) != 0;
+      int from = ahead.position();
+      var _ = ahead.getInt();
+      ahead.skip(ahead.getInt());
+      if (count == views.size()) {
+        views.add(new Row());
+      }
+      views.get(count).wrap(bytes, from, ahead.position());
+      if (hasAnswers) {
+        ahead.skip(ahead.getInt());
+      }
+    }
+    return count;
   }
 
   public int flags() {
