@@ -156,7 +156,7 @@ public final class Settings {
       add(
           number(
               "query.sort-above",
-              16,
+              8,
               0,
               65_536,
               "With more nodes than this, small batches go sealed by way of the origin."));

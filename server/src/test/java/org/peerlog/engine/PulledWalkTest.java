@@ -41,11 +41,7 @@ class PulledWalkTest {
         message -> note(message instanceof Message.Visit visit ? widened(visit) : message));
 
     assertThat(peers.asAuditor(AUDIT).rows()).containsExactlyInAnyOrderElementsOf(ROWS);
-    assertThat(sent)
-        .filteredOn(Message.Visit.class::isInstance)
-        .flatMap(visit -> WalkEntries.read(((Message.Visit) visit).calls()))
-        .extracting(WalkEntries.Entry::peer)
-        .containsExactlyInAnyOrder(1, 2, 3, 4);
+    assertThat(visitedPeers()).containsExactlyInAnyOrder(1, 2, 3, 4);
     assertThat(sent).noneMatch(Message.Work.class::isInstance);
   }
 
@@ -157,6 +153,35 @@ class PulledWalkTest {
     assertThat(answer.missing()).isEmpty();
     assertThat(answer.cells).filteredOn(row -> !row.getFirst().equals(row.getLast())).isEmpty();
     assertThat(answer.cells).hasSize(1 + 200 + 200 * 200);
+  }
+
+  @Test
+  void aLostNodeCostsOnlyTheVisitsThatItOwed() {
+    Peers peers = consortium(OPEN);
+    peers.tamper(
+        message -> note(message instanceof Message.Visit visit ? widened(visit) : message));
+    peers.hold((_, to) -> to == 2 * D);
+    Peers.Answer answer = peers.start(AUDIT, false, false);
+    peers.pass(50);
+    sent.clear();
+
+    peers.origin().lost(2 * D);
+    peers.deliver();
+    peers.write();
+    peers.finish(answer);
+
+    assertThat(visitedPeers()).containsExactly(D);
+    assertThat(answer.rows()).containsExactlyInAnyOrderElementsOf(ROWS);
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.verdict().versions().values()).hasSize(5).containsOnly(1L);
+  }
+
+  private List<Integer> visitedPeers() {
+    return sent.stream()
+        .filter(Message.Visit.class::isInstance)
+        .flatMap(visit -> WalkEntries.read(((Message.Visit) visit).calls()).stream())
+        .map(WalkEntries.Entry::peer)
+        .toList();
   }
 
   private Peers consortium(String rulesOfC) {

@@ -27,25 +27,19 @@ public final class PullPolicy {
   /** Among a few nodes, direct calls merge well enough until the nodes are nearly full. */
   private static final int BUSY_LOAD_AMONG_FEW = 70;
 
+  private static final int FEW_NODES = 16;
+
   /** The weight of one frame's news in the mean load of the other nodes. */
   private static final double FRAME_WEIGHT = 1.0 / 256;
 
   /** After this long, a peer that has refused an open call is tried again. */
   private static final long REFUSAL_MEMORY_MILLIS = 600_000;
 
-  private final int fewNodes;
   private final Int2LongMap directUntil = new Int2LongLinkedOpenHashMap(0);
   private double roundTripMillis = Double.NaN;
   private double othersLoad;
   private double recentAttempts;
   private long lastAttemptAt;
-
-  /**
-   * @param fewNodes see {@link org.peerlog.engine.api.EngineLimits#fewNodes}
-   */
-  public PullPolicy(int fewNodes) {
-    this.fewNodes = fewNodes;
-  }
 
   /** Each frame says how busy its sender is, so the nodes that are used most count most. */
   public void heardLoad(int percent) {
@@ -79,7 +73,7 @@ public final class PullPolicy {
     recentAttempts = 1 + recentAttempts * StrictMath.exp(-Math.abs(now - lastAttemptAt) / 1000.0);
     lastAttemptAt = now;
     boolean isIdle =
-        nodes <= fewNodes ? load < BUSY_LOAD_AMONG_FEW : load < BUSY_LOAD && !hasManyQueries();
+        nodes <= FEW_NODES ? load < BUSY_LOAD_AMONG_FEW : load < BUSY_LOAD && !hasManyQueries();
     directUntil.values().removeIf(until -> until <= now);
     return new Pulling(
         isIdle && isNetworkSlow(),

@@ -47,7 +47,7 @@ class BatchRelayTest {
   @ParameterizedTest
   @CsvSource({"11, 2, false", "12, 2, true", "40, 21, false"})
   void unlessTheyAreManyAndTheDetourIsCheap(int chains, long roundTripMillis, boolean isWide) {
-    var policy = new PullPolicy(0);
+    var policy = new PullPolicy();
     policy.firstReply(roundTripMillis);
     relay = new BatchRelay(beat, policy.isNetworkSlow());
     for (int caller = 1; caller <= chains; caller++) {

@@ -8,7 +8,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class PullPolicyTest {
-  private final PullPolicy policy = new PullPolicy(16);
+  private final PullPolicy policy = new PullPolicy();
 
   @ParameterizedTest
   @CsvSource({

@@ -13,6 +13,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.peerlog.process.Failures;
@@ -29,6 +30,9 @@ final class EventLoop {
   /** How long tasks may keep the sockets, and so pings, waiting. */
   private static final long TASK_QUANTUM_NANOS = MILLISECONDS.toNanos(2);
 
+  /** With no more sockets than this, most frames are steps of a chain, which must not wait. */
+  private static final int FEW_SOCKETS = 32;
+
   private static final Logger LOG = LoggerFactory.getLogger(EventLoop.class);
 
   /** What a registered socket belongs to. */
@@ -42,6 +46,7 @@ final class EventLoop {
   private record Timer(long dueAt, Runnable task) {}
 
   private final Selector selector;
+  private final WakeBudget wakeBudget = new WakeBudget(System.nanoTime());
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final Queue<Timer> timers = new PriorityQueue<>((a, b) -> Long.signum(a.dueAt - b.dueAt));
   private final DelayedAcks delayedAcks = new DelayedAcks();
@@ -101,6 +106,9 @@ final class EventLoop {
       if (nanos > 0) {
         isSelecting = true;
         selectingSince = System.nanoTime();
+        if (selector.keys().size() > FEW_SOCKETS) {
+          LockSupport.parkNanos(wakeBudget.restNanos(selectingSince));
+        }
         selector.select(dispatch, Math.ceilDiv(nanos, MILLISECONDS.toNanos(1)));
       } else {
         isAsleep.set(false);
