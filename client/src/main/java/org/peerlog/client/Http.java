@@ -15,6 +15,7 @@ import java.time.Duration;
 import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 
 /** HTTP clients set up for Peerlog. One can be shared by any number of {@link PeerClient}s. */
@@ -38,10 +39,32 @@ public final class Http {
       trust.init(new CertPathTrustManagerParameters(TrustFile.read(authorities)));
       SSLContext tls = SSLContext.getInstance("TLS");
       tls.init(null, trust.getTrustManagers(), null);
-      return builder().sslContext(tls).build();
+      return with(tls);
     } catch (GeneralSecurityException e) {
       throw new IOException(authorities + " is not a certificate in PEM form", e);
     }
+  }
+
+  /** For loopback. It trusts no server, which spares it reading the system's certificates. */
+  public static HttpClient plain() {
+    try {
+      SSLContext tls = SSLContext.getInstance("TLS");
+      tls.init(null, new TrustManager[0], null);
+      return with(tls);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("this JDK lacks TLS", e);
+    }
+  }
+
+  /** Starts to set up HTTP and JSON on other threads, for a short program that will need both. */
+  public static void prepare() {
+    Thread.ofPlatform().daemon().start(() -> plain().shutdownNow());
+    Thread.ofPlatform().daemon().start(Json::prepare);
+  }
+
+  /** Trusts whom the context does. */
+  public static HttpClient with(SSLContext tls) {
+    return builder().sslContext(tls).build();
   }
 
   private static HttpClient.Builder builder() {

@@ -4,6 +4,11 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 
 /** The one mapper, which is costly to make and safe to share. */
 final class Json {
@@ -20,4 +25,15 @@ final class Json {
           .build();
 
   private Json() {}
+
+  /** The mapper's first use costs as much as making it. */
+  static void prepare() {
+    try {
+      var _ =
+          MAPPER.readTree(
+              MAPPER.writeValueAsBytes(new LinkedHashMap<>(Map.of("a", List.of(1L, "")))));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 }

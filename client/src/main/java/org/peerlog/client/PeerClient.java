@@ -3,6 +3,7 @@ package org.peerlog.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.io.InputStream;
@@ -84,7 +85,12 @@ public final class PeerClient {
 
   /** A client for each copy alone, for what the two do not share, such as their disclosure logs. */
   public List<PeerClient> eachCopy() {
-    return copies.nodes().stream().map(node -> new PeerClient(peer, copies.only(node))).toList();
+    return copies.nodes().stream().map(this::at).toList();
+  }
+
+  /** A client for the copy at this address alone. */
+  public PeerClient at(URI node) {
+    return new PeerClient(peer, copies.only(node));
   }
 
   public Answer ask(String query) throws IOException {
@@ -312,6 +318,14 @@ public final class PeerClient {
   /** Any other JSON resource under the peer's prefix. */
   public JsonNode get(String path) throws IOException {
     return parse(copies.read(Call.get(path, CALL_TIMEOUT)));
+  }
+
+  /** As {@link #get}, for an object that a sound node gives at once. */
+  public ObjectNode getPromptly(String path) throws IOException {
+    if (parse(copies.read(Call.get(path, STATUS_TIMEOUT))) instanceof ObjectNode reply) {
+      return reply;
+    }
+    throw new IOException("the reply was not Peerlog's");
   }
 
   /** Any other JSON request under the peer's prefix that changes nothing, such as /explain. */

@@ -24,6 +24,7 @@ import org.peerlog.cli.feed.SyncCommand;
 import org.peerlog.cli.input.Durations;
 import org.peerlog.cli.input.Source;
 import org.peerlog.cli.membership.AuthorityCommand;
+import org.peerlog.cli.membership.JoinCommand;
 import org.peerlog.cli.membership.MemberCommand;
 import org.peerlog.cli.membership.OwnerCommand;
 import org.peerlog.cli.monitor.MonitorCommand;
@@ -36,6 +37,8 @@ import org.peerlog.cli.query.ExplainCommand;
 import org.peerlog.cli.query.QueryCommand;
 import org.peerlog.cli.query.ShellCommand;
 import org.peerlog.cli.query.WhyCommand;
+import org.peerlog.cli.status.StatusCommand;
+import org.peerlog.client.Http;
 import org.peerlog.release.Release;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -75,12 +78,14 @@ public final class Main {
           ForgetCommand.class,
           TokenCommand.class,
           DisclosuresCommand.class,
+          StatusCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
           ClusterCommand.class,
           NodeCommand.class,
           UpgradeCommand.class,
           TrainCommand.class,
+          JoinCommand.class,
           MemberCommand.class,
           OwnerCommand.class,
           AuthorityCommand.class,
@@ -102,6 +107,9 @@ public final class Main {
   public static void main(String[] args) {
     // Or numbers in files and replies would be written in the digits of the machine's language.
     Locale.setDefault(Locale.ROOT);
+    if (Boolean.getBoolean("peerlog.brief")) {
+      prepareToAsk();
+    }
     MemoryAlarm.arm();
     int code = run(args);
     if (Screen.OUT.checkError()) {
@@ -109,6 +117,18 @@ public final class Main {
       code = new Failure(Exit.FAILED, "not all of the output could be written").report();
     }
     System.exit(code);
+  }
+
+  /** Other cores do this while the arguments are parsed. See journal/command-start.md. */
+  private static void prepareToAsk() {
+    // Picocli will look for a class that is not there, and that opens every jar.
+    Thread.ofPlatform()
+        .daemon()
+        .start(
+            () -> {
+              var _ = Main.class.getResource("/opens-every-jar");
+            });
+    Http.prepare();
   }
 
   private static int run(String[] args) {

@@ -6,16 +6,16 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 
 /** Notices that a file was written or replaced, at the cost of one {@code stat}. */
-final class FileWatch {
+public final class FileWatch {
   private final Path file;
   private String seen;
 
-  FileWatch(Path file) {
+  public FileWatch(Path file) {
     this.file = file;
     this.seen = stamp(file);
   }
 
-  boolean hasChanged() {
+  public boolean hasChanged() {
     String before = seen;
     seen = stamp(file);
     return !seen.equals(before);

@@ -109,7 +109,7 @@ public final class NodeFolder implements Supplier<Directory> {
       throw new ConfigException(
           root
               + " has no certificate yet. Send its request to the consortium's administrator, and"
-              + " give the reply to `peerlog member install`.");
+              + " give the reply to `peerlog join` or `peerlog member install`.");
     }
     return new NodeFolder(root);
   }

@@ -117,6 +117,32 @@ public final class Settings {
               "30s",
               "How long a client may take to send a request, or go without reading its answer."));
 
+  public static final Setting<String> CONSOLE_CERTIFICATE =
+      add(
+          text(
+              "console.certificate",
+              "",
+              "A PEM file with a certificate that browsers trust, and its chain. The console and"
+                  + " the API are then served with it too, on console.port. A path may be relative"
+                  + " to the node's folder."));
+
+  public static final Setting<String> CONSOLE_KEY =
+      add(
+          text(
+              "console.key",
+              "",
+              "That certificate's key, in PEM form and with no password. Empty: it is in the same"
+                  + " file."));
+
+  public static final Setting<Integer> CONSOLE_PORT =
+      add(
+          number(
+              "console.port",
+              7443,
+              1,
+              65_535,
+              "The port that shows console.certificate, if that is set."));
+
   public static final Setting<Duration> SHUTDOWN_GRACE =
       add(duration("shutdown.grace", "5s", "How long requests under way may go on after SIGTERM."));
 

@@ -14,6 +14,7 @@ import org.peerlog.directory.Directory;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.disclosure.DisclosureLog;
 import org.peerlog.engine.api.Queries;
+import org.peerlog.http.health.MachineState;
 import org.peerlog.memory.MemoryBudget;
 import org.peerlog.record.RecordSignature;
 import org.peerlog.transport.Releases;
@@ -32,9 +33,17 @@ public record Services(
     MemoryBudget memory,
     Access access,
     JsonNode savedQueries,
-    Releases releases,
+    Host host,
     Supplier<RecordSignature.Signer> signer,
     PrometheusMeterRegistry metrics) {
+
+  /**
+   * The node's surroundings. Both suppliers read the disk.
+   *
+   * @param trustFile the text of ca.pem
+   */
+  public record Host(
+      Releases releases, Supplier<MachineState> machine, Supplier<String> trustFile) {}
 
   /**
    * @param identityProviders by the name of the peer that believes it

@@ -4,6 +4,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import org.peerlog.access.OwnerProof;
@@ -78,6 +79,39 @@ public record OwnerFolder(Path root) {
                   + " old disk: say --drop-tokens.")
               .formatted(last.peer(), last.primary().url()));
     }
+  }
+
+  /**
+   * Signs a new peer's first placement, unless that is done, and bundles it with the two requests.
+   *
+   * @return the file for the administrator
+   */
+  public Path apply(String peer, Path primaryRequest, Path replicaRequest) {
+    JoinRequest primary = TextFiles.parse(primaryRequest, JoinRequest::read);
+    JoinRequest replica = TextFiles.parse(replicaRequest, JoinRequest::read);
+    for (JoinRequest request : List.of(primary, replica)) {
+      if (!request.claims().peers().contains(peer)) {
+        throw new ConfigException(
+            "node %s asks to hold %s, and not %s"
+                .formatted(request.claims().node(), request.claims().peers(), peer));
+      }
+    }
+    Placement placement = lastPlacement().orElseGet(() -> place(peer, primary, replica, true));
+    if (!placement.peer().equals(peer)
+        || !placement.primary().equals(Placement.Host.of(primary))
+        || !placement.replica().equals(Placement.Host.of(replica))) {
+      throw new ConfigException(
+          ("%s has signed for %s on other nodes. To move it, use `peerlog owner place`. If it was"
+                  + " never admitted, begin again with a new folder")
+              .formatted(root, placement.peer()));
+    }
+    var files = new LinkedHashMap<String, String>();
+    files.put("primary.pem", TextFiles.read(primaryRequest));
+    files.put("replica.pem", TextFiles.read(replicaRequest));
+    files.put("placement.txt", placement.text());
+    Path application = root.resolve("application.txt");
+    TextFiles.replace(application, new Bundle(files).text(Bundle.Kind.APPLICATION));
+    return application;
   }
 
   /** Stands in for an owner's token at the primary, for a few minutes. */

@@ -13,6 +13,8 @@ import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.security.spec.X509EncodedKeySpec;
 import java.util.Base64;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** PEM text, with the JDK alone, so that a starting node need not load Bouncy Castle. */
 public final class Pem {
@@ -55,6 +57,11 @@ public final class Pem {
     } catch (CertificateException e) {
       throw new TrustException("the certificate is damaged", e);
     }
+  }
+
+  public static List<X509Certificate> certificates(String text) {
+    String begin = "-----BEGIN " + CERTIFICATE + "-----";
+    return Stream.of(text.split(begin, -1)).skip(1).map(rest -> certificate(begin + rest)).toList();
   }
 
   public static KeyPair keys(String text) {

@@ -70,6 +70,10 @@ public final class InProcessCluster implements AutoCloseable {
     }
   }
 
+  public void stop(int node) {
+    nodes.get(node).close();
+  }
+
   private static boolean isPaired(PeerClient copy) {
     try {
       PeerClient.Status status = copy.status();

@@ -45,6 +45,7 @@ import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.http.exchange.HttpLimits;
+import org.peerlog.http.health.MachineState;
 import org.peerlog.memory.MemoryBudget;
 import org.peerlog.transport.Releases;
 
@@ -122,7 +123,8 @@ final class TestApi implements AutoCloseable {
             new Services.Access(
                 tokens.at(0), Map.of("acme", Issuer.trusting(keys)), disclosures, clock),
             new JsonMapper().readTree("{\"queries\": []}"),
-            Releases.UNKNOWN,
+            new Services.Host(
+                Releases.UNKNOWN, () -> new MachineState(1, 1, Instant.MAX, null, 4), () -> ""),
             () -> {
               throw new IllegalStateException("this node has no key");
             },

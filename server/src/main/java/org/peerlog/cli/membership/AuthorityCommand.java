@@ -1,5 +1,6 @@
 package org.peerlog.cli.membership;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneOffset;
@@ -14,6 +15,8 @@ import org.peerlog.config.TextFiles;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.membership.Allowance;
 import org.peerlog.membership.AuthorityFolder;
+import org.peerlog.membership.Bundle;
+import org.peerlog.membership.Welcome;
 import org.peerlog.trust.JoinRequest;
 import org.peerlog.trust.Keys;
 import org.peerlog.trust.Pem;
@@ -56,6 +59,7 @@ public final class AuthorityCommand {
     var admin = AuthorityFolder.create(folder);
     Screen.say("Founded a consortium in " + folder + ". Back the folder up, and keep it offline.");
     Screen.say("Its key, for members to compare: " + fingerprint(admin));
+    Screen.say("Next, tell that key to each new member, who runs `peerlog join` on two machines.");
   }
 
   @Command(
@@ -80,8 +84,9 @@ public final class AuthorityCommand {
               arity = "1..*",
               paramLabel = "FILE",
               description =
-                  "A request from `peerlog member request`, or a placement from `peerlog owner"
-                      + " place`. A new key or address for a node needs one for each of its peers.")
+                  "An application from `peerlog owner join`, a request from `peerlog member"
+                      + " request`, or a placement from `peerlog owner place`. A new key or address"
+                      + " for a node needs one for each of its peers.")
           List<Path> files,
       // It lets a new machine or key take a listed node's name. It is off because an applicant
       // could otherwise displace another member's node. Use it once that node's operator has
@@ -102,7 +107,8 @@ public final class AuthorityCommand {
               paramLabel = "N",
               description = "How long the certificates last (default: ${DEFAULT-VALUE}).")
           int days,
-      @Mixin Signing signing) {
+      @Mixin Signing signing)
+      throws IOException {
     if (days < 1 || days > LONGEST_DAYS) {
       throw Failure.badInput(
           "--days must be from 1 to " + LONGEST_DAYS + ", which browsers accept");
@@ -112,7 +118,15 @@ public final class AuthorityCommand {
     var requests = new ArrayList<JoinRequest>();
     var placements = new ArrayList<Placement>();
     for (Path file : files) {
-      if (Placement.looksLikeOne(TextFiles.read(file))) {
+      if (Bundle.isOne(file)) {
+        for (String part : Bundle.read(Bundle.Kind.APPLICATION, file).files().values()) {
+          if (Placement.looksLikeOne(part)) {
+            placements.add(Placement.read(part));
+          } else {
+            requests.add(JoinRequest.read(part));
+          }
+        }
+      } else if (Placement.looksLikeOne(TextFiles.read(file))) {
         placements.add(TextFiles.parse(file, Placement::read));
       } else {
         requests.add(TextFiles.parse(file, JoinRequest::read));
@@ -138,7 +152,17 @@ public final class AuthorityCommand {
                   Keys.fingerprint(request.key()),
                   admin.issuedFile(node)));
     }
-    published(admin, before);
+    if (requests.isEmpty()) {
+      published(admin, before);
+      return;
+    }
+    Path welcome =
+        Welcome.write(admin, requests.stream().map(each -> each.claims().node()).toList());
+    published(admin, before, "");
+    Screen.say(
+        ("Next, send %s to whoever runs each of these nodes. They put it in the node's folder if"
+                + " `peerlog join` is waiting there, or else give it to `peerlog member install`.")
+            .formatted(welcome));
   }
 
   @Command(description = "Add a peer, or move one of its copies.", sortOptions = false)
@@ -256,19 +280,31 @@ public final class AuthorityCommand {
   }
 
   private static void published(AuthorityFolder admin, long before) {
+    published(
+        admin,
+        before,
+        "Next, send the directory to any one running member, who runs `peerlog member install`. Its"
+            + " node passes it on.");
+  }
+
+  /**
+   * @param nextStep said only if the directory has changed
+   */
+  private static void published(AuthorityFolder admin, long before, String nextStep) {
     long serial = admin.directory().serial();
     Screen.say(
         serial == before
             ? "The directory is unchanged."
-            : ("Signed directory %d: %s%nInstall it at any one running member (`peerlog member"
-                    + " install`), which passes it on.")
-                .formatted(serial, admin.directoryFile()));
+            : "Signed directory %d: %s".formatted(serial, admin.directoryFile()));
     if (serial != before
         && !TextFiles.read(admin.certificateFile()).equals(Pem.of(admin.certificate()))) {
       Screen.say(
           "Clients need the latest "
               + admin.certificateFile()
               + ", which also says which nodes they must no longer trust.");
+    }
+    if (serial != before && !nextStep.isEmpty()) {
+      Screen.say(nextStep);
     }
   }
 

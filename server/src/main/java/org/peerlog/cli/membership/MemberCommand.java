@@ -1,5 +1,6 @@
 package org.peerlog.cli.membership;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -7,7 +8,9 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Screen;
 import org.peerlog.config.TextFiles;
+import org.peerlog.membership.Bundle;
 import org.peerlog.membership.MemberFolder;
+import org.peerlog.membership.Welcome;
 import org.peerlog.trust.Claims;
 import org.peerlog.trust.Endpoint;
 import org.peerlog.trust.JoinRequest;
@@ -22,7 +25,7 @@ import picocli.CommandLine.Parameters;
     synopsisSubcommandLabel = "COMMAND")
 public final class MemberCommand {
   private static final String FOLDER = "The node's folder.";
-  private static final int USUAL_PORT = 7400;
+  static final int USUAL_PORT = 7400;
 
   @Command(
       description =
@@ -62,13 +65,14 @@ public final class MemberCommand {
         new Endpoint(or(host, now.map(was -> was.endpoint().host()), "--host"), first, first + 1);
     Path request = member.request(claims, endpoint, newKey);
     Screen.say(
-        "Send "
-            + request
-            + " to the administrator. If the node, its address, its key or its peers are new, send"
-            + " it to each peer's owner first, for `peerlog owner place`. It holds no secret.");
-    Screen.say(
         "Its key, for the administrator to compare: "
             + Keys.fingerprint(TextFiles.parse(request, JoinRequest::read).key()));
+    Screen.say(
+        "Next, send "
+            + request
+            + " to the administrator, who runs `peerlog authority admit`. If the node, its address,"
+            + " its key or its peers are new, send it to each peer's owner first, for `peerlog"
+            + " owner place`. It holds no secret.");
   }
 
   @Command(description = "Check and install what the administrator sent. The node may be running.")
@@ -78,9 +82,16 @@ public final class MemberCommand {
               index = "1..*",
               arity = "1..*",
               paramLabel = "FILE",
-              description = "Any of ca.pem, directory.txt and this node's certificate.")
-          List<Path> files) {
-    MemberFolder.Installed installed = new MemberFolder(folder).install(files);
+              description =
+                  "The administrator's welcome.txt, or any of ca.pem, directory.txt and this node's"
+                      + " certificate.")
+          List<Path> files)
+      throws IOException {
+    var member = new MemberFolder(folder);
+    MemberFolder.Installed installed =
+        files.size() == 1 && Bundle.isOne(files.getFirst())
+            ? new Welcome(files.getFirst()).installIn(member)
+            : member.install(files);
     Screen.say(
         "Node %s has directory %d, and a certificate until %s."
             .formatted(
@@ -90,6 +101,7 @@ public final class MemberCommand {
     Screen.say(
         "The authority's key, to compare with the administrator: "
             + Keys.fingerprint(installed.authority().getPublicKey()));
+    Screen.say("Next, start the node with `peerlog node " + folder + "`, unless it is running.");
   }
 
   private static <T> T or(@Nullable T given, Optional<T> before, String option) {

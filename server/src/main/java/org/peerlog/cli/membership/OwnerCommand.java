@@ -32,7 +32,8 @@ import picocli.CommandLine.TypeConversionException;
 @Command(
     name = "owner",
     description = "For a peer's owner: say which nodes may hold it, and get a first token.",
-    synopsisSubcommandLabel = "COMMAND")
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = OwnerJoinCommand.class)
 public final class OwnerCommand {
   private static final String FOLDER = "The owner's folder, which holds the peer's key.";
   private static final String NODE = " Give the node's request.pem, or its folder.";
@@ -164,9 +165,13 @@ public final class OwnerCommand {
       var dropped = Instant.ofEpochMilli(placement.history().tokensDroppedAtMillis());
       Screen.say("Tokens are dropped as of the placement of " + dropped + ".");
     }
-    Screen.say("Send " + owner.placementFile() + " to the administrator. It holds no secret.");
     Screen.say("Back " + folder + " up, and keep it off the nodes.");
     Screen.say("The owner's key, for others to compare: " + Keys.fingerprint(placement.owner()));
+    Screen.say(
+        "Next, send "
+            + owner.placementFile()
+            + " to the administrator, who runs `peerlog authority place`, or `admit` with any new"
+            + " requests. It holds no secret.");
   }
 
   @Command(
@@ -201,6 +206,7 @@ public final class OwnerCommand {
     try (HttpClient http = authority == null ? Http.standard() : Http.trusting(authority)) {
       var peer = new PeerClient(http, primary, placement.peer(), owner.proof());
       TokenCommand.show(peer.createToken(name, "owner", lifetime));
+      Screen.note("Next, set PEERLOG_TOKEN to it, and run `peerlog status`.");
     }
   }
 

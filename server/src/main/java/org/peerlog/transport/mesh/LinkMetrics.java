@@ -30,7 +30,7 @@ record LinkMetrics(MeterRegistry registry, Handshaker.Meters handshakes) {
         .description("The serial of the directory in use")
         .register(registry);
     Gauge.builder(
-            "peerlog.certificate.expiry",
+            "peerlog.certificate.expiry.timestamp",
             () -> folder.credentials().certificate().getNotAfter().toInstant().getEpochSecond())
         .description("When this node's certificate expires, in Unix time")
         .baseUnit("seconds")

@@ -1,0 +1,126 @@
+package org.peerlog.http.health;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
+import org.peerlog.access.Role;
+import org.peerlog.access.Token;
+import org.peerlog.replication.Status;
+
+/** The thresholds and the advice. The alert rules in packaging/monitoring have the same ones. */
+final class HealthChecks {
+  /** A renewal needs the administrator. */
+  private static final Duration CERTIFICATE_NOTICE = Duration.ofDays(30);
+
+  /** For what a member renews by itself. ACME clients renew 30 days ahead. */
+  private static final Duration SHORT_NOTICE = Duration.ofDays(14);
+
+  private static final long AMPLE_FREE_BYTES = 10L << 30;
+  private static final int MOST_TOKENS_NAMED = 20;
+
+  private HealthChecks() {}
+
+  /**
+   * @param hasTokens whether the copy knows which of its peer's tokens are current
+   */
+  static Optional<Problem> ofCopy(String node, Status status, boolean hasTokens) {
+    String copy = "the copy on " + node;
+    String why = status.reason().isEmpty() ? "" : ": " + status.reason();
+    return switch (status.state()) {
+      case CONFLICT ->
+          problem(
+              "conflict",
+              copy + " is in conflict, and answers nothing" + why,
+              "Keep both copies' folders, and follow \"When a copy fails\" in docs/runbook.md.");
+      case STOPPED ->
+          problem(
+              "stopped",
+              copy + " has stopped" + why,
+              "Mend the disk, and restart the node. See \"When a copy fails\" in docs/runbook.md.");
+      case WAITING_FOR_PARTNER ->
+          problem(
+              "waiting_for_partner",
+              copy + " answers no queries and takes no writes" + why,
+              "Start the peer's other node, or mend the link between the two.");
+      case CATCHING_UP ->
+          problem("catching_up", copy + " is catching up" + why, "Wait, and ask again.");
+      case SERVING -> {
+        if (!status.paired()) {
+          yield problem(
+              "no_writes",
+              copy + " answers queries, but the peer takes no writes" + why,
+              "Bring the other copy back soon, since the peer is one disk from losing data.");
+        }
+        yield hasTokens
+            ? Optional.empty()
+            : problem(
+                "catching_up",
+                copy + " is waiting for the peer's tokens",
+                "Wait. If it lasts, the refusal of a query there says for which node it waits.");
+      }
+    };
+  }
+
+  static List<Problem> ofMachine(String node, MachineState machine, Instant now) {
+    var problems = new ArrayList<Problem>();
+    if (machine.freeBytes() < Math.min(machine.diskBytes() / 10, AMPLE_FREE_BYTES)) {
+      problems.add(
+          new Problem(
+              "disk_nearly_full",
+              "the disk of %s is nearly full: %,d of %,d MiB are free"
+                  .formatted(node, machine.freeBytes() >> 20, machine.diskBytes() >> 20),
+              "Free some space, or enlarge the disk. A copy stops when it is full."));
+    }
+    if (machine.certificateExpiry().isBefore(now.plus(CERTIFICATE_NOTICE))) {
+      problems.add(
+          new Problem(
+              "certificate_expiring",
+              "the certificate of " + node + expiry(machine.certificateExpiry(), now),
+              "Run `peerlog member request` on its folder, and send the request to the"
+                  + " administrator. No member talks to a node whose certificate has expired."));
+    }
+    if (machine.consoleExpiry() instanceof Instant end && end.isBefore(now.plus(SHORT_NOTICE))) {
+      problems.add(
+          new Problem(
+              "console_certificate_expiring",
+              "the console's certificate on " + node + expiry(end, now),
+              "Renew the file that console.certificate names. The node reads it by itself."));
+    }
+    return problems;
+  }
+
+  /** A token has been replaced if one of the same name and role outlasts it. */
+  static List<Problem> ofTokens(List<Token> tokens, Instant now) {
+    record Holder(String name, Role role) {}
+    var lastExpiry = new HashMap<Holder, Long>();
+    List<Token> live = tokens.stream().filter(token -> token.isLive(now.toEpochMilli())).toList();
+    live.forEach(
+        t -> lastExpiry.merge(new Holder(t.name(), t.role()), t.expiresAtMillis(), Math::max));
+    long soon = now.plus(SHORT_NOTICE).toEpochMilli();
+    return live.stream()
+        .filter(token -> lastExpiry.getOrDefault(new Holder(token.name(), token.role()), 0L) < soon)
+        .limit(MOST_TOKENS_NAMED)
+        .map(
+            token ->
+                new Problem(
+                    "token_expiring",
+                    "the %s token of %s".formatted(token.role().code(), token.name())
+                        + expiry(Instant.ofEpochMilli(token.expiresAtMillis()), now),
+                    "Make another of that name and role with `peerlog token create`, or end it with"
+                        + " `peerlog token revoke %s`.".formatted(token.id())))
+        .toList();
+  }
+
+  private static String expiry(Instant end, Instant now) {
+    return (end.isAfter(now) ? " expires at " : " expired at ")
+        + end.truncatedTo(ChronoUnit.SECONDS);
+  }
+
+  private static Optional<Problem> problem(String code, String message, String action) {
+    return Optional.of(new Problem(code, message, action));
+  }
+}
