@@ -22,7 +22,7 @@ FETCH_TEST_RUNNERS = (
 
 # Without Error Prone and the format check, for which every core would have to wait. The part `readme` runs those.
 BUILD = [
-    ["mvn", "-B", "-ntp", "-Dquick", "-Pfull,release", "package", *FAILSAFE.split(), *FETCH_TEST_RUNNERS],
+    ["mvn", "-B", "-ntp", "-Dquick", "-Pfull", "package", *FAILSAFE.split(), *FETCH_TEST_RUNNERS],
     ["tools/acceptance-java", "-version"],  # Gathers what tools/faults needs, for a case that uses it.
 ]
 
@@ -41,13 +41,13 @@ cd "$copy"
 mvn -B -ntp verify
 """
 
-# Tests that use the unpacked archive also show that it holds all that a node needs. Training halves each start.
+# Tests that use the unpacked archive also show that it holds all that a node needs. Its training halves each start.
 RELEASE = (LOGS / "release").resolve()
 UNPACK = f"""set -e
+tools/package
 rm -rf '{RELEASE}' && mkdir '{RELEASE}'
 tar xzf server/target/peerlog-*.tar.gz -C '{RELEASE}' --strip-components=1
 '{RELEASE}/peerlog' --version
-'{RELEASE}/peerlog' train
 """
 RELEASED_PYTHON = ["env", f"PEERLOG={RELEASE}/peerlog", "python3", "-B", "-u"]
 BUILT_PYTHON = ["env", "PEERLOG_NO_BUILD=1", "python3", "-B", "-u"]
@@ -130,10 +130,17 @@ def conformance_parts() -> Iterator[Part]:
 
 def promise_parts() -> Iterator[Part]:
     """The seeds are fixed, so that a change is judged on the faults that the code before it withstood."""
-    for seed, scenario in enumerate(["crash", "disk", "power", "network", "move", "three-copies"], start=5201):
+    faults = enumerate(["crash", "disk", "power", "network", "move", "three-copies"], start=5201)
+    for seed, scenario in [*faults, (5206, "upgrade")]:
         check = ["acceptance/promise-check/check.py", scenario, f"--seed={seed}", "--as-listed"]
         command = [*RELEASED_PYTHON, *check, f"--keep={LOGS}/promises-{scenario}"]
         yield Part(f"promises-{scenario}", 6, command, least_cores=4, after="release")
+
+
+def upgrade_parts() -> Iterator[Part]:
+    demo = "acceptance/upgrade/installed_demo.sh"
+    yield Part("install-packages", 2, [demo, "archive", "deb"], after="release")
+    yield Part("monitoring", 1, ["tools/check-monitoring"], needs_registries=True)
 
 
 def case_parts(of_open_bugs: bool) -> list[Part]:
@@ -154,12 +161,13 @@ def case_parts(of_open_bugs: bool) -> list[Part]:
 def required_parts() -> list[Part]:
     """The most telling come first, for a machine that has no time for all."""
     return [
-        Part("release", 2, ["bash", "-c", UNPACK]),
+        Part("release", 4, ["bash", "-c", UNPACK], least_cores=2),
         Part("readme", 2, ["bash", "-c", README], needs_registries=True),
         Part("lint", 1, ["tools/lint"], needs_registries=True),
         *conformance_parts(),
         *sorted(junit_parts(), key=lambda part: part.name not in ("unit", "acceptance")),
         *promise_parts(),
+        *upgrade_parts(),
         *case_parts(of_open_bugs=False),
     ]
 

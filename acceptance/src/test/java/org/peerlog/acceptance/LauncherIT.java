@@ -133,7 +133,7 @@ class LauncherIT {
         done
         main
         mv sound "$cache"
-        cp lib/peerlog-client-*.jar lib/peerlog-more.jar
+        cp peerlog.jar lib/peerlog-more.jar
         main
         """;
     ProcessBuilder train =

@@ -79,7 +79,7 @@ public final class Cluster implements AutoCloseable {
                         text(peer, "owner_token"),
                         text(peer, "auditor_token"))));
     boolean usesTls = nodes.values().stream().anyMatch(n -> "https".equals(n.url().getScheme()));
-    http = usesTls ? Http.trusting(folder.resolve(text(json, "ca"))) : Http.standard();
+    http = usesTls ? Http.trusting(folder.resolve(text(json, "ca"))) : Http.plain();
   }
 
   public List<Node> nodes() {

@@ -1,6 +1,7 @@
 package org.peerlog.cli.cluster;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -123,6 +124,7 @@ public final class DemoCommand implements Callable<Integer> {
 
   private void invite(Cluster cluster, boolean stays) {
     Cluster.Peer origin = cluster.peer(Demo.ORIGIN);
+    String command = Files.isRegularFile(Path.of("peerlog")) ? "./peerlog" : "peerlog";
     // A browser sends no fragment to a server, so the token reaches no log.
     Screen.say(
         """
@@ -131,15 +133,22 @@ public final class DemoCommand implements Callable<Integer> {
 
           %s/#peer=%s&token=%s
 
-        Or audit a part here:  ./peerlog audit --cluster %s --at %s CARGO-HOOK
-        Or ask your own questions:  ./peerlog shell --cluster %4$s --at %5$s\
+        Or audit a part here:  %6$s audit --cluster %s --at %s CARGO-HOOK
+        Or ask your own questions:  %6$s shell --cluster %4$s --at %5$s\
         """
             .formatted(
-                origin.primary().url(), origin.name(), origin.ownerToken(), folder, origin.name()));
+                origin.primary().url(),
+                origin.name(),
+                origin.ownerToken(),
+                folder,
+                origin.name(),
+                command));
     Screen.say(
         stays
             ? "Ctrl-C stops the demo."
-            : "The nodes keep running. Stop them with:  ./peerlog demo --stop"
+            : "The nodes keep running. Stop them with:  "
+                + command
+                + " demo --stop"
                 + (folder.equals(USUAL_FOLDER) ? "" : " --dir " + folder));
   }
 

@@ -62,12 +62,15 @@ final class DemoConsortium {
       throw Failure.badInput(
           folder + " holds files that are not the demo's; name a new or empty folder with --dir");
     }
-    List<String> peers = Demo.members(today()).stream().map(Demo.Member::name).toList();
     new ClusterInit(
-            folder, peers, ClusterInit.loopback(NODES), basePort == null ? freePorts() : basePort)
+            folder, peers(), ClusterInit.loopback(NODES), basePort == null ? freePorts() : basePort)
         .run();
     Files.writeString(mark, "The next `peerlog demo` deletes all that is in this folder.\n");
     return Cluster.read(folder);
+  }
+
+  static List<String> peers() {
+    return Demo.members(today()).stream().map(Demo.Member::name).toList();
   }
 
   /** Returns the number of facts. */

@@ -26,6 +26,7 @@ public final class TrainCommand implements Callable<Integer> {
       throw Failure.badInput("training is done by the `peerlog` script; run that, not the jar");
     }
     TrainingRun.run(Path.of(scratch, "cluster"));
+    CommandTraining.run(Path.of(scratch).toAbsolutePath());
     return Exit.OK;
   }
 }

@@ -71,7 +71,7 @@ final class TrainingRun {
         nodes.add(Node.start(node.folder(), null));
       }
       var rehearsal = new TrainingRun(world, cluster);
-      rehearsal.awaitServing();
+      awaitServing(cluster);
       together(SCALE.peers(), rehearsal::load);
       together(CLIENTS, rehearsal::ask);
     } finally {
@@ -79,7 +79,7 @@ final class TrainingRun {
     }
   }
 
-  private void awaitServing() throws InterruptedException {
+  static void awaitServing(Cluster cluster) throws InterruptedException {
     long startNanos = System.nanoTime();
     for (Cluster.Peer peer : cluster.peers()) {
       while (ClusterStatus.firstNotServing(cluster, peer).isPresent()) {

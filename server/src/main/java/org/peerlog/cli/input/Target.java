@@ -129,7 +129,10 @@ public final class Target {
             .filter(path -> path.startsWith(PEER_PREFIX))
             .map(path -> path.substring(PEER_PREFIX.length()).replace("/", ""));
     Optional<String> ca = setting(authority, "PEERLOG_CA");
-    HttpClient http = ca.isPresent() ? Http.trusting(Path.of(ca.get())) : Http.standard();
+    HttpClient http =
+        ca.isPresent()
+            ? Http.trusting(Path.of(ca.get()))
+            : addresses.contains("https:") ? Http.standard() : Http.plain();
     atExit(http::shutdownNow);
     return new PeerClient(
         http,
