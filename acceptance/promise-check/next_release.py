@@ -62,4 +62,6 @@ def build(launcher, folder):
     tools = Path(run(ROOT / "tools/java-home").stdout.strip()) / "bin"
     run(tools / "javac", "-proc:none", "-cp", folder / "peerlog.jar", "-d", folder / "classes", *folder.glob("*.java"))
     run(tools / "jar", "uf", folder / "peerlog.jar", "-C", folder / "classes", ".")
+    if any(jars.glob("peerlog-*.aot")):  # A release is trained, so its stand-in is too.
+        run(folder / "peerlog", "train")
     return folder / "peerlog"
