@@ -23,8 +23,8 @@ tests:
     input_series:
       - {series: 'peerlog_copy_paired{peer="acme"}', values: 1x10 0x20}
     promql_expr_test:
-      - {expr: &PeerlogPeerTakesNoWrites 'count(ALERTS{alertname="PeerlogPeerTakesNoWrites", alertstate="firing"})', eval_time: 10m}
-      - {expr: *PeerlogPeerTakesNoWrites, eval_time: 30m, exp_samples: [{value: 1}]}
+      - {expr: &PeerlogCopyOutOfStep 'count(ALERTS{alertname="PeerlogCopyOutOfStep", alertstate="firing"})', eval_time: 10m}
+      - {expr: *PeerlogCopyOutOfStep, eval_time: 30m, exp_samples: [{value: 1}]}
   - interval: 1m
     input_series:
       - {series: 'peerlog_disk_free_bytes', values: 5000x10 900x20}
@@ -90,3 +90,9 @@ tests:
     promql_expr_test:
       - {expr: &PeerlogFeedStopped 'count(ALERTS{alertname="PeerlogFeedStopped", alertstate="firing"})', eval_time: 3d}
       - {expr: *PeerlogFeedStopped, eval_time: 4d1h, exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'peerlog_replica_lag_seconds{peer="acme"}', values: 0x10 0+60x20}
+    promql_expr_test:
+      - {expr: &PeerlogReplicaBehind 'count(ALERTS{alertname="PeerlogReplicaBehind", alertstate="firing"})', eval_time: 10m}
+      - {expr: *PeerlogReplicaBehind, eval_time: 30m, exp_samples: [{value: 1}]}

@@ -23,13 +23,19 @@ groups:
         annotations:
           summary: A copy has stopped, probably for its disk.
           description: Run peerlog status for the reason.
-      - alert: PeerlogPeerTakesNoWrites
+      - alert: PeerlogCopyOutOfStep
         expr: peerlog_copy_paired == 0
         for: 10m
         labels: {severity: critical}
         annotations:
-          summary: The copies of a peer are out of step.
+          summary: A copy is out of step. A peer with two copies takes no writes meanwhile.
           description: Bring the other copy back. Run peerlog status for the reason.
+      - alert: PeerlogReplicaBehind
+        expr: peerlog_replica_lag_seconds > 300
+        labels: {severity: warning}
+        annotations:
+          summary: One of three copies has fallen behind. Writes stop if another fails.
+          description: Bring it back. Run peerlog status for the reason.
       - alert: PeerlogDiskNearlyFull
         expr: peerlog_disk_free_bytes < peerlog_disk_size_bytes / 10 and peerlog_disk_free_bytes < 10 * 2^30
         for: 5m

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Optional;
 import org.peerlog.access.Role;
 import org.peerlog.access.Token;
+import org.peerlog.directory.Directory;
+import org.peerlog.directory.NodeAddress;
 import org.peerlog.replication.Status;
 
 /** The thresholds and the advice. The alert rules in packaging/monitoring have the same ones. */
@@ -44,11 +46,17 @@ final class HealthChecks {
       case WAITING_FOR_PARTNER ->
           problem(
               "waiting_for_partner",
-              copy + " answers no queries and takes no writes" + why,
+              copy + " is waiting, and answers no queries" + why,
               "Start the peer's other node, or mend the link between the two.");
       case CATCHING_UP ->
           problem("catching_up", copy + " is catching up" + why, "Wait, and ask again.");
       case SERVING -> {
+        if (!status.paired() && status.isSkippable()) {
+          yield problem(
+              "replica_behind",
+              copy + " is out of step with the primary" + why,
+              "Start the primary, or mend the link between the two.");
+        }
         if (!status.paired()) {
           yield problem(
               "no_writes",
@@ -63,6 +71,24 @@ final class HealthChecks {
                 "Wait. If it lasts, the refusal of a query there says for which node it waits.");
       }
     };
+  }
+
+  /** With three copies, a peer takes writes while one replica is out. */
+  static List<Problem> ofReplicas(Status status, Directory directory) {
+    var problems = new ArrayList<Problem>();
+    for (Status.OtherCopy other : status.others()) {
+      if (status.paired()
+          && !other.paired()
+          && directory.node(other.node()) instanceof NodeAddress node) {
+        problems.add(
+            new Problem(
+                "replica_behind",
+                "the replica on %s is out of step, and lacks %,d versions: %s"
+                    .formatted(node.name(), other.versionsBehind(), other.reason()),
+                "Bring it back. Writes go on, but stop if one more copy fails."));
+      }
+    }
+    return problems;
   }
 
   static List<Problem> ofMachine(String node, MachineState machine, Instant now) {

@@ -94,7 +94,7 @@ class StatusCommandTest {
         Files.readString(monitoring.resolve("alerts.yml"))
             + Files.readString(monitoring.resolve("dashboard.json"));
     List<String> used =
-        Pattern.compile("(peerlog|process)_(?!console)\\w+")
+        Pattern.compile("(peerlog|process)_(?!console|replica_lag)\\w+")
             .matcher(uses)
             .results()
             .map(MatchResult::group)

@@ -4,14 +4,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.peerlog.access.TwoCopies;
 import org.peerlog.replication.CopyRole;
 import org.peerlog.replication.CopyState;
 import org.peerlog.replication.Status;
 
 class HealthChecksTest {
   private static final Instant NOW = Instant.parse("2027-01-08T00:00:00Z");
+
+  @Test
+  void aReplicaThatIsOutIsAProblemThoughWritesGoOn() {
+    var others =
+        List.of(
+            new Status.OtherCopy(0, null, true, 0, ""),
+            new Status.OtherCopy(1, null, false, 7, "out of reach"));
+    var status = new Status(CopyRole.PRIMARY, CopyState.SERVING, 9, 9, true, others, "");
+    assertThat(HealthChecks.ofReplicas(status, TwoCopies.DIRECTORY))
+        .map(Problem::message)
+        .containsExactly("the replica on n1 is out of step, and lacks 7 versions: out of reach");
+  }
 
   @ParameterizedTest
   @CsvSource({
@@ -45,7 +60,7 @@ class HealthChecksTest {
     "SERVING, no_writes"
   })
   void aCopyThatIsNotPairedHasAProblemWithItsReason(CopyState state, String code) {
-    var status = new Status(CopyRole.PRIMARY, state, 1, 1, false, null, "its reason");
+    var status = new Status(CopyRole.PRIMARY, state, 1, 1, false, List.of(), "its reason");
     Problem problem = HealthChecks.ofCopy("n0", status, true).orElseThrow();
     assertThat(problem.code()).isEqualTo(code);
     assertThat(problem.message()).contains("n0").endsWith(": its reason");
