@@ -164,6 +164,8 @@ def required_parts() -> list[Part]:
         Part("release", 4, ["bash", "-c", UNPACK], least_cores=2),
         Part("readme", 2, ["bash", "-c", README], needs_registries=True),
         Part("lint", 1, ["tools/lint"], needs_registries=True),
+        Part("python-install", 1, ["tools/test-python", "install"], needs_registries=True),
+        Part("python-tests", 2, ["env", "PEERLOG_NO_BUILD=1", "tools/test-python", "run"], after="python-install"),
         *conformance_parts(),
         *sorted(junit_parts(), key=lambda part: part.name not in ("unit", "acceptance")),
         *promise_parts(),

@@ -20,7 +20,7 @@ class TutorialIT {
   private static final Pattern SESSION = Pattern.compile("(?s)```console\n(.*?)```");
 
   @ParameterizedTest
-  @ValueSource(strings = {"tutorial", "feed"})
+  @ValueSource(strings = {"tutorial", "feed", "audit"})
   void everyCommandPrintsWhatTheGuideShows(String guide, @TempDir Path scratch) throws Exception {
     Path docs = Launcher.ROOT.resolve("docs");
     List<String> shown =
@@ -58,6 +58,6 @@ class TutorialIT {
 
   /** Leaves out what differs from run to run. */
   private static String steady(String text) {
-    return text.replaceAll("\\d+ ms", "_ ms").replaceAll("sha256:\\p{XDigit}+", "sha256:_").strip();
+    return text.replaceAll("\\d+ ms", "_ ms").replaceAll("[-\\d]{10}T[:.\\d]+Z", "_").replaceAll("sha256:\\p{XDigit}+", "sha256:_").strip();
   }
 }

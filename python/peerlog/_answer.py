@@ -1,0 +1,70 @@
+from dataclasses import dataclass, field
+from datetime import date
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+from ._errors import PeerlogError
+from ._values import Value, decode
+
+if TYPE_CHECKING:
+    import pandas
+
+
+class Missing(NamedTuple):
+    """A peer that was called and could not answer."""
+
+    peer: str
+    reason: str
+    detail: str
+
+
+@dataclass(frozen=True)
+class Answer:
+    """Rows and their verdict. To get it again, give `versions` as `as_of`, together with `today`."""
+
+    columns: list[str]
+    rows: list[tuple[Value, ...]] = field(repr=False)
+    complete: bool
+    missing: list[Missing]
+    findings: int | None  # None unless a form has judged the rows.
+    today: date
+    versions: dict[str, int] = field(repr=False)
+    stats: dict[str, int] = field(repr=False)
+
+    @property
+    def passed(self) -> bool:
+        """Whether this is a complete audit with no findings."""
+        return self.complete and self.findings == 0
+
+    def __bool__(self) -> bool:
+        raise TypeError("an answer is neither true nor false; test its `passed` or its `rows`")
+
+    def to_pandas(self) -> "pandas.DataFrame":
+        """Dates become `datetime64`, and decimals stay exact. In an audit, a blank date or number is missing."""
+        from ._frames import to_frame
+
+        return to_frame(self.columns, self.rows, is_audit=self.findings is not None)
+
+
+class IncompleteError(PeerlogError):
+    """Rows may be missing. `answer` has those that were found."""
+
+    def __init__(self, answer: Answer) -> None:
+        super().__init__(answer)
+        self.answer = answer
+
+    def __str__(self) -> str:
+        causes = (f"{peer}: {reason} ({detail})" for peer, reason, detail in self.answer.missing[:10])
+        return "the answer is incomplete. " + "; ".join(causes)
+
+
+def read_answer(document: dict[str, Any]) -> Answer:
+    return Answer(
+        columns=document["columns"],
+        rows=[tuple(map(decode, row)) for row in document["rows"]],
+        complete=document["status"] == "complete",
+        missing=[Missing(each["peer"], each["reason"], each["detail"]) for each in document["missing"]],
+        findings=document.get("findings"),
+        today=date.fromisoformat(document["today"]),
+        versions=document["versions"],
+        stats=document["stats"],
+    )

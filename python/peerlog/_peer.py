@@ -1,0 +1,116 @@
+from collections.abc import Iterable, Mapping
+from contextlib import ExitStack
+from datetime import date
+from typing import Any, Self, TypedDict, Unpack
+from urllib.parse import urlencode
+
+from ._answer import Answer, IncompleteError, read_answer
+from ._copies import Copies
+from ._upload import Data, File, LoadReport, open_parts, read_report
+from ._values import Value, encode, plain_text
+
+# A node owes its verdict a second after the deadline. The rest is for the network.
+GRACE_SECONDS = 5
+
+
+class AskOptions(TypedDict, total=False):
+    deadline: float
+    today: date | str
+    as_of: Mapping[str, int]
+    allow_incomplete: bool
+
+
+class LoadOptions(TypedDict, total=False):
+    mapping: File
+    tables: Iterable[File]
+    dry_run: bool
+    allow_removals: bool
+    skip_checks: Iterable[str]
+    timeout: float
+
+
+class Peer:
+    """One member's peer, from `connect`. Several threads may use it at once."""
+
+    def __init__(self, copies: Copies) -> None:
+        self.name = copies.peer
+        self._copies = copies
+
+    def query(self, text: str, parameters: Mapping[str, Value] | None = None, **options: Unpack[AskOptions]) -> Answer:
+        """Asks a query, in which `$name` is a parameter's value. An incomplete answer raises, unless it is allowed."""
+        return self._ask({"query": text, "parameters": parameters or {}}, **options)
+
+    def form(self, name: str, parameters: Mapping[str, Value] | None = None, **options: Unpack[AskOptions]) -> Answer:
+        """Asks one of the node's `forms`."""
+        return self._ask({"form": name, "parameters": parameters or {}}, **options)
+
+    def audit(self, part: str, **options: Unpack[AskOptions]) -> Answer:
+        """One row for the product, and one for each part in it at any depth."""
+        return self.form("upstream", {"part": part}, **options)
+
+    def portfolio(self, **options: Unpack[AskOptions]) -> Answer:
+        """One row for each finding in any product, accepted or not."""
+        return self.form("portfolio", **options)
+
+    def forms(self) -> dict[str, list[str]]:
+        """The parameters of each form, by its name."""
+        return {
+            form["name"]: [each["name"] for each in form["parameters"]] for form in self._copies.read("/forms")["forms"]
+        }
+
+    def sync(self, data: Data, **options: Unpack[LoadOptions]) -> LoadReport:
+        """Makes relations equal to CSV files, or to DataFrames by relation. It is one version, or changes nothing."""
+        return self._upload("sync", data, **options)
+
+    def load(self, data: Data, **options: Unpack[LoadOptions]) -> LoadReport:
+        """As `sync`, but it only adds."""
+        return self._upload("load", data, **options)
+
+    def close(self) -> None:
+        self._copies.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _ask(
+        self,
+        question: dict[str, Any],
+        *,
+        deadline: float = 30,
+        today: date | str | None = None,
+        as_of: Mapping[str, int] | None = None,
+        allow_incomplete: bool = False,
+    ) -> Answer:
+        question |= {"deadline_ms": round(deadline * 1000), "as_of": as_of or {}}
+        if today is not None:
+            question["today"] = plain_text(today)
+        answer = read_answer(self._copies.read("/query", encode(question), deadline + GRACE_SECONDS))
+        if not answer.complete and not allow_incomplete:
+            raise IncompleteError(answer)
+        return answer
+
+    def _upload(
+        self,
+        mode: str,
+        data: Data,
+        *,
+        mapping: File | None = None,
+        tables: Iterable[File] = (),
+        dry_run: bool = False,
+        allow_removals: bool = False,
+        skip_checks: Iterable[str] = (),
+        timeout: float = 3600,
+    ) -> LoadReport:
+        flags = {"dry_run": dry_run, "allow_removals": allow_removals}
+        address = {"mode": mode} | {flag: "true" for flag, is_set in flags.items() if is_set}
+        if skipped := skip_checks if isinstance(skip_checks, str) else ",".join(skip_checks):
+            address["skip_check"] = skipped
+        with ExitStack() as cleanup:
+            parts = open_parts("file", data, cleanup)
+            if not parts:
+                raise ValueError(f"there is no file or DataFrame to {mode}")
+            parts += open_parts("map", mapping or [], cleanup) + open_parts("table", tables, cleanup)
+            return read_report(self._copies.write(f"/files?{urlencode(address, safe=',')}", timeout, files=parts))

@@ -1,0 +1,57 @@
+from datetime import date
+from decimal import Decimal
+
+import pandas
+import peerlog
+import pytest
+
+
+def test_a_sync_replaces_rows_and_a_dry_run_does_not(acme, tmp_path):
+    (tmp_path / "standard.csv").write_text("name\nNADCAP\n")
+    first = acme.sync(tmp_path / "standard.csv")
+    frames = {"standard": pandas.DataFrame({"name": ['AS9120, "B"']})}
+    assert acme.sync(frames, dry_run=True).version == first.version
+    report = acme.sync(frames)
+    assert (report.version, report.added, report.removed) == (first.version + 1, 1, 1)
+    assert acme.query("?- standard(S).").rows == [('AS9120, "B"',)]
+    assert acme.query("?- standard(S).", as_of={"acme": first.version}).rows == [("NADCAP",)]
+
+
+def test_frames_that_were_read_sync_with_no_change(acme):
+    frames = {
+        "bom": acme.query("?- bom(Assembly, Part, Supplier, Quantity).").to_pandas(),
+        "certificate": acme.query("?- certificate(Part, Standard, Expires, Issued).").to_pandas(),
+    }
+    report = acme.sync(frames)
+    assert (report.added, report.removed, report.relations["bom"]["rows"]) == (0, 0, len(frames["bom"]))
+
+
+def test_floats_and_blanks_mean_what_they_show(acme):
+    bom = pandas.DataFrame(
+        {"assembly": "K-7731", "part": [417.0], "supplier": "smelt", "quantity": 1e-7, "phantom": False}
+    )
+    certificate = pandas.DataFrame(
+        {"part": ["K-7731"], "standard": "EN 9100", "expires": date(2099, 1, 2), "issued": pandas.NaT}
+    )
+    added = acme.load({"bom": bom, "certificate": certificate}, dry_run=True).relations
+    assert added["bom"]["sample_added"] == [["K-7731", "417", "smelt", Decimal("0.0000001")]]
+    assert added["certificate"]["sample_added"][0][2:] == [{"date": "2099-01-02"}, {"date": "0001-01-01"}]
+
+
+def test_a_mapping_file_and_its_tables_are_sent_along(acme, tmp_path):
+    (tmp_path / "bom.csv").write_text("assembly;Teil;supplier;quantity\nK-7731;ZINC;100;2,5\n")
+    (tmp_path / "vendors.csv").write_text("vendor,supplier\n100,smelt\n")
+    (tmp_path / "erp.conf").write_text("bom.columns.part = Teil, vendors.file = vendors.csv")
+    report = acme.load(
+        [tmp_path / "bom.csv"], mapping=tmp_path / "erp.conf", tables=[tmp_path / "vendors.csv"], dry_run=True
+    )
+    assert report.relations["bom"]["sample_added"] == [["K-7731", "ZINC", "smelt", Decimal("2.5")]]
+
+
+def test_a_bad_row_is_named_and_changes_nothing(acme):
+    before = acme.query("?- part(_).").versions
+    frames = {"standard": pandas.DataFrame({"name": ["X"]}), "outside": pandas.DataFrame({"supplier": ["A", "smelt"]})}
+    with pytest.raises(peerlog.RefusedError, match="outside.csv, line 3: .*smelt"):
+        acme.sync(frames)
+    assert acme.query("?- part(_).").versions == before
+    assert acme.load(frames, skip_checks=["outside", "names"], dry_run=True).added == 3
