@@ -6,6 +6,8 @@ import { askView } from "./ask/view.js";
 import { dataView } from "./owner/data.js";
 import { disclosuresView } from "./owner/disclosures.js";
 import { rulesView } from "./owner/rules.js";
+import { forgetRecords } from "./portfolio/last-record.js";
+import { portfolioView } from "./portfolio/view.js";
 import { compareView } from "./record/view.js";
 import { button, h } from "./ui/dom.js";
 import { problem } from "./ui/notice.js";
@@ -14,6 +16,7 @@ import { uploadView } from "./upload/view.js";
 
 /** Each view is made once, as `{element, shown}`, and keeps its state while another is on show. */
 const VIEWS = [
+  { id: "portfolio", title: "Portfolio", make: portfolioView, roles: ["owner", "auditor"] },
   { id: "ask", title: "Ask", make: askView, roles: ["owner", "auditor"] },
   { id: "compare", title: "Compare", make: compareView, roles: ["owner", "auditor"] },
   { id: "upload", title: "Upload", make: uploadView, roles: ["owner", "loader"] },
@@ -47,7 +50,8 @@ function showConsole(client, status) {
   );
 
   function route() {
-    const current = views.find((view) => view.id === address().get("view")) ?? views[0];
+    const wanted = address().has("ask") ? "ask" : address().get("view");
+    const current = views.find((view) => view.id === wanted) ?? views[0];
     if (!current.made) {
       current.made = current.make(client, status);
       main.append(current.made.element);
@@ -65,6 +69,7 @@ function showConsole(client, status) {
 
 function signOut() {
   endSession();
+  forgetRecords();
   location.replace("/");
 }
 

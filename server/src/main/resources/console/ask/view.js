@@ -62,7 +62,7 @@ export function askView(client, status) {
     async function submit() {
       const query = editor.text;
       editor.clearError();
-      setAddress({ peer: client.peer });
+      setAddress({ peer: client.peer, view: "ask" });
       const question = { query };
       const { error } = await ask({ name: "query", title: "Your query", question, flag: usualFlag });
       if (error && editor.text === query) editor.showError(error);
@@ -146,12 +146,19 @@ export function askView(client, status) {
       "div.view.fills",
       {},
       h("h1.unseen", {}, "Ask"),
-      status.version === 0 && status.state === "serving" && newPeerNotice(client.peer),
-      status.warnings?.map((warning) => notice("warning", "Attention.", sentence(warning))),
+      peerNotices(client.peer, status),
       h("section.card", {}, choices, question),
       result,
     ),
   };
+}
+
+/** What a user should know on whichever page they begin. */
+export function peerNotices(peer, status) {
+  return [
+    status.version === 0 && status.state === "serving" && newPeerNotice(peer),
+    status.warnings?.map((warning) => notice("warning", "Attention.", sentence(warning))),
+  ];
 }
 
 function newPeerNotice(peer) {

@@ -58,6 +58,9 @@ class TutorialIT {
 
   /** Leaves out what differs from run to run. */
   private static String steady(String text) {
-    return text.replaceAll("\\d+ ms", "_ ms").replaceAll("[-\\d]{10}T[:.\\d]+Z", "_").replaceAll("sha256:\\p{XDigit}+", "sha256:_").strip();
+    return text.replaceAll("\\d+ ms", "_ ms")
+        .replaceAll("[-\\d]{10}T[:.\\d]+Z", "_")
+        .replaceAll("sha256:\\p{XDigit}+", "sha256:_")
+        .strip();
   }
 }

@@ -32,7 +32,8 @@ class ConsoleAuditIT extends ConsoleFixture {
     assertThat(console.tally()).hasText(rows.size() + " rows");
     assertThat(console.rows().first()).not().containsText("certified");
     assertThat(console.page().url()).doesNotContain("token");
-    assertThat(console.page().locator("nav a")).hasText(new String[] {"Ask", "Compare"});
+    assertThat(console.page().locator("nav a"))
+        .hasText(new String[] {"Portfolio", "Ask", "Compare"});
     console.page().getByLabel("Only not certified").check();
     assertThat(console.rows()).hasCount(uncertified);
   }
@@ -69,7 +70,7 @@ class ConsoleAuditIT extends ConsoleFixture {
 
   @Test
   void whereUsedLeadsToBothAirframes() {
-    console.open(asAuditor());
+    console.open(asAuditor() + ASK_LINK);
     console.button("Where used").click();
     console.button("Ask").click();
     console.awaitVerdict(FINDINGS);
@@ -131,7 +132,7 @@ class ConsoleAuditIT extends ConsoleFixture {
 
   @Test
   void everyDirectSupplierIsInTheFirstTier() {
-    console.open(asAuditor());
+    console.open(asAuditor() + ASK_LINK);
     // Most of rivet-co's parts come by way of others, and one comes directly.
     Object tiers =
         console
@@ -223,7 +224,7 @@ class ConsoleAuditIT extends ConsoleFixture {
 
   @Test
   void aPartNumberCannotChangeTheQuery() {
-    console.open(asAuditor());
+    console.open(asAuditor() + ASK_LINK);
     console.page().getByLabel("Part number").fill("K-7731\", Part, Maker). %");
     console.button("Ask").click();
 
@@ -235,7 +236,7 @@ class ConsoleAuditIT extends ConsoleFixture {
   @Test
   void aHundredThousandRowsSortAndFilterWithFewInThePage() {
     String digits = IntStream.range(0, 10).mapToObj(i -> "d(" + i + ").").collect(joining(" "));
-    console.open(asAuditor());
+    console.open(asAuditor() + ASK_LINK);
     console.ask(
         digits
             + "\n"

@@ -32,6 +32,7 @@ import org.peerlog.keelworks.demo.Demo;
  */
 @Tag("long")
 abstract class ConsoleFixture {
+  static final String ASK_LINK = "&view=ask";
   static final String AUDIT_LINK = "&ask=upstream&part=K-7731";
 
   static final Query AUDIT = Query.ofForm("upstream").with("part", "K-7731");

@@ -28,6 +28,7 @@ class ConsoleTroubleIT extends ConsoleFixture {
 
     console.page().getByLabel("Token").fill(ownerToken());
     console.button("Sign in").click();
+    console.goTo("Ask");
     assertThat(console.button("Upstream sources")).isVisible();
   }
 
@@ -54,7 +55,7 @@ class ConsoleTroubleIT extends ConsoleFixture {
 
   @Test
   void aSyntaxErrorIsShownWhereItIs() {
-    console.open(asAuditor());
+    console.open(asAuditor() + ASK_LINK);
     console.ask("% Sources\n?- source(\"\uD83D\uDEE9\", Part Maker).");
 
     console.awaitVerdict("Not asked");
@@ -64,7 +65,7 @@ class ConsoleTroubleIT extends ConsoleFixture {
 
   @Test
   void aBusyReplySaysSoAndCanBeAskedAgain() throws Exception {
-    console.open(asAuditor());
+    console.open(asAuditor() + ASK_LINK);
     List<Socket> unfinished = new ArrayList<>();
     try {
       // Bodies that never end fill the token's share of memory, until the node refuses its queries.
@@ -91,7 +92,7 @@ class ConsoleTroubleIT extends ConsoleFixture {
 
   @Test
   void aPeerThatIsDownIsNamedOnScreenAndInExports() throws Exception {
-    console.open(asAuditor());
+    console.open(asAuditor() + ASK_LINK);
     cluster.primaryOf("carbonloom").kill();
     cluster.replicaOf("carbonloom").kill();
     Path record;
@@ -151,7 +152,7 @@ class ConsoleTroubleIT extends ConsoleFixture {
 
   @Test
   void aQueryWithNoColumnsIsFalseOnlyIfItIsComplete() throws IOException {
-    console.open(asAuditor());
+    console.open(asAuditor() + ASK_LINK);
     console.ask("?- source(\"K-7731\", nothing, acme).");
     assertThat(console.verdict()).containsText("the query is false");
     assertThat(Files.readAllLines(console.export("CSV", downloads))).endsWith("false");
@@ -197,7 +198,7 @@ class ConsoleTroubleIT extends ConsoleFixture {
 
   @Test
   void extremeValuesSurviveToARecordThatTheCommandLineVerifies() throws Exception {
-    console.open(asAuditor());
+    console.open(asAuditor() + ASK_LINK);
     // The two texts sort one way in UTF-8 and the other way in UTF-16.
     console.ask(
         """

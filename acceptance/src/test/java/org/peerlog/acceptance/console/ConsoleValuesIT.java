@@ -13,7 +13,7 @@ class ConsoleValuesIT extends ConsoleFixture {
 
   @Test
   void valuesAreShownSortedProvedAndRecordedExactly() throws Exception {
-    console.open(asAuditor());
+    console.open(asAuditor() + ASK_LINK);
     console.ask(
         "v(10). v(9.5). v(%s). v(0.00000001). v(2031-01-02). v(\"1\").\n?- v(X) order by X desc."
             .formatted(LONG));
@@ -56,7 +56,7 @@ class ConsoleValuesIT extends ConsoleFixture {
 
   @Test
   void aRecordIsAskedAgainWithAnAuditorsRights() {
-    console.open(asOwner());
+    console.open(asOwner() + ASK_LINK);
     console.ask("?- part(P).");
     console.awaitVerdict("Complete");
     Path record = console.export("audit record", downloads);

@@ -1,0 +1,69 @@
+// One product's parts, with what goes into each and the findings inside it.
+
+import { columnsOf, partKey } from "./findings.js";
+
+/**
+ * `inside` counts the distinct findings below a part, and `parent` is on its shortest way up.
+ *
+ * @typedef {{part: string, maker: string, status: string, result: string, note: string,
+ *     children: Part[], users: Part[], inside: number, parent?: Part}} Part
+ */
+
+/**
+ * @param {import("./findings.js").Rows} audit of the form `upstream`
+ * @param {unknown[][]} lines each an assembly, its maker, a part and its maker
+ * @param {string} rootKey
+ * @returns {Map<string, Part>} by `partKey`
+ */
+export function partGraph(audit, lines, rootKey) {
+  /** @type {Map<string, Part>} */
+  const parts = new Map();
+  const rows = columnsOf(audit, ["Part", "Maker", "Status", "Result", "Note"]);
+  for (const [part, maker, status, result, note] of rows) {
+    const node = { part, maker, status, result, note, children: [], users: [], inside: 0 };
+    parts.set(partKey(node), node);
+  }
+  for (const line of lines) {
+    const [assembly, builder, part, maker] = line.map(String);
+    const user = parts.get(partKey({ part: assembly, maker: builder }));
+    const used = parts.get(partKey({ part, maker }));
+    if (user && used) {
+      user.children.push(used);
+      used.users.push(user);
+    }
+  }
+  for (const part of parts.values()) if (part.result === "finding") countAbove(part);
+  const root = parts.get(rootKey);
+  if (root) findParents(root);
+  return parts;
+}
+
+/** @param {Part} finding */
+function countAbove(finding) {
+  const reached = new Set([finding]);
+  for (const part of reached) {
+    if (part !== finding) part.inside++;
+    for (const user of part.users) reached.add(user);
+  }
+}
+
+/** @param {Part} root */
+function findParents(root) {
+  const reached = new Set([root]);
+  for (const part of reached) {
+    for (const child of part.children) {
+      if (!reached.has(child)) child.parent = part;
+      reached.add(child);
+    }
+  }
+}
+
+/**
+ * @param {Part} part
+ * @returns {Part[]} from the product down to the part
+ */
+export function wayTo(part) {
+  const way = [part];
+  while (way[0].parent) way.unshift(way[0].parent);
+  return way;
+}
