@@ -1,5 +1,10 @@
 package org.peerlog.http.query;
 
+import java.util.Set;
+import java.util.HashSet;
+import org.peerlog.value.Value;
+import org.peerlog.language.ast.Export;
+import org.peerlog.language.ast.Relation;
 import java.util.LinkedHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -22,22 +27,42 @@ final class KeptShapes {
   /** A short query is planned by the engine, when it is first run. This bounds its plans. */
   private static final long PLAN_BYTES_PER_CHARACTER = 256;
 
+  /** No peer can have this name. */
+  private static final Text ANY_OTHER = Value.of("");
+
   private final Program program;
   private final LinkedHashMap<Key, Kept> byLastUse = new LinkedHashMap<>(8, 0.75f, true);
   private long bytes;
 
-  /** What a query may read depends on where it is asked, and by whom. */
+  /** The peers that some export names. */
+  private final Set<Text> named = new HashSet<>();
+
+  /**
+   * What a query may read depends on who asks it, and where.
+   *
+   * @param peer {@link #ANY_OTHER} for each that no export names
+   */
   record Key(QueryShape shape, Text peer, boolean isOwner) {}
 
   private record Kept(Query query, long bytes) {}
 
   private KeptShapes(Program program) {
     this.program = program;
+    for (Relation relation : program.relations()) {
+      if (relation.export() instanceof Export.To(var peers)) {
+        named.addAll(peers);
+      }
+    }
   }
 
   /** The program must be its peer's newest. */
   static KeptShapes of(Program program) {
     return program.attachment(KeptShapes.class, KeptShapes::new);
+  }
+
+  /** Peers on one node that have the same rules share their program, and so mostly their shapes. */
+  Key keyOf(QueryShape shape, Text peer, boolean isOwner) {
+    return new Key(shape, named.contains(peer) ? peer : ANY_OTHER, isOwner);
   }
 
   synchronized @Nullable Query find(Key key) {

@@ -174,9 +174,9 @@ public final class QueryChecker {
         instanceof QueryShape.WithSubject(var shape, var subject))) {
       return null;
     }
-    var key = new KeptShapes.Key(shape, call.peer().name(), call.isOwner());
+    KeptShapes shapes = KeptShapes.of(program);
+    KeptShapes.Key key = shapes.keyOf(shape, call.peer().name(), call.isOwner());
     try {
-      KeptShapes shapes = KeptShapes.of(program);
       Query query = mayMake ? shapes.findOrMake(key) : shapes.find(key);
       return query == null || subject == null ? query : query.about(subject);
     } catch (InvalidException _) {

@@ -69,6 +69,16 @@ class KeptShapesTest {
     assertThat(rules.bytesNow() - rules.bytes()).isLessThanOrEqualTo(Program.SHAPE_BYTES);
   }
 
+  @Test
+  void peersWithTheSameRulesShareAShapeUnlessAnExportNamesOneOfThem() {
+    KeptShapes shared = KeptShapes.of(Program.parse("p(1). .export p to self, c."));
+    var shape = new QueryShape("?- p($_subject).", Map.of(), false);
+    assertThat(shared.keyOf(shape, Value.of("a"), false))
+        .isEqualTo(shared.keyOf(shape, Value.of("b"), false))
+        .isNotEqualTo(shared.keyOf(shape, Value.of("c"), false))
+        .isNotEqualTo(shared.keyOf(shape, Value.of("a"), true));
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -83,7 +93,7 @@ class KeptShapesTest {
 
   private Query kept(Map<String, Object> body) throws IOException {
     QueryShape shape = requireNonNull(QueryShape.of(request(body), rules)).shape();
-    return requireNonNull(shapes.findOrMake(new KeptShapes.Key(shape, Value.of("a"), false)));
+    return requireNonNull(shapes.findOrMake(shapes.keyOf(shape, Value.of("a"), false)));
   }
 
   private static QueryRequest request(Map<String, Object> body) throws IOException {
