@@ -1,20 +1,20 @@
 package org.peerlog.http.query;
 
-import java.util.Set;
 import java.util.HashSet;
-import org.peerlog.value.Value;
-import org.peerlog.language.ast.Export;
-import org.peerlog.language.ast.Relation;
 import java.util.LinkedHashMap;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.Program;
 import org.peerlog.language.Query;
+import org.peerlog.language.ast.Export;
+import org.peerlog.language.ast.Relation;
 import org.peerlog.memory.Fuel;
 import org.peerlog.plan.Evidence;
 import org.peerlog.plan.compiler.Planner;
 import org.peerlog.value.Text;
+import org.peerlog.value.Value;
 
 /**
  * The shapes that were last asked under one program, each parsed, checked and planned once. They go

@@ -33,6 +33,11 @@ final class Scope {
   /** How deeply self-contained relations may nest, since they are evaluated on the stack. */
   private static final int MAX_HEIGHT = 6;
 
+  /** Short rules take little stack, and so may nest more deeply, up to so many literals in all. */
+  private static final int MAX_HEIGHT_IF_SHORT = 16;
+
+  private static final int SHORT_LITERALS = 128;
+
   private static final long RELATION_BYTES = 160;
   private static final long RULE_BYTES = 48;
 
@@ -103,19 +108,52 @@ final class Scope {
         lists.put(relation.name(), constants);
       }
     }
-    for (int height = 0; height < MAX_HEIGHT; height++) {
-      List<String> found =
-          relations.stream()
-              .filter(
-                  relation ->
-                      relation.rules().stream().allMatch(rule -> isSelfContained(rule.body())))
-              .map(Relation::name)
-              .toList();
+    findSelfContained(relations);
+    findLeaving(relations);
+  }
+
+  private void findSelfContained(Collection<Relation> relations) {
+    Map<String, Integer> nestedLiterals = new HashMap<>();
+    for (int height = 0; height < MAX_HEIGHT_IF_SHORT; height++) {
+      List<String> found = new ArrayList<>();
+      for (Relation relation : relations) {
+        if (!nestedLiterals.containsKey(relation.name())
+            && relation.rules().stream().allMatch(rule -> isSelfContained(rule.body()))) {
+          int literals = nestedLiterals(relation, nestedLiterals);
+          nestedLiterals.put(relation.name(), literals);
+          if (height < MAX_HEIGHT || literals <= SHORT_LITERALS) {
+            found.add(relation.name());
+          }
+        }
+      }
       if (!selfContained.addAll(found)) {
-        break;
+        return;
       }
     }
-    findLeaving(relations);
+  }
+
+  /** At most how many literals of this scope are on the stack while the relation is evaluated. */
+  private static int nestedLiterals(Relation relation, Map<String, Integer> ofCallees) {
+    int most = 0;
+    for (Rule rule : relation.rules()) {
+      most = Math.max(most, nestedLiterals(rule.body(), ofCallees));
+    }
+    return most;
+  }
+
+  private static int nestedLiterals(List<Literal> body, Map<String, Integer> ofCallees) {
+    int below = 0;
+    for (Literal literal : body) {
+      int its =
+          switch (literal) {
+            case Literal.Atom atom -> ofCallees.getOrDefault(atom.relation(), 0);
+            case Literal.Negation(var atom) -> ofCallees.getOrDefault(atom.relation(), 0);
+            case Literal.Aggregate aggregate -> nestedLiterals(aggregate.body(), ofCallees);
+            case Literal.Comparison _ -> 0;
+          };
+      below = Math.max(below, its);
+    }
+    return body.size() + below;
   }
 
   private void findLeaving(Collection<Relation> relations) {
