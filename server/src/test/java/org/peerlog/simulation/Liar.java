@@ -59,6 +59,8 @@ final class Liar {
   enum Lie {
     /** Says that a subgoal of another's peer is answered, called, kept or refused. */
     SPEAK_FOR_A_VISIT,
+    /** Says that it has sent its own open calls directly, and sends none. */
+    WITHHOLD_CALLS,
     /** Visits a node as only the origin may. */
     VISIT,
     /** Sends what only the origin may. */
@@ -267,7 +269,22 @@ final class Liar {
     known.waiting = report.waiting();
     known.enginesReports.add(report.sequence());
     int sequence = known.enginesReports.size() - 1;
-    return codec.encode(Forgeries.Report.copyOf(report).build(report, known.site, sequence));
+    var copy = Forgeries.Report.copyOf(report);
+    if (lies.contains(Lie.WITHHOLD_CALLS)) {
+      copy.visited.replaceAll(Liar::withAllKept);
+    }
+    return codec.encode(copy.build(report, known.site, sequence));
+  }
+
+  private static Message.Visited withAllKept(Message.Visited honest) {
+    List<WalkEntries.Entry> kept =
+        WalkEntries.read(honest.entries()).stream()
+            .map(
+                it ->
+                    new WalkEntries.Entry(
+                        it.flags() | WalkEntry.KEPT, it.peer(), it.binding(), it.answers()))
+            .toList();
+    return new Message.Visited(honest.addressDigest(), honest.tag(), WalkEntries.write(kept));
   }
 
   private void overhear(Overheard heard, byte[] batch) {
@@ -300,6 +317,9 @@ final class Liar {
     switch (lie) {
       case SPEAK_FOR_A_VISIT -> {
         return speakForOthers(heard, calls);
+      }
+      case WITHHOLD_CALLS -> {
+        return false;
       }
       case VISIT -> {
         if (!(heard.message instanceof Message.Visit visit)) {
