@@ -11,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
@@ -44,6 +43,8 @@ final class Attempt {
    * The news of a good end waits to share packets if it is for more nodes, or the origin is busy.
    */
   private static final int FEW_NODES = 16;
+
+  private static final int SMALL_VISIT_BYTES = 32 << 10;
 
   /** Of the awaited peers that are not in the directory, since a member can make up any number. */
   private static final int MOST_UNLISTED_PEERS = 64;
@@ -211,7 +212,7 @@ final class Attempt {
               checked -> results.adopt(nodeOf(checked.link()), checked, context.directory()))
           .forEach((caller, links) -> start(caller, links, now));
     }
-    for (BatchRelay.Outgoing each : batchRelay.takeDue(now, context.links()::isCongested)) {
+    for (BatchRelay.Outgoing each : batchRelay.takeDue(now, this::waitsForLink)) {
       boolean hasBundle = !each.sealedBatches.isEmpty() || !each.checks.isEmpty();
       if (hasBundle) {
         (each.sealedBatches.isEmpty() ? checkedNodes : nodes).add(each.node);
@@ -333,13 +334,6 @@ final class Attempt {
         }
       }
     }
-    if (walk instanceof PulledWalk pulled) {
-      IntConsumer owes =
-          peer ->
-              debts.computeIfAbsent(
-                  peer, _ -> new Debt(peer, pulled.callerOf(peer), false, false, null));
-      batchRelay.unsentCalls().forEach(calls -> calls.forEachPeer(owes));
-    }
     heardFrom.forEach(
         (peer, node) -> {
           if (wholeNodes.contains((int) node)) {
@@ -412,6 +406,14 @@ final class Attempt {
     if (ledger.isSettled() && hasUntakenSubgoals() && batchRelay.memoryBytes() == 0) {
       requireNonNull(walk).visitUntaken();
     }
+  }
+
+  /** One small visit at a time may always go, since others have then congested the link. */
+  private boolean waitsForLink(BatchRelay.Outgoing each) {
+    return context.links().isCongested(each.node)
+        && (each.calls == null
+            || each.bytes > SMALL_VISIT_BYTES
+            || ledger.hasOutstanding(context.node(), each.node));
   }
 
   /** Returns false if that node has reached all those subgoals by itself. */

@@ -5,10 +5,8 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
-import java.util.function.IntPredicate;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
@@ -147,13 +145,6 @@ final class BatchRelay {
     }
   }
 
-  /** Those of the walk that have yet to leave. */
-  Stream<DueCalls> unsentCalls() {
-    return Stream.of(gathering.values(), full, heldBack)
-        .flatMap(Collection::stream)
-        .flatMap(bundle -> Stream.ofNullable(bundle.calls));
-  }
-
   /** A check rides in the next round. */
   void addCheck(int node, SubgoalId link) {
     gathering.computeIfAbsent(node, Outgoing::new).checks.add(link);
@@ -185,7 +176,7 @@ final class BatchRelay {
   }
 
   /** A bundle waits for a congested link, or one member could flood the link to another. */
-  List<Outgoing> takeDue(long now, IntPredicate isCongested) {
+  List<Outgoing> takeDue(long now, Predicate<Outgoing> isCongested) {
     if (dueAt() > now) {
       return List.of();
     }
@@ -197,7 +188,7 @@ final class BatchRelay {
     heldBackBytes = 0;
     List<Outgoing> leaving = new ArrayList<>(candidates.size());
     for (Outgoing bundle : candidates) {
-      if (isCongested.test(bundle.node)) {
+      if (isCongested.test(bundle)) {
         heldBack.add(bundle);
         heldBackBytes += bundle.bytes;
       } else {

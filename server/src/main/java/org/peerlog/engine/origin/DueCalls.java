@@ -1,7 +1,6 @@
 package org.peerlog.engine.origin;
 
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.function.IntConsumer;
 import org.peerlog.engine.wire.WalkEntry;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
@@ -35,12 +34,5 @@ final class DueCalls {
       }
     }
     return entries.toArray();
-  }
-
-  void forEachPeer(IntConsumer action) {
-    for (ByteReader in = due.asRow().reader(); in.remaining() > 0; ) {
-      in.skip(Integer.BYTES);
-      action.accept(in.getRow(new Row()).reader().getInt());
-    }
   }
 }
