@@ -1,6 +1,7 @@
 """What CI builds and runs. docs/contributing.md says how to add to it."""
 
 import random
+import subprocess
 import sys
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -11,6 +12,8 @@ sys.path.append(str(Path(__file__).resolve().parents[1] / "acceptance/cases"))
 from bugs import read_bugs
 
 CONFORMANCE = Path("../shared/conformance/run.py")
+
+LAST_BREAK = "8997f7a2"  # Release 0.1.0, which shares no wire version with later ones.
 
 FAILSAFE = "failsafe:integration-test failsafe:verify"
 
@@ -140,6 +143,12 @@ def promise_parts() -> Iterator[Part]:
 def upgrade_parts() -> Iterator[Part]:
     demo = "acceptance/upgrade/installed_demo.sh"
     yield Part("install-packages", 2, [demo, "archive", "deb"], after="release")
+    if Path(".git").exists():
+        yield Part("install-clone", 2, [demo, "clone"], needs_registries=True)
+    # A shallow clone lacks the commit.
+    if subprocess.run(["git", "cat-file", "-e", LAST_BREAK], capture_output=True, check=False).returncode == 0:
+        cross = [*RELEASED_PYTHON, "acceptance/upgrade/across_a_break.py", LAST_BREAK, "--base-port=7500"]
+        yield Part("upgrade-across-a-break", 2, cross, after="release", needs_registries=True)
     yield Part("monitoring", 1, ["tools/check-monitoring"], needs_registries=True)
 
 

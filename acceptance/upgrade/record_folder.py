@@ -12,16 +12,17 @@ LEFT_OUT = {"node.key", "node.log", "LOG", "smelt", "forge", "scratch"}
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("launcher")
-    parser.add_argument("zip")
+    parser.add_argument("folder", help="where to put disk-FORMAT.zip")
     parser.add_argument("--base-port", default=7400)
     options = parser.parse_args()
     with small_cluster(options.launcher, options.base_port) as cluster:
         node = cluster.folder / "nodes/n0"
-        cluster.call("smelt", "POST /query", {"query": "?- heavy@acme(I)."})
+        cluster.call("forge", "POST /query", {"query": "?- heavy@acme(I)."}, "replica")
         cluster.call("acme", "POST /tokens", {"name": "dana", "role": "auditor"})
         run(options.launcher, "backup", "--cluster", cluster.folder, "--at", "acme", node / "backup.zip")
         run(options.launcher, "cluster", "down", cluster.folder)
-        with zipfile.ZipFile(options.zip, "w", zipfile.ZIP_DEFLATED) as fixture:
+        number = (node / "data/peers/acme/FORMAT").read_text().split()[-1]
+        with zipfile.ZipFile(f"{options.folder}/disk-{number}.zip", "w", zipfile.ZIP_DEFLATED) as fixture:
             for file in sorted(node.rglob("*")):
                 if file.is_file() and not LEFT_OUT & set(file.relative_to(node).parts):
                     fixture.write(file, file.relative_to(node))

@@ -78,6 +78,8 @@ def small_cluster(launcher, base_port):
         folder, peers = Path(scratch) / "cluster", Path(scratch) / "peers.txt"
         peers.write_text("\n".join(PEERS) + "\n")
         run(launcher, "cluster", "init", folder, "--peers", peers, "--base-port", base_port)
+        for node in folder.glob("nodes/*"):
+            run(launcher, "upgrade", node, "--confirm", check=False)  # Builds before 0.2.0 have no such command.
         try:
             run(launcher, "cluster", "up", folder)
             cluster = SmallCluster(folder)

@@ -22,8 +22,8 @@ final class DisclosureBlock {
   private static final int CHECKSUM_AT = HEADER_BYTES - 4;
   private static final byte FORMAT = 3;
 
-  /** Its entries have no version. */
-  private static final byte OLDEST_FORMAT = 2;
+  /** Its entries have no caller. Neither they nor those of format 2 have a version. */
+  private static final byte OLDEST_FORMAT = 1;
 
   private final long startMillis;
   private final ByteWriter body = new ByteWriter(256);
@@ -88,8 +88,8 @@ final class DisclosureBlock {
                 : new Disclosed.Entry(
                     startMillis + time - 1,
                     in.getLong(),
-                    file[at] == OLDEST_FORMAT ? 0 : in.getVarint(),
-                    getName(in, names),
+                    file[at] < FORMAT ? 0 : in.getVarint(),
+                    file[at] == OLDEST_FORMAT ? "" : getName(in, names),
                     getName(in, names),
                     getName(in, names),
                     getName(in, names),
@@ -113,7 +113,8 @@ final class DisclosureBlock {
       byte format = in.get();
       var block = new Stored(file, at, in.getInt(), in.getInt(), in.getLong());
       int checksum = in.getInt();
-      if ((format != FORMAT && format != OLDEST_FORMAT)
+      if (format < OLDEST_FORMAT
+          || format > FORMAT
           || block.bodyBytes() < 0
           || block.bodyBytes() > in.remaining()
           || checksum != checksum(file, at, block.bodyBytes())) {

@@ -31,7 +31,7 @@ class ReplicationFrameTest {
           -3);
   private static final ReplicationMessage.Introduction FROM =
       new ReplicationMessage.Introduction(1, "key1", 9);
-  private static final List<ReplicationMessage> EVERY_KIND =
+  static final List<ReplicationMessage> EVERY_KIND =
       List.of(
           new ReplicationMessage.Knock(),
           new ReplicationMessage.Hello(SUMMARY, FROM),

@@ -123,6 +123,9 @@ final class Wiretap {
 
   Passage sent(int from, int to, byte[] frame) {
     frames++;
+    if (SampleQueryFrames.SENT.isBound()) {
+      SampleQueryFrames.SENT.get().add(frame);
+    }
     fingerprint =
         31 * fingerprint
             + Arrays.hashCode(new long[] {scheduler.now(), from, to, Arrays.hashCode(frame)});
