@@ -1,5 +1,7 @@
 # Verified paths
 
+[Tickets](path-tickets.md) have since replaced the opt-in, the walks and the sweeps.
+
 ## The problem
 
 At 40 ms between members the audit's p99 was 2.6 s on 100 machines, against a goal of 1 s. About half of the audits meet a supply loop, which is 30 to 60
@@ -29,7 +31,7 @@ successor's id stands for that subgoal. That came from the successor's own prima
 | A peer that was only checked is in the verdict, or is blamed | Its pin is not reported, checks are outside the ledger, and its faults are ignored until a call reaches it |
 | A start brings back a continuation that the chain would have dropped | Only a relation that is exported to all and joins no other peer's answers can be a link. Each check tests that again |
 | The origin learns the tag of another peer's call | Only a call that answers to the origin's node gets a hint. The origin could otherwise [start any link for another peer's call](bugs/B133-origin-starts-links-for-others.md) |
-| A walk or an id gets round a mode | A relation with a mode takes no part, unless its owner [opts in](../SECURITY.md#opting-in-to-paths). The figures below for the standard rules are from before that |
+| A walk or an id gets round a mode | A relation with a mode takes no part, unless its owner opts in. The figures below for the standard rules are from before that |
 | Failover uses the other copy | Only the primary makes ids, and it copies each link to the replica |
 
 ## How paths are learnt

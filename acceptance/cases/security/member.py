@@ -22,13 +22,14 @@ import frames  # noqa: E402
 from cluster import Refused, alive, running  # noqa: E402,F401
 
 HELLO, REFUSAL, DIRECTORY, SERIAL, OFFER, ACCEPT, PING, PONG, READING, DATA = range(10)
-WORK, RELEASE, REPORT, FAULT, CHECK, FINISH, POLL, SERVING, BUNDLE, PINS, START, WALK = range(1, 13)
+WORK, RELEASE, REPORT, FAULT, CHECK, FINISH, POLL, SERVING, BUNDLE, PINS = range(1, 11)
+WALK = 12
 FINISH_ATTEMPT, VISIT = 15, 22
 RENEW, LEASE_DUE = 20, 10  # An origin's reply to a fault with that cause.
 # What each frame that an attack sends is called in Java: Frame.Kind, and the classes of Message.
 KINDS = {DIRECTORY: "DIRECTORY", SERIAL: "SERIAL", DATA: "DATA"}
 MESSAGES = {WORK: "Work", RELEASE: "Release", REPORT: "Report", FAULT: "Fault", CHECK: "Check", FINISH: "Finish", FINISH_ATTEMPT: "Finish", POLL: "Poll",
-            SERVING: "Serving", BUNDLE: "Bundle", PINS: "VersionPins", START: "Start", WALK: "Walk", RENEW: "Renew"}
+            SERVING: "Serving", BUNDLE: "Bundle", PINS: "VersionPins", WALK: "Mapping", RENEW: "Renew"}
 CALL, FORWARD, OFFER_AND_FORWARD = 0, 1, 3
 BOUND, IGNORED = 0xFF, 0xFD
 MASK = (1 << 64) - 1
@@ -203,9 +204,10 @@ def entries(batch):
             yield "reply", r.long(), r.varint(), r.long(), r.varint(), r.list(lambda: [r.varint() for _ in range(5)])
         elif kind == 5:
             its_header, its_tag, path = header(subject), read_tag(), Reader(r.blob())
-            yield "hint", its_header, its_tag, path.list(lambda: (path.varint(), path.long()))
+            period, _, proof = path.varint(), path.raw(16), path.long()
+            yield "hint", its_header, its_tag, path.list(lambda: (path.varint(), path.long())), period, proof
         elif kind == 6:
-            yield "start", header(subject), read_tag(), (r.varint(), r.long())
+            yield "start", header(subject), read_tag(), (r.varint(), r.long()), r.long()
         else:
             its_tag, digest = read_tag(), r.long() if r.varint() else digest
             yield "continued", site + subject, its_tag, r.row(), digest

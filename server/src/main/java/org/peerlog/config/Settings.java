@@ -196,44 +196,18 @@ public final class Settings {
               "Memory for remembering long chains of calls, such as supply loops. 0: a twelfth of"
                   + " the heap."));
 
-  public static final Setting<Integer> PATHS_WALKS =
-      add(
-          number(
-              "paths.walks",
-              200,
-              0,
-              1_000_000,
-              "How many walks a second this node begins in idle time, until it has sampled its keys"
-                  + " for long chains. A busy node begins a fifth as many. 0: none."));
-
-  // It keeps a peer's bindings out of walks, and its place in long chains out of other nodes'
-  // memory. That gain was not measured. It is off because paths show a member nothing that it could
-  // not ask for, and without them a long loop takes a hop for each link. Turn it on, at both of the
-  // peer's nodes, if a supplier should see no binding that nobody has asked about. See
-  // journal/verified-paths.md.
+  // It keeps a peer's place in long chains out of other nodes' memory. That gain was not measured.
+  // It is off because paths show a member nothing that it could not ask for, and without them a
+  // long
+  // loop takes a hop for each link. Turn it on, at both of the peer's nodes, if a former place in a
+  // chain must not show. See journal/path-tickets.md.
   public static final Setting<List<String>> PATHS_OPT_OUT =
       add(
           new Setting<>(
               "paths.opt-out",
               "[]",
-              "The peers on this node that take no part in walks, and so are on no path.",
-              "a list of peers' names",
-              Config::getStringList,
-              _ -> true));
-
-  // It makes long loops quick under the standard rules. In the model of 100 nodes at 40 ms, one run
-  // each, an audit's p99 was 695 ms with it and 1,660 without, or 1,507 and 2,845 with loss. It is
-  // off because any member can then get round the peer's modes. Turn it on for a peer that lies on
-  // long loops, if its owner has read "Opting in to paths" in SECURITY.md and accepts that. See
-  // journal/bugs/B70-walk-dumps-keys-under-a-mode.md.
-  public static final Setting<List<String>> PATHS_OPT_IN =
-      add(
-          new Setting<>(
-              "paths.opt-in",
-              "[]",
-              "The peers on this node whose relations are on paths even if they have a mode. Long"
-                  + " loops are then quick, but any member can get round those modes: see"
-                  + " SECURITY.md.",
+              "The peers on this node that are on no remembered path. Long loops through them are"
+                  + " slow.",
               "a list of peers' names",
               Config::getStringList,
               _ -> true));

@@ -213,9 +213,9 @@ final class Sites {
       }
       deliver(slot, sealedBatch.node(), bundle.work(sealedBatch.id(), batch));
     }
-    if (!bundle.checks().isEmpty() && slot.site != null) {
+    if (!bundle.letters().isEmpty() && slot.site != null) {
       try {
-        site.check(bundle.checks());
+        site.receive(bundle.letters(), sink.seals());
         slot.turns.ready();
       } catch (MemoryLimitException e) {
         outOfMemory(slot, e);

@@ -1,6 +1,9 @@
 package org.peerlog.node;
 
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.config.Setting;
@@ -58,12 +61,12 @@ final class Budget {
   }
 
   PathSettings paths() {
+    Duration retention = folder.get(Settings.STORE_RETENTION);
     return new PathSettings(
         bytes(Settings.PATHS_MEMORY, heapBytes / 12),
-        folder.get(Settings.PATHS_WALKS),
         PathSettings.USUAL_DEEP,
-        Set.copyOf(folder.get(Settings.PATHS_OPT_OUT)),
-        Set.copyOf(folder.get(Settings.PATHS_OPT_IN)));
+        Collections.max(List.of(retention, PathSettings.LEAST_LIFETIME)),
+        Set.copyOf(folder.get(Settings.PATHS_OPT_OUT)));
   }
 
   Workers.Settings workers(Hints hints) {

@@ -26,7 +26,7 @@ final class HintsFile implements AutoCloseable {
   private static final long SAVE_SECONDS = 30;
 
   /** Is part of the checksum, so that a file in another format counts as damaged. */
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
 
   private final Path file;
   private final Hints hints;
@@ -59,7 +59,7 @@ final class HintsFile implements AutoCloseable {
       byte[] encoded = Arrays.copyOf(bytes, Math.max(0, bytes.length - Integer.BYTES));
       if (!Arrays.equals(
           checksum(encoded), Arrays.copyOfRange(bytes, encoded.length, bytes.length))) {
-        throw new IOException("its checksum is wrong");
+        throw new IOException("it is damaged, or from another release");
       }
       hints.load(encoded);
     } catch (IOException | MalformedException e) {

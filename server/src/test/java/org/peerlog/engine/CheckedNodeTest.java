@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.peerlog.engine.path.PathForgeries;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.SubgoalId;
 
@@ -32,8 +33,10 @@ class CheckedNodeTest {
     if (message instanceof Message.Report report
         && report.peers().stream().anyMatch(each -> each.peer() == 1)) {
       var edited = Forgeries.Report.copyOf(report);
-      var hint = new Message.Hint(0, 0, 0, List.of(new SubgoalId(3, 1), new SubgoalId(3, 2)));
-      edited.paths = new Message.PathNotes(List.of(hint), List.of());
+      byte[] checks = PathForgeries.checks(0, 0, List.of(new SubgoalId(3, 1), new SubgoalId(3, 2)));
+      edited.paths =
+          new Message.PathNotes(
+              List.of(new Message.Letter(6, checks)), List.of(), List.of(), List.of());
       return edited.build(report, report.site(), report.sequence());
     }
     return message;

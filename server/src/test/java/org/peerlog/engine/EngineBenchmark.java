@@ -31,7 +31,6 @@ import org.peerlog.engine.api.Snapshots;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.evaluation.ExpansionCache;
 import org.peerlog.engine.path.Hints;
-import org.peerlog.engine.path.PathSettings;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.http.format.AnswerLines;
 import org.peerlog.keelworks.Ask;
@@ -242,7 +241,7 @@ public final class EngineBenchmark implements Snapshots {
               EngineLimits.usual(0),
               new MemoryBudget(2L << 30),
               new ExpansionCache(CACHE_BYTES, node),
-              new Hints(PathSettings.OFF, 0));
+              Hints.none());
       engine = new Engine(context, this);
     }
 

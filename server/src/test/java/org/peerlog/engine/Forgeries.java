@@ -74,7 +74,7 @@ public final class Forgeries {
           public void hint(CallHeader header, long tag, Row path) {}
 
           @Override
-          public void start(CallHeader header, long tag, SubgoalId link) {}
+          public void start(CallHeader header, long tag, SubgoalId link, long proof) {}
 
           @Override
           public void inquiry(Inquiry inquiry) {}

@@ -292,7 +292,7 @@ class HostileMemberTest {
         one.millisLeft(),
         true,
         one.sealedBatches(),
-        one.checks());
+        one.letters());
   }
 
   private Message note(Message message) {

@@ -22,7 +22,6 @@ import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.evaluation.ExpansionCache;
 import org.peerlog.engine.path.Hints;
-import org.peerlog.engine.path.PathSettings;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.Message;
@@ -192,7 +191,7 @@ public final class MessageFuzzer {
               EngineLimits.usual(0),
               new MemoryBudget(1 << 20),
               new ExpansionCache(1 << 14, node),
-              new Hints(PathSettings.OFF, 0));
+              Hints.none());
       engines.add(new Engine(context, new Machine(node)));
     }
   }

@@ -3,19 +3,22 @@ package org.peerlog.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.engine.path.Call;
 import org.peerlog.engine.path.Hints;
 import org.peerlog.engine.path.Link;
+import org.peerlog.engine.path.MappingForgeries;
+import org.peerlog.engine.path.PathForgeries;
 import org.peerlog.engine.path.PathSettings;
-import org.peerlog.engine.path.WalkForgeries;
 import org.peerlog.engine.wire.CallHeader;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.CriticalPath;
@@ -33,89 +36,142 @@ import org.peerlog.value.Value;
 class PathPrivacyTest {
   private static final String MODE = ".mode risk(+, ?).";
   private static final String KEEPER =
-      ".export shown. shown(classified) :- risk@b(10, R), R != recalled.";
+      ".export shown, any. shown(classified) :- risk@b(10, R), R != recalled."
+          + " any(found) :- risk@b(4, R), R != early.";
   private static final Goal RISK =
       new Goal("risk", new Adornment(new byte[] {Adornment.BOUND, 0}), Evidence.NONE);
-  private static final PathSettings USUAL = new PathSettings(1 << 20, 200, 2, Set.of(), Set.of());
-  private static final PathSettings OPTED_IN =
-      new PathSettings(1 << 20, 200, 2, Set.of(), Set.of("b", "c", "d"));
+  private static final PathSettings USUAL = PathSettings.of(1 << 20, 2);
+  private static final long QUERY = 7;
 
   private final List<Message> sent = new ArrayList<>();
 
-  @Test
-  void aRelationWithAModeIsNeverWalked() {
-    Peers peers = mapped(MODE, USUAL);
-
+  @ParameterizedTest
+  @ValueSource(strings = {"", MODE})
+  void aChainIsOnPathsWithAModeOrWithout(String mode) {
+    Peers peers = mapped(mode);
     assertThat(peers.asAuditor("?- risk@b(0, R).").rows())
         .containsExactlyInAnyOrder("early", "recalled");
+    assertThat(peers.hints(2).count(Hints.Event.STARTS)).isPositive();
+  }
+
+  @Test
+  void aMappingSendsOutNoKeyThatItsFirstCallDoesNotLeadTo() {
+    var peers = new Peers("", rules(0, MODE), rules(1, MODE)).withPaths(USUAL);
+    mapFrom(peers, 99);
+    var whole = new Goal("risk", new Adornment(new byte[] {0, 1}), Evidence.NONE);
+    send(peers, 2, MappingForgeries.mappingOf(0, new Call(1, whole, Row.EMPTY)));
     peers.pass(3000);
 
-    assertThat(sent).noneMatch(Message.Walk.class::isInstance);
-    assertThat(peers.hints(2).count(Hints.Event.VISITS)).isZero();
-    assertThat(peers.hints(2).links()).isEmpty();
+    assertThat(sent).isEmpty();
+    assertThat(peers.hints(2).count(Hints.Event.VISITS)).isOne();
+  }
+
+  /** The first row is the control: with the link's true ticket, these frames do read it. */
+  @ParameterizedTest
+  @CsvSource({
+    "its own, 0, 0, 0, 0, true",
+    "another attempt's, 1, 0, 0, 0, false",
+    "another node's, 0, 6, 0, 0, false",
+    "another site's, 0, 0, 1048576, 0, false",
+    "one that has expired, 0, 0, 0, 10, false"
+  })
+  void aLinkStartsOnlyWithItsTicket(
+      String ticket, long otherAttempt, int node, long site, int minutesLater, boolean isRead) {
+    Peers peers = mapped(MODE);
+    byte[] terms = termsOfAQuery(peers);
+    Link link = linkOf(peers, 2, 10);
+    long attempt = Terms.attemptId(QUERY, terms) + otherAttempt;
+    peers.skip(Duration.ofMinutes(minutesLater).toMillis());
+
+    checkAndStart(peers, terms, 2, link.name(), PathForgeries.proof(link, attempt, node, site, 0));
+
+    assertThat(peers.heardBy('a').contains("recalled")).as(ticket).isEqualTo(isRead);
   }
 
   @Test
-  void oneWithNoModeIsOnPathsAndSoIsOneWhoseOwnerOptsIn() {
-    for (Peers peers : List.of(mapped("", USUAL), mapped(MODE, OPTED_IN))) {
-      assertThat(peers.asAuditor("?- risk@b(0, R).").rows())
-          .containsExactlyInAnyOrder("early", "recalled");
-      assertThat(peers.hints(2).count(Hints.Event.STARTS)).isPositive();
+  void aTrueTicketIsOfNoUseOnceTheRelationIsNoLongerExportedToAll() {
+    Peers peers = mapped(MODE);
+    byte[] terms = termsOfAQuery(peers);
+    Link link = linkOf(peers, 2, 10);
+    peers.supersede('b', rules(0, MODE).replace(".export risk.", ".export risk to c."));
+
+    checkAndStart(
+        peers,
+        terms,
+        2,
+        link.name(),
+        PathForgeries.proof(link, Terms.attemptId(QUERY, terms), 0, 0, 0));
+
+    assertThat(peers.heardBy('a')).doesNotContain("recalled");
+    assertThat(peers.hints(2).count(Hints.Event.CHECKS)).isZero();
+  }
+
+  @Test
+  void anIdAloneNeitherShowsThatALinkHasChangedNorHasItsNewKeySentOut() {
+    List<Integer> lengths = new ArrayList<>();
+    for (String fact : List.of("next(10, 11).", "", "risk(10, R) :- risk@a(classified, R).")) {
+      Peers peers = mapped(MODE);
+      byte[] terms = termsOfAQuery(peers);
+      peers.restore('b', rules(0, MODE).replace("next(10, 11).", fact));
+      sent.clear();
+      checkAndStart(peers, terms, 2, linkOf(peers, 2, 10).name(), 0);
+      peers.pass(3000);
+
+      assertThat(peers.heardBy('a')).doesNotContain("classified", "recalled");
+      lengths.add(((Message.Report) sent.getFirst()).paths().replies().getFirst().bytes().length);
     }
+    assertThat(lengths).containsOnly(lengths.getFirst());
   }
 
   @Test
-  void linksThatWereLearntBeforeAreOfNoUseWithoutTheOwnersConsent() {
-    assertLinksAreUseless(mapped(MODE, OPTED_IN).withPaths(USUAL));
+  void aCallThatAnotherPeerJoinsIsOnPathsAndItsOriginReadsNoAnswer() {
+    Peers peers = mapped(MODE).withSeals();
+    peers.hold((from, to) -> from == 4 && to == 2); // The real call gets no further.
+    Peers.Answer answer = peers.start("?- any@d(X).", false, false);
+    peers.pass(200);
+
+    assertThat(answer.rows()).containsExactly("found");
+    assertThat(peers.heardBy('a')).doesNotContain("recalled");
   }
 
-  @Test
-  void norOnceTheRelationHasAModeEvenAtAVersionThatHadNone() {
-    Peers peers = mapped("", USUAL);
-    peers.supersede('b', rules(0, MODE));
-    peers.supersede('c', rules(1, MODE));
-    assertLinksAreUseless(peers);
-  }
-
-  @Test
-  void anOriginCannotGiveAnotherPeersCallTheAnswersOfOtherLinks() {
-    Peers peers = mapped("", USUAL);
-    List<SubgoalId> ids = peers.hints(2).links().stream().map(Link::name).toList();
-    peers.tamper(
-        message ->
-            switch (message) {
-              case Message.Bundle one ->
-                  new Message.Bundle(
-                      one.query(),
-                      one.attempt(),
-                      one.terms(),
-                      one.criticalPath(),
-                      one.millisLeft(),
-                      one.isWide(),
-                      one.sealedBatches(),
-                      ids);
-              case Message.Report one when !one.paths().hints().isEmpty() -> {
-                sent.add(one);
-                yield one;
-              }
-              default -> message;
-            });
+  /** It has every link's key, as if it knew all their bindings. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void anOriginCannotGiveAnotherPeersCallTheAnswersOfOtherLinks(int claimedSender) {
+    Peers peers = mapped("").withSeals();
+    List<Link> links = peers.hints(2).links();
     sent.clear();
-    peers.hold((from, to) -> from == 4 && to == 2);
+    peers.hold((from, to) -> to == 2 && from != 6);
     peers.start("?- shown@d(X).", false, false);
-    peers.pass(50);
-    for (Message hinted : List.copyOf(sent)) {
-      var start = new Message.Start(hinted.query(), hinted.attempt(), 1, 0, ids);
-      peers.node(6).receive(0, new Codec().encode(start));
-    }
-    peers.pass(50);
+    peers.pass(20);
+    var bundle =
+        (Message.Bundle)
+            sent.stream().filter(each -> checksIn(each).length > 0).findFirst().orElseThrow();
+    byte[] forged = PathForgeries.replies(checksIn(bundle), bundle.attempt(), 6, links, links);
+    send(
+        peers,
+        6,
+        new Message.PathReplies(
+            bundle.query(),
+            bundle.attempt(),
+            1,
+            List.of(new Message.Letter(claimedSender, forged))));
+    peers.pass(20);
+    long startsBeforeTrueReplies =
+        sent.stream()
+            .filter(
+                each -> each instanceof Message.Report one && one.paths().reliedOn().contains(1))
+            .count();
+    peers.release();
+    peers.pass(200);
 
+    assertThat(startsBeforeTrueReplies).isZero();
     assertThat(peers.heardBy('a')).doesNotContain("classified");
   }
 
   @Test
   void aPeerWhoseRulesAreCostlyToCheckDoesNotEndItsNodesSite() {
-    Peers peers = mapped("", USUAL);
+    Peers peers = mapped("");
     String body =
         IntStream.range(0, 200)
             .mapToObj(i -> "next(X%d, X%d)".formatted(i, i + 1))
@@ -124,14 +180,17 @@ class PathPrivacyTest {
         IntStream.range(0, 300)
             .mapToObj(i -> "risk(X0, X200) :- %s, X1 != %d.".formatted(body, i))
             .collect(Collectors.joining(" "));
-    var stale = new Message.Hint(0, 0, 0, peers.hints(4).links().stream().map(Link::name).toList());
+    byte[] stale =
+        PathForgeries.checks(0, 0, peers.hints(4).links().stream().map(Link::name).toList());
     peers.restore('c', rules(1, "") + costly);
     peers.tamper(
         message -> {
           if (message instanceof Message.Report report
               && report.peers().stream().anyMatch(each -> each.peer() == 1)) {
             var edited = Forgeries.Report.copyOf(report);
-            edited.paths = new Message.PathNotes(List.of(stale), List.of());
+            edited.paths =
+                new Message.PathNotes(
+                    List.of(new Message.Letter(4, stale)), List.of(), List.of(), List.of());
             return edited.build(report, report.site(), report.sequence());
           }
           return message;
@@ -164,17 +223,13 @@ class PathPrivacyTest {
         new Peers("", broker.formatted("c"), broker.formatted("d"), broker.formatted("e"), supplier)
             .withPaths(USUAL);
     mapFrom(peers, 77);
-    assertThat(peers.hints(2).links()).isEmpty();
-    // Links may be left from a time when these peers had opted in.
-    mapFrom(peers.withPaths(OPTED_IN), 77);
     assertThat(peers.hints(2).links()).isNotEmpty();
-    peers.withPaths(USUAL);
     assertThat(peers.asAuditor("?- risk@b(P, R).").missing()).containsExactly("e denied");
 
     byte[] terms = ((Message.Work) firstWork()).terms();
     for (int node = 2; node <= 6; node += 2) {
       for (Link link : peers.hints(node).links()) {
-        startLink(peers, terms, node, link.name());
+        checkAndStart(peers, terms, node, link.name(), 0);
       }
     }
 
@@ -198,7 +253,7 @@ class PathPrivacyTest {
   }
 
   @Test
-  void soIsOneThatLooksItUpInStoredFacts() {
+  void aRelationThatLooksItsKeyUpInStoredFactsIsMapped() {
     String stored =
         """
         .decl next(part: int, component: int, supplier: text). .export risk. risk(1, early).
@@ -210,19 +265,64 @@ class PathPrivacyTest {
     assertThat(peers.hints(2).count(Hints.Event.VISITS)).isPositive();
   }
 
+  /** The letter in which the message checks b's links, without its seal; or no bytes. */
+  private static byte[] checksIn(Message message) {
+    if (message instanceof Message.Bundle bundle) {
+      for (Message.Letter letter : bundle.letters()) {
+        byte[] bytes = Arrays.copyOfRange(letter.bytes(), Integer.BYTES, letter.bytes().length);
+        if (PathForgeries.checkedBy(bytes).stream().anyMatch(link -> link.peer() == 1)) {
+          return bytes;
+        }
+      }
+    }
+    return new byte[0];
+  }
+
   private Message firstWork() {
     return sent.stream().filter(Message.Work.class::isInstance).findFirst().orElseThrow();
   }
 
-  /** Peer a has the link checked and then starts it, knowing only its id. */
-  private static void startLink(Peers peers, byte[] terms, int node, SubgoalId link) {
-    peers.tamper(message -> message instanceof Message.Finish ? new Message.Check(0, 0) : message);
-    long query = link.id();
-    long attempt = Terms.attemptId(query, terms);
-    var check =
-        new Message.Bundle(
-            query, attempt, terms, CriticalPath.START, 1000, false, List.of(), List.of(link));
-    peers.node(node).receive(0, new Codec().encode(check));
+  private byte[] termsOfAQuery(Peers peers) {
+    sent.clear();
+    assertThat(peers.asAuditor("?- risk@b(99, R).").rows()).isEmpty();
+    return ((Message.Work) firstWork()).terms();
+  }
+
+  private static Link linkOf(Peers peers, int node, int part) {
+    return peers.hints(node).links().stream()
+        .filter(link -> link.subgoal().binding().equals(Row.of(Value.of(part))))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static Message letter(long query, byte[] terms, Message.Letter letter) {
+    return new Message.Bundle(
+        query,
+        Terms.attemptId(query, terms),
+        terms,
+        CriticalPath.START,
+        1000,
+        false,
+        List.of(),
+        List.of(letter));
+  }
+
+  private static void send(Peers peers, int node, Message message) {
+    peers.node(node).receive(0, new Codec().encode(message));
+  }
+
+  /** Peer a has the link checked and then starts it, with no binding. */
+  private void checkAndStart(Peers peers, byte[] terms, int node, SubgoalId link, long proof) {
+    peers.tamper(
+        message -> {
+          sent.add(message);
+          return message instanceof Message.Finish ? new Message.Check(0, 0) : message;
+        });
+    long attempt = Terms.attemptId(QUERY, terms);
+    send(
+        peers,
+        node,
+        letter(QUERY, terms, new Message.Letter(0, PathForgeries.checks(0, 0, List.of(link)))));
     peers.pass(5);
     var forgeries = new Forgeries();
     CallHeader header =
@@ -230,34 +330,15 @@ class PathPrivacyTest {
             CallHeader.Kind.CALL,
             RISK,
             new ReturnAddress(0, 0, 0, LongList.of(), false, false, null));
-    byte[] batch = forgeries.batch(each -> each.start(header, 0, link));
-    var work = new Message.Work(query, attempt, 1, terms, CriticalPath.START, 1000, batch);
-    peers.node(node).receive(0, new Codec().encode(work));
-    peers.pass(20);
-  }
-
-  private void assertLinksAreUseless(Peers peers) {
-    List<SubgoalId> ids = peers.hints(2).links().stream().map(Link::name).toList();
-    assertThat(ids).isNotEmpty();
-    sent.clear();
-    assertThat(peers.asAuditor("?- risk@b(0, R).").rows())
-        .containsExactlyInAnyOrder("early", "recalled");
-    byte[] terms = ((Message.Work) sent.getFirst()).terms();
-
-    long attempt = Terms.attemptId(7, terms);
-    var checks =
-        new Message.Bundle(7, attempt, terms, CriticalPath.START, 1000, false, List.of(), ids);
-    peers.node(2).receive(0, new Codec().encode(checks));
-    peers.pass(5);
-
-    assertThat(sent).noneMatch(Message.Bundle.class::isInstance);
-    assertThat(sent)
-        .noneMatch(each -> each instanceof Message.Report one && !one.paths().checked().isEmpty());
+    byte[] batch = forgeries.batch(each -> each.start(header, 0, link, proof));
+    var work = new Message.Work(QUERY, attempt, 1, terms, CriticalPath.START, 1000, batch);
+    send(peers, node, work);
+    peers.pass(40);
   }
 
   /** Peer a has asked for the chain to be mapped. */
-  private Peers mapped(String mode, PathSettings settings) {
-    var peers = new Peers("", rules(0, mode), rules(1, mode), KEEPER).withPaths(settings);
+  private Peers mapped(String mode) {
+    var peers = new Peers("", rules(0, mode), rules(1, mode), KEEPER).withPaths(USUAL);
     mapFrom(peers, 0);
     return peers;
   }
@@ -268,7 +349,7 @@ class PathPrivacyTest {
           sent.add(message);
           return message;
         });
-    var mapping = WalkForgeries.mappingOf(0, new Call(1, RISK, Row.of(Value.of(part))));
+    var mapping = MappingForgeries.mappingOf(0, new Call(1, RISK, Row.of(Value.of(part))));
     peers.node(2).receive(0, new Codec().encode(mapping));
     peers.pass(3000);
   }

@@ -35,6 +35,7 @@ import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.api.Wait;
 import org.peerlog.engine.evaluation.ExpansionCache;
 import org.peerlog.engine.path.Hints;
+import org.peerlog.engine.path.PathForgeries;
 import org.peerlog.engine.path.PathSettings;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.Codec;
@@ -220,7 +221,7 @@ final class Peers {
             limits,
             memories.get(node),
             new ExpansionCache(1 << 16, node),
-            hints.computeIfAbsent(node, _ -> new Hints(PathSettings.OFF, 0)));
+            hints.computeIfAbsent(node, _ -> Hints.none()));
     return new Engine(context, new Machine(node));
   }
 
@@ -245,7 +246,7 @@ final class Peers {
   /** Every node starts again with these settings, and with the links that it has learnt so far. */
   Peers withPaths(PathSettings settings) {
     for (int node = 0; node < engines.size(); node++) {
-      var kept = new Hints(settings, node);
+      var kept = PathForgeries.hints(settings, node, () -> nowMillis);
       hints(node).links().forEach(kept::keep);
       hints.put(node, kept);
       engines.set(node, newEngine(node));
@@ -641,7 +642,7 @@ final class Peers {
     @Override
     public byte @Nullable [] open(int node, long context, byte[] sealed) {
       byte[] contents = seals.open(node, context, sealed);
-      return contents != null && opened.add(context) ? contents : null;
+      return contents != null && opened.add(context + Arrays.hashCode(sealed)) ? contents : null;
     }
   }
 

@@ -16,10 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
@@ -31,6 +29,7 @@ import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.evaluation.ExpansionCache;
 import org.peerlog.engine.path.Hints;
 import org.peerlog.engine.path.Link;
+import org.peerlog.engine.path.PathForgeries;
 import org.peerlog.engine.path.PathSettings;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.Codec;
@@ -48,7 +47,7 @@ import org.peerlog.value.Row;
 /**
  * What the relay and verified paths do to an audit's wait: real engines, on a network and a clock
  * that are made up. A node has one core, which spends a fixed time on each frame, on each byte and
- * on each visit of a walk. There is no admission control. See journal/relay-rounds.md and
+ * on each visit of a mapping. There is no admission control. See journal/relay-rounds.md and
  * journal/verified-paths.md.
  *
  * <p>Arguments: the number of nodes, and then any number of runs, each as "rate,round
@@ -60,11 +59,10 @@ import org.peerlog.value.Row;
  * <p>{@code -Dseed}, {@code -Dfacts} and {@code -DmanyLoops=true} choose the graph, and {@code
  * -Dwrites} how many writes it takes each second. {@code -DpathsMegabytes} is a node's memory for
  * paths, which may be 0, and {@code -Dvisit} the microseconds for a visit. {@code -Dmodes=true}
- * gives the audit the modes of the standard rules, and {@code -DoptIn=true} puts it on paths all
- * the same. {@code -Dstream} chooses the first run's audits, and {@code -Dsubjects} how they are
- * drawn. {@code -Dspread} makes the machines unequal. {@code -Dframe}, {@code -Dpacket} and {@code
- * -Dwake} are the microseconds for each frame, for the first on its link in a turn, and for ending
- * a sleep.
+ * gives the audit the modes of the standard rules. {@code -Dstream} chooses the first run's audits,
+ * and {@code -Dsubjects} how they are drawn. {@code -Dspread} makes the machines unequal. {@code
+ * -Dframe}, {@code -Dpacket} and {@code -Dwake} are the microseconds for each frame, for the first
+ * on its link in a turn, and for ending a sleep.
  */
 public final class RelayBenchmark implements Snapshots {
   private static final long FRAME_MICROS = Long.getLong("frame", 60);
@@ -78,14 +76,7 @@ public final class RelayBenchmark implements Snapshots {
   private static final long WRITES_PER_SECOND = Long.getLong("writes", 250);
   private static final long PATHS_BYTES = Long.getLong("pathsMegabytes", 170) << 20;
   private static final PathSettings PATHS =
-      PATHS_BYTES == 0
-          ? PathSettings.OFF
-          : new PathSettings(
-              PATHS_BYTES,
-              PathSettings.USUAL_WALKS_PER_SECOND,
-              PathSettings.USUAL_DEEP,
-              Set.of(),
-              optedIn());
+      PATHS_BYTES == 0 ? PathSettings.OFF : PathSettings.of(PATHS_BYTES, PathSettings.USUAL_DEEP);
   private static final String MODES =
       Boolean.getBoolean("modes") ? ".mode source(+, ?, ?). .mode status(+, ?)." : "";
   private static final Audits.Subjects SUBJECTS =
@@ -125,14 +116,6 @@ public final class RelayBenchmark implements Snapshots {
     }
     var speeds = new SplittableRandom(Long.getLong("seed", 1));
     machines.forEach(each -> each.slowness = Math.exp(SPREAD * speeds.nextGaussian()));
-  }
-
-  private static Set<String> optedIn() {
-    return Boolean.getBoolean("optIn")
-        ? EngineBenchmark.directoryOf(2).peers().stream()
-            .map(peer -> peer.name().toString())
-            .collect(Collectors.toSet())
-        : Set.of();
   }
 
   public static void main(String[] arguments) {
@@ -306,7 +289,7 @@ public final class RelayBenchmark implements Snapshots {
     }
 
     void restart() {
-      hints = new Hints(PATHS, node);
+      hints = PathForgeries.hints(PATHS, node, () -> 0);
       Map<Program, Planner> planners = new HashMap<>();
       var context =
           new SiteContext(

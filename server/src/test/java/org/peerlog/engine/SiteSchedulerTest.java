@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.peerlog.engine.path.PathForgeries;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
@@ -42,7 +43,9 @@ class SiteSchedulerTest {
               work.millisLeft(),
               /* isWide= */ false,
               List.of(),
-              List.of(new SubgoalId(1, query)));
+              List.of(
+                  new Message.Letter(
+                      0, PathForgeries.checks(0, 0, List.of(new SubgoalId(1, query))))));
       peers.node(NODE).receive(0, new Codec().encode(check));
       peers.pass(asked % 3 == 0 ? 1 : 0);
     }

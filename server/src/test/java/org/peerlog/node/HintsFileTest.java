@@ -3,16 +3,19 @@ package org.peerlog.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.engine.path.Call;
 import org.peerlog.engine.path.Hints;
 import org.peerlog.engine.path.Link;
+import org.peerlog.engine.path.LinkKey;
 import org.peerlog.engine.path.PathSettings;
 import org.peerlog.engine.wire.SubgoalId;
 import org.peerlog.plan.Adornment;
@@ -25,14 +28,21 @@ class HintsFileTest {
   private static final Goal SOURCE =
       new Goal("source", new Adornment(new byte[] {Adornment.BOUND, 0}), Evidence.NONE);
   private static final Link LINK =
-      new Link(7, call(1, "wing"), Map.of(call(2, "spar"), 8L), Row.EMPTY, 3)
+      new Link(
+              new LinkKey(7, 1, 2),
+              call(1, "wing"),
+              Map.of(call(2, "spar"), new LinkKey(8, 3, 4)),
+              2,
+              Row.EMPTY,
+              3,
+              5)
           .withPath(List.of(new SubgoalId(2, 8)));
 
   /** Answers rest on a link's successors, so a file with one wrong bit must not be believed. */
   @Test
   void linksSurviveARestartUnlessTheFileIsDamaged(@TempDir Path folder) throws IOException {
     Path file = folder.resolve("paths");
-    var hints = new Hints(PathSettings.usual(), 1);
+    var hints = new Hints(PathSettings.of(1 << 20, 12), new byte[] {1}, () -> 0);
     var saved = new HintsFile(file, hints);
     hints.keep(LINK);
     saved.close();
@@ -47,8 +57,19 @@ class HintsFileTest {
     }
   }
 
+  @Test
+  void aFileWithoutKeysIsIgnored(@TempDir Path folder) throws IOException {
+    var secretAndNoSweeps = new byte[Long.BYTES + 1];
+    var crc = new CRC32C();
+    crc.update(2);
+    crc.update(secretAndNoSweeps);
+    var file = ByteBuffer.allocate(secretAndNoSweeps.length + Integer.BYTES);
+    file.put(secretAndNoSweeps).putInt((int) crc.getValue());
+    assertThat(linksIn(Files.write(folder.resolve("paths"), file.array()))).isEmpty();
+  }
+
   private static List<Link> linksIn(Path file) {
-    var hints = new Hints(PathSettings.usual(), 2);
+    var hints = new Hints(PathSettings.of(1 << 20, 12), new byte[] {2}, () -> 0);
     new HintsFile(file, hints).close();
     return hints.links();
   }

@@ -124,7 +124,7 @@ final class Calls {
     }
 
     @Override
-    public void start(CallHeader header, long tag, SubgoalId link) {
+    public void start(CallHeader header, long tag, SubgoalId link, long proof) {
       peers.add(link.peer());
     }
 

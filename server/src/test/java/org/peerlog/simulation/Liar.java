@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,9 @@ import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.path.Hints;
 import org.peerlog.engine.path.Link;
-import org.peerlog.engine.path.WalkForgeries;
+import org.peerlog.engine.path.LinkKey;
+import org.peerlog.engine.path.MappingForgeries;
+import org.peerlog.engine.path.PathForgeries;
 import org.peerlog.engine.wire.Batch;
 import org.peerlog.engine.wire.CallHeader;
 import org.peerlog.engine.wire.Codec;
@@ -85,9 +88,12 @@ final class Liar {
     BREAK_SITE,
     /** Gives a false path for a call to another peer. */
     HINT,
-    /** Replies to a check of another peer's link, and says that it calls every link there is. */
+    /**
+     * Replies to a check of another peer's link under its true ticket, and says that it calls every
+     * link there is.
+     */
     REPLY_TO_CHECK,
-    /** Starts links for another's call, or tells that call's site to. */
+    /** Starts links for another's call, with true tickets. */
     START,
     /** Repeats the steps of others' walks, with false ids and paths. */
     WALK,
@@ -183,9 +189,11 @@ final class Liar {
     Hints own = network.nodes.get(node).hints();
     for (Link link : lies.contains(Lie.OWN_LINKS) ? own.links() : List.<Link>of()) {
       var successors = new LinkedHashMap<>(link.successors());
-      successors.replaceAll((call, _) -> otherId(call));
+      successors.replaceAll((call, _) -> otherKey(call));
       Row path = SubgoalId.writeAll(falsePath(), new ByteWriter(64)).asRow().copy();
-      own.keep(new Link(link.id(), link.subgoal(), successors, path, link.backoff()));
+      own.keep(
+          new Link(
+              link.key(), link.subgoal(), successors, 0, path, link.backoff(), link.mappedIn()));
       hasFalseLinks = true;
     }
   }
@@ -212,7 +220,7 @@ final class Liar {
   /** Sees every frame as it is sent, and returns the one that is to go in its place. */
   byte[] onSend(int from, int to, byte[] frame) {
     Message message = Codec.decode(frame);
-    if (message instanceof Message.Walk walk && from != node && to != node) {
+    if (message instanceof Message.Mapping walk && from != node && to != node) {
       repeatFalsely(walk, to);
     }
     var key = new Key(message.query(), message.attempt());
@@ -233,7 +241,7 @@ final class Liar {
       overhear(new Overheard(known, message, from, to, visit.id()), asBatch(known, visit));
     } else if (message instanceof Message.Bundle bundle) {
       var checks = new Overheard(known, message, from, to, 0);
-      if (lies.contains(Lie.REPLY_TO_CHECK) && !bundle.checks().isEmpty() && wantsToLie(checks)) {
+      if (lies.contains(Lie.REPLY_TO_CHECK) && !bundle.letters().isEmpty() && wantsToLie(checks)) {
         tellAndNote(Lie.REPLY_TO_CHECK, checks, new byte[0]);
       }
       for (Message.SealedBatch each : bundle.sealedBatches()) {
@@ -546,57 +554,73 @@ final class Liar {
   }
 
   private boolean hint(Overheard heard, Call call) {
-    Row path = SubgoalId.writeAll(falsePath(), new ByteWriter(64)).asRow();
+    Row path = PathForgeries.hint(0, falsePath());
     return send(
         heard, call.address().node(), it -> it.hint(call.header(), call.guessedTag(), path));
   }
 
   private boolean start(Overheard heard, Call call) {
-    List<SubgoalId> links = falsePath();
-    if (dice.chance(0.5)) {
-      Message like = heard.message;
-      inject(
-          call.address().node(),
-          new Message.Start(like.query(), like.attempt(), dice.bits(), 0, links));
-      return true;
-    }
+    List<Link> links = dice.shuffled(network.links()).stream().limit(200).toList();
+    ToLongFunction<Link> proof =
+        link ->
+            PathForgeries.proof(
+                link, heard.message.attempt(), call.address().node(), call.address().inbox(), 0);
     return send(
         heard,
         heard.to,
-        it -> links.forEach(link -> it.start(call.header(), call.guessedTag(), link)));
+        it ->
+            links.forEach(
+                link ->
+                    it.start(
+                        call.header(), call.guessedTag(), link.name(), proof.applyAsLong(link))));
   }
 
   /** With the version that the true reply will most likely have. */
   private boolean replyToChecks(Overheard heard) {
-    if (!(heard.message instanceof Message.Bundle bundle) || bundle.checks().isEmpty()) {
+    if (!(heard.message instanceof Message.Bundle bundle) || bundle.letters().isEmpty()) {
       return false;
     }
-    List<SubgoalId> all = network.links().stream().map(Link::name).distinct().limit(64).toList();
-    List<Message.Checked> replies = new ArrayList<>();
-    for (SubgoalId link : bundle.checks()) {
-      Peer peer = requireNonNull(directory.peer(link.peer()));
-      if (!peer.livesOn(node)) {
-        replies.add(new Message.Checked(link, consortium.history(peer).latest(), 1, all));
+    List<Link> others =
+        network.links().stream()
+            .filter(link -> !requireNonNull(directory.peer(link.subgoal().peer())).livesOn(node))
+            .toList();
+    List<Message.Letter> replies = new ArrayList<>();
+    List<Message.CheckedVersion> versions = new ArrayList<>();
+    for (Message.Letter letter : bundle.letters()) {
+      List<SubgoalId> checked =
+          letter.node() == heard.from ? PathForgeries.checkedBy(letter.bytes()) : List.of();
+      for (SubgoalId link : checked) {
+        Peer peer = requireNonNull(directory.peer(link.peer()));
+        if (!peer.livesOn(node)) {
+          versions.add(new Message.CheckedVersion(peer.id(), consortium.history(peer).latest(), 1));
+        }
+      }
+      if (!checked.isEmpty()) {
+        replies.add(
+            new Message.Letter(
+                heard.from,
+                PathForgeries.replies(
+                    letter.bytes(), bundle.attempt(), heard.from, others, network.links())));
       }
     }
-    report(heard, it -> it.paths = new Message.PathNotes(List.of(), replies));
+    report(heard, it -> it.paths = new Message.PathNotes(List.of(), replies, versions, List.of()));
     return true;
   }
 
   /** Before or after the true frame. */
-  private void repeatFalsely(Message.Walk walk, int to) {
+  private void repeatFalsely(Message.Mapping walk, int to) {
     if (lies.contains(Lie.WALK) && dice.chance(eagerness)) {
       falseWalks++;
-      byte[] frame = codec.encode(WalkForgeries.falsify(walk, this::otherId, this::falsePath));
+      byte[] frame = codec.encode(MappingForgeries.falsify(walk, this::otherKey, this::falsePath));
       scheduler.after(
           dice.below(4 * network.latency), () -> network.nodes.get(to).receiveLie(node, frame));
     }
   }
 
-  private long otherId(org.peerlog.engine.path.Call call) {
+  private LinkKey otherKey(org.peerlog.engine.path.Call call) {
     List<Link> atPeer =
         network.links().stream().filter(link -> link.subgoal().peer() == call.peer()).toList();
-    return atPeer.isEmpty() ? dice.bits() : dice.pick(atPeer).id();
+    return atPeer.isEmpty() ? new LinkKey(dice.bits(), 0, 0) : dice.pick(atPeer).key();
   }
 
   private List<SubgoalId> falsePath() {

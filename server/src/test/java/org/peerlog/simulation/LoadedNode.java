@@ -15,7 +15,6 @@ import org.peerlog.engine.EngineHost;
 import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.evaluation.ExpansionCache;
 import org.peerlog.engine.path.Hints;
-import org.peerlog.engine.path.PathSettings;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.LoadNote;
 import org.peerlog.memory.MemoryBudget;
@@ -85,7 +84,7 @@ final class LoadedNode implements EngineHost, PerfectLinks {
                 limits(),
                 new MemoryBudget(1L << 30),
                 new ExpansionCache(0, 0),
-                new Hints(PathSettings.OFF, 0)),
+                Hints.none()),
             this);
     admissions =
         new Admissions(

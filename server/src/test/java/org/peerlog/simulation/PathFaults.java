@@ -31,7 +31,7 @@ import org.peerlog.value.Value;
 final class PathFaults implements Wiretap.PathListener {
   private static final int PEERS_BROKEN = 6;
 
-  /** One check in 16 of a link that has changed sets off a mapping. */
+  /** A link that only lacks a successor is mapped again by chance. */
   private static final int ROUNDS_AFTER_WRITES = 5;
 
   private final Scheduler scheduler;

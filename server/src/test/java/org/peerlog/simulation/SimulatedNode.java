@@ -14,6 +14,7 @@ import org.peerlog.engine.Engine;
 import org.peerlog.engine.EngineHost;
 import org.peerlog.engine.evaluation.ExpansionCache;
 import org.peerlog.engine.path.Hints;
+import org.peerlog.engine.path.PathForgeries;
 import org.peerlog.engine.path.PathSettings;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.language.Program;
@@ -83,7 +84,7 @@ final class SimulatedNode implements EngineHost, Links, Seals {
     turnNanos = tuning.turnNanos() * dice.pick(1, 1, 1, 1, 5);
     clockOffset = dice.below(1L << 40) - (1L << 39);
     pathSettings = tuning.paths();
-    hints = new Hints(pathSettings, id);
+    hints = PathForgeries.hints(pathSettings, id, () -> scheduler.now() / Scheduler.MILLISECOND);
     Map<Program, Planner> planners = new HashMap<>();
     context =
         budget ->
@@ -181,7 +182,11 @@ final class SimulatedNode implements EngineHost, Links, Seals {
   /** Two crashes in three leave the file of hints. Without it, the node names its links anew. */
   private void restartHints() {
     byte[] saved = hints.encode();
-    hints = new Hints(pathSettings, (long) incarnation << 32 | id);
+    hints =
+        PathForgeries.hints(
+            pathSettings,
+            (long) incarnation << 32 | id,
+            () -> scheduler.now() / Scheduler.MILLISECOND);
     if ((id + incarnation) % 3 != 0) {
       hints.load(saved);
     }

@@ -44,16 +44,12 @@ record Tuning(
         PathSettings.OFF);
   }
 
-  /**
-   * Chains of a few hops count as long, so that small graphs have paths. All peers opt in, since
-   * most chains have modes.
-   */
+  /** Chains of a few hops count as long, so that small graphs have paths. */
   Tuning withPaths(Dice dice, List<String> peers) {
     long bytes = dice.chance(0.1) ? dice.magnitude(1_000, 50_000) : 1 << 24;
     Set<String> optedOut = dice.chance(0.1) ? Set.of(dice.pick(peers)) : Set.of();
     var settings =
-        new PathSettings(
-            bytes, dice.pick(0, 20, 200), dice.pick(1, 2, 2, 3, 4, 6), optedOut, Set.copyOf(peers));
+        new PathSettings(bytes, dice.pick(1, 2, 2, 3, 4, 6), PathSettings.LEAST_LIFETIME, optedOut);
     return new Tuning(limits, memoryBytes, pageRows, turnNanos, settings);
   }
 

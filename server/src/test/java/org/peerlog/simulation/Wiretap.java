@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.path.PathForgeries;
 import org.peerlog.engine.wire.Batch;
 import org.peerlog.engine.wire.BatchReader;
 import org.peerlog.engine.wire.CallHeader;
@@ -133,9 +134,16 @@ final class Wiretap {
     var passage = new Passage(from, to, message);
     calls.sent(from, message);
     scheduler.trace(() -> "sent " + passage);
-    if (message instanceof Message.Bundle bundle && !bundle.checks().isEmpty()) {
+    if (message instanceof Message.Bundle bundle && !bundle.letters().isEmpty()) {
       checkedNodes.add(List.of(bundle.attempt(), (long) to));
-      requireNonNull(pathListener).checked(bundle.query(), to, bundle.checks());
+      for (Message.Letter letter : bundle.letters()) {
+        List<SubgoalId> links =
+            PathForgeries.checkedBy(
+                letter.node() == from ? letter.bytes() : unsealed(letter.bytes()));
+        if (!links.isEmpty()) {
+          requireNonNull(pathListener).checked(bundle.query(), to, links);
+        }
+      }
     }
     if (mustArrive(from, message)) {
       underway(message.query(), message.attempt()).add(passage);
@@ -161,8 +169,6 @@ final class Wiretap {
 
   private void sent(int from, Message.Report report, Message.SealedBatch sealedBatch) {
     sealed++;
-    var in = new ByteReader(sealedBatch.sealed());
-    in.getLong(); // The simulated seal.
     var work =
         new Message.Work(
             report.query(),
@@ -171,18 +177,24 @@ final class Wiretap {
             Terms.KNOWN,
             report.criticalPath(),
             0,
-            in.getBytes());
+            unsealed(sealedBatch.sealed()));
     var passage = new Passage(from, sealedBatch.node(), work);
     sealedBatches.put(sealedBatch.id(), passage);
     underway(work.query(), work.attempt()).add(passage);
     offers.read(work, sealedBatch.node());
   }
 
+  private static byte[] unsealed(byte[] sealed) {
+    var in = new ByteReader(sealed);
+    in.getLong(); // The simulated seal.
+    return in.getBytes();
+  }
+
   /** A query may end before a frame that has only checks, or only the replies to them. */
   private boolean mustArrive(int from, Message message) {
     return switch (message) {
       case Message.Ledgered _ -> true;
-      case Message.Bundle bundle -> !bundle.sealedBatches().isEmpty() || bundle.checks().isEmpty();
+      case Message.Bundle bundle -> !bundle.sealedBatches().isEmpty() || bundle.letters().isEmpty();
       case Message.Report report ->
           report.consumed().length > 0
               || !report.produced().isEmpty()
@@ -286,7 +298,7 @@ final class Wiretap {
     public void hint(CallHeader header, long tag, Row path) {}
 
     @Override
-    public void start(CallHeader header, long tag, SubgoalId link) {
+    public void start(CallHeader header, long tag, SubgoalId link, long proof) {
       requireNonNull(pathListener).started(query, node, header, link);
     }
   }

@@ -7,7 +7,7 @@ import java.lang.reflect.Proxy;
 import java.util.Arrays;
 import java.util.TreeSet;
 import org.peerlog.access.HostileKeyringFrames;
-import org.peerlog.engine.path.HostileWalkFrames;
+import org.peerlog.engine.path.HostileMappingFrames;
 import org.peerlog.engine.wire.Batch;
 import org.peerlog.engine.wire.BatchReader;
 import org.peerlog.engine.wire.CallHeaders;
@@ -84,7 +84,7 @@ public final class FrameCheck {
     switch (message) {
       case Message.Work work -> decodeBatch(work.batch());
       case Message.Report report -> decodeBatch(report.batch());
-      case Message.Walk walk -> HostileWalkFrames.decode(walk);
+      case Message.Mapping walk -> HostileMappingFrames.decode(walk);
       default -> {}
     }
   }

@@ -24,7 +24,7 @@ import org.peerlog.config.NodeFolder;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.path.Call;
-import org.peerlog.engine.path.HostileWalkFrames;
+import org.peerlog.engine.path.HostileMappingFrames;
 import org.peerlog.engine.wire.BatchWriter;
 import org.peerlog.engine.wire.CallHeader;
 import org.peerlog.engine.wire.CallHeaders;
@@ -255,7 +255,7 @@ final class HostileFrames {
             .mapToObj(part -> new Call(callee.id(), goal, Row.of(Value.of("P" + part))))
             .toList();
     return queryVolley(
-        callee.primary(), () -> HostileWalkFrames.visits(origin.id(), calls, TODAY, random));
+        callee.primary(), () -> HostileMappingFrames.visits(origin.id(), calls, TODAY, random));
   }
 
   private Volley replication() {

@@ -1,5 +1,6 @@
 package org.peerlog.engine.evaluation;
 
+import org.peerlog.plan.Step;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ public final class Evaluator {
   private final boolean isQueryText;
   private final boolean isCached;
   private final long seed;
+  private boolean hasFailedToSolve;
 
   public Evaluator(PeerContext peer, Plan plan) {
     this.peer = peer;
@@ -80,10 +82,15 @@ public final class Evaluator {
       }
       workspace.cache.misses.increment();
     }
-    Value[] frame = peer.frameFor(plan, binding);
     var usage = new Usage(peer.query.memory, isCached);
-    Expansion expansion =
-        interpret(usage, (interpreter, out) -> interpreter.run(plan.roots(), frame, out));
+    Expansion expansion = shouldSolve() ? solve(binding, usage) : null;
+    if (expansion == null) {
+      int wasted = usage.fuel;
+      usage = wasted == 0 ? usage : new Usage(peer.query.memory, false);
+      usage.fuel = wasted;
+      Value[] frame = peer.frameFor(plan, binding);
+      expansion = interpret(usage, (interpreter, out) -> interpreter.run(plan.roots(), frame, out));
+    }
     if (usage.isRepeatable && expansion.isWhole()) {
       remember(binding, hash, expansion, usage);
     }
@@ -110,6 +117,39 @@ public final class Evaluator {
   public Expansion resume(Paused paused) {
     return interpret(
         new Usage(peer.query.memory, false), (interpreter, out) -> interpreter.resume(paused, out));
+  }
+
+  /**
+   * Whether a rule could be suspended on recursion within the peer, before a tail call that leaves
+   * it. Such a call would be on no path, and could not travel as one tuple with its answer.
+   */
+  private boolean shouldSolve() {
+    if (hasFailedToSolve || isQueryText || !plan.forwards() || plan.joinsCalls() || plan.staysAtPeer()) {
+      return false;
+    }
+    for (int i = 0; i < plan.callSites(); i++) {
+      Step step = plan.callSite(i).step();
+      if ((step instanceof Step.Call call && call.target().local() == null)
+          || (step instanceof Step.Await await && await.target().local() == null)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Null if it is to be left to the tables after all. */
+  private @Nullable Expansion solve(Row binding, Usage usage) {
+    var solver = new Solver(peer, usage, Row.EMPTY);
+    try {
+      Expansion expansion = interpret(usage, (_, out) -> solver.expand(peer.frameFor(plan, binding), out));
+      if (solver.neededCall() == null) {
+        return expansion;
+      }
+    } catch (InlineCall.Abandoned _) {
+      // The tables can pause, and can report a failure.
+    }
+    hasFailedToSolve = true;
+    return null;
   }
 
   private Expansion interpret(Usage usage, BiConsumer<Interpreter, Output> work) {

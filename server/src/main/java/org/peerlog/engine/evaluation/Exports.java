@@ -155,11 +155,10 @@ public final class Exports {
         : isPublic(peer, plan.goal().relation());
   }
 
-  /** Whether the relation may be called with nothing given, at this version and at the newest. */
-  public static boolean hasNoMode(PeerContext peer, Goal goal) {
-    int arity = goal.adornment().arity();
-    return peer.snapshot.program().modes(goal.relation(), arity).accept(_ -> false)
-        && peer.snapshot.currentProgram().modes(goal.relation(), arity).accept(_ -> false);
+  /** Whether any peer may make that call, by exports and by modes. It makes no plan. */
+  public static boolean isOpenToAll(PeerContext peer, Goal goal) {
+    return isPublic(peer, goal.relation())
+        && peer.planner.modeRefusal(goal, peer.snapshot.currentProgram()) == null;
   }
 
   public static boolean isPublic(PeerContext peer, String relation) {

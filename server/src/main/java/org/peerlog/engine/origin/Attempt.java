@@ -19,14 +19,13 @@ import org.peerlog.engine.api.LoadListener;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.origin.Debts.Debt;
-import org.peerlog.engine.path.PathChecks;
+import org.peerlog.engine.path.PathRelay;
 import org.peerlog.engine.table.WalkStart;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.FaultCause;
 import org.peerlog.engine.wire.FaultException;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Route;
-import org.peerlog.engine.wire.SubgoalId;
 import org.peerlog.engine.wire.Terms;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.MalformedException;
@@ -64,7 +63,7 @@ final class Attempt {
   private final long firstId;
   private final Ledger ledger = new Ledger();
   private final BatchRelay batchRelay;
-  private final PathChecks paths = new PathChecks();
+  private final PathRelay paths;
   private final IntSet nodes = new IntLinkedOpenHashSet();
   private final IntSet checkedNodes = new IntLinkedOpenHashSet(0);
   private final MissingPeers missing = new MissingPeers();
@@ -113,6 +112,7 @@ final class Attempt {
     this.nextId = firstId;
     this.route = terms.route();
     this.directory = context.directory();
+    this.paths = new PathRelay(route, directory);
     this.startedAt = context.nowMillis();
     this.probes =
         new StallProbes(
@@ -161,7 +161,8 @@ final class Attempt {
     // A sealed batch goes on before its report is applied, as it would have if sent directly.
     batchRelay.receive(node, report.sealedBatches(), report.criticalPath(), context.nowMillis());
     while (ledger.applyNext() instanceof Ledger.Applied(int sender, Message.Report applied)) {
-      if (!results.add(sender, applied, context.directory())) {
+      if (!results.add(sender, applied, context.directory())
+          || !paths.adopt(applied.paths(), this::adopt)) {
         return false;
       }
       for (Message.PeerWork work : applied.peers()) {
@@ -184,7 +185,7 @@ final class Attempt {
         }
       }
       takeVisited(sender, applied);
-      takePathNotes(sender, applied.paths());
+      paths.receive(sender, applied.paths(), batchRelay::addLetter);
       results.deliver(applied.rows(), listener);
       load.progress(sender, applied.criticalPath().load());
     }
@@ -207,13 +208,10 @@ final class Attempt {
 
   void relayBatches(long now) {
     if (paths.hasNews() && batchRelay.roundEndsAt() <= now) {
-      paths
-          .takeStarts(
-              checked -> results.adopt(nodeOf(checked.link()), checked, context.directory()))
-          .forEach((caller, links) -> start(caller, links, now));
+      paths.takeReplies((node, letters) -> passOn(node, letters, now));
     }
     for (BatchRelay.Outgoing each : batchRelay.takeDue(now, this::waitsForLink)) {
-      boolean hasBundle = !each.sealedBatches.isEmpty() || !each.checks.isEmpty();
+      boolean hasBundle = !each.sealedBatches.isEmpty() || !each.letters.isEmpty();
       if (hasBundle) {
         (each.sealedBatches.isEmpty() ? checkedNodes : nodes).add(each.node);
       }
@@ -237,7 +235,7 @@ final class Attempt {
               millisLeft(),
               batchRelay.isWide(),
               each.sealedBatches,
-              each.checks));
+              each.letters));
     }
     visitUntakenIfIdle();
   }
@@ -458,38 +456,18 @@ final class Attempt {
         : witness;
   }
 
-  private void takePathNotes(int sender, Message.PathNotes notes) {
-    for (Message.Hint hint : notes.hints()) {
-      paths.hinted(sender, hint, this::check);
-    }
-    for (Message.Checked checked : notes.checked()) {
-      if (nodeOf(checked.link()) == sender) {
-        paths.replied(checked);
-      }
-    }
+  private boolean adopt(int node, Message.CheckedVersion version) {
+    return results.adopt(node, version, context.directory());
   }
 
-  private void check(SubgoalId link) {
-    if (nodeOf(link) != Route.NOWHERE) {
-      batchRelay.addCheck(nodeOf(link), link);
-    }
-  }
-
-  /** If the caller is here, its starts are ready in a moment, and can leave with this round. */
-  private void start(PathChecks.Caller caller, List<SubgoalId> links, long now) {
+  /** If that site is here, its starts are ready in a moment, and can leave with this round. */
+  private void passOn(int node, List<Message.Letter> replies, long now) {
     long message = nextId++;
-    ledger.produce(
-        context.node(), new Message.Produced(message, caller.node(), caller.level(), ANY_PEER));
-    send(caller.node(), new Message.Start(query, id, message, caller.number(), links));
-    if (caller.node() == context.node()) {
-      batchRelay.waitOnlyFor(context.node(), now);
+    ledger.produce(context.node(), new Message.Produced(message, node, 0, ANY_PEER));
+    send(node, new Message.PathReplies(query, id, message, replies));
+    if (node == context.node()) {
+      batchRelay.waitOnlyFor(node, now);
     }
-  }
-
-  private int nodeOf(SubgoalId link) {
-    return context.directory().peer(link.peer()) instanceof Peer peer
-        ? route.nodeOf(peer)
-        : Route.NOWHERE;
   }
 
   private long millisLeft() {

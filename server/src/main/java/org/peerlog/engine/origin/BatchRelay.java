@@ -10,7 +10,6 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
-import org.peerlog.engine.wire.SubgoalId;
 import org.peerlog.value.Row;
 
 /**
@@ -85,7 +84,7 @@ final class BatchRelay {
   static final class Outgoing {
     final int node;
     final List<Message.SealedBatch> sealedBatches = new ArrayList<>(4);
-    final List<SubgoalId> checks = new ArrayList<>(0);
+    final List<Message.Letter> letters = new ArrayList<>(0);
     @Nullable DueCalls calls;
     CriticalPath criticalPath = CriticalPath.START;
     long bytes;
@@ -145,9 +144,9 @@ final class BatchRelay {
     }
   }
 
-  /** A check rides in the next round. */
-  void addCheck(int node, SubgoalId link) {
-    gathering.computeIfAbsent(node, Outgoing::new).checks.add(link);
+  /** A letter about paths rides in the next round. */
+  void addLetter(Message.Letter letter, int node) {
+    gathering.computeIfAbsent(node, Outgoing::new).letters.add(letter);
   }
 
   /** All that was gathered for that node has proved needless. */

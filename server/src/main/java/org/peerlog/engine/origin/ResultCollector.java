@@ -109,9 +109,9 @@ final class ResultCollector {
   }
 
   /** Makes the version of a check one of the query's. Returns false if it has another already. */
-  boolean adopt(int node, Message.Checked checked, Directory directory) {
-    Share share = shareOf(checked.link().peer(), checked.version(), checked.epoch(), node);
-    if (hasReturned(checked.link().peer(), share, directory)) {
+  boolean adopt(int node, Message.CheckedVersion checked, Directory directory) {
+    Share share = shareOf(checked.peer(), checked.version(), checked.epoch(), node);
+    if (hasReturned(checked.peer(), share, directory)) {
       return false;
     }
     boolean agrees = share.version == checked.version() && share.epoch == checked.epoch();

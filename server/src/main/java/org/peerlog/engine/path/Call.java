@@ -16,7 +16,7 @@ public record Call(int peer, Goal goal, Row binding) {
     return binding.length() <= MOST_BINDING_BYTES && goal.evidence() == Evidence.NONE;
   }
 
-  /** It is cheap, since every tail call between two peers is looked up. Others may share it. */
+  /** Other calls may share it. */
   long fingerprint(long seed) {
     return binding.hash(seed + peer)
         + 31L * goal.relation().hashCode()

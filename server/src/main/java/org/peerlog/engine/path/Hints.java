@@ -4,17 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.engine.wire.Digests;
 import org.peerlog.engine.wire.SubgoalId;
-import org.peerlog.plan.Goal;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Row;
@@ -24,21 +21,17 @@ import org.peerlog.value.Row;
  * time, which costs queries only time.
  */
 public final class Hints {
-  private static final int MOST_SWEPT = 4096;
+  private static final long PERIOD_MILLIS = 5 * 60 * 1000;
   private static final int LINK_OVERHEAD_BYTES = 160;
 
   /** What is counted for the metrics. */
   public enum Event {
-    WALKS,
     VISITS,
     MAPPINGS,
     FRAMES,
     CHECKS,
     STARTS
   }
-
-  /** A goal at one peer, whose keys have been sampled or are to be. */
-  record PeerGoal(int peer, Goal goal) {}
 
   private final PathSettings settings;
   private final Map<Event, LongAdder> counts = new EnumMap<>(Event.class);
@@ -49,21 +42,36 @@ public final class Hints {
   /** The least recently used comes first. */
   private final SequencedMap<SubgoalId, byte[]> byName = new LinkedHashMap<>(16, 0.75f, true);
 
-  private final SequencedSet<PeerGoal> swept = new LinkedHashSet<>();
-  private long secret;
+  private final byte[] secret;
+  private final LongSupplier wallMillis;
+
+  /**
+   * A Bloom filter of the links' peers and bindings, with both bits of each in one word. It is read
+   * without the lock, since a missed bit costs only time.
+   */
+  private volatile long[] filter = new long[1];
+
+  private int filtered;
   private long bytes;
   private long changes;
 
   /**
-   * @param secret keeps others from testing a guess of a binding against an id. If it outlives the
-   *     links, those that are learnt again fit the paths that other nodes still have.
+   * @param secret from which the links' ids and keys are made. If it outlives the links, those that
+   *     are learnt again fit the paths that other nodes still have.
+   * @param wallMillis the time of day, by which tickets and paths expire
    */
-  public Hints(PathSettings settings, long secret) {
+  public Hints(PathSettings settings, byte[] secret, LongSupplier wallMillis) {
+    this.wallMillis = wallMillis;
     this.settings = settings;
-    this.secret = secret;
+    this.secret = Tickets.secretForPaths(secret);
     for (Event event : Event.values()) {
       counts.put(event, new LongAdder());
     }
+  }
+
+  /** For a node that keeps no paths. */
+  public static Hints none() {
+    return new Hints(PathSettings.OFF, new byte[1], () -> 0);
   }
 
   /**
@@ -79,6 +87,7 @@ public final class Hints {
     bySubgoal.put(link.subgoal().fingerprint(0), encoded);
     bytes += LINK_OVERHEAD_BYTES + encoded.length;
     changes++;
+    addToFilter(link.subgoal());
     while (bytes > settings.memoryBytes()) {
       forget(byName.firstEntry().getValue());
     }
@@ -111,8 +120,6 @@ public final class Hints {
     List<byte[]> links;
     synchronized (this) {
       links = List.copyOf(byName.values());
-      out.putLong(secret).putVarint(swept.size());
-      swept.forEach(each -> each.goal.writeTo(out.putVarint(each.peer)));
     }
     links.forEach(out::putBytes);
     return out.toArray();
@@ -123,10 +130,6 @@ public final class Hints {
    */
   public synchronized void load(byte[] encoded) {
     var in = new ByteReader(encoded);
-    secret = in.getLong();
-    for (int left = in.getCount(); left > 0; left--) {
-      swept.add(new PeerGoal(in.getInt(), Goal.readFrom(in)));
-    }
     while (in.remaining() > 0) {
       keep(decode(in.getBytes()));
     }
@@ -162,23 +165,51 @@ public final class Hints {
   }
 
   /** Only a peer's primary makes ids, so that its two copies agree on them. */
-  synchronized long idOf(Call subgoal) {
-    return Digests.of(subgoal.writeTo(new ByteWriter(64).putLong(secret)));
+  LinkKey keyOf(Call subgoal, Tickets tickets) {
+    return tickets.keyOf(secret, subgoal);
   }
 
-  synchronized boolean isSwept(PeerGoal goal) {
-    return swept.contains(goal);
+  /** False only if no link has that peer and binding. */
+  boolean mayHave(int peer, Row binding) {
+    long[] words = filter;
+    long hash = binding.hash(peer);
+    return (words[wordOf(hash, words)] & bitsOf(hash)) == bitsOf(hash);
   }
 
-  synchronized void markSwept(PeerGoal goal) {
-    if (swept.add(goal) && swept.size() > MOST_SWEPT) {
-      swept.removeFirst();
+  /**
+   * The time of day in units of five minutes. A ticket holds in its own and in the two beside it.
+   */
+  int period() {
+    return (int) (wallMillis.getAsLong() / PERIOD_MILLIS);
+  }
+
+  boolean hasExpired(Link link) {
+    return ((long) period() - link.mappedIn()) * PERIOD_MILLIS > settings.lifetime().toMillis();
+  }
+
+  /** It is made afresh whenever it has become crowded, which also drops the forgotten links. */
+  private void addToFilter(Call subgoal) {
+    if (++filtered <= 2 * filter.length) {
+      mark(subgoal, filter);
+      return;
     }
-    changes++;
+    var fresh = new long[2 * Integer.highestOneBit(byName.size())];
+    byName.values().forEach(each -> mark(decode(each).subgoal(), fresh));
+    filtered = byName.size();
+    filter = fresh;
   }
 
-  synchronized void forgetSweeps() {
-    swept.clear();
+  private static void mark(Call subgoal, long[] words) {
+    long hash = subgoal.binding().hash(subgoal.peer());
+    words[wordOf(hash, words)] |= bitsOf(hash);
+  }
+
+  private static int wordOf(long hash, long[] words) {
+    return (int) (hash >>> Integer.SIZE) & (words.length - 1);
+  }
+
+  private static long bitsOf(long hash) {
+    return 1L << (hash & 63) | 1L << (hash >>> 6 & 63);
   }
 
   private void forget(byte @Nullable [] encoded) {

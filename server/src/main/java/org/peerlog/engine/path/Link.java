@@ -13,15 +13,24 @@ import org.peerlog.value.Row;
 /**
  * One of this node's subgoals that lies on a long chain of tail calls.
  *
- * <p>Invariant: an id stands for one subgoal for ever, and a successor's id came from that
+ * <p>Invariant: an id stands for one subgoal for ever, and a successor's key came from that
  * successor's own primary. Answers rest on this alone, and no write can make it untrue.
  *
- * @param successors calls that it has made to other peers, with their ids
+ * @param successors the calls that it made to other links, with their keys
+ * @param otherCalls how many more it made to other peers
  * @param path the encoded ids of this link and then of those beyond it, or nothing. It came from
  *     its successors, and may be stale or false.
- * @param backoff each step of it halves the chance that a check has the link mapped again
+ * @param backoff each step of it halves the chance that a query has the link mapped again
+ * @param mappedIn see {@link Hints#period}
  */
-public record Link(long id, Call subgoal, Map<Call, Long> successors, Row path, int backoff) {
+public record Link(
+    LinkKey key,
+    Call subgoal,
+    Map<Call, LinkKey> successors,
+    int otherCalls,
+    Row path,
+    int backoff,
+    int mappedIn) {
   /**
    * The backoff of a link whose path is full or leads back to it, so that nothing seems missing.
    */
@@ -30,7 +39,7 @@ public record Link(long id, Call subgoal, Map<Call, Long> successors, Row path, 
   private static final int FEWEST_HALVINGS = 3;
 
   public SubgoalId name() {
-    return new SubgoalId(subgoal.peer(), id);
+    return new SubgoalId(subgoal.peer(), key.id());
   }
 
   public boolean isWhole() {
@@ -51,43 +60,60 @@ public record Link(long id, Call subgoal, Map<Call, Long> successors, Row path, 
   }
 
   Link withPath(Row encoded) {
-    return new Link(id, subgoal, successors, encoded, backoff);
+    return new Link(key, subgoal, successors, otherCalls, encoded, backoff, mappedIn);
   }
 
   /**
-   * Whether a check is to have it mapped again. A query checks all the links of a chain, and one
-   * mapping covers them all, so the chance for each is small.
+   * Whether a new call may lead along the chain. One beside a whole path is taken for a leaf, and a
+   * successor that is merely gone costs only its check, and may come back.
    *
-   * @param hasChanged whether it no longer calls all its successors
+   * @param called how many of its calls are now to successors
    */
-  boolean isDue(long random, boolean hasChanged) {
+  boolean hasChanged(int called, int calls) {
+    return calls - called > otherCalls && (called < successors.size() || !isWhole());
+  }
+
+  /**
+   * Whether to map it again although it has no new call. A query checks all the links of a chain,
+   * and one mapping covers them all, so the chance for each is small.
+   *
+   * @param called how many of its calls are now to successors
+   */
+  boolean isDue(long random, int called) {
     int halvings = Long.numberOfTrailingZeros(random) - FEWEST_HALVINGS;
-    return hasChanged ? halvings > 0 : hasPath() && halvings >= backoff;
+    return called < successors.size() ? halvings > 0 : hasPath() && halvings >= backoff;
   }
 
   ByteWriter writeTo(ByteWriter out) {
-    subgoal.writeTo(out.putLong(id)).putVarint(successors.size());
-    successors.forEach((call, callId) -> call.writeTo(out).putLong(callId));
-    return out.putRow(path).putVarint(backoff);
+    subgoal.writeTo(key.writeTo(out)).putVarint(successors.size());
+    successors.forEach((call, itsKey) -> itsKey.writeTo(call.writeTo(out)));
+    return out.putVarint(otherCalls).putRow(path).putVarint(backoff).putVarint(mappedIn);
   }
 
   /** The id of an encoded link, or null if the link is of another subgoal. */
   static @Nullable Long idIfFor(Call subgoal, byte[] encoded) {
-    long id = new ByteReader(encoded).getLong();
-    ByteWriter start = subgoal.writeTo(new ByteWriter(64).putLong(id));
+    LinkKey key = LinkKey.readFrom(new ByteReader(encoded));
+    ByteWriter start = subgoal.writeTo(key.writeTo(new ByteWriter(96)));
     int length = start.size();
     return length <= encoded.length && Arrays.equals(start.array(), 0, length, encoded, 0, length)
-        ? id
+        ? key.id()
         : null;
   }
 
   static Link readFrom(ByteReader in) {
-    long id = in.getLong();
+    LinkKey key = LinkKey.readFrom(in);
     Call subgoal = Call.readFrom(in);
-    Map<Call, Long> successors = new LinkedHashMap<>(2);
+    Map<Call, LinkKey> successors = new LinkedHashMap<>(2);
     for (int left = in.getInt(TailCalls.MOST); left > 0; left--) {
-      successors.put(Call.readFrom(in), in.getLong());
+      successors.put(Call.readFrom(in), LinkKey.readFrom(in));
     }
-    return new Link(id, subgoal, successors, in.getRow(new Row()).copy(), in.getInt(WHOLE));
+    return new Link(
+        key,
+        subgoal,
+        successors,
+        in.getInt(TailCalls.MOST),
+        in.getRow(new Row()).copy(),
+        in.getInt(WHOLE),
+        in.getInt());
   }
 }

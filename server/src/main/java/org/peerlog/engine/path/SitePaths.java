@@ -1,38 +1,42 @@
 package org.peerlog.engine.path;
 
-import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
+import org.peerlog.engine.evaluation.Exports;
 import org.peerlog.engine.evaluation.PeerContext;
-import org.peerlog.engine.path.WalkStep.Visit;
 import org.peerlog.engine.wire.CallHeader;
+import org.peerlog.engine.wire.Digests;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.MessageSink;
+import org.peerlog.engine.wire.ReturnAddress;
+import org.peerlog.engine.wire.Route;
 import org.peerlog.engine.wire.SubgoalId;
+import org.peerlog.engine.wire.Terms;
 import org.peerlog.memory.MemoryAccount;
-import org.peerlog.plan.Goal;
+import org.peerlog.transport.Seals;
 import org.peerlog.value.ByteWriter;
-import org.peerlog.value.Date;
-import org.peerlog.value.MalformedException;
 import org.peerlog.value.Row;
-import org.peerlog.value.SecretSeed;
 
-/** One site's part in hints, checks and starts. */
+/**
+ * One site's part in paths. It tells the few calls that reach a link from the many that don't, and
+ * carries letters for the site's {@link LinkHost} and {@link PathFollower}, which are made only
+ * when they are needed.
+ */
 public final class SitePaths {
-  /** A deep query asks for a mapping at one hop in so many, since one mapping covers a chain. */
-  private static final int HOPS_PER_MAPPING = 8;
+  /** A deep query asks for mappings at one hop in so many, since one mapping covers a chain. */
+  private static final int HOPS_PER_MAPPING = 4;
 
-  private static final int MOST_MAPPINGS = 8;
+  private static final int MOST_MAPPINGS = 32;
+  private static final int MOST_MAPPINGS_PER_HOP = 8;
 
   /**
    * A site sends this much of paths, and a little more for each call. In a dense graph every call
@@ -43,208 +47,260 @@ public final class SitePaths {
   private static final int PATH_BYTES_PER_CALL = 8;
 
   private final Hints hints;
-  private final Directory directory;
+  private final Place place;
   private final MemoryAccount memory;
-  private final Date today;
-  private final int random;
-  private final Set<Arrival> arrivals = new HashSet<>(0);
-  private final Map<SubgoalId, Call> checked = new LinkedHashMap<>(0);
-  private final List<Caller> callers = new ArrayList<>(0);
-  private final Map<Arrival, Integer> searches = new HashMap<>(0);
+  private final Tickets tickets = new Tickets();
+  private final ArrayDeque<Check> checks = new ArrayDeque<>(0);
   private final Map<Integer, ByteWriter> toMap = new HashMap<>(0);
-  private List<Message.Hint> newHints = new ArrayList<>(0);
-  private List<Message.Checked> newChecks = new ArrayList<>(0);
-  private final Row view = new Row();
-  private boolean isDeep;
-  private int checksLogged;
+  private @Nullable LinkHost host;
+  private @Nullable PathFollower follower;
+  private int deepCallsLeft;
   private int mappingsLeft = MOST_MAPPINGS;
   private long pathBytesLeft = FIRST_PATH_BYTES;
 
   /** Another's path names a link that this peer has lost, so any call to it may be that link. */
   private int forgetfulPeer = -1;
 
-  /** A call that has reached a link. The links beyond are started with the same header and tag. */
-  public record Caller(CallHeader header, long tag) {}
+  /**
+   * Which site of which attempt this is.
+   *
+   * @param siteId fresh and random
+   */
+  public record Place(int node, long siteId, long attempt, Terms terms, Directory directory) {}
 
-  /** A subgoal is evaluated once for each of these. */
-  private record Arrival(int address, long scrambledTag, long id) {
-    Arrival(CallHeader header, long tag, long id) {
-      this(header.addressNumber(), header.address().traced() ? 0 : SecretSeed.scramble(tag), id);
-    }
+  /** One link that is to be checked for the holder of that scope. */
+  record Check(Tickets.Scope scope, SubgoalId link) {}
+
+  /**
+   * The call that a start stands for.
+   *
+   * @param isAnswerToo whether its caller also gives its arguments as an answer
+   */
+  public record Started(Call call, boolean isAnswerToo) {}
+
+  /** Runs a check in its peer's snapshot, if there is one. */
+  public interface Checker {
+    /**
+     * @param check returns the fuel that it took
+     */
+    void run(int peer, ToIntFunction<PeerContext> check);
   }
 
-  public SitePaths(Hints hints, Directory directory, MemoryAccount memory, Date today, int random) {
-    this.random = random;
+  public SitePaths(Hints hints, Place place, MemoryAccount memory) {
     this.hints = hints;
-    this.directory = directory;
+    this.place = place;
     this.memory = memory;
-    this.today = today;
   }
 
   /** Says how many hops lie behind the calls that come next. */
   public void setHops(int hops, long query) {
-    isDeep = 3L * hops / 5 >= hints.settings().deep() && (hops + query) % HOPS_PER_MAPPING == 0;
+    boolean isDeep = 2L * hops / 3 >= hints.settings().deep();
+    deepCallsLeft = isDeep && (hops + query) % HOPS_PER_MAPPING == 0 ? MOST_MAPPINGS_PER_HOP : 0;
   }
 
-  /** Links outlast the rules and the settings under which they were learnt, so each use asks. */
-  public boolean includes(PeerContext peer, Goal goal) {
-    return hints.settings().includes(peer, goal);
-  }
-
-  /**
-   * For a call from another peer, to a goal that this {@link #includes}: the path to send to its
-   * return address, if there is one.
-   */
-  public @Nullable Row pathBeyond(CallHeader header, int callee, long tag, Row row) {
-    if (header.kind() == CallHeader.Kind.OFFER
-        || (!isDeep && callee != forgetfulPeer && hints.size() == 0)) {
-      return null;
-    }
-    Row binding = view.wrap(row).keepFirst(header.goal().adornment().given());
-    var call = new Call(callee, header.goal(), binding);
+  /** Whether a call from another peer is worth giving to {@link #hintFor}. It costs one hash. */
+  public boolean mayBeOnChain(int callee, Row binding) {
     pathBytesLeft += PATH_BYTES_PER_CALL;
-    if (hints.findId(call) instanceof Long id) {
-      if (arrives(new Arrival(header, tag, id))
-          && pathBytesLeft > 0
-          && hints.find(call) instanceof Link link
-          && link.hasPath()) {
-        pathBytesLeft -= link.path().length();
-        return link.path();
-      }
-      return null;
-    }
-    if ((isDeep || callee == forgetfulPeer) && header.kind() != CallHeader.Kind.CALL) {
-      // A wide query has many hops too, so a walk must first confirm that the chain goes on.
-      int depth = callee == forgetfulPeer ? Visit.MAP_AT_ONCE : hints.settings().deep() / 2;
-      askWalker(call, depth);
-    }
-    return null;
-  }
-
-  /** At the return address: a path has come, which the next report passes on to the origin. */
-  public void hinted(CallHeader header, long tag, List<SubgoalId> path) {
-    memory.reserve(Message.ENTRY_BYTES * (2L + path.size()));
-    int caller = callers.size();
-    callers.add(new Caller(header, tag));
-    int search = searches.computeIfAbsent(new Arrival(header, tag, 0), _ -> caller);
-    newHints.add(new Message.Hint(caller, search, header.level(), path));
-  }
-
-  /** At the return address: whose links the origin has told it to start. */
-  public Caller caller(Message.Start start) {
-    if (start.caller() >= callers.size()) {
-      throw new MalformedException("a start for a hint that was never given");
-    }
-    return callers.get(start.caller());
-  }
-
-  /** The link that a check is about, or null if the check is to have no reply. */
-  public @Nullable Link toCheck(SubgoalId name) {
-    Link link = hints.find(name);
-    if (link == null && hints.hasRoom()) {
-      forgetfulPeer = name.peer();
-    }
-    return checked.containsKey(name) || !takesPart(name.peer()) ? null : link;
+    return deepCallsLeft > 0 || callee == forgetfulPeer || hints.mayHave(callee, binding);
   }
 
   /**
-   * Finds which of its successors a link calls in this snapshot, for the next report.
-   *
-   * @return the fuel that it took
+   * What to send to the call's return address, if the call has reached a link with a path. Links
+   * outlast the rules and the settings under which they were learnt, so this asks those again.
    */
-  public int check(Link link, PeerContext peer) {
-    if (!(hints.settings().mayLink(peer, link.subgoal().goal())
-        && TailCalls.of(peer, link.subgoal()) instanceof TailCalls calls)) {
-      return 0;
-    }
-    List<SubgoalId> called = new ArrayList<>(1);
-    for (Call call : calls.leaving()) {
-      if (link.successors().get(call) instanceof Long id) {
-        called.add(new SubgoalId(call.peer(), id));
-      }
-    }
-    memory.reserve(Message.ENTRY_BYTES * (2L + called.size()));
-    checked.put(link.name(), link.subgoal());
-    newChecks.add(
-        new Message.Checked(
-            link.name(), peer.snapshot().version(), peer.snapshot().epoch(), called));
-    boolean hasChanged = called.size() < link.successors().size();
-    if (link.isDue(HashCommon.mix(random ^ link.id()), hasChanged)) {
-      askWalker(link.subgoal(), Visit.MAP_AT_ONCE);
-    }
-    hints.counter(Hints.Event.CHECKS).increment();
-    return calls.fuel();
+  public @Nullable Row hintFor(CallHeader header, long tag, PeerContext callee, Row binding) {
+    return hints.settings().includes(callee.peer()) && Exports.isOpenToAll(callee, header.goal())
+        ? hintFor(header, tag, new Call(callee.id(), header.goal(), binding))
+        : null;
   }
 
-  /** The subgoal that a start names, or null if it was never checked here or can't be meant. */
-  public @Nullable Call started(CallHeader header, long tag, SubgoalId name) {
-    if (checked.get(name) instanceof Call call
-        && call.goal().answerWidth() == header.goal().answerWidth()
-        && arrives(new Arrival(header, tag, name.id()))) {
-      hints.counter(Hints.Event.STARTS).increment();
-      return call;
+  @Nullable Row hintFor(CallHeader header, long tag, Call call) {
+    Long id = hints.findId(call);
+    if (id != null
+        && !(host().arrives(header, tag, new SubgoalId(call.peer(), id)) && pathBytesLeft > 0)) {
+      return null;
+    }
+    if (id != null && hints.find(call) instanceof Link link && link.hasPath()) {
+      if (hints.hasExpired(link)) {
+        askMapper(call);
+        return null;
+      }
+      pathBytesLeft -= link.path().length();
+      ReturnAddress to = header.address();
+      return host().hintFor(link, scope(to.node(), to.inbox(), hints.period()));
+    }
+    if (header.kind() != CallHeader.Kind.CALL
+        && (deepCallsLeft > 0 || (id == null && call.peer() == forgetfulPeer))) {
+      deepCallsLeft--;
+      askMapper(call);
     }
     return null;
+  }
+
+  /** At the return address: a hint has come. */
+  public void hinted(int sender, CallHeader header, long tag, Row hint) {
+    if (follower == null) {
+      follower = new PathFollower(this::nodeOf, tickets, memory);
+    }
+    follower.hinted(sender, header, tag, hint);
+  }
+
+  public void receiveChecks(List<Message.Letter> letters, Seals seals) {
+    receive(letters, seals, PathLetter.Checks.class);
+  }
+
+  public void receiveReplies(List<Message.Letter> letters, Seals seals) {
+    receive(letters, seals, PathLetter.Replies.class);
+  }
+
+  /** Whether its work may lead to calls, so that the ledger must count it. */
+  public boolean mayStartLinks() {
+    return follower != null
+        && (follower.hasWork()
+            || checks.stream().anyMatch(each -> each.scope.node() == place.node));
+  }
+
+  public boolean hasWork() {
+    return !checks.isEmpty() || (follower != null && follower.hasWork());
+  }
+
+  /** Replies to one check, or follows one reply. There must be work. */
+  public void takeStep(Checker checker, PathFollower.Starter starter) {
+    if (!(checks.poll() instanceof Check check)) {
+      requireNonNull(follower).followNext(starter);
+    } else if (!(hints.find(check.link) instanceof Link link)) {
+      forgetfulPeer = hints.hasRoom() ? check.link.peer() : forgetfulPeer;
+    } else if (place.directory.peer(check.link.peer()) instanceof Peer peer
+        && hints.settings().includes(peer)) {
+      checker.run(peer.id(), at -> host().reply(check, place.siteId, link, at));
+    }
+  }
+
+  /** Null unless that link was checked for the header's node, and the proof is of its ticket. */
+  public @Nullable Started started(CallHeader header, long tag, SubgoalId link, long proof) {
+    return host == null ? null : host.started(header, tag, link, proof);
   }
 
   /** The subgoals checked since the last time, and not called. The others are logged as calls. */
   public List<Call> onlyChecked() {
-    if (checked.size() == checksLogged) {
-      return List.of();
-    }
-    var called = new LongOpenHashSet(arrivals.size());
-    arrivals.forEach(arrival -> called.add(arrival.id));
-    int first = checksLogged;
-    checksLogged = checked.size();
-    return checked.entrySet().stream()
-        .skip(first)
-        .filter(each -> !called.contains(each.getKey().id()))
-        .map(Map.Entry::getValue)
-        .toList();
+    return host == null ? List.of() : host.takeOnlyChecked();
   }
 
-  public Collection<Call> checkedCalls() {
-    return checked.values();
+  public List<Call> checkedCalls() {
+    return host == null ? List.of() : host.checkedCalls();
   }
 
-  /** What the next report is to tell the origin. */
-  public Message.PathNotes takeNotes() {
-    if (newHints.isEmpty() && newChecks.isEmpty()) {
+  /**
+   * What the next report is to tell the origin. Letters to this site itself may leave it more work.
+   *
+   * @param versions those that checks have pinned since the last report
+   */
+  public Message.PathNotes takeNotes(List<Message.CheckedVersion> versions, Seals seals) {
+    if (host == null && follower == null) {
       return Message.PathNotes.NONE;
     }
-    var notes = new Message.PathNotes(newHints, newChecks);
-    newHints.forEach(hint -> memory.release((long) Message.ENTRY_BYTES * hint.path().size()));
-    newHints = new ArrayList<>(0);
-    newChecks = new ArrayList<>(0);
-    return notes;
+    List<Message.Letter> asked = new ArrayList<>();
+    List<Message.Letter> replied = new ArrayList<>();
+    if (host != null) {
+      host.takeReplies(place.siteId, (letter, node) -> post(letter, node, seals, replied));
+    }
+    if (follower != null) {
+      follower.takeChecks(place.siteId, (letter, node) -> post(letter, node, seals, asked));
+    }
+    return new Message.PathNotes(
+        asked, replied, versions, follower == null ? List.of() : follower.takeReliedOn());
   }
 
-  /** Tells the walkers where this query has found paths wanting. */
+  /** Tells the mappers where this query has found paths wanting. */
   public void askForMappings(MessageSink sink) {
-    toMap.forEach((node, steps) -> sink.send(node, new Message.Walk(steps.toArray())));
-    hints.counter(Hints.Event.FRAMES).add(toMap.size());
-    toMap.clear();
-  }
-
-  private void askWalker(Call call, int depth) {
-    if (mappingsLeft > 0
-        && call.isEligible()
-        && directory.peer(call.peer()) instanceof Peer peer
-        && hints.settings().includes(peer)) {
-      mappingsLeft--;
-      new Visit(peer.id(), call, today, depth, HashCommon.mix((long) random + mappingsLeft), null)
-          .writeTo(toMap.computeIfAbsent(peer.primary(), _ -> new ByteWriter(64)));
+    if (!toMap.isEmpty()) {
+      toMap.forEach((node, steps) -> sink.send(node, new Message.Mapping(steps.toArray())));
+      hints.counter(Hints.Event.FRAMES).add(toMap.size());
+      toMap.clear();
     }
   }
 
-  /** A peer may have opted out since its links were saved. */
-  private boolean takesPart(int peerId) {
-    return directory.peer(peerId) instanceof Peer peer && hints.settings().includes(peer);
+  /** One that does not open, or is of the other kind, is dropped. */
+  private void receive(
+      List<Message.Letter> letters, Seals seals, Class<? extends PathLetter> kind) {
+    for (Message.Letter each : letters) {
+      byte[] bytes =
+          needsSeal(each.node())
+              ? seals.open(each.node(), sealContext(), each.bytes())
+              : each.bytes();
+      if (bytes != null
+          && PathLetter.decode(bytes) instanceof PathLetter letter
+          && kind.isInstance(letter)) {
+        take(letter, each.node());
+      }
+    }
   }
 
-  private boolean arrives(Arrival arrival) {
-    boolean isNew = arrivals.add(arrival);
-    memory.reserve(isNew ? Message.ENTRY_BYTES : 0);
-    return isNew;
+  private void post(PathLetter letter, int node, Seals seals, List<Message.Letter> letters) {
+    if (node == place.node) {
+      take(letter, node);
+    } else if (!needsSeal(node)) {
+      letters.add(new Message.Letter(node, letter.encode()));
+    } else if (seals.seal(node, sealContext(), letter.encode()) instanceof byte[] sealed) {
+      letters.add(new Message.Letter(node, sealed));
+    } else {
+      // Any frame opens a link, and so brings the key for next time.
+      toMap.computeIfAbsent(node, _ -> new ByteWriter(64));
+    }
+  }
+
+  private void take(PathLetter letter, int sender) {
+    switch (letter) {
+      case PathLetter.Checks(long site, int period, List<SubgoalId> links) -> {
+        if (Math.abs((long) period - hints.period()) <= 1) {
+          memory.reserve((long) Message.ENTRY_BYTES * links.size());
+          Tickets.Scope scope = scope(sender, site, period);
+          links.forEach(link -> checks.add(new Check(scope, link)));
+        }
+      }
+      case PathLetter.Replies replies -> {
+        if (follower != null) {
+          follower.replied(sender, replies);
+        }
+      }
+    }
+  }
+
+  /** The origin must neither read nor forge a letter between two other nodes. */
+  private boolean needsSeal(int other) {
+    int origin = place.terms.route().originNode();
+    return place.node != origin && other != origin;
+  }
+
+  /** A digest of other bytes than any batch's, so that neither passes for the other. */
+  private long sealContext() {
+    return Digests.of(new ByteWriter(32).putLong(place.attempt).putString("path letter"));
+  }
+
+  private Tickets.Scope scope(int node, long inbox, int period) {
+    return new Tickets.Scope(place.attempt, node, inbox & ~ReturnAddress.MAX_INBOX, period);
+  }
+
+  private int nodeOf(SubgoalId link) {
+    return place.directory.peer(link.peer()) instanceof Peer peer
+        ? place.terms.route().nodeOf(peer)
+        : Route.NOWHERE;
+  }
+
+  private LinkHost host() {
+    if (host == null) {
+      host = new LinkHost(hints, tickets, memory, this::askMapper);
+    }
+    return host;
+  }
+
+  private void askMapper(Call call) {
+    if (mappingsLeft > 0
+        && call.isEligible()
+        && place.directory.peer(call.peer()) instanceof Peer peer) {
+      mappingsLeft--;
+      new MappingStep.Visit(peer.id(), call, place.terms.today(), 0, 0, null)
+          .writeTo(toMap.computeIfAbsent(peer.primary(), _ -> new ByteWriter(64)));
+    }
   }
 }

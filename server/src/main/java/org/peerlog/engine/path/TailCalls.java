@@ -11,7 +11,6 @@ import org.peerlog.engine.evaluation.Expansion;
 import org.peerlog.engine.evaluation.Exports;
 import org.peerlog.engine.evaluation.PeerContext;
 import org.peerlog.plan.Callee;
-import org.peerlog.plan.Goal;
 import org.peerlog.plan.Plan;
 import org.peerlog.plan.Step;
 import org.peerlog.value.Row;
@@ -30,6 +29,7 @@ final class TailCalls implements Expansion.Handler {
 
   private final PeerContext peer;
   private final Set<Call> leaving = new LinkedHashSet<>();
+  private final Set<Call> answersToo = new HashSet<>();
   private final Set<Call> own = new HashSet<>();
   private final ArrayDeque<Pending> pending = new ArrayDeque<>();
   private Plan plan;
@@ -43,15 +43,8 @@ final class TailCalls implements Expansion.Handler {
   }
 
   /** Null unless any peer may call the goal, and it makes tail calls. */
-  static @Nullable Plan planOf(PeerContext peer, Goal goal) {
-    return Exports.planIfPublic(peer, goal) instanceof Plan plan && keepsAddress(plan)
-        ? plan
-        : null;
-  }
-
-  /** Null if the subgoal can't be a link. */
   static @Nullable TailCalls of(PeerContext peer, Call subgoal) {
-    if (!(planOf(peer, subgoal.goal()) instanceof Plan plan)) {
+    if (!(Exports.planIfPublic(peer, subgoal.goal()) instanceof Plan plan && keepsAddress(plan))) {
       return null;
     }
     var calls = new TailCalls(peer, plan);
@@ -64,12 +57,21 @@ final class TailCalls implements Expansion.Handler {
     return leaving;
   }
 
+  /** Whether the call's arguments are also one of the subgoal's answers. */
+  boolean isAnswerToo(Call call) {
+    return answersToo.contains(call);
+  }
+
   int fuel() {
     return fuel;
   }
 
   @Override
   public void forward(int callSite, Arguments arguments) {
+    add(callSite, arguments, /* isAnswerToo= */ false);
+  }
+
+  private void add(int callSite, Arguments arguments, boolean isAnswerToo) {
     Callee callee = ((Step.Forward) plan.callSite(callSite).step()).target().callee();
     var call = new Call(arguments.peerId(), callee.goal(), arguments.binding().copy());
     if (call.peer() == peer.id()) {
@@ -80,12 +82,15 @@ final class TailCalls implements Expansion.Handler {
       }
     } else if (call.peer() != Arguments.UNRESOLVED && call.isEligible() && leaving.size() < MOST) {
       leaving.add(call);
+      if (isAnswerToo) {
+        answersToo.add(call);
+      }
     }
   }
 
   @Override
   public void answerAndForward(int callSite, Arguments arguments) {
-    forward(callSite, arguments);
+    add(callSite, arguments, /* isAnswerToo= */ true);
   }
 
   @Override

@@ -1,24 +1,24 @@
 /**
- * Verified paths, which let a query cross a long chain of tail calls in a few round trips. See
- * journal/verified-paths.md.
+ * Paths, which let a query cross a long chain of tail calls in a few round trips. See
+ * journal/path-tickets.md.
  *
  * <p>A subgoal on such a chain is a {@link org.peerlog.engine.path.Link}, and its <i>path</i> lists
  * the links that lay beyond it when it was last mapped. A node keeps its links in {@link
- * org.peerlog.engine.path.Hints}. A query uses them in three steps:
+ * org.peerlog.engine.path.Hints}. A query uses them in three steps, all behind {@code SitePaths}:
  *
  * <ol>
- *   <li><b>Hint.</b> A call reaches a link, whose site sends the path to the call's return address,
- *       and so to the origin. {@code SitePaths} is a site's side of all three steps.
- *   <li><b>Check.</b> The origin's {@code PathChecks} asks all the links on the path at once which
- *       links they call in this query's snapshot.
- *   <li><b>Start.</b> The site of the return address calls, all at once, those that the replies
- *       show to be reachable.
+ *   <li><b>Hint.</b> A call reaches a link, whose {@code LinkHost} sends the path and the link's
+ *       {@code Ticket} to the call's return address.
+ *   <li><b>Check.</b> The {@code PathFollower} there asks all the links at once, by way of the
+ *       origin's {@code PathRelay}. Each reply is locked under its link's ticket, and holds the
+ *       tickets of the links that it calls in this query's snapshot.
+ *   <li><b>Start.</b> The follower opens one reply after another, and calls all those links at
+ *       once.
  * </ol>
  *
  * <p>So a query only makes sooner some calls that it would have made anyway, whatever a path says.
  *
- * <p>The {@code Walker} learns the paths in idle time. A {@code Sweep} tells it where to begin
- * walks, and once a walk or a query has gone deep, each {@code Candidate} on the chain works out
- * its path. A chain that may be only partly known is mapped again: see {@code Link.backoff}.
+ * <p>A call that comes after many hops has the {@code Mapper} follow the tail calls below it, in
+ * idle time. Each {@code Candidate} on the way then works out its path.
  */
 package org.peerlog.engine.path;

@@ -29,8 +29,9 @@ import org.peerlog.engine.table.TableContext;
 import org.peerlog.engine.wire.Batch;
 import org.peerlog.engine.wire.BatchReader;
 import org.peerlog.engine.wire.CallHeader;
+import org.peerlog.engine.wire.FaultCause;
+import org.peerlog.engine.wire.FaultException;
 import org.peerlog.engine.wire.Inquiry;
-import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.ReturnAddress;
 import org.peerlog.engine.wire.Route;
 import org.peerlog.engine.wire.SubgoalId;
@@ -74,6 +75,7 @@ final class CallRouter implements Router {
   private final Receiver local;
   private final Consults consults;
   private final Visits visits;
+  private final Row hintedBinding = new Row();
   private final Row peerName = new Row();
   private final IntSet unlistedNodes = new IntArraySet();
   private @Nullable BatchReader unfinished;
@@ -131,14 +133,13 @@ final class CallRouter implements Router {
     return unfinished != null || visits.isInVisit();
   }
 
-  /** Calls the links that one of this site's calls is now known to lead to. */
-  void start(Message.Start start) {
-    SitePaths.Caller caller = paths.caller(start);
-    for (SubgoalId link : start.links()) {
-      if (directory.peer(link.peer()) instanceof Peer to && route.nodeOf(to) != Route.NOWHERE) {
-        batchFor(route.nodeOf(to), to.id(), caller.header().level())
-            .start(caller.header(), caller.tag(), link);
-      }
+  /** Calls a link that one of this site's calls is now known to lead to. */
+  void start(CallHeader header, long tag, SubgoalId link, long proof, int hintedBy) {
+    int toNode = route.nodeOf(requireNonNull(directory.peer(link.peer())));
+    try {
+      batchFor(toNode, link.peer(), header.level()).start(header, tag, link, proof);
+    } catch (MalformedException _) {
+      throw new FaultException(new FaultCause.LinkLost(hintedBy));
     }
   }
 
@@ -335,7 +336,10 @@ final class CallRouter implements Router {
           || !(directory.peer(callee) instanceof Peer to
               && visits.takeDirect(header, tag, caller, to, binding))) {
         add(limitEvidence(header, callerId), caller, callee, tag, binding);
-        giveHint(header, callee, tag, binding);
+        if (header.kind() != CallHeader.Kind.OFFER) {
+          int width = header.goal().adornment().given();
+          giveHint(header, callee, tag, hintedBinding.wrap(binding).keepFirst(width));
+        }
       }
     }
 
@@ -360,21 +364,17 @@ final class CallRouter implements Router {
 
     @Override
     public void giveHint(CallHeader header, int callee, long tag, Row binding) {
-      if (header.address().node() == route.originNode()
+      if (paths.mayBeOnChain(callee, binding)
           && peers.called(callee) instanceof PeerContext peer
-          && paths.includes(peer, header.goal())
-          && paths.pathBeyond(header, callee, tag, binding) instanceof Row path) {
+          && paths.hintFor(header, tag, peer, binding) instanceof Row hint) {
         ReturnAddress address = header.address();
-        batchFor(address.node(), address.peer(), header.level()).hint(header, tag, path);
+        batchFor(address.node(), address.peer(), header.level()).hint(header, tag, hint);
+        outbox.pullOpenCalls();
       }
     }
 
     @Override
-    public void hint(CallHeader header, long tag, Row path) {
-      // The origin chooses which links to start, and their answers count as the call's own.
-      if (node != route.originNode()) {
-        throw new MalformedException("a hint for a site that is not the origin's");
-      }
+    public void hint(CallHeader header, long tag, Row hint) {
       if (header.address().node() != node || header.kind() == CallHeader.Kind.OFFER) {
         throw new MalformedException("a hint for another's call, or for an offer");
       }
@@ -382,11 +382,11 @@ final class CallRouter implements Router {
       if (!(directory.peer(header.address().peer()) instanceof Peer peer && peer.livesOn(node))) {
         throw new MalformedException("a hint for a peer that is not here");
       }
-      paths.hinted(header, tag, SubgoalId.readAll(path.reader()));
+      paths.hinted(sender, header, tag, hint);
     }
 
     @Override
-    public void start(CallHeader header, long tag, SubgoalId link) {
+    public void start(CallHeader header, long tag, SubgoalId link, long proof) {
       if (!(header.address().node() == sender
           && directory.peer(header.address().peer()) instanceof Peer caller
           && caller.livesOn(sender))) {
@@ -395,14 +395,22 @@ final class CallRouter implements Router {
       if (header.kind() == CallHeader.Kind.OFFER) {
         throw new MalformedException("a start for an offer, whose goal is not that of its answers");
       }
-      if (paths.started(header, tag, link) instanceof Call call) {
-        add(
-            tables.headers().forward(header, call.goal()),
-            caller,
-            call.peer(),
-            tag,
-            call.binding());
+      if (!(paths.started(header, tag, link, proof)
+          instanceof SitePaths.Started(Call call, boolean isAnswerToo))) {
+        return;
       }
+      CallHeader started = tables.headers().forward(header, call.goal());
+      Peer callee = requireNonNull(directory.peer(call.peer()));
+      Row row = call.binding();
+      if (isAnswerToo && started.canCarryOffers()) {
+        started = tables.headers().offerAndForward(started);
+        row = row.concat(Row.of(callee.name()));
+      }
+      if (!visits.takeDirect(started, tag, caller, callee, row)) {
+        add(started, caller, callee.id(), tag, row);
+      }
+      // The origin drops the open calls to links that were started with this one.
+      outbox.pullOpenCalls();
     }
 
     @Override

@@ -99,7 +99,6 @@ final class LocalWalk {
     /** Null if the second call is not answered here. */
     @Nullable Taken takenOfSecond;
 
-    boolean hasPaths;
     int subgoalsDue;
 
     Stop(PeerContext peer, @Nullable Plan walked, RecordFinder records) {
@@ -176,9 +175,7 @@ final class LocalWalk {
     enqueue(flags, account, binding);
     if ((flags & WalkEntry.CALL) != 0) {
       account.taken.addBinding();
-      if (stop.hasPaths) {
-        site.fallback().giveHint(header, callee, tag, binding);
-      }
+      site.fallback().giveHint(header, callee, tag, binding);
     }
     return true;
   }
@@ -427,7 +424,6 @@ final class LocalWalk {
     memory.reserve(STOP_BYTES);
     var stop = new Stop(peer, walked, new RecordFinder(peer, open, second, continuation.binding()));
     stop.takenOfSecond = second == null ? null : takenBy(origin, peer, second);
-    stop.hasPaths = walked != null && site.parts().paths().includes(peer, header.goal());
     stops.put(id, stop);
     return stop;
   }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
@@ -24,7 +25,6 @@ import org.peerlog.engine.evaluation.Workspace;
 import org.peerlog.engine.exchange.Inquiries;
 import org.peerlog.engine.exchange.Outbox;
 import org.peerlog.engine.exchange.Reporter;
-import org.peerlog.engine.path.Link;
 import org.peerlog.engine.path.SitePaths;
 import org.peerlog.engine.table.Agenda;
 import org.peerlog.engine.table.TableContext;
@@ -36,13 +36,13 @@ import org.peerlog.engine.wire.FaultException;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.MessageSink;
 import org.peerlog.engine.wire.Route;
-import org.peerlog.engine.wire.SubgoalId;
 import org.peerlog.engine.wire.Terms;
 import org.peerlog.memory.Fuel;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.plan.Plan;
 import org.peerlog.store.Pin;
+import org.peerlog.transport.Seals;
 import org.peerlog.value.MalformedException;
 import org.peerlog.value.SecretSeed;
 
@@ -55,6 +55,7 @@ import org.peerlog.value.SecretSeed;
  */
 public final class Site {
   private static final int MESSAGE_BYTES = 64;
+  private static final int PATH_STEP_FUEL = 4;
 
   private final long query;
   private final int node;
@@ -79,9 +80,6 @@ public final class Site {
   private final LongSet unread = new LongOpenHashSet(4);
 
   private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>(4);
-
-  /** They are kept off the agenda, which the ledger counts. */
-  private final ArrayDeque<SubgoalId> checks = new ArrayDeque<>(0);
 
   private final Supplier<Directory> currentDirectory;
 
@@ -131,7 +129,11 @@ public final class Site {
     outbox = new Outbox(memory, limits.batchBytes(), this::endSlice);
     reporter = new Reporter(first, node, route.originNode(), id, limits, mayRelay, terms.pulling());
     peers = new LocalPeers(context, directory, opening, evaluation, outbox);
-    paths = new SitePaths(context.hints(), directory, memory, terms.today(), (int) id);
+    paths =
+        new SitePaths(
+            context.hints(),
+            new SitePaths.Place(node, id, first.attempt(), terms, directory),
+            memory);
     inquiries = new Inquiries(node, id, new Self(), outbox, reporter.waits(), memory);
     router =
         new CallRouter(
@@ -193,10 +195,9 @@ public final class Site {
     return seen.contains(keyOf(sender, messageId));
   }
 
-  /** Queues the origin's checks of these links. */
-  public void check(List<SubgoalId> links) {
-    memory.reserve((long) MESSAGE_BYTES * links.size());
-    checks.addAll(links);
+  /** Queues checks of links. They are kept off the agenda, which the ledger counts. */
+  public void receive(List<Message.Letter> letters, Seals seals) {
+    paths.receiveChecks(letters, seals);
   }
 
   /** See {@link Reporter#joinWideRound}. */
@@ -205,7 +206,7 @@ public final class Site {
   }
 
   public boolean hasWork() {
-    return !arrivals.isEmpty() || !checks.isEmpty() || hasTask() || outbox.hasRest();
+    return !arrivals.isEmpty() || paths.hasWork() || hasTask() || outbox.hasRest();
   }
 
   /**
@@ -241,7 +242,7 @@ public final class Site {
     boolean hasRest = outbox.hasRest() && !router.isInBatch();
     // Messages first: a release or an answer must not wait behind a recursion that never ends.
     // But nothing more is made while what has been made is still being sent.
-    while (!hasRest && takeStep() && agenda.hasFuel()) {}
+    while (!hasRest && takeStep(sink.seals()) && agenda.hasFuel()) {}
     // A report must not show what a batch has led to before it shows that batch as consumed.
     if (!router.isInBatch() && (hasRest || !hasWork() || agenda.spent() >= flushAtFuel)) {
       if (!isFirstSlice) { // In that one, the exports have only just been read.
@@ -251,15 +252,16 @@ public final class Site {
       int messages = peers.takeMessages();
       agenda.giveWay();
       List<Integer> latePeers = latePeers();
+      Message.PathNotes notes = paths.takeNotes(peers.takeCheckedVersions(), sink.seals());
       var progress =
           new Reporter.Progress(
               peers.takeWork(),
               messages,
-              deepestLevel(),
+              Math.max(deepestLevel(), paths.mayStartLinks() ? 0 : -1),
               latePeers.isEmpty() ? List.of(busiestPeer()) : latePeers,
               criticalPath,
               millisLeft,
-              paths.takeNotes());
+              notes);
       reporter.routeOpenCalls(outbox, terms.route(), directory);
       reporter.send(outbox, inquiries, progress, sink);
       paths.askForMappings(sink);
@@ -307,11 +309,12 @@ public final class Site {
   }
 
   /** Returns false if there was nothing to do. */
-  private boolean takeStep() {
+  private boolean takeStep(Seals seals) {
     if (arrivals.peek() instanceof Arrival arrival) {
-      take(arrival);
-    } else if (checks.poll() instanceof SubgoalId link) {
-      runCheck(link);
+      take(arrival, seals);
+    } else if (paths.hasWork()) {
+      agenda.spend(PATH_STEP_FUEL);
+      paths.takeStep(this::runCheck, router::start);
     } else if (hasTask()) {
       runNextTask();
     } else {
@@ -352,7 +355,7 @@ public final class Site {
     flushAtFuel = 0;
   }
 
-  private void take(Arrival arrival) {
+  private void take(Arrival arrival, Seals seals) {
     if (arrival.sender != node) {
       lastSender = arrival.sender;
     }
@@ -368,7 +371,7 @@ public final class Site {
           paths.setHops(visit.criticalPath().hops(), query);
           router.visits().take(visit);
         }
-        case Message.Start start -> router.start(start);
+        case Message.PathReplies replies -> paths.receiveReplies(replies.letters(), seals);
         case Message.Release release -> take(release);
       }
     } catch (MalformedException _) {
@@ -395,14 +398,11 @@ public final class Site {
     }
   }
 
-  private void runCheck(SubgoalId name) {
-    agenda.spend(1);
-    if (paths.toCheck(name) instanceof Link link
-        && peers.openForCheck(name.peer()) instanceof PeerContext peer
-        && !peer.isOutOfFuel()) {
+  private void runCheck(int peerId, ToIntFunction<PeerContext> check) {
+    if (peers.openForCheck(peerId) instanceof PeerContext peer && !peer.isOutOfFuel()) {
       agenda.workForNobody();
       try {
-        agenda.spend(Fuel.observedBy(new CheckFuel(), () -> paths.check(link, peer)));
+        agenda.spend(Fuel.observedBy(new CheckFuel(), () -> check.applyAsInt(peer)));
       } catch (MemoryLimitException e) {
         peer.giveUp(e); // Only on its checks. A call has a context of its own, and more fuel.
       } catch (FaultException _) {
@@ -440,7 +440,7 @@ public final class Site {
     return switch (message) {
       case Message.Work work -> work.batch().length;
       case Message.Visit visit -> visit.shape().length + visit.calls().length;
-      case Message.Start _, Message.Release _ -> 0;
+      case Message.PathReplies _, Message.Release _ -> 0;
     };
   }
 

@@ -28,14 +28,16 @@ public interface Batch {
   void complete(long inbox, long tag);
 
   /**
-   * To a call's return address: the call has reached the first link of this path.
-   *
-   * @param path as {@link SubgoalId#writeAll} encodes it
+   * To a call's return address: the call has reached a link, and this is its ticket and its path.
    */
-  void hint(CallHeader header, long tag, Row path);
+  void hint(CallHeader header, long tag, Row hint);
 
-  /** From a call's return address: the call leads to this link, which is to be evaluated for it. */
-  void start(CallHeader header, long tag, SubgoalId link);
+  /**
+   * From a call's return address: the call leads to this link, which is to be evaluated for it.
+   *
+   * @param proof that of the link's ticket
+   */
+  void start(CallHeader header, long tag, SubgoalId link, long proof);
 
   /**
    * One binding of a call that is to be answered whole, by {@link #consulted}.

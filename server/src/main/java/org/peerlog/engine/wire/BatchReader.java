@@ -50,7 +50,8 @@ public final class BatchReader {
         case BatchWriter.EDGE -> receiver.edge(site + subject, tag(), tag());
         case BatchWriter.COMPLETE -> receiver.complete(site + subject, tag());
         case BatchWriter.HINT -> receiver.hint(header(subject), tag(), in.getRow(row));
-        case BatchWriter.START -> receiver.start(header(subject), tag(), SubgoalId.readFrom(in));
+        case BatchWriter.START ->
+            receiver.start(header(subject), tag(), SubgoalId.readFrom(in), in.getLong());
         case BatchWriter.SITE -> readBetweenSites(subject, receiver);
         default -> throw new MalformedException("an unknown kind of entry");
       }

@@ -109,18 +109,18 @@ public final class BatchWriter implements Batch {
   }
 
   @Override
-  public void hint(CallHeader header, long tag, Row path) {
-    reserve(path.length());
+  public void hint(CallHeader header, long tag, Row hint) {
+    reserve(hint.length());
     begin(HINT, header);
-    putTag(tag).putRow(path);
+    putTag(tag).putRow(hint);
   }
 
   @Override
-  public void start(CallHeader header, long tag, SubgoalId link) {
+  public void start(CallHeader header, long tag, SubgoalId link, long proof) {
     reserve(0);
     hasCalls = true;
     begin(START, header);
-    link.writeTo(putTag(tag));
+    link.writeTo(putTag(tag)).putLong(proof);
   }
 
   @Override

@@ -33,8 +33,8 @@ public final class Codec {
   private static final int SERVING = 8;
   private static final int BUNDLE = 9;
   private static final int BRIEFING = 10;
-  private static final int START = 11;
-  private static final int WALK = 12;
+  private static final int PATH_REPLIES = 11;
+  private static final int MAPPING = 12;
 
   // 13 and 14 passed a query to the other copy, up to wire version 12.
   private static final int FINISH_ATTEMPT = 15;
@@ -83,12 +83,13 @@ public final class Codec {
         out.putByte(BUNDLE).putBytes(bundle.terms());
         put(bundle.criticalPath()).putVarint(bundle.millisLeft()).putByte(bundle.isWide() ? 1 : 0);
         encodeSealedBatches(bundle.sealedBatches());
-        SubgoalId.writeAll(bundle.checks(), out);
+        encodeLetters(bundle.letters());
       }
-      case Message.Start start ->
-          SubgoalId.writeAll(
-              start.links(), out.putByte(START).putLong(start.id()).putVarint(start.caller()));
-      case Message.Walk walk -> out.putByte(WALK).putBytes(walk.steps());
+      case Message.PathReplies replies -> {
+        out.putByte(PATH_REPLIES).putLong(replies.id());
+        encodeLetters(replies.letters());
+      }
+      case Message.Mapping mapping -> out.putByte(MAPPING).putBytes(mapping.steps());
       case Message.VersionPins versionPins -> {
         out.putByte(BRIEFING).putBytes(versionPins.terms()).putVarint(versionPins.millisLeft());
         encodeVersions(versionPins.versions());
@@ -156,10 +157,9 @@ public final class Codec {
               in.getInt(),
               in.getInt(1) == 1,
               sealedBatches(in),
-              SubgoalId.readAll(in));
-      case START ->
-          new Message.Start(query, attempt, in.getLong(), in.getInt(), SubgoalId.readAll(in));
-      case WALK -> new Message.Walk(in.getBytes());
+              letters(in));
+      case PATH_REPLIES -> new Message.PathReplies(query, attempt, in.getLong(), letters(in));
+      case MAPPING -> new Message.Mapping(in.getBytes());
       case BRIEFING ->
           new Message.VersionPins(query, attempt, in.getBytes(), in.getInt(), versions(in));
       case REPORT -> decodeReport(query, attempt, in);
@@ -293,34 +293,31 @@ public final class Codec {
   }
 
   private void encodePathNotes(Message.PathNotes notes) {
-    out.putVarint(notes.hints().size());
-    for (Message.Hint hint : notes.hints()) {
-      out.putVarint(hint.caller()).putVarint(hint.search()).putVarint(hint.level());
-      SubgoalId.writeAll(hint.path(), out);
+    encodeLetters(notes.checks());
+    encodeLetters(notes.replies());
+    out.putVarint(notes.versions().size());
+    for (Message.CheckedVersion each : notes.versions()) {
+      out.putVarint(each.peer()).putVarint(each.version()).putVarint(each.epoch());
     }
-    out.putVarint(notes.checked().size());
-    for (Message.Checked checked : notes.checked()) {
-      checked.link().writeTo(out).putVarint(checked.version()).putVarint(checked.epoch());
-      SubgoalId.writeAll(checked.calls(), out);
-    }
+    out.putVarint(notes.reliedOn().size());
+    notes.reliedOn().forEach(out::putVarint);
   }
 
   private static Message.PathNotes pathNotes(ByteReader in) {
-    List<Message.Hint> hints =
-        list(
-            in,
-            () ->
-                new Message.Hint(
-                    in.getInt(), in.getInt(), in.getInt(MAX_LEVEL), SubgoalId.readAll(in)));
-    List<Message.Checked> checked =
-        list(
-            in,
-            () ->
-                new Message.Checked(
-                    SubgoalId.readFrom(in), in.getVarint(), in.getVarint(), SubgoalId.readAll(in)));
-    return hints.isEmpty() && checked.isEmpty()
-        ? Message.PathNotes.NONE
-        : new Message.PathNotes(hints, checked);
+    return new Message.PathNotes(
+        letters(in),
+        letters(in),
+        list(in, () -> new Message.CheckedVersion(in.getInt(), in.getVarint(), in.getVarint())),
+        list(in, in::getInt));
+  }
+
+  private void encodeLetters(List<Message.Letter> letters) {
+    out.putVarint(letters.size());
+    letters.forEach(letter -> out.putVarint(letter.node()).putBytes(letter.bytes()));
+  }
+
+  private static List<Message.Letter> letters(ByteReader in) {
+    return list(in, () -> new Message.Letter(in.getInt(MAX_NODE), in.getBytes()));
   }
 
   private void encodeSealedBatches(List<Message.SealedBatch> sealedBatches) {

@@ -65,8 +65,7 @@ public sealed interface Message {
    *
    * @param isWide whether the origin expects to save frames by sorting the sealed batches that
    *     these lead to
-   * @param checks the links whose tail calls the origin would like to know. They are outside the
-   *     ledger, and need no reply.
+   * @param letters with checks of links. They are outside the ledger, and need no reply.
    */
   record Bundle(
       long query,
@@ -76,7 +75,7 @@ public sealed interface Message {
       long millisLeft,
       boolean isWide,
       List<SealedBatch> sealedBatches,
-      List<SubgoalId> checks)
+      List<Letter> letters)
       implements Opening {
     /** What an opened sealed batch stands for. */
     public Work work(long id, byte[] batch) {
@@ -126,14 +125,13 @@ public sealed interface Message {
       implements Ledgered {}
 
   /**
-   * From the origin, to the site that gave a {@link Hint}: that call leads to these links, so call
-   * them now.
+   * From the origin: the replies that have come to this site's checks. Unlike a check, it may lead
+   * to calls.
    */
-  record Start(long query, long attempt, long id, int caller, List<SubgoalId> links)
-      implements Ledgered {}
+  record PathReplies(long query, long attempt, long id, List<Letter> letters) implements Ledgered {}
 
-  /** Between the nodes' walkers. It belongs to no query. */
-  record Walk(byte[] steps) implements Message {
+  /** Between the nodes' mappers. It belongs to no query. */
+  record Mapping(byte[] steps) implements Message {
     @Override
     public long query() {
       return 0;
@@ -177,7 +175,7 @@ public sealed interface Message {
     /** Roughly, and but for the rows, which never wait. */
     public long memoryBytes() {
       long entries = (long) consumed.length + produced.size() + waiting.length + peers.size();
-      long total = ENTRY_BYTES * (1 + entries + paths.entries()) + batch.length;
+      long total = ENTRY_BYTES * (1 + entries) + paths.memoryBytes() + batch.length;
       for (Produced message : produced) {
         total += (long) ENTRY_BYTES * message.otherPeers.size();
       }
@@ -327,28 +325,44 @@ public sealed interface Message {
     }
   }
 
-  /** What a site has learnt about paths since its last report. */
-  record PathNotes(List<Hint> hints, List<Checked> checked) {
-    public static final PathNotes NONE = new PathNotes(List.of(), List.of());
+  /**
+   * What a site has to say about paths.
+   *
+   * @param versions those that checks have pinned. They are not yet the query's.
+   * @param reliedOn the peers whose replies the site has followed, so that their versions now are
+   */
+  record PathNotes(
+      List<Letter> checks,
+      List<Letter> replies,
+      List<CheckedVersion> versions,
+      List<Integer> reliedOn) {
+    public static final PathNotes NONE = new PathNotes(List.of(), List.of(), List.of(), List.of());
 
-    long entries() {
-      return hints.isEmpty() && checked.isEmpty()
-          ? 0
-          : hints.stream().mapToLong(each -> 1 + each.path.size()).sum()
-              + checked.stream().mapToLong(each -> 1 + each.calls.size()).sum();
+    long memoryBytes() {
+      long total = (long) ENTRY_BYTES * (versions.size() + reliedOn.size());
+      for (Letter letter : checks) {
+        total += letter.memoryBytes();
+      }
+      for (Letter letter : replies) {
+        total += letter.memoryBytes();
+      }
+      return total;
     }
   }
 
   /**
-   * A call that answers to this site has reached the first link of this path.
+   * Checks of links, or the replies, on their way between two sites. Unless one of those is the
+   * origin's, it is sealed.
    *
-   * @param caller the site's number for that call
-   * @param search the same for calls that share their evaluation of a subgoal
+   * @param node the addressee on the way to the origin, and the sender on the way from it
    */
-  record Hint(int caller, int search, int level, List<SubgoalId> path) {}
+  record Letter(int node, byte[] bytes) {
+    public long memoryBytes() {
+      return (long) ENTRY_BYTES + bytes.length;
+    }
+  }
 
-  /** The reply to a check: at this version, which the site has pinned, the link calls those. */
-  record Checked(SubgoalId link, long version, long epoch, List<SubgoalId> calls) {}
+  record CheckedVersion(int peer, long version, long epoch) {}
 
   record Version(int peer, long version) {}
 

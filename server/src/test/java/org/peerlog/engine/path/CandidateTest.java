@@ -1,5 +1,6 @@
 package org.peerlog.engine.path;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
 
@@ -7,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.peerlog.engine.wire.SubgoalId;
 import org.peerlog.plan.Adornment;
@@ -23,9 +25,9 @@ class CandidateTest {
 
   @Test
   void subAssembliesDoNotCrowdAChainOutOfItsPath() {
-    List<SubgoalId> beyond = List.of();
+    var beyond = new MappingStep.Beyond(0, call(CHAIN_PEER, 61), 0, null, List.of());
     for (long id = 60; id > 0; id--) {
-      var candidate = new Candidate(id, call(CHAIN_PEER, id), null);
+      var candidate = candidate(id, null);
       Call next = call(CHAIN_PEER, id + 1);
       Call subAssembly = call(SUPPLIER, id);
       candidate.map(Set.of(next, subAssembly), 0);
@@ -33,28 +35,31 @@ class CandidateTest {
           LongStream.range(100 * id, 100 * id + 50)
               .mapToObj(part -> new SubgoalId(SUPPLIER, part))
               .toList();
-      candidate.take(new WalkStep.Beyond(id, subAssembly, parts));
-      candidate.take(new WalkStep.Beyond(id, next, beyond));
-      beyond = candidate.replyTo(new Candidate.Caller(0, 0), 0).path();
+      candidate.take(reply(subAssembly, parts));
+      candidate.take(beyond);
+      beyond = candidate.replyTo(new Candidate.Caller(0, 0), 0);
     }
-    assertThat(beyond).hasSize(256).filteredOn(link -> link.peer() == CHAIN_PEER).hasSize(60);
+    assertThat(beyond.path())
+        .hasSize(255)
+        .filteredOn(link -> link.peer() == CHAIN_PEER)
+        .hasSize(59);
   }
 
   @Test
   void aLoopThatIsFoundBrokenKeepsItsPathUntilItIsFoundSoAgain() {
     Call next = call(CHAIN_PEER, 2);
-    var first = new Candidate(1, call(CHAIN_PEER, 1), null);
+    var first = candidate(1, null);
     first.map(Set.of(next), 0);
-    first.take(new WalkStep.Beyond(1, next, path(2, 3, 4, 1)));
-    Link whole = first.link(1);
+    first.take(reply(next, path(2, 3, 4, 1)));
+    Link whole = requireNonNull(first.link(1));
     assertThat(whole.backoff()).isEqualTo(Link.WHOLE);
 
     List<Link> later = new ArrayList<>(List.of(whole));
     for (int i = 0; i < 2; i++) {
-      var again = new Candidate(1, call(CHAIN_PEER, 1), later.getLast());
+      var again = candidate(1, later.getLast());
       again.map(Set.of(next), 0);
-      again.take(new WalkStep.Beyond(1, next, path(2)));
-      later.add(again.link(1));
+      again.take(reply(next, path(2)));
+      later.add(requireNonNull(again.link(1)));
     }
     assertThat(later.get(1).path()).isEqualTo(whole.path());
     assertThat(later.get(1).backoff()).isLessThan(Link.WHOLE);
@@ -64,16 +69,43 @@ class CandidateTest {
   @Test
   void aLoopThatIsFoundBrokenGivesANewSuccessorNoOldOnesId() {
     Call next = call(CHAIN_PEER, 2);
-    var first = new Candidate(1, call(CHAIN_PEER, 1), null);
+    var first = candidate(1, null);
     first.map(Set.of(next), 0);
-    first.take(new WalkStep.Beyond(1, next, path(2, 3, 4, 1)));
+    first.take(reply(next, path(2, 3, 4, 1)));
 
     Call redirected = call(CHAIN_PEER, 9);
-    var again = new Candidate(1, call(CHAIN_PEER, 1), first.link(1));
+    var again = candidate(1, requireNonNull(first.link(1)));
     again.map(Set.of(redirected), 0);
-    again.take(new WalkStep.Beyond(1, redirected, path(9)));
+    again.take(reply(redirected, path(9)));
 
-    assertThat(again.link(1).successors()).containsExactly(entry(next, 2L));
+    assertThat(requireNonNull(again.link(1)).successors()).containsExactly(entry(next, key(2)));
+  }
+
+  @Test
+  void aSubgoalNearTheLeavesIsNoLinkAndOnlyALongChainHasAPath() {
+    var beyond = new MappingStep.Beyond(0, call(CHAIN_PEER, 0), 0, null, List.of());
+    for (int height = 1; height <= 12; height++) {
+      var candidate = new Candidate(key(height), call(CHAIN_PEER, height), null, 12);
+      candidate.map(Set.of(beyond.call()), 0);
+      candidate.take(beyond);
+      beyond = candidate.replyTo(new Candidate.Caller(0, 0), 0);
+      Link link = candidate.link(0);
+      assertThat(link != null).isEqualTo(height >= 4);
+      assertThat(link != null && link.hasPath()).isEqualTo(height == 12);
+    }
+  }
+
+  private static Candidate candidate(long id, @Nullable Link before) {
+    return new Candidate(key(id), call(CHAIN_PEER, id), before, 1);
+  }
+
+  private static MappingStep.Beyond reply(Call call, List<SubgoalId> path) {
+    return new MappingStep.Beyond(
+        0, call, 1, key(path.getFirst().id()), path.subList(1, path.size()));
+  }
+
+  private static LinkKey key(long id) {
+    return new LinkKey(id, 0, 0);
   }
 
   private static List<SubgoalId> path(long... ids) {

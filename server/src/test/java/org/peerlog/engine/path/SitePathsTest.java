@@ -2,11 +2,15 @@ package org.peerlog.engine.path;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.time.LocalDate;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.NodeAddress;
@@ -14,15 +18,18 @@ import org.peerlog.directory.Peer;
 import org.peerlog.engine.wire.CallHeader;
 import org.peerlog.engine.wire.CallHeaders;
 import org.peerlog.engine.wire.ReturnAddress;
+import org.peerlog.engine.wire.Route;
 import org.peerlog.engine.wire.SubgoalId;
+import org.peerlog.engine.wire.Terms;
 import org.peerlog.fairness.Asker;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.memory.MemoryBudget;
 import org.peerlog.plan.Adornment;
 import org.peerlog.plan.Evidence;
 import org.peerlog.plan.Goal;
+import org.peerlog.transport.Seals;
 import org.peerlog.value.ByteWriter;
-import org.peerlog.value.Date;
+import org.peerlog.value.Dates;
 import org.peerlog.value.Row;
 import org.peerlog.value.Value;
 
@@ -37,10 +44,23 @@ class SitePathsTest {
           List.of(new NodeAddress(0, "n0", "", 0, ""), new NodeAddress(1, "n1", "", 0, "")),
           List.of(new Peer(0, Value.of("acme"), 0, 1)));
 
-  private final Hints hints = new Hints(PathSettings.usual(), 1);
+  private static final Terms TERMS =
+      new Terms(
+          0,
+          new Route(1, 9, IntSet.of(), IntSet.of(), IntSet.of(1), LongSet.of()),
+          "auditor",
+          1000,
+          Dates.TODAY,
+          new Int2ObjectOpenHashMap<>(),
+          false,
+          true);
+
+  private final AtomicLong wallMillis = new AtomicLong();
+  private final Hints hints =
+      PathForgeries.hints(PathSettings.of(128 << 20, 12), 1, wallMillis::get);
   private final MemoryAccount memory = new MemoryBudget(1 << 24).open(new Asker(0, "auditor"));
   private final SitePaths paths =
-      new SitePaths(hints, DIRECTORY, memory, Date.of(LocalDate.EPOCH), 0);
+      new SitePaths(hints, new SitePaths.Place(1, 1, 1, TERMS, DIRECTORY), memory);
   private final CallHeader header =
       new CallHeaders(memory)
           .of(
@@ -57,16 +77,16 @@ class SitePathsTest {
   void aLargeQueryGetsPathsForItsLaterLoopsToo() {
     pathsSentByLinks(0, 20);
     assertThat(pathsSentByLinks(20, 21)).isZero();
-    LongStream.range(1000, 2000).forEach(part -> paths.pathBeyond(header, 0, 0, binding(part)));
+    LongStream.range(1000, 2000).forEach(part -> hintFor(part));
     assertThat(pathsSentByLinks(21, 22)).isOne();
   }
 
   @Test
-  void aPathThatHasBeenReportedHoldsNoMemory() {
+  void aPathThatComesAgainHoldsLittleMemory() {
     long before = memory.reservedBytes();
     for (int i = 0; i < 2000; i++) {
-      paths.hinted(header, 0, PATH);
-      assertThat(paths.takeNotes().hints()).hasSize(1);
+      paths.hinted(0, header, 0, PathForgeries.hint(0, PATH));
+      assertThat(paths.takeNotes(List.of(), Seals.NONE).checks()).hasSize(i == 0 ? 1 : 0);
     }
     assertThat(memory.reservedBytes() - before).isLessThan(1 << 20);
   }
@@ -78,15 +98,44 @@ class SitePathsTest {
     assertThat(Link.idIfFor(link(8).subgoal(), encoded)).isNull();
   }
 
+  @Test
+  void aPathThatHasOutlivedItsLifetimeIsNotShown() {
+    hints.keep(link(1));
+    hints.keep(link(2));
+    wallMillis.set(PathSettings.LEAST_LIFETIME.toMillis());
+    assertThat(hintFor(1)).isNotNull();
+    wallMillis.set(PathSettings.LEAST_LIFETIME.plusMinutes(5).toMillis());
+    assertThat(hintFor(2)).isNull();
+  }
+
+  @Test
+  void fewCallsThatAreOnNoChainGetPastTheFilter() {
+    LongStream.range(0, 5000).forEach(part -> hints.keep(link(part)));
+    assertThat(LongStream.range(0, 5000)).allMatch(part -> paths.mayBeOnChain(0, binding(part)));
+    assertThat(LongStream.range(5000, 105_000).filter(part -> paths.mayBeOnChain(0, binding(part))))
+        .hasSizeLessThan(1500);
+  }
+
+  private @Nullable Row hintFor(long part) {
+    return paths.mayBeOnChain(0, binding(part))
+        ? paths.hintFor(header, 0, new Call(0, SOURCE, binding(part)))
+        : null;
+  }
+
   private long pathsSentByLinks(long from, long to) {
     LongStream.range(from, to).forEach(part -> hints.keep(link(part)));
-    return LongStream.range(from, to)
-        .filter(part -> paths.pathBeyond(header, 0, 0, binding(part)) != null)
-        .count();
+    return LongStream.range(from, to).filter(part -> hintFor(part) != null).count();
   }
 
   private static Link link(long part) {
-    return new Link(part, new Call(0, SOURCE, binding(part)), Map.of(), Row.EMPTY, 0)
+    return new Link(
+            new LinkKey(part, 0, 0),
+            new Call(0, SOURCE, binding(part)),
+            Map.of(),
+            0,
+            Row.EMPTY,
+            0,
+            0)
         .withPath(PATH);
   }
 

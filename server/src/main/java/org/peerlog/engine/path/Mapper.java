@@ -5,16 +5,16 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Disclosures;
+import org.peerlog.engine.evaluation.Exports;
 import org.peerlog.engine.evaluation.PeerContext;
-import org.peerlog.engine.path.WalkStep.Beyond;
-import org.peerlog.engine.path.WalkStep.Copy;
-import org.peerlog.engine.path.WalkStep.Visit;
+import org.peerlog.engine.path.MappingStep.Beyond;
+import org.peerlog.engine.path.MappingStep.Copy;
+import org.peerlog.engine.path.MappingStep.Visit;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.language.FormRelations;
 import org.peerlog.value.ByteReader;
@@ -23,12 +23,14 @@ import org.peerlog.value.MalformedException;
 /**
  * Learns paths for the peers whose primaries are on this node, while no query has work here.
  *
- * <p>A <i>walk</i> follows all the tail calls below one subgoal, and leaves nothing behind. Nearly
- * all end within a few hops. One that goes deep becomes a <i>mapping</i>, which follows the same
- * calls, but makes each subgoal that calls another peer a {@link Candidate}, which replies to its
- * callers.
+ * <p>A <i>mapping</i> follows all the tail calls below a subgoal that a query has asked, and
+ * returns no answers. Each subgoal that calls another peer becomes a {@link Candidate}, which
+ * replies to its callers.
+ *
+ * <p>Invariant: a mapping sends a peer only bindings that a call of its first subgoal would send
+ * it.
  */
-public final class Walker {
+public final class Mapper {
   /** The asker's name in the disclosure log. */
   public static final String ASKER = "(walk)";
 
@@ -49,101 +51,79 @@ public final class Walker {
 
   private static final long CANDIDATE_MILLIS = 120_000;
 
-  /** About as long as a mapping takes while all nodes are learning. */
-  private static final long RETRY_MILLIS = 40_000;
+  /** But one may begin there again much sooner, as when the link has changed. */
+  private static final long BEGIN_AGAIN_MILLIS = 1000;
 
-  private static final int RETRIES = 2;
+  /** A node begins no mapping while it has made more visits than one for each of these. */
+  private static final long MILLIS_PER_VISIT = 1;
+
+  private static final long BURST_MILLIS = 5000;
 
   /** A candidate becomes a link once it has heard nothing for this long. */
   private static final long SETTLE_MILLIS = 500;
 
   private static final long LOG_MILLIS = 10_000;
 
-  /** Each further call halves the chance that a walk sets out, since wide trees cost the most. */
-  private static final int FEW_CALLS = 2;
-
   private final Hints hints;
-  private final WalkContext context;
-  private final Sweeps sweeps;
+  private final MappingContext context;
+  private final Tickets tickets = new Tickets();
   private final long mostCandidates;
 
-  /** A walk has a dozen hops, and keeps nothing. A mapping has hundreds, and keeps candidates. */
-  private final WalkOutbox forWalks = new WalkOutbox(4000, this::send);
-
-  private final WalkOutbox forMappings = new WalkOutbox(500, this::send);
-  private final ArrayDeque<Frame> walks = new ArrayDeque<>();
-  private final ArrayDeque<Frame> mappings = new ArrayDeque<>();
+  private final MappingOutbox outbox = new MappingOutbox(this::send);
+  private final ArrayDeque<Frame> waiting = new ArrayDeque<>();
   private final SequencedMap<Long, Candidate> candidates = new LinkedHashMap<>();
   private final SequencedMap<Candidate, Long> settlesAt = new LinkedHashMap<>();
   private final Set<Candidate> withNews = new LinkedHashSet<>();
-  private final Queue<Retry> retries = new ArrayDeque<>();
   private final Map<Logged, Long> unlogged = new LinkedHashMap<>();
   private final RecentVisits recent = new RecentVisits();
 
   private long waitingBytes;
   private long logAt = Long.MAX_VALUE;
+  private long visitsPaidAt = Long.MIN_VALUE;
   private long now;
   private int fuel;
 
   private record Frame(int sender, ByteReader steps, int bytes) {}
 
-  private record Retry(long at, Visit visit, Peer caller, int left) {}
-
   private record Logged(Peer peer, Peer caller, String relation) {}
 
-  public Walker(Hints hints, WalkContext context) {
+  public Mapper(Hints hints, MappingContext context) {
     this.hints = hints;
     this.context = context;
     this.mostCandidates = Math.max(1024, hints.settings().memoryBytes() / CANDIDATE_BYTES);
-    this.sweeps = new Sweeps(hints, context);
   }
 
-  /** A mapping that loses a step must be repeated, so walks may take only half of the room. */
-  public void receive(int sender, Message.Walk walk) {
-    int bytes = Message.ENTRY_BYTES + walk.steps().length;
-    boolean isWalk = WalkStep.beginsWithWalk(walk.steps());
-    if (waitingBytes + bytes <= (isWalk ? MOST_WAITING_BYTES / 2 : MOST_WAITING_BYTES)) {
-      (isWalk ? walks : mappings).add(new Frame(sender, new ByteReader(walk.steps()), bytes));
+  public void receive(int sender, Message.Mapping mapping) {
+    int bytes = Message.ENTRY_BYTES + mapping.steps().length;
+    if (waitingBytes + bytes <= MOST_WAITING_BYTES) {
+      waiting.add(new Frame(sender, new ByteReader(mapping.steps()), bytes));
       waitingBytes += bytes;
     }
   }
 
   /** When it next has work, which may be in the past, or {@link Long#MAX_VALUE}. */
   public long wakesAt() {
-    long at = Math.min(Math.min(forWalks.dueAt(), forMappings.dueAt()), sweeps.dueAt());
-    at = Math.min(at, retries.isEmpty() ? Long.MAX_VALUE : retries.element().at);
-    return waitingBytes > 0 ? Long.MIN_VALUE : Math.min(at, Math.min(nextSettlesAt(), logAt));
+    return waitingBytes > 0
+        ? Long.MIN_VALUE
+        : Math.min(outbox.dueAt(), Math.min(nextSettlesAt(), logAt));
   }
 
   /** Works for one slice. If that throws, only the step in hand is lost. */
   public void work() {
     now = context.nowMillis();
-    forWalks.sendIfDue(now);
-    forMappings.sendIfDue(now);
+    outbox.sendIfDue(now);
     logIfDue(now);
     fuel = SLICE_FUEL;
     while (fuel > 0 && nextSettlesAt() <= now) {
       fuel -= STEP_FUEL;
-      keep(settlesAt.pollFirstEntry().getKey().link(hints.settings().deep()));
-    }
-    takeSteps(mappings);
-    if (mappings.isEmpty()) { // So the further behind it falls, the fewer replies it sends.
-      withNews.forEach(each -> each.tellCallers((news, node) -> forMappings.add(node, news, now)));
-      withNews.clear();
-    }
-    while (fuel > 0 && retries.peek() instanceof Retry due && due.at <= now) {
-      fuel -= STEP_FUEL;
-      retries.remove();
-      // If its candidate has had to make room, more mappings are the last thing that is needed.
-      if (candidates.get(hints.idOf(due.visit.call())) instanceof Candidate root
-          && !root.isWhole()) {
-        beginMapping(due.visit, due.caller, due.left);
+      if (settlesAt.pollFirstEntry().getKey().link(hints.period()) instanceof Link link) {
+        keep(link);
       }
     }
-    takeSteps(walks);
-    while (fuel > 0 && sweeps.next(now) instanceof Visit first) {
-      fuel -= STEP_FUEL;
-      visit(context.node(), first);
+    takeSteps();
+    if (waiting.isEmpty()) { // So the further behind it falls, the fewer replies it sends.
+      withNews.forEach(each -> each.tellCallers((news, node) -> outbox.add(node, news, now)));
+      withNews.clear();
     }
   }
 
@@ -151,10 +131,10 @@ public final class Walker {
     return settlesAt.isEmpty() ? Long.MAX_VALUE : settlesAt.firstEntry().getValue();
   }
 
-  private void takeSteps(ArrayDeque<Frame> waiting) {
+  private void takeSteps() {
     while (fuel > 0 && waiting.peek() instanceof Frame frame) {
       fuel -= STEP_FUEL;
-      if (nextStep(frame) instanceof WalkStep step) {
+      if (nextStep(frame) instanceof MappingStep step) {
         take(frame.sender, step);
       } else {
         waitingBytes -= waiting.remove().bytes;
@@ -162,10 +142,10 @@ public final class Walker {
     }
   }
 
-  private static @Nullable WalkStep nextStep(Frame frame) {
+  private static @Nullable MappingStep nextStep(Frame frame) {
     try {
       if (frame.steps.remaining() > 0) {
-        return WalkStep.readFrom(frame.steps);
+        return MappingStep.readFrom(frame.steps);
       }
     } catch (MalformedException _) {
       // The rest of the frame is dropped.
@@ -173,7 +153,7 @@ public final class Walker {
     return null;
   }
 
-  private void take(int sender, WalkStep step) {
+  private void take(int sender, MappingStep step) {
     switch (step) {
       case Visit visit -> visit(sender, visit);
       case Beyond reply -> {
@@ -201,31 +181,12 @@ public final class Walker {
     }
     if (visit.callerId() instanceof Long id) {
       map(visit, caller, new Candidate.Caller(sender, id));
-    } else if (visit.depth() == Visit.MAP_AT_ONCE) {
-      beginMapping(visit, caller, 0);
-    } else if (hints.find(visit.call()) == null) {
-      walk(visit, caller);
+    } else if (visitsPaidAt <= now + BURST_MILLIS) {
+      map(
+          new Visit(caller.id(), visit.call(), visit.today(), 0, context.randomLong(), null),
+          caller,
+          null);
     }
-  }
-
-  private void walk(Visit visit, Peer caller) {
-    if (visit.depth() >= hints.settings().deep()) {
-      beginMapping(visit, caller, RETRIES);
-    } else {
-      Set<Call> callees = calleesOf(visit, caller);
-      int halvings = visit.depth() == 0 ? callees.size() - FEW_CALLS : 0;
-      if (halvings <= 0 || Long.numberOfTrailingZeros(context.randomLong()) >= halvings) {
-        callees.forEach(callee -> forward(forWalks, visit.next(callee, null)));
-      }
-    }
-  }
-
-  /** Unless it finds the chain whole it is repeated, since a step or a fact may be missing. */
-  private void beginMapping(Visit at, Peer caller, int retriesLeft) {
-    if (retriesLeft > 0 && retries.size() < mostCandidates) {
-      retries.add(new Retry(now + RETRY_MILLIS, at, caller, retriesLeft - 1));
-    }
-    map(new Visit(caller.id(), at.call(), at.today(), 0, context.randomLong(), null), caller, null);
   }
 
   /**
@@ -238,36 +199,40 @@ public final class Walker {
       withNews.remove(oldest.getValue());
       settlesAt.remove(candidates.remove(oldest.getKey()));
     }
-    long id = hints.idOf(visit.call());
+    LinkKey key = hints.keyOf(visit.call(), tickets);
+    long id = key.id();
     // The rules may have changed since it became a candidate.
     Candidate known = openIfIncluded(visit) == null ? null : candidates.get(id);
     if (known != null && from != null) { // It can't wait for its callees: one may be this caller.
       known.addCaller(from);
-      forMappings.add(from.node(), known.replyTo(from, 0), now);
+      outbox.add(from.node(), known.replyTo(from, 0), now);
     }
-    boolean goesOn = known == null || known.mappedAt + REMAP_MILLIS < now;
+    long pause = from == null ? BEGIN_AGAIN_MILLIS : REMAP_MILLIS;
+    boolean goesOn = known == null || known.mappedAt + pause < now;
     Set<Call> callees =
         goesOn && visit.depth() < DEEPEST_MAPPING ? calleesOf(visit, caller) : Set.of();
     if (!callees.isEmpty()) {
       Candidate candidate =
-          known != null ? known : new Candidate(id, visit.call(), hints.find(visit.call()));
+          known != null
+              ? known
+              : new Candidate(key, visit.call(), hints.find(visit.call()), hints.settings().deep());
       candidate.map(callees, now);
       candidates.putLast(id, candidate);
-      callees.forEach(callee -> forward(forMappings, visit.next(callee, id)));
+      callees.forEach(callee -> forward(visit.next(callee, id)));
       if (from != null) {
         candidate.addCaller(from);
       } else {
         hints.counter(Hints.Event.MAPPINGS).increment();
       }
     } else if (known == null && from != null) {
-      forMappings.add(from.node(), new Beyond(from.id(), visit.call(), List.of()), now);
+      outbox.add(from.node(), new Beyond(from.id(), visit.call(), 0, null, List.of()), now);
     }
   }
 
   private void keep(Link link) {
     hints.keep(link);
     if (context.directory().peer(link.subgoal().peer()) instanceof Peer peer) {
-      forMappings.add(peer.replica(), new Copy(link), now);
+      outbox.add(peer.replica(), new Copy(link), now);
     }
   }
 
@@ -284,7 +249,7 @@ public final class Walker {
     String relation = FormRelations.writtenName(call.goal().relation());
     unlogged.merge(new Logged(at.peer(), caller, relation), 1L, Long::sum);
     logAt = Math.min(logAt, now + LOG_MILLIS);
-    sweeps.request(at, call.goal(), visit.today(), now);
+    visitsPaidAt = Math.clamp(visitsPaidAt, now, now + 2 * BURST_MILLIS) + MILLIS_PER_VISIT;
     calls.leaving().removeIf(callee -> !isReachable(callee));
     return calls.leaving();
   }
@@ -292,8 +257,9 @@ public final class Walker {
   /** The peer that a visit is for, or null unless it is served here and its goal takes part. */
   private @Nullable PeerContext openIfIncluded(Visit visit) {
     return peerWithPrimary(visit.call().peer(), context.node()) instanceof Peer peer
+            && hints.settings().includes(peer)
             && context.open(peer, visit.today()) instanceof PeerContext at
-            && hints.settings().mayLink(at, visit.call().goal())
+            && Exports.isOpenToAll(at, visit.call().goal())
         ? at
         : null;
   }
@@ -323,15 +289,15 @@ public final class Walker {
         : null;
   }
 
-  private void forward(WalkOutbox outbox, Visit visit) {
+  private void forward(Visit visit) {
     if (context.directory().peer(visit.call().peer()) instanceof Peer peer) {
       outbox.add(peer.primary(), visit, now);
     }
   }
 
-  private void send(int node, Message.Walk walk) {
+  private void send(int node, Message.Mapping steps) {
     if (context.canSendTo(node)) {
-      context.send(node, walk);
+      context.send(node, steps);
       hints.counter(Hints.Event.FRAMES).increment();
     }
   }

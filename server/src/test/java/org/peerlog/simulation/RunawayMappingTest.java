@@ -7,7 +7,6 @@ import static org.peerlog.simulation.Scheduler.SECOND;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,8 +20,10 @@ import org.peerlog.simulation.workload.Dice;
 import org.peerlog.simulation.workload.Workload;
 import org.peerlog.value.Dates;
 
-/** A query has a deadline, but the walks that it sets off have none, and must end by themselves. */
-class RunawayWalkTest {
+/**
+ * A query has a deadline, but the mappings that it sets off have none, and must end by themselves.
+ */
+class RunawayMappingTest {
   private static final long MOST_VISITS = 300_000;
 
   /** Each subgoal makes two tail calls that nobody has made before, to the next of five peers. */
@@ -66,15 +67,13 @@ class RunawayWalkTest {
   @ParameterizedTest
   @CsvSource({"1, 16", "2, 16", "3, 16", "1, 128", "2, 128", "3, 128"})
   @Tag("long")
-  void walksOfAnEndlessRecursionComeToRest(long seed, long mebibytes) {
+  void mappingsOfAnEndlessRecursionComeToRest(long seed, long mebibytes) {
     var dice = new Dice(seed);
     var scheduler = new Scheduler(false);
     var consortium = new Consortium(dice.split(), new EndlessTree(), scheduler);
     var wiretap = new Wiretap(scheduler);
     var network = new Network(scheduler, wiretap, dice.split(), dice.split());
-    var paths =
-        new PathSettings(
-            mebibytes << 20, 200, 2, Set.of(), Set.copyOf(consortium.workload.peers()));
+    var paths = PathSettings.of(mebibytes << 20, 2);
     var tuning = new Tuning(EngineLimits.usual(0), 2 << 20, 1024, 10 * MICROSECOND, paths);
     for (int id = 0; id < consortium.directory.nodes().size(); id++) {
       network.nodes.add(

@@ -8,8 +8,8 @@ import org.peerlog.engine.evaluation.PeerContext;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.value.Date;
 
-/** What a {@link Walker} needs from the engine that it runs in. */
-public interface WalkContext extends Disclosures {
+/** What a {@link Mapper} needs from the engine that it runs in. */
+public interface MappingContext extends Disclosures {
   int node();
 
   Directory directory();
@@ -18,14 +18,11 @@ public interface WalkContext extends Disclosures {
 
   long randomLong();
 
-  /** The percentage of recent time in which this worker was busy, with walks or queries. */
-  int load();
-
   /** A peer's latest version, for the rest of this slice; or null if its copy is not serving. */
   @Nullable PeerContext open(Peer peer, Date today);
 
   /** False if that node is silent, or its link congested. */
   boolean canSendTo(int node);
 
-  void send(int node, Message.Walk walk);
+  void send(int node, Message.Mapping walk);
 }

@@ -12,8 +12,8 @@ import org.peerlog.engine.evaluation.PeerContext;
 import org.peerlog.engine.evaluation.QueryContext;
 import org.peerlog.engine.evaluation.Workspace;
 import org.peerlog.engine.origin.CoordinatorContext;
-import org.peerlog.engine.path.WalkContext;
-import org.peerlog.engine.path.Walker;
+import org.peerlog.engine.path.Mapper;
+import org.peerlog.engine.path.MappingContext;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.FaultException;
 import org.peerlog.engine.wire.Message;
@@ -26,16 +26,16 @@ import org.peerlog.store.Reading;
 import org.peerlog.store.Snapshot;
 import org.peerlog.value.Date;
 
-/** Runs a {@link Walker} in an engine, within the same limits of memory and fuel as a query. */
-final class IdleWalks implements WalkContext {
-  private static final Asker ASKER = new Asker(Asker.STRANGERS, Walker.ASKER);
+/** Runs a {@link Mapper} in an engine, within the same limits of memory and fuel as a query. */
+final class MapperHost implements MappingContext {
+  private static final Asker ASKER = new Asker(Asker.STRANGERS, Mapper.ASKER);
 
-  final Walker walker;
+  final Mapper mapper;
 
   private final SiteContext context;
   private final CoordinatorContext engine;
 
-  /** Its cache is empty, so that walks don't displace what queries have put in theirs. */
+  /** Its cache is empty, so that mappings don't displace what queries have put in theirs. */
   private final Workspace workspace = new Workspace(new ExpansionCache(0, 0));
 
   private final Map<Opened, PeerContext> opened = new HashMap<>();
@@ -43,18 +43,18 @@ final class IdleWalks implements WalkContext {
 
   private record Opened(int peer, Date today) {}
 
-  IdleWalks(SiteContext context, CoordinatorContext engine) {
+  MapperHost(SiteContext context, CoordinatorContext engine) {
     this.context = context;
     this.engine = engine;
-    this.walker = new Walker(context.hints(), this);
+    this.mapper = new Mapper(context.hints(), this);
   }
 
   void work() {
     try (MemoryAccount account = context.memory().open(ASKER)) {
       memory = account;
-      Fuel.runPaidBy(new SliceFuel(account, workspace::spendInExpansion, () -> 0), walker::work);
+      Fuel.runPaidBy(new SliceFuel(account, workspace::spendInExpansion, () -> 0), mapper::work);
     } catch (MemoryLimitException | FaultException _) {
-      // A walk may end anywhere, and queries will meet the same trouble and report it.
+      // A mapping may end anywhere, and queries will meet the same trouble and report it.
     } finally {
       opened.clear();
     }
@@ -71,8 +71,8 @@ final class IdleWalks implements WalkContext {
   }
 
   @Override
-  public void send(int node, Message.Walk walk) {
-    engine.send(node, walk);
+  public void send(int node, Message.Mapping mapping) {
+    engine.send(node, mapping);
   }
 
   @Override
@@ -98,11 +98,6 @@ final class IdleWalks implements WalkContext {
   @Override
   public long randomLong() {
     return engine.freshId();
-  }
-
-  @Override
-  public int load() {
-    return engine.load();
   }
 
   private @Nullable PeerContext openLatest(Peer peer, Date today) {

@@ -12,23 +12,23 @@ import org.peerlog.value.ByteWriter;
  * Sends one frame at a time, at a steady pace, to the node that has waited longest. So a few steps
  * leave soon, and many make the frames larger, but not more frequent.
  */
-final class WalkOutbox {
+final class MappingOutbox {
   private static final int FULL_BYTES = 64 << 10;
 
   /** The pace is that of a turn for each of so many nodes, unless more are waiting. */
   private static final int NODES = 100;
 
-  private final long longestWaitMillis;
-  private final BiConsumer<Integer, Message.Walk> send;
+  private static final long LONGEST_WAIT_MILLIS = 500;
+
+  private final BiConsumer<Integer, Message.Mapping> send;
   private final SequencedMap<Integer, ByteWriter> drafts = new LinkedHashMap<>();
   private long dueAt = Long.MAX_VALUE;
 
-  WalkOutbox(long longestWaitMillis, BiConsumer<Integer, Message.Walk> send) {
-    this.longestWaitMillis = longestWaitMillis;
+  MappingOutbox(BiConsumer<Integer, Message.Mapping> send) {
     this.send = send;
   }
 
-  void add(int node, WalkStep step, long now) {
+  void add(int node, MappingStep step, long now) {
     ByteWriter draft = drafts.computeIfAbsent(node, _ -> new ByteWriter(256));
     step.writeTo(draft);
     dueAt = Math.min(dueAt, now + gapMillis());
@@ -49,10 +49,10 @@ final class WalkOutbox {
   }
 
   private long gapMillis() {
-    return longestWaitMillis / Math.max(NODES, drafts.size());
+    return LONGEST_WAIT_MILLIS / Math.max(NODES, drafts.size());
   }
 
   private void sendTo(int node) {
-    send.accept(node, new Message.Walk(requireNonNull(drafts.remove(node)).toArray()));
+    send.accept(node, new Message.Mapping(requireNonNull(drafts.remove(node)).toArray()));
   }
 }

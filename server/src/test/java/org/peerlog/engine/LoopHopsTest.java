@@ -1,0 +1,111 @@
+package org.peerlog.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.engine.path.PathSettings;
+
+/**
+ * How many steps of the network a query waits on a loop of 24 peers, with the usual settings. Only
+ * queries teach, and each step delivers every frame that is on its way.
+ */
+class LoopHopsTest {
+  private static final int LOOP = 24;
+  private static final String RULES =
+      """
+      .export plain, moded, carried, sealed, helped, grade.
+      .mode moded(+, ?, ?). .mode sealed(+, ?). .mode grade(+, ?). .mode latest(+, ?).
+      grade(_X, fine). purpose(civil). renamed(old, older).
+      plain(I, X, V) :- needs(I, X, V).
+      plain(I, X, W) :- needs(I, J, V), plain@V(J, X, W).
+      moded(I, X, V) :- needs(I, X, V).
+      moded(I, X, W) :- needs(I, J, V), moded@V(J, X, W).
+      carried(I, For, X, V) :- needs(I, X, V), purpose(For).
+      carried(I, For, X, W) :- needs(I, J, V), carried@V(J, For, X, W).
+      sealed(I, I).
+      sealed(I, X) :- needs(I, J, V), sealed@V(J, X).
+      latest(J, J) :- not renamed(J, _).
+      latest(J, L) :- renamed(J, K), latest(K, L).
+      helped(I, X, V) :- needs(I, X, V).
+      helped(I, X, W) :- needs(I, J, V), latest(J, L), helped@V(L, X, W).
+      """;
+  private static final String BROKER = ".export brokered. brokered(X) :- moded@b(0, X, W), W != a.";
+  private static final String AUDIT = "?- moded@b(0, X, V), grade@V(X, G).";
+
+  private final Peers peers =
+      new Peers(
+              Stream.of(
+                      Stream.of(""),
+                      IntStream.range(0, LOOP).mapToObj(at -> rules(at, at, at + 1)),
+                      Stream.of(BROKER))
+                  .flatMap(each -> each)
+                  .toArray(String[]::new))
+          .withSeals()
+          .withPaths(PathSettings.of(1 << 20, PathSettings.USUAL_DEEP));
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ?- plain@b(0, X, _).                 | 14
+          ?- moded@b(0, X, _).                 | 14
+          ?- carried@b(0, civil, X, _).        | 14
+          ?- sealed@b(0, X).                   | 14
+          ?- moded@b(0, X, V), grade@V(X, G).  | 14
+          ?- helped@b(0, X, _).                | 14
+          ?- helped@b(0, X, V), grade@V(X, G). | 14
+          ?- brokered@z(X).                    | 18
+          """)
+  void oneSlowQueryTeachesALoop(String query, int mostSteps) {
+    assertThat(steps(query, LOOP)).isGreaterThan(LOOP);
+    peers.pass(2000);
+    assertThat(steps(query, LOOP)).isLessThanOrEqualTo(mostSteps);
+
+    change(LOOP / 2, RULES + "needs(none, none, a).");
+    int left = query.contains("sealed") ? LOOP / 2 + 1 : LOOP / 2;
+    assertThat(steps(query, left)).isLessThanOrEqualTo(mostSteps);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30_000, 300_000})
+  void aChangedLinkIsMappedAgainByTheFirstQueryThatMeetsIt(int millisLater) {
+    steps(AUDIT, LOOP);
+    peers.pass(2000);
+    int learnt = steps(AUDIT, LOOP);
+    peers.skip(millisLater);
+    for (int at = 5; at < LOOP - 1; at += 8) {
+      change(at - 1, rules(at - 1, at - 1, 100 + at));
+      change(at, rules(at, 100 + at, at + 1));
+    }
+
+    assertThat(steps(AUDIT, LOOP)).isGreaterThan(learnt);
+    peers.pass(2000);
+    assertThat(steps(AUDIT, LOOP)).isEqualTo(learnt);
+  }
+
+  private void change(int at, String rules) {
+    peers.write();
+    peers.changeStory((char) ('b' + at), rules);
+  }
+
+  private int steps(String query, int rows) {
+    Peers.Answer answer = peers.start(query, false, false);
+    int steps = 0;
+    for (; !answer.isOver(); steps++) {
+      peers.step();
+    }
+    assertThat(peers.finish(answer).missing()).isEmpty();
+    assertThat(answer.rows()).hasSize(rows);
+    return steps;
+  }
+
+  private static String rules(int at, int item, int input) {
+    return RULES
+        + "needs(%d, %d, %c).".formatted(item, input == LOOP ? 0 : input, 'b' + (at + 1) % LOOP);
+  }
+}
