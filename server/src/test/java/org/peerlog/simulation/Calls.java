@@ -49,6 +49,13 @@ final class Calls {
     }
   }
 
+  /** An open call of the origin's own site may wait for its round until the deadline. */
+  void sentToSelf(int node, Message message) {
+    if (message instanceof Message.Report report) {
+      report.visited().forEach(each -> note(report, 0, node, peersIn(each.entries())));
+    }
+  }
+
   /** Such a batch may lie at the origin until the deadline, and so never be seen in a frame. */
   void sealed(int from, byte[] batch, long now) {
     sealed.add(new Sealed(from, now, calleesIn(batch)));

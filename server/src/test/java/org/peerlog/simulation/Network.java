@@ -206,7 +206,7 @@ final class Network {
   @Nullable KeyWatch keyWatch;
 
   private final Scheduler scheduler;
-  private final Wiretap wiretap;
+  final Wiretap wiretap;
   private final Dice dice;
   private final Dice doubts;
   private final Dice keys;

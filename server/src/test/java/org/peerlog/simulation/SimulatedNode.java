@@ -17,6 +17,7 @@ import org.peerlog.engine.path.Hints;
 import org.peerlog.engine.path.PathForgeries;
 import org.peerlog.engine.path.PathSettings;
 import org.peerlog.engine.site.SiteContext;
+import org.peerlog.engine.wire.Message;
 import org.peerlog.language.Program;
 import org.peerlog.memory.MemoryBudget;
 import org.peerlog.plan.compiler.Planner;
@@ -190,6 +191,11 @@ final class SimulatedNode implements EngineHost, Links, Seals {
     if ((id + incarnation) % 3 != 0) {
       hints.load(saved);
     }
+  }
+
+  @Override
+  public void sendingToSelf(Message message) {
+    network.wiretap.calls.sentToSelf(id, message);
   }
 
   Hints hints() {

@@ -1,11 +1,11 @@
 package org.peerlog.engine.evaluation;
 
-import org.peerlog.plan.Step;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.plan.Evidence;
 import org.peerlog.plan.Plan;
+import org.peerlog.plan.Step;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Row;
@@ -124,7 +124,11 @@ public final class Evaluator {
    * it. Such a call would be on no path, and could not travel as one tuple with its answer.
    */
   private boolean shouldSolve() {
-    if (hasFailedToSolve || isQueryText || !plan.forwards() || plan.joinsCalls() || plan.staysAtPeer()) {
+    if (hasFailedToSolve
+        || isQueryText
+        || !plan.forwards()
+        || plan.joinsCalls()
+        || plan.staysAtPeer()) {
       return false;
     }
     for (int i = 0; i < plan.callSites(); i++) {
@@ -141,7 +145,8 @@ public final class Evaluator {
   private @Nullable Expansion solve(Row binding, Usage usage) {
     var solver = new Solver(peer, usage, Row.EMPTY);
     try {
-      Expansion expansion = interpret(usage, (_, out) -> solver.expand(peer.frameFor(plan, binding), out));
+      Expansion expansion =
+          interpret(usage, (_, out) -> solver.expand(peer.frameFor(plan, binding), out));
       if (solver.neededCall() == null) {
         return expansion;
       }
