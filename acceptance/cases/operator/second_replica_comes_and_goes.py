@@ -1,7 +1,9 @@
 #!/usr/bin/env python3
 """Under writes, the owner adds a second replica. The first dies, and a token is made and another revoked without it.
-The primary is then lost for good, and the peer goes on at the two replicas."""
+The primary loses its disk while only the second has those changes. It is then lost for good, and the peer goes on at
+the two replicas."""
 
+import shutil
 import signal
 import sys
 import threading
@@ -49,8 +51,16 @@ def story(w, saved):
     new = w.token("n0", "new")
     assert new, "no token can be made while a replica is down"
     assert w.http("n0", "x", "DELETE", "/tokens/" + old["id"])[0] == 503
-    w.start("n1")
+
+    w.procs["n2"].send_signal(signal.SIGSTOP)
+    w.stop("n0", signal.SIGKILL)
+    shutil.rmtree(w.dir("n0") / "data")
+    w.start("n0", "n1")
+    assert eventually(lambda: "Start node n2" in w.status("n0").get("reason", ""), 60), w.status("n0")
+    assert not eventually(lambda: any(w.query(node)[0] == "complete" for node in ("n0", "n1")), 3), "n2 is not awaited"
+    w.procs["n2"].send_signal(signal.SIGCONT)
     w.need("n0", "n1", "n2")
+    assert goes_on(saved), "writes do not resume"
 
     w.stop("n0", signal.SIGKILL)
     assert has_all(w, "n1", saved) or has_all(w, "n2", saved), "neither replica answers"

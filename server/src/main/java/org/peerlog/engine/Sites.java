@@ -101,9 +101,6 @@ final class Sites {
   static final int MOST_FAILED_SITES = 1024;
   static final int MOST_TOMBSTONES = 16_384;
 
-  /** Beyond these a version is not held, which can make a retry incomplete but not wrong. */
-  private static final int MOST_UNCONFIRMED_HOLDS = 16_384;
-
   private final SiteContext context;
   private final EngineHost host;
   private final MessageSink sink;
@@ -113,12 +110,12 @@ final class Sites {
   private final Accounts accounts;
   private final Finisher finisher;
   private final KeptVersions keptVersions;
+  private final ReplicaReads replicaReads;
   private final Workspace workspace;
   private final Tags tags;
   private final Scheduler scheduler;
 
   private long tickAt = TimerQueue.NEVER;
-  private int unconfirmedHolds;
 
   /** By {@link #keyOf} their attempts. */
   private final Long2ObjectMap<SiteSlot> slots = new Long2ObjectLinkedOpenHashMap<>();
@@ -149,6 +146,7 @@ final class Sites {
     this.accounts = accounts;
     this.finisher = finisher;
     this.keptVersions = new KeptVersions(context.snapshots(), accounts, timers, host::nowMillis);
+    this.replicaReads = new ReplicaReads(context.snapshots(), host, timers);
     this.context = context;
     this.host = host;
     this.sink = sink;
@@ -254,15 +252,7 @@ final class Sites {
           some -> keptVersions.hold(hold.query(), origin, asker, some, expiresAt, host.nowMillis());
       List<Peer> skippable = peers.stream().filter(context.snapshots()::isSkippable).toList();
       keep.accept(peers.stream().filter(peer -> !skippable.contains(peer)).toList());
-      if (!skippable.isEmpty() && unconfirmedHolds < MOST_UNCONFIRMED_HOLDS) {
-        unconfirmedHolds += skippable.size();
-        ReplicaReads.confirm(
-            skippable,
-            context.snapshots(),
-            host,
-            timers,
-            keep.andThen(_ -> unconfirmedHolds -= skippable.size()));
-      }
+      replicaReads.confirmForHold(hold.query(), origin, skippable, keep);
     }
   }
 
@@ -312,6 +302,7 @@ final class Sites {
   void finish(int sender, Message.Finish finish) {
     if (!finish.mayRetry()) {
       keptVersions.queryEnded(finish.query(), sender);
+      replicaReads.queryEnded(finish.query(), sender);
     }
     if (find(sender, finish) instanceof SiteSlot slot) {
       remove(slot);
@@ -540,11 +531,8 @@ final class Sites {
     if (!due.isEmpty()) {
       requireNonNull(slot.memory).reserve(CONFIRMATION_BYTES * due.size());
       slot.awaitsReplicas = true;
-      ReplicaReads.confirm(
+      replicaReads.confirm(
           due,
-          context.snapshots(),
-          host,
-          timers,
           confirmed -> {
             confirmed.forEach(versions::noteConfirmed);
             slot.awaitsReplicas = false;

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
@@ -90,6 +91,7 @@ final class Peers {
   private final List<Disclosures.Disclosure> disclosed = new ArrayList<>();
   private IntPredicate isCongested = _ -> false;
   private IntPredicate lacksOrigin = _ -> false;
+  private Map<Integer, CompletableFuture<Boolean>> confirmations = Map.of();
   private boolean othersServe = true;
   private boolean hasSeals;
   private boolean keepsOriginsRules;
@@ -167,6 +169,22 @@ final class Peers {
   /** With so much memory on each node. */
   Peers(long memoryBytes, String... rules) {
     this(EngineLimits.usual(0), memoryBytes, rules);
+  }
+
+  /**
+   * @param outcomes by node, what each replica finds when it asks whether it is up to date
+   */
+  Peers withSecondReplicaOfB(Map<Integer, CompletableFuture<Boolean>> outcomes) {
+    confirmations = outcomes;
+    List<Peer> placed =
+        directory.peers().stream()
+            .map(peer -> peer.id() == 1 ? new Peer(1, peer.name(), 2, 3, 4) : peer)
+            .toList();
+    var next = new Directory(2, directory.nodes(), placed);
+    for (int node = 0; node < engines.size(); node++) {
+      otherDirectories.put(node, next);
+    }
+    return this;
   }
 
   /** All the peers after b have their copies on b's nodes. */
@@ -533,6 +551,23 @@ final class Peers {
     @Override
     public Reading open(Peer peer, Pin pin) {
       return Peers.this.open(peer, pin);
+    }
+
+    @Override
+    public boolean isSkippable(Peer peer) {
+      return peer.maySkip(node);
+    }
+
+    @Override
+    public List<Peer> skippablePeers() {
+      return otherDirectories.getOrDefault(node, directory).peers().stream()
+          .filter(this::isSkippable)
+          .toList();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> confirmLatest(Peer peer) {
+      return requireNonNull(confirmations.get(node));
     }
 
     @Override

@@ -96,6 +96,19 @@ class ThreeCopiesTest {
   }
 
   @Test
+  void oneReplicaCannotProveThatAWriteWhichItMissedWasNeverConfirmed() {
+    cut(0, 1);
+    peer.act(1, copy -> copy.lost(0));
+    peer.act(0, copy -> copy.lost(1));
+    write();
+    peer.kill(0);
+    peer.kill(2);
+    peer.place(List.of(1, 3), false);
+    assertThat(peer.heal()).isFalse();
+    assertThat(peer.node(1).status().reason()).contains("a copy had reached version 2");
+  }
+
+  @Test
   void aLargeWriteEndsThoughAReplicaHangsInTheMiddleOfIt() {
     peer.linksOf(2).forEach(link -> link.isStalled = true);
     var write = peer.write(0, 5);

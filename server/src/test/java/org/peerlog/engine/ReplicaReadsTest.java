@@ -1,0 +1,73 @@
+package org.peerlog.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Peer b has its primary on node 2, and replicas on nodes 3 and 4. Routes prefer node 4 to 3. */
+class ReplicaReadsTest {
+  private final CompletableFuture<Boolean> at3 = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> at4 = new CompletableFuture<>();
+  private final Peers peers =
+      new Peers("", ".export p. p(1).", "").withSecondReplicaOfB(Map.of(3, at3, 4, at4));
+
+  @Test
+  void thePrimaryAnswersWithNoWordFromAReplica() {
+    assertThat(peers.finish(ask()).rows()).containsExactly("1");
+  }
+
+  @Test
+  void aReplicaAnswersOnlyOnceItIsKnownToBeUpToDate() {
+    peers.origin().lost(2);
+    Peers.Answer answer = ask();
+    assertThat(answer.rows()).isEmpty();
+
+    at4.complete(true);
+    assertThat(peers.finish(answer).rows()).containsExactly("1");
+    assertThat(answer.verdict().stats().attempts()).isOne();
+  }
+
+  @Test
+  void aQueryTurnsFromAReplicaThatIsBehindToTheOther() {
+    at4.complete(false);
+    at3.complete(true);
+    peers.pass(1000);
+    peers.origin().lost(2);
+
+    Peers.Answer answer = peers.finish(ask());
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.rows()).containsExactly("1");
+  }
+
+  @Test
+  void aPeerWhoseReplicasCannotBeConfirmedIsUnreachable() {
+    List.of(at3, at4).forEach(outcome -> outcome.complete(false));
+    peers.hold((_, to) -> to == 2);
+    peers.origin().lost(2);
+
+    Peers.Answer answer = peers.finish(ask());
+    assertThat(answer.rows()).isEmpty();
+    assertThat(answer.missing()).containsExactly("b unreachable");
+  }
+
+  @Test
+  void aRetryIsIncompleteIfALostReplicaMayHaveGivenItAnEarlierVersion() {
+    List.of(at3, at4).forEach(outcome -> outcome.complete(true));
+    peers.hold((from, to) -> from == 4 || to == 2);
+    peers.origin().lost(2);
+    Peers.Answer answer = ask();
+    peers.write();
+    peers.origin().lost(4);
+
+    assertThat(peers.finish(answer).missing()).containsExactly("b version_gone");
+  }
+
+  private Peers.Answer ask() {
+    Peers.Answer answer = peers.start("?- p@b(X).", true, false);
+    peers.pass(20);
+    return answer;
+  }
+}
