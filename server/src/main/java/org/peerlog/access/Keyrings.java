@@ -8,24 +8,21 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.KeyPair;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.access.TokenExchange.Change;
+import org.peerlog.access.TokenExchange.Term;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Moves;
 import org.peerlog.directory.Peer;
@@ -70,7 +67,8 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   private final Supplier<Directory> directory;
   private final Links links;
   private final Signers signers;
-  private final Map<Text, Exchange> byPeer = new ConcurrentHashMap<>();
+  private final AwaitedCopies awaited;
+  private final Map<Text, TokenExchange> byPeer = new ConcurrentHashMap<>();
 
   /** The peers that the last directory put here. Guarded by this. */
   private final Set<Text> hosted = new HashSet<>();
@@ -83,7 +81,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   private final Path nodeFolder;
   private final Path data;
 
-  /** Does all merging and saving, and owns each {@link Exchange}. */
+  /** Does all merging and saving, and owns each {@link TokenExchange}. */
   private final FairThread thread = new FairThread("tokens");
 
   /** Read when they are first wanted, and again after each directory. */
@@ -91,104 +89,6 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
 
   /** This node's public key, as that thread last saw it. */
   private byte[] signingKey = new byte[0];
-
-  /**
-   * What a peer's tokens rest on. A copy begins a new exchange when any of it changes.
-   *
-   * @param primaryKey a fingerprint
-   * @param sinceMillis when the primary's term began
-   */
-  private record Term(
-      boolean isPrimary,
-      String primaryKey,
-      long sinceMillis,
-      long droppedAtMillis,
-      boolean trustsEarlierPrimaries) {
-    /** Tells this primary's term from every other, on disk. */
-    String name() {
-      return primaryKey + " " + sinceMillis;
-    }
-  }
-
-  /** A new token is safe on two disks. A revoked one works at any replica that has not heard. */
-  private record Change(CompletableFuture<Boolean> isDone, boolean needsEveryReplica) {}
-
-  private static final class Exchange {
-    final Text peer;
-    final Term term;
-    final Keyring keyring;
-
-    /** Null at the replica. */
-    final @Nullable Takeover takeover;
-
-    /** Null at a replica, unless it was the last primary. */
-    final @Nullable FormerReplicas formerReplicas;
-
-    /** At the replica: what a dismissed primary had revoked, for its successor. */
-    @Nullable SignedTokens farewell;
-
-    final List<Change> waiting = new ArrayList<>();
-
-    /** Starts at random, so that a reply to an earlier process confirms nothing. */
-    long offer = ThreadLocalRandom.current().nextLong();
-
-    /** Former copies repeat it in their answers. */
-    final long question = ThreadLocalRandom.current().nextLong();
-
-    /** The nodes that have all of this keyring. */
-    final Set<Integer> confirmedBy = new HashSet<>();
-
-    /** At the primary: the keys of the replicas whose lists it has seen in this term. */
-    final Set<String> seenLists = new HashSet<>();
-
-    /** This copy's last own list, which is sent again and again while its partner is down. */
-    @Nullable SignedTokens signed;
-
-    boolean hasOfferedInStep;
-
-    /** In this term. */
-    volatile boolean heardFromPartner;
-
-    /** Whether the replica's list waits for the owner's word; see {@link Takeover}. */
-    volatile boolean isInDoubt;
-
-    /** Whether it has heard from a partner since this node started, or the peer came to it. */
-    volatile boolean isCurrent;
-
-    volatile Placement placement;
-
-    volatile Moves moves = Moves.NONE;
-
-    volatile String ownKey = "";
-
-    Exchange(
-        Text peer,
-        Term term,
-        Placement placement,
-        Keyring keyring,
-        @Nullable Takeover takeover,
-        @Nullable FormerReplicas formerReplicas) {
-      this.formerReplicas = formerReplicas;
-      this.peer = peer;
-      this.term = term;
-      this.placement = placement;
-      this.keyring = keyring;
-      this.takeover = takeover;
-    }
-
-    String subject() {
-      return SignedTokens.subject(peer.toString(), term.droppedAtMillis);
-    }
-
-    String partnersKey() {
-      return (term.isPrimary ? placement.replica() : placement.primary()).key();
-    }
-
-    void heard() {
-      heardFromPartner = true;
-      isCurrent = true;
-    }
-  }
 
   public Keyrings(
       int node,
@@ -202,6 +102,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     this.directory = directory;
     this.links = links;
     this.signers = signers;
+    this.awaited = new AwaitedCopies(directory, signers);
     this.nodeFolder = nodeFolder;
     this.data = data;
     follow(directory.get());
@@ -219,11 +120,11 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     for (Peer peer : here) {
       Placement placement = signers.placements().apply(peer);
       Term term = termOf(peer, placement);
-      Exchange last = byPeer.get(peer.name());
+      TokenExchange last = byPeer.get(peer.name());
       if (last == null || !hosted.contains(peer.name()) || !last.term.equals(term)) {
         begin(peer, placement, term, last);
       }
-      Exchange exchange = exchange(peer);
+      TokenExchange exchange = exchange(peer);
       boolean hasMoved = !exchange.placement.equals(placement);
       exchange.placement = placement;
       exchange.ownKey = ownKey(peer, placement);
@@ -234,7 +135,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
             if (hasMoved) {
               offerAfresh(exchange); // Another machine may have the partner's number now.
             }
-            saveWhoIsHeard(exchange, false);
+            exchange.saveWhoIsHeard(false);
           });
     }
   }
@@ -251,32 +152,6 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
 
   private Moves movesOf(Peer peer, Placement placement) {
     return placement.moves().without(signers.moves().apply(peer).neverHeld());
-  }
-
-  private static void saveWhoIsHeard(Exchange exchange, boolean isConfirmed) {
-    if (!(exchange.formerReplicas instanceof FormerReplicas formers)) {
-      return;
-    }
-    var now = new FormerReplicas.Mark(exchange.placement.signedAtMillis(), exchange.partnersKey());
-    try {
-      if (isConfirmed) {
-        formers.bothCopiesAreCurrent(now);
-      } else if (isUpToDate(exchange)) {
-        formers.dataIsCurrent(now);
-      } else {
-        formers.stillWaiting();
-      }
-    } catch (IOException e) {
-      LOG.warn(
-          "{}: former replicas will be asked again after a restart: {}",
-          exchange.peer,
-          e.toString());
-    }
-  }
-
-  /** Whether no former copy can have an acknowledged change that this one lacks. */
-  private static boolean isUpToDate(Exchange exchange) {
-    return exchange.heardFromPartner || (exchange.isCurrent && !exchange.isInDoubt);
   }
 
   /** This node may have been the primary in any release, and need not have restarted since. */
@@ -305,23 +180,23 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
         history.trustsEarlierPrimaries());
   }
 
-  private void begin(Peer peer, Placement placement, Term term, @Nullable Exchange last)
+  private void begin(Peer peer, Placement placement, Term term, @Nullable TokenExchange last)
       throws IOException {
     Keyring kept = null;
-    if (last != null && last.term.droppedAtMillis == term.droppedAtMillis) {
+    if (last != null && last.term.droppedAtMillis() == term.droppedAtMillis()) {
       kept = last.keyring;
     } else if (last != null) {
       last.keyring.drop();
     }
-    TokenFile granted = TokenFile.of(nodeFolder, placement.peer()).since(term.droppedAtMillis);
-    TokenFile saved = TokenFile.of(data, placement.peer()).since(term.droppedAtMillis);
+    TokenFile granted = TokenFile.of(nodeFolder, placement.peer()).since(term.droppedAtMillis());
+    TokenFile saved = TokenFile.of(data, placement.peer()).since(term.droppedAtMillis());
     var exchange =
-        new Exchange(
+        new TokenExchange(
             peer.name(),
             term,
             placement,
             kept != null ? kept : new Keyring(granted, saved),
-            term.isPrimary
+            term.isPrimary()
                 ? new Takeover(
                     placement,
                     signers.moves().apply(peer).primarySinceMillis(),
@@ -329,16 +204,17 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
                     saved,
                     granted)
                 : null,
-            term.isPrimary || predecessor(peer).equals(ownKey(peer, placement))
+            term.isPrimary() || predecessor(peer).equals(ownKey(peer, placement))
                 ? new FormerReplicas(
                     saved,
                     granted,
                     // The last primary's replica left just as this term began.
-                    Math.max(term.sinceMillis - (term.isPrimary ? 0 : 1), term.droppedAtMillis),
+                    Math.max(
+                        term.sinceMillis() - (term.isPrimary() ? 0 : 1), term.droppedAtMillis()),
                     signers.inStepAtMillis().applyAsLong(peer),
                     placement.signedAtMillis())
                 : null);
-    exchange.farewell = term.isPrimary ? null : granted.readFarewell(term.name());
+    exchange.farewell = term.isPrimary() ? null : granted.readFarewell(term.name());
     exchange.isCurrent = last != null && last.isCurrent && hosted.contains(peer.name());
     exchange.moves = movesOf(peer, placement);
     exchange.ownKey = ownKey(peer, placement);
@@ -360,7 +236,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
 
   /** Null if the peer has had no copy on this node. */
   public @Nullable Keyring of(Peer peer) {
-    Exchange exchange = byPeer.get(peer.name());
+    TokenExchange exchange = byPeer.get(peer.name());
     return exchange == null ? null : exchange.keyring;
   }
 
@@ -385,7 +261,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     }
     Directory now = directory.get();
     String where =
-        awaitedNodes(exchange(peer), peer).stream()
+        awaited.awaitedNodes(exchange(peer), peer).stream()
             .flatMap(id -> Stream.ofNullable(now.node(id)))
             .map(former -> " (node " + former.name() + ")")
             .collect(joining());
@@ -397,18 +273,18 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
 
   /** Whether the peer would keep its tokens if its other copy were taken away. */
   public boolean isComplete(Peer peer) {
-    return byPeer.get(peer.name()) instanceof Exchange exchange
+    return byPeer.get(peer.name()) instanceof TokenExchange exchange
         && exchange.isCurrent
         && (exchange.takeover == null || exchange.takeover.isFinished());
   }
 
   /** Whether this is a replica whose list was signed by another key than its primary's. */
   public boolean awaitsTakeover(Peer peer) {
-    return byPeer.get(peer.name()) instanceof Exchange exchange
-        && !exchange.term.isPrimary
+    return byPeer.get(peer.name()) instanceof TokenExchange exchange
+        && !exchange.term.isPrimary()
         && !exchange.heardFromPartner
         && (exchange.keyring.primarysList() instanceof SignedTokens list
-            ? !Keys.sha256(list.signer()).equals(exchange.term.primaryKey)
+            ? !Keys.sha256(list.signer()).equals(exchange.term.primaryKey())
             : !exchange.keyring.tokens().isEmpty());
   }
 
@@ -435,16 +311,16 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
    * is never so.
    */
   public CompletableFuture<Boolean> add(Peer peer, Token token) {
-    Exchange exchange = exchange(peer);
+    TokenExchange exchange = exchange(peer);
     var atBothCopies = new CompletableFuture<Boolean>();
     thread.execute(ownWork(peer.name().toString()), () -> add(exchange, token, atBothCopies));
     return atBothCopies;
   }
 
-  private void add(Exchange exchange, Token token, CompletableFuture<Boolean> atBothCopies) {
+  private void add(TokenExchange exchange, Token token, CompletableFuture<Boolean> atBothCopies) {
     try {
       exchange.keyring.merge(List.of(token));
-      if (!exchange.term.isPrimary) {
+      if (!exchange.term.isPrimary()) {
         atBothCopies.complete(false);
         return;
       }
@@ -484,7 +360,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   /** The owners are counted in the same step, so two that revoke each other leave one. */
   public CompletableFuture<Revocation> revokeUnlessLastOwner(
       Peer peer, Token token, long nowMillis) {
-    Exchange exchange = exchange(peer);
+    TokenExchange exchange = exchange(peer);
     return CompletableFuture.completedFuture(exchange)
         .thenComposeAsync(
             _ -> {
@@ -499,7 +375,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
             task -> thread.execute(ownWork(peer.name().toString()), task));
   }
 
-  private List<String> liveOwners(Exchange exchange, long nowMillis) {
+  private List<String> liveOwners(TokenExchange exchange, long nowMillis) {
     return exchange.keyring.tokens().stream()
         .filter(token -> token.role() == Role.OWNER && token.isLive(nowMillis))
         .map(Token::sha256)
@@ -530,7 +406,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
       LOG.warn("node {} sent malformed tokens: {}", from, e.getMessage());
       return;
     }
-    Exchange exchange = byPeer.get(message.peer());
+    TokenExchange exchange = byPeer.get(message.peer());
     Peer peer = directory.get().peer(message.peer());
     if (exchange == null
         || peer == null
@@ -539,7 +415,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
       LOG.warn("node {} sent tokens for a peer whose other copy it does not hold", from);
       return;
     }
-    if (exchange.term.isPrimary == (peer.primary() == node)) {
+    if (exchange.term.isPrimary() == (peer.primary() == node)) {
       take(exchange, peer, from, message);
     }
   }
@@ -557,7 +433,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
           links.send(from, answer(peer, message.question(), now.keyOf(from)).encode());
           links.flush();
         }
-      } else if (byPeer.get(peer.name()) instanceof Exchange exchange) {
+      } else if (byPeer.get(peer.name()) instanceof TokenExchange exchange) {
         List<SignedTokens> lists = message.list() == null ? List.of() : List.of(message.list());
         if (message.question() == exchange.question) {
           String key = now.keyOf(from);
@@ -565,8 +441,8 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
             exchange.takeover.takeLastList(key, message.list(), exchange.subject());
           }
           boolean wasReplica =
-              awaitedReplicas(exchange).contains(key) && takeOwnLists(exchange, key, lists);
-          if (takeRevocations(exchange, key, message.hashes()) || wasReplica) {
+              exchange.awaitedReplicas().contains(key) && exchange.takeOwnLists(key, lists);
+          if (exchange.takeRevocations(key, message.hashes()) || wasReplica) {
             offerAfresh(exchange);
           }
         } else if (peer.primary() == node && peer.livesOn(from)) {
@@ -578,24 +454,11 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     }
   }
 
-  /** From a former primary. Returns whether it is news. */
-  private static boolean takeRevocations(Exchange exchange, String key, List<String> hashes)
-      throws IOException {
-    if (exchange.takeover == null || !exchange.takeover.takeAnswer(key, hashes)) {
-      return false;
-    }
-    List<Token> own = exchange.keyring.tokens();
-    if (!own.isEmpty()) { // Even an empty file may pass for the mark of a takeover.
-      exchange.keyring.merge(exchange.takeover.withRevocations(own));
-    }
-    return true;
-  }
-
   /**
    * From a former primary that has been dismissed. Its key may have been stolen, so it is believed
    * only on revocations. One that is listed must answer for itself, since this may be a replay.
    */
-  private void takeFarewellOf(String key, Exchange exchange, List<SignedTokens> lists)
+  private void takeFarewellOf(String key, TokenExchange exchange, List<SignedTokens> lists)
       throws IOException {
     if (exchange.heardFromPartner || directory.get().nodeWithKey(key).isPresent()) {
       return;
@@ -605,15 +468,15 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
       if (!list.isSignedByOneOf(List.of(key), subject)) {
         continue;
       }
-      if (exchange.term.isPrimary) {
+      if (exchange.term.isPrimary()) {
         List<String> hashes = list.tokens().stream().map(Token::sha256).toList();
-        if (takeRevocations(exchange, key, hashes)) {
+        if (exchange.takeRevocations(key, hashes)) {
           offerAfresh(exchange);
         }
       } else if (exchange.farewell == null
           || !Arrays.equals(exchange.farewell.signature(), list.signature())) {
         TokenFile.of(nodeFolder, exchange.peer.toString())
-            .since(exchange.term.droppedAtMillis)
+            .since(exchange.term.droppedAtMillis())
             .writeFarewell(list, exchange.term.name());
         exchange.farewell = list;
         send(exchange, false, exchange.offer);
@@ -648,7 +511,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
    */
   public void departed(String key, byte[] farewell, Runnable then) {
     if (byPeer.values().stream()
-        .noneMatch(exchange -> hasLeft(exchange, key) || wasPrimary(exchange, key))) {
+        .noneMatch(exchange -> exchange.hasLeft(key) || wasPrimary(exchange, key))) {
       then.run();
       return;
     }
@@ -666,13 +529,13 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
    * newcomer is not shown the list that a former replica held, so it leaves that to the survivor.
    */
   public boolean mayPassOnFarewell(Peer peer, String key) {
-    return !(byPeer.get(peer.name()) instanceof Exchange exchange)
+    return !(byPeer.get(peer.name()) instanceof TokenExchange exchange)
         || exchange.isCurrent
         || !signers.moves().apply(peer).newcomer().equals(exchange.ownKey)
         || wasPrimary(exchange, key);
   }
 
-  private boolean wasPrimary(Exchange exchange, String key) {
+  private boolean wasPrimary(TokenExchange exchange, String key) {
     return directory.get().peer(exchange.peer) instanceof Peer peer
         && predecessor(peer).equals(key);
   }
@@ -680,14 +543,14 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   private void takeLeftLists(String key, byte[] farewell) {
     try {
       List<LeftLists.Left> all = LeftLists.decode(farewell).lists();
-      for (Exchange exchange : byPeer.values()) {
+      for (TokenExchange exchange : byPeer.values()) {
         List<SignedTokens> lists =
             all.stream()
                 .filter(left -> left.peer().equals(exchange.peer.toString()))
                 .map(LeftLists.Left::list)
                 .limit(MOST_LEFT_LISTS)
                 .toList();
-        if (takeOwnLists(exchange, key, lists)) {
+        if (exchange.takeOwnLists(key, lists)) {
           offerAfresh(exchange);
         }
         if (wasPrimary(exchange, key)) {
@@ -699,35 +562,13 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     }
   }
 
-  private static boolean hasLeft(Exchange exchange, String key) {
-    return exchange.formerReplicas != null
-        && exchange.formerReplicas.includes(key, exchange.moves, exchange.partnersKey());
-  }
-
-  /** From a former replica. Returns whether anything has changed. */
-  private static boolean takeOwnLists(Exchange exchange, String key, List<SignedTokens> lists)
-      throws IOException {
-    if (exchange.formerReplicas == null || !hasLeft(exchange, key)) {
-      return false;
-    }
-    List<Token> before = exchange.keyring.list();
-    for (SignedTokens list : lists) {
-      // A replica that has met its primary has that one's list, and none of its own.
-      if ((exchange.term.isPrimary || !exchange.heardFromPartner)
-          && list.isSignedByOneOf(List.of(exchange.ownKey), exchange.subject())) {
-        exchange.keyring.merge(list.tokens());
-      }
-    }
-    return exchange.formerReplicas.answered(key) || !before.equals(exchange.keyring.list());
-  }
-
   /** This node may have restarted since the peer left it. */
   private Revocations answer(Peer peer, long question, String askersKey) throws IOException {
     Placement placement = signers.placements().apply(peer);
     long droppedAtMillis = placement.history().tokensDroppedAtMillis();
     Keyring keyring =
-        byPeer.get(peer.name()) instanceof Exchange last
-                && last.term.droppedAtMillis == droppedAtMillis
+        byPeer.get(peer.name()) instanceof TokenExchange last
+                && last.term.droppedAtMillis() == droppedAtMillis
             ? last.keyring
             : new Keyring(
                 TokenFile.of(nodeFolder, placement.peer()).since(droppedAtMillis),
@@ -745,7 +586,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
 
   /** Whether this copy has yet to hear from a former copy which tokens are revoked. */
   public boolean awaitsFormerCopy(Peer peer) {
-    return awaitsFormerCopy(exchange(peer), peer);
+    return awaited.awaitsFormerCopy(exchange(peer), peer);
   }
 
   /** Whether a copy here has a question for that node, which a placement need not list. */
@@ -754,57 +595,14 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
         .filter(peer -> peer.livesOn(node))
         .anyMatch(
             peer ->
-                byPeer.get(peer.name()) instanceof Exchange exchange
-                    && awaitedNodes(exchange, peer).contains(other));
+                byPeer.get(peer.name()) instanceof TokenExchange exchange
+                    && awaited.awaitedNodes(exchange, peer).contains(other));
   }
 
-  /**
-   * A former copy that the directory no longer lists says what it knows in its farewell. Only the
-   * peer's copies can tell that its key is just an old one of a present node's, or that a copy
-   * which has served throughout vouches for it. So the wait also ends once they are in step.
-   */
-  private boolean awaitsFormerCopy(Exchange exchange, Peer peer) {
-    return !awaitedNodes(exchange, peer).isEmpty()
-        || (!isUpToDate(exchange)
-            && awaitedKeys(exchange, peer).stream()
-                .anyMatch(key -> isUnaccountedFor(key, exchange.moves, peer)));
-  }
-
-  /** If the placement does not say when it left, the copy's own record has to. */
-  private boolean isUnaccountedFor(String key, Moves moves, Peer peer) {
-    return moves.formerCopies().stream()
-        .filter(copy -> copy.key().equals(key))
-        .map(copy -> copy.leftAtMillis() > signers.inStepAtMillis().applyAsLong(peer))
-        .reduce(Boolean::logicalOr)
-        .orElseGet(() -> signers.recordsHolder().test(peer, key));
-  }
-
-  /** A machine that the directory no longer lists can't be asked. */
-  private List<Integer> awaitedNodes(Exchange exchange, Peer peer) {
-    return awaitedKeys(exchange, peer).stream()
-        .flatMap(key -> directory.get().nodeWithKey(key).stream().boxed())
-        .toList();
-  }
-
-  private List<String> awaitedKeys(Exchange exchange, Peer peer) {
-    var keys = new LinkedHashSet<>(awaitedReplicas(exchange));
-    if (exchange.takeover != null && !exchange.takeover.formerPrimaries().isEmpty()) {
-      keys.addAll(exchange.takeover.awaited(exchange.placement));
-      signers.moves().apply(peer).neverHeld().forEach(keys::remove);
-    }
-    return List.copyOf(keys);
-  }
-
-  private static List<String> awaitedReplicas(Exchange exchange) {
-    return exchange.formerReplicas == null || isUpToDate(exchange)
-        ? List.of()
-        : exchange.formerReplicas.awaited(exchange.moves, exchange.partnersKey());
-  }
-
-  private void askFormerCopies(Exchange exchange, Peer peer) {
-    if (exchange.term.isPrimary == (peer.primary() == node)) {
+  private void askFormerCopies(TokenExchange exchange, Peer peer) {
+    if (exchange.term.isPrimary() == (peer.primary() == node)) {
       byte[] question = new Revocations(exchange.peer, exchange.question, null).encode();
-      awaitedNodes(exchange, peer).forEach(former -> links.send(former, question));
+      awaited.awaitedNodes(exchange, peer).forEach(former -> links.send(former, question));
     }
   }
 
@@ -818,7 +616,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     news.tell(NOBODY, "restored", Keyrings::offerUnconfirmed);
   }
 
-  private void take(Exchange exchange, Peer peer, int from, KeyringMessage message) {
+  private void take(TokenExchange exchange, Peer peer, int from, KeyringMessage message) {
     SignedTokens list = message.list();
     try {
       if (exchange.takeover != null) {
@@ -829,26 +627,28 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
           return; // The replica was the primary, and is itself waiting for a former copy.
         }
         if (mayLackARevocation(exchange, peer, message)
-            && !isInDoubt(exchange, exchange.takeover, list)) {
+            && !ListRecovery.isInDoubt(exchange, exchange.takeover, list)) {
           return; // It will be offered again.
         }
-        takeBack(
+        if (ListRecovery.takeBack(
             exchange,
             exchange.takeover,
             list,
             message.alsoRevoked(),
-            () -> noteListOf(from, exchange, peer));
+            () -> noteListOf(from, exchange, peer))) {
+          offerAfresh(exchange);
+        }
       } else if (list != null && !message.isReply() && !exchange.heardFromPartner) {
         // The primary must see this disk's list before its own replaces it. Its reply will follow.
         send(exchange, false, exchange.offer);
         return;
       } else if (list != null) {
-        if (!list.isSignedByOneOf(List.of(exchange.term.primaryKey), exchange.subject())) {
+        if (!list.isSignedByOneOf(List.of(exchange.term.primaryKey()), exchange.subject())) {
           return; // One of us has an older directory. The list will be offered again.
         }
         exchange.keyring.follow(list);
         exchange.heard();
-        saveWhoIsHeard(exchange, false);
+        exchange.saveWhoIsHeard(false);
       }
       if (!message.isReply()) {
         send(exchange, true, message.offer(), other -> other == from);
@@ -861,26 +661,27 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   }
 
   /** Returns whether every replica's list has been seen. */
-  private boolean noteListOf(int replica, Exchange exchange, Peer peer) {
+  private boolean noteListOf(int replica, TokenExchange exchange, Peer peer) {
     Directory now = directory.get();
     exchange.seenLists.add(now.keyOf(replica));
     return partnersOf(peer).stream().map(now::keyOf).allMatch(exchange.seenLists::contains);
   }
 
-  private void confirmed(Exchange exchange, Peer peer, int partner) throws IOException {
+  private void confirmed(TokenExchange exchange, Peer peer, int partner) throws IOException {
     exchange.confirmedBy.add(partner);
     if (!exchange.confirmedBy.containsAll(partnersOf(peer))) {
       for (Change change : exchange.waiting) {
-        if (!change.needsEveryReplica) {
+        if (!change.needsEveryReplica()) {
           var _ =
-              change.isDone.completeOnTimeout(
-                  true, SECOND_REPLICA_WAIT.toMillis(), TimeUnit.MILLISECONDS);
+              change
+                  .isDone()
+                  .completeOnTimeout(true, SECOND_REPLICA_WAIT.toMillis(), TimeUnit.MILLISECONDS);
         }
       }
       return;
     }
-    saveWhoIsHeard(exchange, true);
-    exchange.waiting.forEach(change -> change.isDone.complete(true));
+    exchange.saveWhoIsHeard(true);
+    exchange.waiting.forEach(change -> change.isDone().complete(true));
     exchange.waiting.clear();
     if (exchange.takeover != null) {
       finish(exchange, exchange.takeover);
@@ -891,11 +692,11 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
    * If the wait has ended only because the copies are in step, the replica may have taken a
    * farewell since it sent this. So only its reply to a later offer counts.
    */
-  private boolean mayLackARevocation(Exchange exchange, Peer peer, KeyringMessage message) {
-    if (awaitsFormerCopy(exchange, peer)) {
+  private boolean mayLackARevocation(TokenExchange exchange, Peer peer, KeyringMessage message) {
+    if (awaited.awaitsFormerCopy(exchange, peer)) {
       return true;
     }
-    if (isUpToDate(exchange) || awaitedKeys(exchange, peer).isEmpty()) {
+    if (exchange.isUpToDate() || awaited.awaitedKeys(exchange, peer).isEmpty()) {
       return false;
     }
     if (!exchange.hasOfferedInStep) {
@@ -906,118 +707,13 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   }
 
   /** A term that has just ended must not wipe out the note that it has. */
-  private synchronized void finish(Exchange exchange, Takeover takeover) throws IOException {
+  private synchronized void finish(TokenExchange exchange, Takeover takeover) throws IOException {
     if (hosted.contains(exchange.peer) && exchange.equals(byPeer.get(exchange.peer))) {
       takeover.replicaHasOurList();
     }
   }
 
-  /** The primary may be new, or on an old or empty disk. */
-  private void takeBack(
-      Exchange exchange,
-      Takeover takeover,
-      @Nullable SignedTokens list,
-      List<String> alsoRevoked,
-      BooleanSupplier isLastList)
-      throws IOException {
-    List<Token> before = exchange.keyring.list();
-    boolean isFirst = !exchange.heardFromPartner;
-    if (isInDoubt(exchange, takeover, list)) {
-      awaitOwnersWord(exchange);
-      return;
-    }
-    // Both of the replica's signed lists may be old. It is believed on what else is revoked for the
-    // tokens that it could have withheld, and for all while a new primary takes them over.
-    var revoked = new HashSet<>(alsoRevoked);
-    if (takeover.formerPrimaries().isEmpty()) {
-      before.forEach(token -> revoked.remove(token.sha256()));
-    } else if (before.stream().anyMatch(token -> revoked.contains(token.sha256()))) {
-      exchange.keyring.merge(revoking(revoked, before));
-    }
-    if (list != null && !hasAll(before, list.tokens())) {
-      var trusted = new ArrayList<>(takeover.formerPrimaries());
-      trusted.add(exchange.term.primaryKey);
-      if (list.isSignedByOneOf(trusted, exchange.subject())) {
-        exchange.keyring.merge(takeover.withRevocations(revoking(revoked, list.tokens())));
-      } else {
-        LOG.warn(
-            "{}: ignoring the replica's tokens, which no trusted primary signed", exchange.peer);
-      }
-    }
-    if (!takeover.isFinished()) {
-      // An earlier merge may also have failed to save.
-      var last = new ArrayList<>(takeover.lastTokensOf(list, exchange.subject()));
-      last.addAll(takeover.lastTokensOf(exchange.keyring.primarysList(), exchange.subject()));
-      last.addAll(withRevocationsOf(list, takeover.lastTokensThatWereSeen(), before));
-      exchange.keyring.merge(takeover.withRevocations(revoking(revoked, last)));
-    }
-    if (!isLastList.getAsBoolean() && isFirst) {
-      return;
-    }
-    // A replica on an empty disk has nothing to hand over, and its real disk may yet come back.
-    if (!exchange.keyring.tokens().isEmpty()
-        || takeover.formerPrimaries().isEmpty()
-        || (list != null && list.isSignedByOneOf(takeover.formerPrimaries(), exchange.subject()))) {
-      takeover.sawReplicasList();
-    }
-    exchange.keyring.forgetPrimarysList();
-    exchange.heard();
-    saveWhoIsHeard(exchange, false);
-    if (isFirst || !before.equals(exchange.keyring.list())) {
-      offerAfresh(exchange);
-    }
-  }
-
-  /**
-   * A former primary's machine may have gone back. So the replica is believed on revocations,
-   * whoever signed its list, but only for tokens that it could otherwise have withheld.
-   */
-  private static List<Token> withRevocationsOf(
-      @Nullable SignedTokens replicasList, List<Token> tokens, List<Token> own) {
-    var revoked = new HashSet<String>();
-    if (replicasList != null) {
-      replicasList.tokens().stream()
-          .filter(Token::revoked)
-          .map(Token::sha256)
-          .forEach(revoked::add);
-    }
-    own.forEach(token -> revoked.remove(token.sha256()));
-    return revoking(revoked, tokens);
-  }
-
-  private static List<Token> revoking(Set<String> revoked, List<Token> tokens) {
-    return tokens.stream()
-        .map(token -> revoked.contains(token.sha256()) ? token.revoke() : token)
-        .toList();
-  }
-
-  /** By their hashes as text, since a set of tokens is slow if those were chosen to collide. */
-  private static boolean hasAll(List<Token> own, List<Token> others) {
-    var byHash = new HashMap<String, Token>();
-    own.forEach(token -> byHash.put(token.sha256(), token));
-    return others.stream().allMatch(token -> token.equals(byHash.get(token.sha256())));
-  }
-
-  private static boolean isInDoubt(
-      Exchange exchange, Takeover takeover, @Nullable SignedTokens list) {
-    return list != null
-        && (exchange.keyring.tokens().isEmpty() || !exchange.isCurrent)
-        && takeover.isInDoubt(list, exchange.keyring.primarysList(), exchange.subject());
-  }
-
-  /**
-   * This primary sends no list meanwhile, so the replica keeps its own. With no token it can let
-   * nobody in wrongly, and the owner may begin afresh by making one.
-   */
-  private static void awaitOwnersWord(Exchange exchange) {
-    if (!exchange.isInDoubt) {
-      LOG.error("{}: {}", exchange.peer, Takeover.IN_DOUBT);
-    }
-    exchange.isInDoubt = true;
-    exchange.isCurrent = exchange.keyring.tokens().isEmpty();
-  }
-
-  private void offerAfresh(Exchange exchange) {
+  private void offerAfresh(TokenExchange exchange) {
     exchange.offer++;
     exchange.confirmedBy.clear();
     send(exchange, false, exchange.offer);
@@ -1027,12 +723,12 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     byte[] key = signers.node().get().getPublic().getEncoded();
     boolean hasNewKey = !Arrays.equals(key, signingKey);
     signingKey = key;
-    for (Exchange exchange : byPeer.values()) {
+    for (TokenExchange exchange : byPeer.values()) {
       Peer peer = directory.get().peer(exchange.peer);
       if (peer == null) {
         continue;
       }
-      exchange.waiting.removeIf(change -> change.isDone.isDone());
+      exchange.waiting.removeIf(change -> change.isDone().isDone());
       if (hasNewKey) {
         offerAfresh(exchange); // The replica's list must bear the present primary's signature.
       } else if (!exchange.confirmedBy.containsAll(partnersOf(peer))) {
@@ -1041,11 +737,11 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     }
   }
 
-  private void send(Exchange exchange, boolean isReply, long offer) {
+  private void send(TokenExchange exchange, boolean isReply, long offer) {
     send(exchange, isReply, offer, _ -> true);
   }
 
-  private void send(Exchange exchange, boolean isReply, long offer, Predicate<Integer> isFor) {
+  private void send(TokenExchange exchange, boolean isReply, long offer, Predicate<Integer> isFor) {
     Peer peer = directory.get().peer(exchange.peer);
     if (peer != null && peer.livesOn(node) && exchange.equals(byPeer.get(exchange.peer))) {
       List<Integer> partners = partnersOf(peer).stream().filter(isFor).toList();
@@ -1057,7 +753,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
           new KeyringMessage(
               exchange.peer,
               isReply,
-              exchange.term.isPrimary,
+              exchange.term.isPrimary(),
               offer,
               listOf(exchange, peer),
               exchange.heardFromPartner ? List.of() : exchange.keyring.revokedBesidePrimarysList());
@@ -1068,11 +764,14 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   }
 
   /** A replica that has no primary's list may have been the primary itself, so it signs its own. */
-  private @Nullable SignedTokens listOf(Exchange exchange, Peer peer) {
-    if (!exchange.term.isPrimary && exchange.keyring.primarysList() instanceof SignedTokens list) {
+  private @Nullable SignedTokens listOf(TokenExchange exchange, Peer peer) {
+    if (!exchange.term.isPrimary()
+        && exchange.keyring.primarysList() instanceof SignedTokens list) {
       return list;
     }
-    if (exchange.term.isPrimary ? !exchange.heardFromPartner : awaitsFormerCopy(exchange, peer)) {
+    if (exchange.term.isPrimary()
+        ? !exchange.heardFromPartner
+        : awaited.awaitsFormerCopy(exchange, peer)) {
       return null;
     }
     List<Token> tokens = exchange.keyring.list();
@@ -1099,7 +798,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     }
   }
 
-  private Exchange exchange(Peer peer) {
+  private TokenExchange exchange(Peer peer) {
     return requireNonNull(byPeer.get(peer.name()), "the peer has no copy on this node");
   }
 

@@ -1,0 +1,109 @@
+package org.peerlog.access;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a primary that may be new, or on an old or empty disk, takes from a replica's list. */
+final class ListRecovery {
+  private static final Logger LOG = LoggerFactory.getLogger(Keyrings.class);
+
+  private ListRecovery() {}
+
+  /** Returns whether the replicas must be offered the list afresh. */
+  static boolean takeBack(
+      TokenExchange exchange,
+      Takeover takeover,
+      @Nullable SignedTokens list,
+      List<String> alsoRevoked,
+      BooleanSupplier isLastList)
+      throws IOException {
+    List<Token> before = exchange.keyring.list();
+    boolean isFirst = !exchange.heardFromPartner;
+    if (isInDoubt(exchange, takeover, list)) {
+      exchange.awaitOwnersWord();
+      return false;
+    }
+    // Both of the replica's signed lists may be old. It is believed on what else is revoked for the
+    // tokens that it could have withheld, and for all while a new primary takes them over.
+    var revoked = new HashSet<>(alsoRevoked);
+    if (takeover.formerPrimaries().isEmpty()) {
+      before.forEach(token -> revoked.remove(token.sha256()));
+    } else if (before.stream().anyMatch(token -> revoked.contains(token.sha256()))) {
+      exchange.keyring.merge(revoking(revoked, before));
+    }
+    if (list != null && !hasAll(before, list.tokens())) {
+      var trusted = new ArrayList<>(takeover.formerPrimaries());
+      trusted.add(exchange.term.primaryKey());
+      if (list.isSignedByOneOf(trusted, exchange.subject())) {
+        exchange.keyring.merge(takeover.withRevocations(revoking(revoked, list.tokens())));
+      } else {
+        LOG.warn(
+            "{}: ignoring the replica's tokens, which no trusted primary signed", exchange.peer);
+      }
+    }
+    if (!takeover.isFinished()) {
+      // An earlier merge may also have failed to save.
+      var last = new ArrayList<>(takeover.lastTokensOf(list, exchange.subject()));
+      last.addAll(takeover.lastTokensOf(exchange.keyring.primarysList(), exchange.subject()));
+      last.addAll(withRevocationsOf(list, takeover.lastTokensThatWereSeen(), before));
+      exchange.keyring.merge(takeover.withRevocations(revoking(revoked, last)));
+    }
+    if (!isLastList.getAsBoolean() && isFirst) {
+      return false;
+    }
+    // A replica on an empty disk has nothing to hand over, and its real disk may yet come back.
+    if (!exchange.keyring.tokens().isEmpty()
+        || takeover.formerPrimaries().isEmpty()
+        || (list != null && list.isSignedByOneOf(takeover.formerPrimaries(), exchange.subject()))) {
+      takeover.sawReplicasList();
+    }
+    exchange.keyring.forgetPrimarysList();
+    exchange.heard();
+    exchange.saveWhoIsHeard(false);
+    return isFirst || !before.equals(exchange.keyring.list());
+  }
+
+  /**
+   * A former primary's machine may have gone back. So the replica is believed on revocations,
+   * whoever signed its list, but only for tokens that it could otherwise have withheld.
+   */
+  private static List<Token> withRevocationsOf(
+      @Nullable SignedTokens replicasList, List<Token> tokens, List<Token> own) {
+    var revoked = new HashSet<String>();
+    if (replicasList != null) {
+      replicasList.tokens().stream()
+          .filter(Token::revoked)
+          .map(Token::sha256)
+          .forEach(revoked::add);
+    }
+    own.forEach(token -> revoked.remove(token.sha256()));
+    return revoking(revoked, tokens);
+  }
+
+  private static List<Token> revoking(Set<String> revoked, List<Token> tokens) {
+    return tokens.stream()
+        .map(token -> revoked.contains(token.sha256()) ? token.revoke() : token)
+        .toList();
+  }
+
+  /** By their hashes as text, since a set of tokens is slow if those were chosen to collide. */
+  private static boolean hasAll(List<Token> own, List<Token> others) {
+    var byHash = new HashMap<String, Token>();
+    own.forEach(token -> byHash.put(token.sha256(), token));
+    return others.stream().allMatch(token -> token.equals(byHash.get(token.sha256())));
+  }
+
+  static boolean isInDoubt(TokenExchange exchange, Takeover takeover, @Nullable SignedTokens list) {
+    return list != null
+        && (exchange.keyring.tokens().isEmpty() || !exchange.isCurrent)
+        && takeover.isInDoubt(list, exchange.keyring.primarysList(), exchange.subject());
+  }
+}
