@@ -57,7 +57,7 @@ The design was first searched in a model of four machines, with up to three move
 - A backup from before a move needs a signature once the former machine is gone.
 - B212, B221 and B223 remain waits. Each now ends with the one command that the status prints.
 
-Two needless waits are left. A copy whose tokens are in doubt, or await a former replica, gives no reason in its status. And a left-over folder that ends in a write that was never acknowledged can put a serving survivor in `conflict`, though the later stamp proves that it has everything.
+Two needless waits were left, and are mended as B391 and B392. A copy whose tokens are in doubt, or await a former replica, gives no reason in its status. And a left-over folder that ends in a write that was never acknowledged can put a serving survivor in `conflict`, though the later stamp proves that it has everything.
 
 ## What did not go
 

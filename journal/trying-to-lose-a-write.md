@@ -17,7 +17,9 @@ All came from reading the code, and were then shown by a script. The random runs
 
 Each script was run again on its mend, and passed. The first three have one cause: the stamp is only as good as the directory's history. The other two have another: an order to forget is in no log.
 
-## What is left
+## What was left
+
+The first three have since been mended: by [a stricter authority](stale-authority.md), and as B391 and B392.
 
 - **Three accidents together** still lose a write or revive a token, as at 8997f7a2: an authority restored without the directory, a survivor rebuilt from an old folder, and a returning node that never saw the move.
   The write is lost only if the directory also lacks the forgotten node.
