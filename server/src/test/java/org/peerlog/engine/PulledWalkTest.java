@@ -198,7 +198,7 @@ class PulledWalkTest {
     return message;
   }
 
-  private static Message widened(Message.Visit visit) {
+  static Message widened(Message.Visit visit) {
     return new Message.Visit(
         visit.query(),
         visit.attempt(),
