@@ -48,6 +48,7 @@ record EvidenceQuery(
   static final int WAIVER_COUNT = 14;
   static final int ROOT = 15;
   static final int COVERED = 16;
+  static final int SOUGHT_SOURCE = 17;
 
   static final String GOAL = "?- form_row(Kind, Part, Maker, C1, C2, C3, C4, C5, C6, C7).";
 
@@ -78,6 +79,11 @@ record EvidenceQuery(
           Kind != 4, component@M(P, C, S, _, Supplier).
       form_row(5, P, M, Rows, "", "", "", "", "", "") :- SPARSE,
           Kind != 4, Rows = count { C, S, Supplier : component@M(P, C, S, _, Supplier) }.
+      """;
+
+  private static final String SOUGHT_RULE =
+      """
+      form_row(17, P, M, K, "", "", "", "", "", "") :- SPARSE, source@M(P, SOUGHT, K).
       """;
 
   private static final String WAIVER_RULES =
@@ -127,16 +133,21 @@ record EvidenceQuery(
   /**
    * @param hasWaivers whether the origin's rules offer any to its auditors
    * @param rootTerm what stands for the root, if there is one
+   * @param soughtTerm what stands for the part that where-used seeks, or null in any other form
    */
-  String text(boolean hasWaivers, String rootTerm) {
+  String text(boolean hasWaivers, String rootTerm, @Nullable String soughtTerm) {
     String rows =
         ACCEPTED_RULE
             + (hasWaivers ? WAIVER_RULES : "")
             + (followsBills() ? LINE_RULES : "")
             + (withinDays == null ? "" : STANDARD_RULES + LATER_RULES)
             + (withinDays == null || !followsBills() ? "" : LATER_LINE_RULES);
+    String usual = soughtTerm == null ? "form__dossier" : "form__recall";
+    String dossier = withinDays == null ? usual : "form__outlook";
     return rules
-        + walk(withinDays == null ? "form__dossier" : "form__outlook", rows)
+        + (soughtTerm == null
+            ? walk(dossier, rows)
+            : walk(dossier, rows + SOUGHT_RULE).replace("SOUGHT", soughtTerm))
         + "form_part(%s, %s) :- %s.\n".formatted(part, maker, body)
         + (root == null ? "" : "form_part(" + rootTerm + ", self).\n")
         + (roots == null ? "" : rootRules(roots))

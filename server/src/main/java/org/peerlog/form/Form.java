@@ -126,7 +126,12 @@ public final class Form {
   private String text(boolean hasWaivers, UnaryOperator<String> term) {
     if (has("judge")) {
       String root = saved.at("/judge/root").textValue();
-      return evidenceQuery(filled(term)).text(hasWaivers, root == null ? "" : term.apply(root));
+      String sought = saved.at("/recall/part").textValue();
+      return evidenceQuery(filled(term))
+          .text(
+              hasWaivers,
+              root == null ? "" : term.apply(root),
+              sought == null ? null : term.apply(sought));
     }
     return has("totals") ? totalsQuery(term) : filled(term);
   }

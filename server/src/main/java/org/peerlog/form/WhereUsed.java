@@ -50,6 +50,9 @@ final class WhereUsed implements Findings {
   private final SortedSet<String> covered = new TreeSet<>();
   private final BitSet contains = new BitSet();
 
+  /** Only a maker whose lines may not tell all is asked whether the part is among its sources. */
+  private final BitSet withSoughtSource = new BitSet();
+
   /** For each assembly, the use in its own bill that leads down to its cause. */
   private int[] through = {};
 
@@ -82,7 +85,12 @@ final class WhereUsed implements Findings {
 
   @Override
   public void add(Row row) {
-    if (Dossiers.kindOf(row) == EvidenceQuery.COVERED) {
+    int kind = Dossiers.kindOf(row);
+    if (kind == EvidenceQuery.SOUGHT_SOURCE) {
+      if (row.columns(3, 1).equals(Row.of(maker)) || !judgement.isMember(maker)) {
+        withSoughtSource.set(parts.number(row.columns(1, 2)));
+      }
+    } else if (kind == EvidenceQuery.COVERED) {
       memory.reserve(MEMBER_BYTES + 2L * row.length());
       covered.add(row.columns(2, 1).reader().getValue().toString());
     } else {
@@ -141,7 +149,7 @@ final class WhereUsed implements Findings {
       if (parts.isListed(each)
           && each != sought
           && !contains.get(each)
-          && judgement.unknownContents(each) != null) {
+          && doubtAbout(each) != null) {
         unknown.set(each);
         causes[each] = each;
       }
@@ -149,6 +157,13 @@ final class WhereUsed implements Findings {
     spread(
         bills.uses().filter(use -> unknown.get(bills.componentOf(use)) || mayBeResold(use)),
         new BitSet());
+  }
+
+  private @Nullable String doubtAbout(int assembly) {
+    String why = judgement.unknownContents(assembly);
+    return why == null && withSoughtSource.get(assembly)
+        ? "its maker gives that number as a source, though no bill shows it"
+        : why;
   }
 
   private boolean mayBeResold(int use) {
@@ -237,7 +252,7 @@ final class WhereUsed implements Findings {
                     .formatted(
                         parts.nameOf(cause),
                         parts.makerOf(cause),
-                        requireNonNullElse(judgement.unknownContents(cause), RESOLD)));
+                        requireNonNullElse(doubtAbout(cause), RESOLD)));
     int use = through[assembly];
     Value line =
         use == NONE

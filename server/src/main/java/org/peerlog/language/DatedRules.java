@@ -137,6 +137,12 @@ final class DatedRules {
     return rulesOf(program, name).filter(this::isDated).allMatch(DatedRules::isStandard);
   }
 
+  boolean hasOnlyStandardRules(String name) {
+    return program.relation(name) instanceof Relation relation
+        && relation.declaration() == null
+        && relation.rules().stream().allMatch(DatedRules::isStandard);
+  }
+
   private static Stream<Rule> rulesOf(Program program, String name) {
     return program.relation(name) instanceof Relation relation
         ? relation.rules().stream()

@@ -32,7 +32,13 @@ import org.peerlog.value.Pack;
  * place, with the evidence alone and a row of kind 3 or 4.
  */
 final class DossierRules {
-  private static final String DOSSIER = "form__dossier";
+  static final String DOSSIER = "form__dossier";
+
+  /**
+   * For where-used, which climbs the lines. The usual dossier answers for it, or the sparse one if
+   * the peer has rules of its own for {@code source}, which no line shows.
+   */
+  static final String RECALL = "form__recall";
 
   /** For a form that looks ahead. A peer whose rules are dated gives the sparse one. */
   static final String OUTLOOK = "form__outlook";
@@ -55,6 +61,7 @@ final class DossierRules {
           INSIDE, List.of("source", "component", "makes"),
           SPARSE, List.of("evidence"),
           DOSSIER, List.of("evidence", "component"),
+          RECALL, List.of("evidence", "component"),
           BILL, List.of("evidence", "component", "makes"),
           OUTLOOK, List.of("evidence", "component", "accepted"));
 
@@ -78,6 +85,8 @@ final class DossierRules {
               form__packs(P, E, L), E != text(E), L = L, evidence(P, S, B, N, C, F, U).
           form__dossier(P, 2, C, M, S, "", "", "") :-
               form__packs(P, E, L), L != text(L), E = E, component(P, C, M, _, S).
+
+          form__recall(P, K, A, B, C, D, E, F) :- form__dossier(P, K, A, B, C, D, E, F).
 
           form__outlook(P, 0, E, L, A, "", "", "") :- form__packs(P, E, L), A = max { S : accepted(S) }.
           form__outlook(P, 1, S, B, N, C, F, U) :-
@@ -112,6 +121,7 @@ final class DossierRules {
           .mode form__packed_evidence(+, ?).
           .mode form__packs(+, ?, ?).
           .mode form__dossier(+, ?, ?, ?, ?, ?, ?, ?).
+          .mode form__recall(+, ?, ?, ?, ?, ?, ?, ?).
           .mode form__outlook(+, ?, ?, ?, ?, ?, ?, ?).
           .mode form__evidence(+, ?, ?, ?, ?, ?, ?, ?).
           .mode form__bill(+, ?, ?, ?, ?, ?, ?, ?).

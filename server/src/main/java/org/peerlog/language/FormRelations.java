@@ -75,11 +75,13 @@ public final class FormRelations {
    * The relation that answers a call of that name: itself, unless it is a dossier that is not open.
    */
   public static String answering(String name, Program written) {
-    return DossierRules.SHOWN.containsKey(name)
-            && written.relation(name) == null
-            && !of(written, name).open.contains(name)
-        ? DossierRules.fallbackOf(name)
-        : name;
+    if (!DossierRules.SHOWN.containsKey(name) || written.relation(name) != null) {
+      return name;
+    }
+    if (!of(written, name).open.contains(name)) {
+      return DossierRules.fallbackOf(name);
+    }
+    return name.equals(DossierRules.RECALL) ? DossierRules.DOSSIER : name;
   }
 
   /** The set that has the relation of that name, if any does. */
@@ -130,6 +132,8 @@ public final class FormRelations {
         DossierRules.SHOWN.keySet().stream()
             .filter(name -> DossierRules.isOpen(name, written))
             .filter(name -> !name.equals(DossierRules.OUTLOOK) || dated.datedness() == 0)
+            .filter(
+                name -> !name.equals(DossierRules.RECALL) || dated.hasOnlyStandardRules("source"))
             .collect(Collectors.toSet());
     Stream<Relation> derived =
         Stream.concat(DossierRules.of(written, open).stream(), dated.isDatedRelation().stream());

@@ -48,6 +48,36 @@ class DossierTest {
   }
 
   @Test
+  void theDisclosureLogNamesEachRelationThatADossierShows() {
+    var open = new Forms(BUYER, MAKER);
+    var _ = open.ask("upstream", "part", "wing");
+    assertThat(open.peers.disclosedByCaller()).contains("a: b evidence 2 2", "a: b component 2 2");
+  }
+
+  @Test
+  void linesThatOnlyAMakersOwnRulesGiveLeadFromAPartToItsProducts() {
+    String routed = RULES + raw("gearbox") + "component(gearbox, plating, b, 1, b).";
+    var forms = new Forms(BUYER, routed);
+    assertThat(forms.ask("portfolio").columns(0, 6)).containsExactly("plating|wing");
+    assertThat(forms.ask("where-used", "part", "plating", "maker", "b").of("wing"))
+        .startsWith("contains the part");
+    String narrow = routed.replace("source, component,", "source,") + ".export component to a.";
+    assertThat(new Forms(BUYER, narrow).ask("where-used", "part", "plating", "maker", "b").rows())
+        .hasSize(2);
+  }
+
+  @Test
+  void whereUsedListsAProductThatOnlyAMakersOwnRuleForSourceLeadsToThePart() {
+    String maker = RULES + raw("gearbox") + raw("shim") + "source(gearbox, plating, b).";
+    var forms = new Forms(BUYER, maker);
+    assertThat(forms.ask("where-used", "part", "plating", "maker", "b").columns(0, 2))
+        .contains(
+            "wing|may contain the part, in gearbox from b: its maker gives that number as a"
+                + " source, though no bill shows it");
+    assertThat(forms.ask("where-used", "part", "shim", "maker", "b").rows()).hasSize(1);
+  }
+
+  @Test
   void theRelationThatPacksTheLinesCannotBeCalledByItself() {
     var peers = new Peers("", NARROW);
     assertThat(peers.asAuditor("?- form__packs@b(gearbox, E, L).").missing()).hasSize(1);

@@ -194,7 +194,9 @@ public final class Planner {
    * modes. Exports are for the caller to check.
    */
   public @Nullable Plan planForOutsider(Goal goal, Program current) {
-    return current.equals(program) || fits(goal, current) ? plan(answering(goal, current)) : null;
+    return current.equals(program) || fits(goal, current)
+        ? plan(answering(answering(goal, program), current))
+        : null;
   }
 
   /** See {@link FormRelations#answering}. */
