@@ -51,6 +51,11 @@ final class Audit implements Findings {
   }
 
   @Override
+  public void addAll(List<Row> rows) {
+    judgement.addAll(rows);
+  }
+
+  @Override
   public Stream<Value[]> rows(List<Missing> missing) {
     judgement.conclude(missing);
     if (withinDays != null) {
@@ -91,7 +96,7 @@ final class Audit implements Findings {
       shown.until(),
       outcome.basis().shownBasis(),
       outcome.result().text(),
-      Value.of(note)
+      note.isEmpty() ? BLANK : Value.of(note)
     };
   }
 

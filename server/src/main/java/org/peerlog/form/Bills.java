@@ -1,5 +1,7 @@
 package org.peerlog.form;
 
+import org.peerlog.value.ByteWriter;
+import org.peerlog.value.SizeLimits;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -42,6 +44,11 @@ final class Bills {
   private int uses;
   private final Int2ObjectMap<Value> nonMembers = new Int2ObjectOpenHashMap<>();
 
+  // The last lines, whose parts are still to be numbered.
+  private final Parts.Group group;
+  private final ByteWriter keys = new ByteWriter(0);
+  private int unnumbered;
+
   /** By assembly: the first part of its bill that was not reached. */
   private final Int2IntMap firstUnreached = new Int2IntOpenHashMap();
 
@@ -55,6 +62,7 @@ final class Bills {
   Bills(Parts parts, MemoryAccount memory) {
     this.parts = parts;
     this.memory = memory;
+    group = parts.new Group();
     tally = new Tally(memory);
     usesOf = new Chains(memory);
     assemblies = new Ints(memory);
@@ -70,18 +78,32 @@ final class Bills {
   void add(int assembly, Row line) {
     Row maker = line.columns(1, 1);
     var supplier = new Row(line.bytes(), maker.to(), line.to());
-    int component = parts.number(new Row(line.bytes(), line.from(), maker.to()));
     if (!supplier.equals(maker) && maker.equals(parts.row(assembly).dropFirst(1))) {
       memory.reserve((long) ENTRY_BYTES + supplier.length());
-      nonMembers.put(uses, supplier.reader().getValue());
+      nonMembers.put(uses + unnumbered, supplier.reader().getValue());
     }
-    assemblies.set(uses, assembly);
-    components.set(uses, component);
-    usesOf.add(component);
-    uses++;
-    if (component != assembly) {
-      withLines.set(assembly);
+    assemblies.set(uses + unnumbered, assembly);
+    int from = keys.size();
+    keys.putRaw(line.bytes(), line.from(), maker.to() - line.from());
+    group.key(unnumbered).wrap(keys.array(), from, keys.size());
+    if (++unnumbered == Parts.Group.SIZE || keys.size() > SizeLimits.TEXT_BYTES) {
+      numberLines();
     }
+  }
+
+  /** The lines that were added count only after this. */
+  void numberLines() {
+    group.numberFirst(unnumbered);
+    for (int i = 0; i < unnumbered; i++, uses++) {
+      int component = group.number(i);
+      components.set(uses, component);
+      usesOf.add(component);
+      if (component != assemblyOf(uses)) {
+        withLines.set(assemblyOf(uses));
+      }
+    }
+    unnumbered = 0;
+    keys.clear();
   }
 
   /** A line that names only the part itself is no bill. */

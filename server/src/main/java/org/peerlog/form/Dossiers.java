@@ -1,5 +1,6 @@
 package org.peerlog.form;
 
+import java.util.List;
 import java.util.function.ObjIntConsumer;
 import org.peerlog.engine.collection.RowSet;
 import org.peerlog.memory.MemoryAccount;
@@ -34,6 +35,8 @@ final class Dossiers {
   final Waivers waivers;
 
   private final boolean looksAhead;
+  private final Parts.Group group;
+  private final int[] dossierEnds = new int[Parts.Group.SIZE];
   private final RowSet roots;
   private final RowSet packsOfStandards;
   private final PackReader packs = new PackReader();
@@ -43,6 +46,7 @@ final class Dossiers {
   Dossiers(EvidenceQuery query, MemoryAccount memory) {
     looksAhead = query.withinDays() != null;
     parts = new Parts(memory);
+    group = parts.new Group();
     evidence = new EvidenceRows(memory);
     bills = new Bills(parts, memory);
     standards = new Standards(parts, memory);
@@ -54,27 +58,37 @@ final class Dossiers {
     addLine = query.followsBills() ? (row, part) -> bills.add(part, row) : (_, _) -> {};
   }
 
-  /** The number in a row's first column, or -1. */
-  static int kindOf(Row row) {
-    return row.reader().getValue() instanceof Int number
-        ? Math.clamp(number.value(), -1, Integer.MAX_VALUE)
-        : -1;
+  void addAll(List<Row> rows) {
+    int count = 0;
+    for (Row row : rows) {
+      int kind = row.leadingSmallNumber();
+      if (kind != EvidenceQuery.PART && kind != EvidenceQuery.DOSSIER) {
+        addOther(kind, row);
+        continue;
+      }
+      group.key(count).wrap(row).dropFirst(1).keepFirst(2);
+      dossierEnds[count] = kind == EvidenceQuery.DOSSIER ? row.to() : -1;
+      if (++count == Parts.Group.SIZE) {
+        addGroup(count);
+        count = 0;
+      }
+    }
+    addGroup(count);
+    bills.numberLines();
   }
 
-  void add(Row row) {
-    int kind = kindOf(row);
-    switch (kind) {
-      case EvidenceQuery.PART -> partIn(row);
-      case EvidenceQuery.DOSSIER -> {
-        Row part = row.columns(1, 2);
-        addDossier(parts.reach(part), new Row(row.bytes(), part.to(), row.to()));
+  private void addGroup(int count) {
+    group.numberFirst(count);
+    for (int i = 0; i < count; i++) {
+      int part = parts.reach(group.number(i));
+      if (dossierEnds[i] >= 0) {
+        addDossier(part, new Row(group.key(i).bytes(), group.key(i).to(), dossierEnds[i]));
       }
-      default -> addOther(kind, row);
     }
   }
 
   private void addDossier(int part, Row dossier) {
-    switch (kindOf(dossier)) {
+    switch (dossier.leadingSmallNumber()) {
       case SUMMARY -> {
         addPack(part, dossier.columns(1, 1), Evidence.COLUMNS, evidence.tally(), addEvidence);
         addPack(part, dossier.columns(2, 1), Bills.COLUMNS, bills.tally(), addLine);

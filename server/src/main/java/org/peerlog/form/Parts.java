@@ -1,5 +1,6 @@
 package org.peerlog.form;
 
+import java.util.stream.Stream;
 import java.util.BitSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -18,11 +19,6 @@ final class Parts {
   private final BitSet reached = new BitSet();
   private final BitSet listed = new BitSet();
 
-  /** A part's rows mostly come together. */
-  private final Row lastReached = new Row();
-
-  private int lastNumber;
-
   Parts(MemoryAccount memory) {
     all = new RowSet(memory);
   }
@@ -31,12 +27,29 @@ final class Parts {
     return RowSet.numberOf(all.add(0, partAndMaker));
   }
 
-  int reach(Row partAndMaker) {
-    if (!partAndMaker.equals(lastReached)) {
-      lastNumber = reach(number(partAndMaker));
-      all.row(lastNumber, lastReached);
+  /** Parts that are numbered together, since in a large audit each is a wait for memory. */
+  final class Group {
+    static final int SIZE = 32;
+
+    private final Row[] keys = Stream.generate(Row::new).limit(SIZE).toArray(Row[]::new);
+    private final int[] numbers = new int[SIZE];
+
+    /** The view to point at a part and its maker. */
+    Row key(int place) {
+      return keys[place];
     }
-    return lastNumber;
+
+    void numberFirst(int count) {
+      all.addAll(keys, count, numbers);
+    }
+
+    int number(int place) {
+      return numbers[place];
+    }
+  }
+
+  int reach(Row partAndMaker) {
+    return reach(number(partAndMaker));
   }
 
   int reach(int part) {

@@ -68,6 +68,11 @@ final class Portfolio implements Findings {
   }
 
   @Override
+  public void addAll(List<Row> rows) {
+    judgement.addAll(rows);
+  }
+
+  @Override
   public Stream<Value[]> rows(List<Missing> missing) {
     Products products = conclude(missing);
     if (products.isEmpty() && missing.isEmpty()) {

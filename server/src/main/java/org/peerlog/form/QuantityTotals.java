@@ -118,7 +118,7 @@ final class QuantityTotals implements Summary {
 
   @Override
   public void add(Row row) {
-    int kind = Dossiers.kindOf(row);
+    int kind = row.leadingSmallNumber();
     if (kind == EvidenceQuery.PART) {
       return;
     }
@@ -131,7 +131,7 @@ final class QuantityTotals implements Summary {
   }
 
   private void addDossier(Row dossier, int part) {
-    int kind = Dossiers.kindOf(dossier);
+    int kind = dossier.leadingSmallNumber();
     if (kind == Dossiers.LOOSE_LINE) {
       addLine(dossier.columns(1, LINE_COLUMNS), part);
     } else if (kind == Dossiers.SUMMARY) {

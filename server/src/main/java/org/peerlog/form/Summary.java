@@ -13,6 +13,10 @@ public interface Summary {
   /** Takes a row of the query, which has not come before. */
   void add(Row row);
 
+  default void addAll(List<Row> rows) {
+    rows.forEach(this::add);
+  }
+
   /** The rows to send, once the query has ended without these peers. */
   Stream<Value[]> rows(List<Missing> missing);
 

@@ -1,5 +1,6 @@
 package org.peerlog.form;
 
+import static java.util.Collections.emptyIterator;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -70,11 +71,14 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
 
   @Override
   public void rows(List<Row> rows) {
+    if (isDropped) {
+      return; // The summary may have been left in the middle of a row.
+    }
     try {
       for (Row row : rows) {
         takenBytes += row.length();
-        summary.add(row);
       }
+      summary.addAll(rows);
     } catch (MemoryLimitException e) {
       isTooLargeAlone = e.isTooLargeAlone();
       isDropped = true;
@@ -105,7 +109,7 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
       if (verdict.isComplete()) {
         confirmed(); // So that the rows can leave while more are made.
       }
-      Iterator<Value[]> rows = summary.rows(verdict.missing()).iterator();
+      Iterator<Value[]> rows = isDropped ? emptyIterator() : summary.rows(verdict.missing()).iterator();
       while (!isDropped && !verdict.isBusy() && rows.hasNext()) {
         if (isLate.getAsBoolean()) {
           missing.add(

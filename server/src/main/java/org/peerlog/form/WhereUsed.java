@@ -85,7 +85,7 @@ final class WhereUsed implements Findings {
 
   @Override
   public void add(Row row) {
-    int kind = Dossiers.kindOf(row);
+    int kind = row.leadingSmallNumber();
     if (kind == EvidenceQuery.SOUGHT_SOURCE) {
       if (row.columns(3, 1).equals(Row.of(maker)) || !judgement.isMember(maker)) {
         withSoughtSource.set(parts.number(row.columns(1, 2)));

@@ -117,6 +117,12 @@ public final class Row {
     return values;
   }
 
+  /** The first value if it is a whole number from 0 to 63, and otherwise -1. */
+  public int leadingSmallNumber() {
+    boolean isSmall = bytes[from] == ByteWriter.NOT_TEXT && (bytes[from + 1] & 0x81) == 0;
+    return isSmall ? bytes[from + 1] >> 1 : -1;
+  }
+
   /** A new row with this one's columns and then the other's. */
   public Row concat(Row other) {
     var both = new byte[length() + other.length()];
@@ -226,6 +232,8 @@ public final class Row {
     for (int i = 0; i < values; i++) {
       if (isShortText(at)) {
         at += bytes[at];
+      } else if (at + 1 < to && bytes[at] == ByteWriter.NOT_TEXT && bytes[at + 1] >= 0) {
+        at += 2; // A small number.
       } else {
         var in = new ByteReader(bytes, at, to);
         in.skipValue();

@@ -160,7 +160,7 @@ class JudgementTest {
             .distinct()
             .map(JudgementTest::row)
             .toList();
-    List<Row> loose = stated.stream().filter(row -> Dossiers.kindOf(row) == 1).toList();
+    List<Row> loose = stated.stream().filter(row -> row.leadingSmallNumber() == 1).toList();
     var answers = new ArrayList<List<String>>();
     for (int seed = 0; seed < 16; seed++) {
       var rows = new ArrayList<>(stated);

@@ -77,6 +77,21 @@ public final class RowSet {
     return add(hash(tag, key), tag, key, row);
   }
 
+  /**
+   * Adds the first rows together, with no tag, which lets their waits for memory overlap.
+   *
+   * @param numbers gets the number of each
+   */
+  public void addAll(Row[] rows, int count, int[] numbers) {
+    for (int i = 0; i < count; i++) {
+      numbers[i] = hash(0, rows[i]);
+    }
+    prefetch(numbers, count);
+    for (int i = 0; i < count; i++) {
+      numbers[i] = numberOf(add(numbers[i], 0, rows[i], rows[i]));
+    }
+  }
+
   /** Starts the loads that adding rows with these hashes will need, so that they overlap. */
   void prefetch(int[] hashes, int count) {
     if (size == 0) {
