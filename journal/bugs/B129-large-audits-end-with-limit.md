@@ -7,7 +7,7 @@
 ## How it showed
 
 A reviewer of the forms' fixes measured the largest audit that completes in a heap of 512 MiB. For `upstream` it fell from 450,000 parts to 80,000, and for
-`quantities` from 80,000 to 40,000 ([figures](../../docs/performance.md#the-forms-since-they-check-each-makers-bill)).
+`quantities` from 80,000 to 40,000 ([figures](../dossiers.md#earlier-figures)).
 
 ## Cause
 

@@ -36,7 +36,7 @@ This is the cost of B26, B27, B30, B32 and B41 together, for a product of 899 pa
 So the form no longer keeps within twice the facts needed. Its CPU was not measured, but it was at its bound of 1.5 times the main job's before. It also takes two more round trips from the origin after the last part is reached. The plain audit query is not affected.
 
 The origin's site holds about 1,700 bytes for each part, where it held 120, since the parts now wait there for their makers' answers. With 512 MiB of heap, the largest `upstream` that completed fell from 450,000 parts to 80,000
-([figures](../../docs/performance.md#the-forms-since-they-check-each-makers-bill)). Joining the lines to the evidence with no table between them was tried, and took more. To win it back, the engine would have to count a maker's answers without keeping them at the origin.
+([figures](../dossiers.md#earlier-figures)). Joining the lines to the evidence with no table between them was tried, and took more. To win it back, the engine would have to count a maker's answers without keeping them at the origin.
 
 A maker of assemblies that does not export `component` now makes the audit incomplete, and its assemblies are findings.
 

@@ -1,7 +1,5 @@
 package org.peerlog.form;
 
-import org.peerlog.value.ByteWriter;
-import org.peerlog.value.SizeLimits;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -18,7 +16,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.collection.Chains;
 import org.peerlog.memory.MemoryAccount;
+import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Row;
+import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Value;
 
 /**

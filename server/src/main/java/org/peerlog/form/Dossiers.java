@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.function.ObjIntConsumer;
 import org.peerlog.engine.collection.RowSet;
 import org.peerlog.memory.MemoryAccount;
-import org.peerlog.value.Int;
 import org.peerlog.value.Row;
 import org.peerlog.value.Value;
 

@@ -1,9 +1,9 @@
 package org.peerlog.form;
 
-import java.util.stream.Stream;
 import java.util.BitSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.peerlog.engine.collection.RowSet;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.Row;

@@ -109,7 +109,8 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
       if (verdict.isComplete()) {
         confirmed(); // So that the rows can leave while more are made.
       }
-      Iterator<Value[]> rows = isDropped ? emptyIterator() : summary.rows(verdict.missing()).iterator();
+      Iterator<Value[]> rows =
+          isDropped ? emptyIterator() : summary.rows(verdict.missing()).iterator();
       while (!isDropped && !verdict.isBusy() && rows.hasNext()) {
         if (isLate.getAsBoolean()) {
           missing.add(
