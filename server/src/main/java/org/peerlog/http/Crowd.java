@@ -1,16 +1,24 @@
 package org.peerlog.http;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which queries one event loop refuses without reading them. A loop that can't read queries
  * as fast as they come would otherwise fall ever further behind, and refuse them after their
  * deadlines. Confined to that loop, and has no clock of its own.
  *
- * <p>Invariant: a query is refused only if the loop has kept meeting late queries, many of them and
- * for some time. So a pause alone refuses none, and nor does a node's slow first query.
+ * <p>Invariant: a query is refused only if admission keeps refusing its token, or the loop has kept
+ * meeting late queries, many of them and for some time. So a pause alone refuses none, and nor does
+ * a node's slow first query.
  */
-final class Crowd {
+final class Crowd implements UnreadRefusals.Policy {
+  /** Admission's refusal stands for this long, for a token that it keeps refusing. */
+  private static final long REPEAT_MILLIS = 50;
+
+  private static final int FEW_REFUSALS = 8;
+  private static final long RETRY_MILLIS = 1000;
+
   /** A query needs several rounds of the loop, and its reply may wait as long in each. */
   private static final long LATE_MILLIS = 300;
 
@@ -31,11 +39,35 @@ final class Crowd {
   private long behindSince;
   private long lastLateAt;
 
-  /**
-   * @param sender a hash of the credentials that the request shows
-   * @param waitedMillis how long the request has lain unread
-   */
-  boolean refuses(int sender, long waitedMillis, long now) {
+  /** By sender, for those that admission has lately refused. */
+  private final @Nullable Refusals[] refusalsBySender = new Refusals[4096];
+
+  private record Refusals(int sender, int count, long lastAt) {}
+
+  @Override
+  public boolean refuses(int sender, long waitedMillis, long now) {
+    return isInACrowd(sender, waitedMillis, now)
+        || (refusalsOf(sender) instanceof Refusals last
+            && last.count >= FEW_REFUSALS
+            && now - last.lastAt < REPEAT_MILLIS);
+  }
+
+  @Override
+  public void wasRefused(int sender, long now) {
+    int earlier =
+        refusalsOf(sender) instanceof Refusals last && now - last.lastAt < RETRY_MILLIS
+            ? Math.min(last.count, FEW_REFUSALS)
+            : 0;
+    refusalsBySender[Math.floorMod(sender, refusalsBySender.length)] =
+        new Refusals(sender, earlier + 1, now);
+  }
+
+  private @Nullable Refusals refusalsOf(int sender) {
+    Refusals last = refusalsBySender[Math.floorMod(sender, refusalsBySender.length)];
+    return last != null && last.sender == sender ? last : null;
+  }
+
+  private boolean isInACrowd(int sender, long waitedMillis, long now) {
     if (waitedMillis <= LATE_MILLIS) {
       return false;
     }

@@ -48,10 +48,15 @@ final class RequestDecoder extends VertxHttpRequestDecoder {
   }
 
   /** Takes the place of Vert.x's decoder, which has no setting for either bound. */
-  static void install(ChannelPipeline pipeline, Http1ServerConfig config, Runnable dropClient) {
+  static void install(
+      ChannelPipeline pipeline,
+      Http1ServerConfig config,
+      Runnable dropClient,
+      UnreadRefusals refusals) {
     var decoder = new RequestDecoder(config, dropClient);
     pipeline.replace("httpDecoder", "httpDecoder", decoder);
     pipeline.addAfter("httpEncoder", "replies", decoder.new Replies(pipeline.context(decoder)));
+    pipeline.addAfter("replies", "refusals", refusals);
   }
 
   /**

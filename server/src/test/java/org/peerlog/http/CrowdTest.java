@@ -66,6 +66,18 @@ class CrowdTest {
   }
 
   @Test
+  void aTokenThatAdmissionKeepsRefusingIsRefusedUnreadForAMoment() {
+    crowd.wasRefused(1, 0);
+    assertThat(crowd.refuses(1, 0, 1)).as("after one refusal").isFalse();
+    for (long at = 1; at <= 10; at++) {
+      crowd.wasRefused(1, at);
+    }
+    assertThat(crowd.refuses(1, 0, 20)).isTrue();
+    assertThat(crowd.refuses(1 + 4096, 0, 20)).as("another token").isFalse();
+    assertThat(crowd.refuses(1, 0, 110)).isFalse();
+  }
+
+  @Test
   void whatCameDuringAPauseIsNotRefused() {
     for (int pause = 0; pause < 3; pause++) {
       double began = now;

@@ -238,6 +238,21 @@ class RoutesTest {
         .isEqualTo("catching_up");
   }
 
+  /** Admission's own refusals ask for two seconds here, and the unread ones for one. */
+  @Test
+  void aTokenThatKeepsBeingRefusedGetsWholeRefusalsUnreadAndMayStillAskForItsStatus()
+      throws Exception {
+    api.isBusy = true;
+    TestApi.Reply busy = api.asOwner("POST /query", QUERY);
+    for (int i = 0; i < 2000 && busy.header("Retry-After").equals("2"); i++) {
+      busy = api.asOwner("POST /query", QUERY);
+    }
+    assertThat(busy.status()).isEqualTo(429);
+    assertThat(busy.header("Retry-After")).isEqualTo("1");
+    assertThat(busy.json().at("/error/code").asText()).isEqualTo("busy");
+    assertThat(api.asOwner("GET /status", "").status()).isEqualTo(200);
+  }
+
   @Test
   void rulesBeginAPeerAfreshOnlyIfTheAddressSaysSo() throws Exception {
     assertThat(api.asOwner("PUT /rules", "").status()).isEqualTo(200);

@@ -140,7 +140,6 @@ public final class Connections {
     private volatile @Nullable Exchange current;
     private volatile boolean isAwaited;
     private volatile long dueNanos;
-    private volatile boolean wasRefusedUnread;
 
     private Client(Channel channel) {
       this.channel = channel;
@@ -164,7 +163,7 @@ public final class Connections {
     }
 
     /** How long ago its latest bytes reached this machine, or 0 if the kernel does not say. */
-    long unreadMillis() {
+    public long unreadMillis() {
       try {
         return channel instanceof EpollSocketChannel socket
             ? Math.max(0, socket.tcpInfo().lastDataRecv() - KERNEL_TICK_MILLIS)
@@ -226,12 +225,12 @@ public final class Connections {
     }
 
     void awaitNextRequest() {
-      await(owner.isStranger() && !wasRefusedUnread ? limits.patience() : KEEP_ALIVE);
+      await(owner.isStranger() ? limits.patience() : KEEP_ALIVE);
     }
 
     /** Its token may well have been good, so it may keep the connection to ask again. */
     public void refusedUnread() {
-      wasRefusedUnread = true;
+      await(KEEP_ALIVE);
     }
 
     /** It is the node's turn, for as long as that takes. */

@@ -169,6 +169,11 @@ public final class Refusal extends RuntimeException {
     return status;
   }
 
+  /** As it is sent. */
+  public String body() {
+    return body + "\n";
+  }
+
   Future<Void> sendTo(HttpServerResponse response) {
     headers.forEach(response::putHeader);
     return Json.send(response.setStatusCode(status), body);

@@ -2,6 +2,7 @@ package org.peerlog.node.query;
 
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.lang.ref.WeakReference;
 import java.util.List;
 
 /**
@@ -21,11 +22,16 @@ final class WorkClock {
   private long pausedMillis = pausedMillis();
   private long nanos;
 
+  /** Nearly every collection clears it, and it is much cheaper to ask than the collectors. */
+  private WeakReference<Object> witness = new WeakReference<>(new Object());
+
   long nanos() {
     long now = System.nanoTime();
     long passed = now - readAt;
     readAt = now;
-    if (passed > MILLISECOND) { // A shorter gap holds no pause that matters.
+    // A shorter gap holds no pause that matters.
+    if (passed > MILLISECOND && (witness.refersTo(null) || passed > 100 * MILLISECOND)) {
+      witness = new WeakReference<>(new Object());
       long before = pausedMillis;
       pausedMillis = pausedMillis();
       passed = Math.max(0, passed - (pausedMillis - before) * MILLISECOND);
