@@ -16,7 +16,13 @@ class RefusedError(PeerlogError):
 
     def __str__(self) -> str:
         problems = [self.details, *self.details.get("problems", [])]
-        return "\n".join(dict.fromkeys(map(located, problems)))
+        lines = list(dict.fromkeys(map(located, problems)))
+        match self.details.get("needs", "").split("="):
+            case ["allow_removals"]:
+                lines.append("If the data is whole, give allow_removals=True.")
+            case ["skip_check", names]:
+                lines.append(f"To save these rows as they are, give skip_checks={names.split(',')}.")
+        return "\n".join(lines)
 
 
 class BusyError(RefusedError):

@@ -51,7 +51,7 @@ def test_a_mapping_file_and_its_tables_are_sent_along(acme, tmp_path):
 def test_a_bad_row_is_named_and_changes_nothing(acme):
     before = acme.query("?- part(_).").versions
     frames = {"standard": pandas.DataFrame({"name": ["X"]}), "outside": pandas.DataFrame({"supplier": ["A", "smelt"]})}
-    with pytest.raises(peerlog.RefusedError, match="outside.csv, line 3: .*smelt"):
+    with pytest.raises(peerlog.RefusedError, match=r"(?s)outside.csv, line 3: .*smelt.*skip_checks=\['outside'\]"):
         acme.sync(frames)
     assert acme.query("?- part(_).").versions == before
     assert acme.load(frames, skip_checks=["outside", "names"], dry_run=True).added == 3

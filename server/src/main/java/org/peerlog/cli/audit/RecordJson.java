@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.peerlog.cli.output.Rows;
 import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.client.Values;
@@ -105,10 +107,16 @@ final class RecordJson {
           Exit.DIFFERENT,
           name + " does not match its digest: it has been changed since it was made");
     }
-    if (Set.copyOf(record.rows()).size() < record.rows().size()) {
+    if (hasRepeats(record.rows())) {
       throw new Failure(Exit.DIFFERENT, name + " has one row twice, which no answer does");
     }
     return record;
+  }
+
+  /** By sorting, since rows of small numbers have so few hash codes that a set takes minutes. */
+  private static boolean hasRepeats(List<List<Object>> rows) {
+    List<List<Object>> sorted = Rows.sorted(rows);
+    return IntStream.range(1, sorted.size()).anyMatch(i -> sorted.get(i).equals(sorted.get(i - 1)));
   }
 
   /** Another reader might believe what this one passes over, such as {@code "findings": 0}. */
