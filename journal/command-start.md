@@ -22,3 +22,5 @@ Each figure is the median of 15 audits of the demo's K-7731, on four cores of a 
 - The three threads were not measured alone. A smaller first heap gained nothing, and the interpreter alone took twice as long.
 - `query` keeps the optimising compiler, since it may print millions of rows.
 - Not tried: a native image, or a resident daemon. Either is a second way to build or run the same command.
+
+The finished release, at a load average of 83 to 110, took 0.44 and 0.50 s, where 8997f7a2 took 1.41 s for the same form. An audit of one part over TLS took 0.51 s. It has not been timed on a quiet machine, so 0.3 s is not shown.

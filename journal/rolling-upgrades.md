@@ -27,3 +27,6 @@ A crashed node's `commits/` is not replayed. The node refuses it, and asks for o
 
 There is no second release yet, and code that speaks a dead version only for a test would be waste. So the promise check compiles a stand-in: the same jar with one more wire version and disk format, in which every frame has a prefix that this release can't read.
 The recorded frames are decoded, compared field by field, and encoded again. They do not cover a walk's reply entries, path walks' steps, the load note, or what is sealed.
+
+The scenario has run twice, both times with seed 5206. With six untrained nodes on two cores, it failed: nothing was wrong or lost, but 4 of 7,385 answers missed their deadline, and failovers and refusals came late.
+In CI, on a later commit, with four cores for the nodes and both builds trained, it passed with no violation: 5,617 complete answers, and 32,362 frames in the new version. I take the first for starvation, but did not run `rolling` on those two cores to show it.
