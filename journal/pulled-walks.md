@@ -48,3 +48,51 @@ The choice is now all or nothing for each attempt. It is direct if the round tri
 
 Rounds used to wait for other queries' rounds that were out, and on a fast network small bundles missed a round (`SharedRounds` and `BatchRelay.staysBehind`, last in 6a0bcefc).
 Now each large round leaves at the node's next beat, and a beat comes when the last one's packets are paid for, at 4,000 a second. The prototype also waited for the last beat's replies. Each query's round does that for itself, so we left it out.
+
+At 200 audits a second in the same model, the beat changes almost nothing (670 packets an audit against 673 with no budget, and 690 before): only the busiest origin reaches its budget. We have not run the rates for which it was designed.
+
+**A hub wakes in beats too** (`WakeBudget`). A loop with more than 32 sockets is woken at most once a millisecond, after a burst of 500. With 5,000 frames a second on loopback, in three alternate pairs,
+wake-ups fell from 17,000 to 4,500, and the loop's CPU for each frame from 23, 17 and 15 µs to 16, 12 and 10. Real machines charge more for waking.
+
+## Frames
+
+`EngineBenchmark`, 400 peers on 12 nodes, no paths, 200 audits of 2,767 rows. A packet is all that one node sends another in a turn.
+
+| | frames an audit | packets | kB |
+|---|---|---|---|
+| before: all direct | 206 | | 168 |
+| pulled; calls to certifiers go directly | 196 | 118 | 132 |
+| those calls sealed, and sent with the visits | 165 | 101 | 133 |
+| and thin chains pulled too | 160 | 102 | 131 |
+
+So `query.sort-above` went from 16 to 8. Thin chains stay direct, which costs no packets and halves their wait. Most of the frames that remain are steps of loops.
+
+## Faults
+
+A million parts under the standard rules, on 24 peers and six nodes with 2 GiB heaps, which shared four cores of a busy machine. Each line is one run, and every answer was exact.
+
+| | the query: s, MB | the `upstream` form: s, MB |
+|---|---|---|
+| no fault, warm | 1.2 to 1.6, 42 | |
+| no fault, cold | 5.3 to 8.1, 42 | 10.0 to 10.3, 84 |
+| some node is paused for 2.5 s in every 3 | 6.0, 45, in 3 attempts | 5.1, 85, in 2 |
+| two nodes in use are killed, 0.7 to 1.3 s apart | 3.2, 48, in 3 | 5.5, 94, in 3 |
+| the same, 4 s apart | | 9.2, 93, in 3 |
+
+A fault still ends the attempt, so routes, pins and first versions work as they did. We rejected moving single visits to the other copy within an attempt: sites would disagree on the route, and tables would meet two copies of one peer.
+The waits before a hedge or a retry now count only the work that would be lost.
+
+## The origin's cost
+
+The floor for a row is about 0.4 µs over both ends: five waits for memory that overlap, the copies, and the cipher. The origin's part of that is two lookups in the set of subgoals, one in the set of rows, and the JSON.
+
+- Adding to both sets in groups of 32, with their loads started first, took them from 0.21 to 0.16 of the sites' time in `EngineBenchmark`, in one pair of profiles.
+- **Not built: one set for both.** A subgoal may be answered by the walk and by tables, and a query that gives up its walk must find its rows again, so rows keep a set of their own. That was 2.3% of all CPU for the form, and is most of the origin's memory.
+- **Not built: a part's own row only if it gets no dossier.** The form needs it only then. It is about 3% of the form's CPU.
+
+## What went wrong
+
+- The first large audit on real nodes had three parts' answers under other parts' names. A site listed its queue through the view that the running subgoal still used. That happened only above a fixed size, which no seed of the simulation reached.
+  The size now follows `EngineLimits`, and the 35th seed finds the bug. The first test that we wrote for it passed without the fix.
+- A verdict at the deadline named peers whose visits were still waiting for the origin's own round. `tools/simulate --walks` found that in 2 of about 1,900 seeds.
+- Of nine planted bugs, the simulation missed one at first, since its liar never lied about its own calls.
