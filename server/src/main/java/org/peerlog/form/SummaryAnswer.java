@@ -176,6 +176,12 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
     client().waiting(peers);
   }
 
+  /** A dossier shows that its part was reached. */
+  @Override
+  public boolean needsEveryOwnRow() {
+    return !(summary instanceof Findings);
+  }
+
   @Override
   public void awaitsPeer() {
     client().awaitsPeer();

@@ -91,7 +91,7 @@ public final class Projection {
     if (isRange) {
       view.wrap(source).dropFirst(columns.length == 0 ? 0 : columns[0]).keepFirst(columns.length);
     } else {
-      var out = new ByteWriter(usualBytes(source));
+      var out = new ByteWriter(source.length() + constantBytes);
       writeRuns(source, out);
       view.wrap(out.array(), 0, out.size());
     }
@@ -99,11 +99,6 @@ public final class Projection {
       throw MemoryLimitException.tooLarge();
     }
     return view;
-  }
-
-  /** The most that the result takes, unless it repeats a column. */
-  public int usualBytes(Row source) {
-    return source.length() + constantBytes;
   }
 
   /** As {@link #apply}, but adds the result to a buffer, and returns a view of it there. */

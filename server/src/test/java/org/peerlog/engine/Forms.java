@@ -17,6 +17,7 @@ import org.peerlog.directory.Directory;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.directory.Peer;
 import org.peerlog.fairness.Asker;
+import org.peerlog.form.Findings;
 import org.peerlog.form.Form;
 import org.peerlog.form.Summary;
 import org.peerlog.language.Program;
@@ -93,9 +94,11 @@ final class Forms {
       values.put(parameters[i], Value.of(parameters[i + 1]));
     }
     var form = new Form(saved, name, values, members);
-    Peers.Answer answer = peers.asAuditor(form.queryFor(originsRules));
+    Peers.Answer answer = peers.start(form.queryFor(originsRules), false, false);
     var memory = new MemoryBudget(1 << 28).open(new Asker(0, "auditor"));
     Summary summary = requireNonNull(form.summary(Value.of("a"), Dates.TODAY, memory));
+    answer.needsEveryOwnRow = !(summary instanceof Findings);
+    peers.finish(answer);
     answer.cells.forEach(row -> summary.add(Row.of(row.toArray(Value[]::new))));
     return new Result(
         summary

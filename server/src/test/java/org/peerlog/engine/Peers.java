@@ -105,6 +105,7 @@ final class Peers {
   static final class Answer implements AnswerListener, LoadListener {
     long query;
     boolean hasBegun;
+    boolean needsEveryOwnRow = true;
     final List<List<Value>> cells = new ArrayList<>();
 
     /** Each notice as "peer reason", joined by commas. */
@@ -115,6 +116,11 @@ final class Peers {
     @Override
     public boolean mayBeRefused() {
       return !hasBegun;
+    }
+
+    @Override
+    public boolean needsEveryOwnRow() {
+      return needsEveryOwnRow;
     }
 
     @Override

@@ -176,6 +176,33 @@ class PulledWalkTest {
     assertThat(answer.verdict().versions().values()).hasSize(5).containsOnly(1L);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"silent", "answers nothing", "keeps it for ever"})
+  void anUnansweredPartKeepsItsOwnRowWhenTheOthersAreLeftOut(String conduct) {
+    Peers peers = consortium(OPEN);
+    peers.hold((_, to) -> conduct.equals("silent") && to / 2 == D);
+    int flags =
+        WalkEntry.CALLED
+            | (conduct.equals("answers nothing")
+                ? WalkEntry.ANSWERED
+                : WalkEntry.OFFER | WalkEntry.KEPT);
+    editEntries(
+        peers,
+        entry -> entry.peer() == D && entry.has(WalkEntry.ANSWERED) ? entry.with(flags) : entry);
+
+    Peers.Answer answer =
+        peers.start(
+            "row(P, M, none) :- source(top, P, M). row(P, M, S) :- source(top, P, M), status@M(P,"
+                + " S). ?- row(P, M, S).",
+            false,
+            false);
+    answer.needsEveryOwnRow = false;
+    peers.finish(answer);
+
+    assertThat(answer.rows())
+        .containsExactlyInAnyOrder("wing b good", "rib c good", "skin e good", "spar d none");
+  }
+
   private List<Integer> visitedPeers() {
     return sent.stream()
         .filter(Message.Visit.class::isInstance)

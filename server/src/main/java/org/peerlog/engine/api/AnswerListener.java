@@ -16,6 +16,15 @@ public interface AnswerListener {
 
   void verdict(Verdict verdict);
 
+  /**
+   * A query may make a row of each answer of its first call, and others with a second call. If this
+   * is false, such an own row may be left out where the second call has made a row, and may come
+   * last.
+   */
+  default boolean needsEveryOwnRow() {
+    return true;
+  }
+
   /** The peers that the query now waits for, in place of any earlier list. It may be empty. */
   default void waiting(List<Wait> peers) {}
 

@@ -93,6 +93,11 @@ public final class SpillingRowSet {
     }
   }
 
+  /** An equal row that stays valid, for one that has just been added under that number. */
+  public Row lasting(int number, Row added) {
+    return number < onHeap.size() ? onHeap.row(number) : added.copy();
+  }
+
   /** Gives each row with its number. A row is valid only during its call, which must add none. */
   public void forEach(ObjIntConsumer<Row> action) {
     var view = new Row();

@@ -26,6 +26,11 @@ public final class WalkReply {
 
   private static final int STEP_BYTES = 512;
 
+  /** Most replies are written and sent in one slice, so a thread's replies can share one buffer. */
+  private static final ThreadLocal<@Nullable ByteWriter> SPARE = new ThreadLocal<>();
+
+  private static final int LARGEST_SPARE_BYTES = 64 << 10;
+
   private final CallHeader header;
   private final long tag;
   private final MemoryAccount memory;
@@ -105,6 +110,10 @@ public final class WalkReply {
   /** Empties it, and gives its memory back. */
   Message.Visited take() {
     var visited = new Message.Visited(header.addressDigest(), tag, entries.toArray());
+    if (entries.array().length <= LARGEST_SPARE_BYTES) {
+      entries.clear();
+      SPARE.set(entries);
+    }
     entries = new ByteWriter(0);
     openCalls = new IntArrayList();
     memory.release(COPIES * reservedFor);
@@ -123,7 +132,8 @@ public final class WalkReply {
       int more = Math.max(needed - reservedFor, Math.max(STEP_BYTES, reservedFor / 4));
       memory.reserve(COPIES * more);
       if (reservedFor == 0) {
-        entries = new ByteWriter(more);
+        entries = SPARE.get() instanceof ByteWriter spare ? spare : new ByteWriter(more);
+        SPARE.set(null);
       }
       reservedFor += more;
       whenGrown.accept(this, more);

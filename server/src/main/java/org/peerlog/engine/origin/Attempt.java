@@ -258,6 +258,10 @@ final class Attempt {
     return (long) ((now - startedAt) * (1 - kept));
   }
 
+  @Nullable PulledWalk walk() {
+    return walk;
+  }
+
   boolean hasModeRefusal() {
     return hasModeRefusal;
   }
@@ -495,6 +499,11 @@ final class Attempt {
     @Override
     public void due(int node, Row subgoal, int number) {
       batchRelay.addCall(node, subgoal, number, appliedPath);
+    }
+
+    @Override
+    public boolean needsEveryOwnRow() {
+      return listener.needsEveryOwnRow();
     }
 
     @Override

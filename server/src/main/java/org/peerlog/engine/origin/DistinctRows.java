@@ -43,7 +43,7 @@ final class DistinctRows {
     return found.cardinality() == sent.size();
   }
 
-  /** Adds the rows, and returns those that are new. */
+  /** Adds the rows, and returns those that are new, in views that the caller may keep. */
   List<Row> addAll(List<Row> rows) {
     return addAll(rows, found);
   }
@@ -61,7 +61,7 @@ final class DistinctRows {
       for (int i = 0; i < count; i++) {
         marks.set(RowSet.numberOf(added[i]));
         if (RowSet.isNew(added[i])) {
-          fresh.add(rows.get(from + i));
+          fresh.add(sent.lasting(added[i], rows.get(from + i)));
         }
       }
     }

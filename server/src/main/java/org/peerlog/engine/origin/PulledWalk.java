@@ -12,6 +12,7 @@ import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Route;
 import org.peerlog.engine.wire.WalkEntry;
 import org.peerlog.memory.MemoryAccount;
+import org.peerlog.value.ByteReader;
 import org.peerlog.value.MalformedException;
 import org.peerlog.value.Row;
 
@@ -37,6 +38,7 @@ final class PulledWalk {
   private final Route route;
   private final WalkRows rows;
   private final Listener listener;
+  private final boolean needsEveryOwnRow;
 
   /** By peer, the last node that named a new subgoal there. */
   private final Int2IntMap callers = new Int2IntOpenHashMap();
@@ -53,6 +55,9 @@ final class PulledWalk {
 
     /** See {@link WalkEntry#REFUSED}. */
     void refused(Peer peer);
+
+    /** See {@link org.peerlog.engine.api.AnswerListener#needsEveryOwnRow}. */
+    boolean needsEveryOwnRow();
   }
 
   PulledWalk(
@@ -69,6 +74,7 @@ final class PulledWalk {
     this.route = route;
     this.rows = new WalkRows(start, memory, listener);
     this.listener = listener;
+    this.needsEveryOwnRow = listener.needsEveryOwnRow();
     isAbandoned = !subgoals.startAttempt(shape);
   }
 
@@ -122,6 +128,19 @@ final class PulledWalk {
         });
   }
 
+  /** Before the verdict, so that no maker hides a part by failing, or by never answering for it. */
+  void makeOwnRowsOfUnanswered() {
+    if (!needsEveryOwnRow && start.alone() != null) {
+      subgoals.forEachUnanswered(
+          subgoal -> {
+            ByteReader in = subgoal.reader();
+            Peer peer = requireNonNull(directory.peer(in.getInt()));
+            rows.reached(in.getRow(new Row()), peer);
+          });
+      rows.flush();
+    }
+  }
+
   /** The node on whose word that peer is visited. */
   int callerOf(int peer) {
     return callers.getOrDefault(peer, route.originNode());
@@ -134,7 +153,9 @@ final class PulledWalk {
             | (entry.has(WalkEntry.ANSWERED) ? WalkEntry.OFFER : 0);
     int wanted = (entry.flags() & WalkSubgoals.BOTH) | done;
 
-    if ((wanted & WalkEntry.OFFER) != 0 && !subgoals.isWanted(number, WalkEntry.OFFER)) {
+    if (needsEveryOwnRow
+        && (wanted & WalkEntry.OFFER) != 0
+        && !subgoals.isWanted(number, WalkEntry.OFFER)) {
       rows.reached(entry.binding(), peer);
     }
     subgoals.advance(number, wanted, 0, 0);
@@ -144,10 +165,13 @@ final class PulledWalk {
         listener.refused(peer);
       }
       int taken = entry.has(WalkEntry.KEPT) ? wanted : done;
-      if (entry.has(WalkEntry.ANSWERED)
-          && !subgoals.isDone(number, WalkEntry.OFFER)
-          && !rows.answered(entry.binding(), peer, entry.answers())) {
-        done &= ~WalkEntry.OFFER;
+      if (entry.has(WalkEntry.ANSWERED) && !subgoals.isDone(number, WalkEntry.OFFER)) {
+        if (!needsEveryOwnRow && entry.answers().length() == 0) {
+          rows.reached(entry.binding(), peer);
+        }
+        if (!rows.answered(entry.binding(), peer, entry.answers())) {
+          done &= ~WalkEntry.OFFER;
+        }
       }
       subgoals.advance(number, wanted, taken, done);
     }

@@ -20,8 +20,8 @@ import org.peerlog.value.SizeLimits;
  * answer on which the query does more work goes to the origin's own tables instead.
  */
 final class WalkRows {
-  /** Rows share arrays of about this size, and are passed on whenever one is full. */
-  private static final int BLOCK_BYTES = 32 << 10;
+  /** Rows are passed on whenever they have about so many bytes. */
+  private static final int BLOCK_BYTES = 4 << 10;
 
   private final WalkStart start;
   private final boolean isNegated;
@@ -32,11 +32,12 @@ final class WalkRows {
   private final Row answer = new Row();
   private final Row view = new Row();
   private final ByteReader answers = answer.reader();
-  private ByteWriter block = new ByteWriter(0);
-  private List<Row> rows = new ArrayList<>();
+  private final ByteWriter block = new ByteWriter(0);
+  private final List<Row> rows = new ArrayList<>();
   private @Nullable BatchWriter forTables;
 
   interface Sink {
+    /** They are valid only during the call. */
     void rows(List<Row> rows);
 
     void batchForTables(byte[] batch);
@@ -50,7 +51,7 @@ final class WalkRows {
     answerWidth = start.shape().continuation().goal().answerWidth();
   }
 
-  /** The walk has reached this binding at this peer. */
+  /** Makes the row that the first call's answer has by itself, if it has one. */
   void reached(Row binding, Peer peer) {
     if (start.alone() instanceof Projection alone) {
       beginRow(binding, peer);
@@ -93,9 +94,12 @@ final class WalkRows {
   /** Passes on all that has been made. */
   void flush() {
     if (!rows.isEmpty()) {
-      List<Row> full = rows;
-      rows = new ArrayList<>();
-      sink.rows(full);
+      try {
+        sink.rows(rows);
+      } finally {
+        rows.clear();
+        block.clear();
+      }
     }
     if (forTables instanceof BatchWriter batch) {
       forTables = null;
@@ -125,14 +129,10 @@ final class WalkRows {
     return false;
   }
 
-  /** A block is never written over, since the listener may keep its rows. */
   private void add(Projection projection, Row source) {
-    int capacity = block.array().length;
-    int bytes = projection.usualBytes(source);
-    if (block.size() + bytes > capacity || block.size() > BLOCK_BYTES) {
-      flush();
-      block = new ByteWriter(Math.max(bytes, Math.clamp(4L * capacity, 512, BLOCK_BYTES)));
-    }
     rows.add(projection.append(source, block));
+    if (block.size() > BLOCK_BYTES) {
+      flush();
+    }
   }
 }

@@ -3,6 +3,7 @@ package org.peerlog.engine.origin;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.collection.RowSet;
@@ -35,6 +36,7 @@ final class WalkSubgoals {
   private final List<Row> group = new ArrayList<>();
   private byte[] states = {};
   private int untaken;
+  private int unanswered;
 
   // Of parts, in this attempt.
   private long partsTaken;
@@ -129,9 +131,24 @@ final class WalkSubgoals {
     }
   }
 
+  /** Gives each subgoal whose second call is wanted and not done. */
+  void forEachUnanswered(Consumer<Row> action) {
+    if (unanswered > 0) {
+      subgoals.forEach(
+          (subgoal, number) -> {
+            if (isWanted(number, WalkEntry.OFFER) && !isDone(number, WalkEntry.OFFER)) {
+              action.accept(subgoal);
+            }
+          });
+    }
+  }
+
   private void set(int number, int state) {
     untaken += Integer.signum(untakenParts(state)) - Integer.signum(untakenParts(states[number]));
     int news = state & ~states[number];
+    unanswered +=
+        Integer.bitCount(news & WalkEntry.OFFER)
+            - Integer.bitCount(news & (WalkEntry.OFFER << DONE_SHIFT));
     partsTaken += Integer.bitCount(news & (BOTH << TAKEN_SHIFT));
     partsDone += Integer.bitCount(news & (BOTH << DONE_SHIFT));
     states[number] = (byte) state;
