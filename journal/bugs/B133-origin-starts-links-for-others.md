@@ -31,3 +31,7 @@ A reviewer who did not write the fix, as the origin, sent the keeper a hint of i
 **The simulation now meets paths less often.** In the 120 seeds of `SimulationTest`, 23 start links where 25 did at 534a749, and 45 complete queries do where 58 did. Below a negation or an aggregate it is 4 where it was 23.
 The planted bug "a loop that is mapped while broken" is caught at seed 59 at 534a749. Here two runs were stopped for lack of time without catching it, after 1.5 and 3 minutes of processor time. A third passed the first 460 seeds.
 `CandidateTest.aLoopThatIsFoundBrokenGivesANewSuccessorNoOldOnesId` now fails with that bug in place, whatever the seeds meet.
+
+## With tickets
+
+[Tickets](../path-tickets.md) have replaced that fix, and its cost. The site of the return address opens the replies itself, and they are sealed from the origin. The test's origin has every link's key.

@@ -43,3 +43,7 @@ The benchmark's own rules have no modes, and are on paths as before.
 
 A reviewer who did not write the fix had chains mapped through relations that have no mode of their own, but end at one that has. The links that this left got round that mode, which is mended under [B71](B71-link-id-gets-round-a-mode.md#attempts-to-break-it).
 No other attack on the walks was run.
+
+## With tickets
+
+[Tickets](../path-tickets.md) have replaced that fix, and its cost. There are no sweeps, and a mapping follows only the calls of a binding that its asker gave. `PathPrivacyTest.aMappingSendsOutNoKeyThatItsFirstCallDoesNotLeadTo` and the case pass, with the relation on paths.

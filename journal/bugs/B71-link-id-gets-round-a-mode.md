@@ -39,3 +39,7 @@ A member kept the chain's ids, and after the chain's facts were removed it read 
 That is mended too: a helper that is given more than it would be by a whole call may make only tail calls. A fifth form of the same test failed first.
 
 A tester who did not write the last fix reran the case with the helper, which passed. No ids were given out with two helpers in a row, an exported helper, a left-recursive one, one with held arithmetic, or one that is also called after stored facts. A relation that passes no key on still got ids.
+
+## With tickets
+
+[Tickets](../path-tickets.md) have replaced that fix, and its cost. A start needs a ticket. The case now is given the ids, proves that a true ticket starts its link, and reads nothing with the others. `PathPrivacyTest` tries tickets of another attempt, node and site, an expired one, and the five brokers.

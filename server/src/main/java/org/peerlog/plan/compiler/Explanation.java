@@ -9,9 +9,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.language.Program;
 import org.peerlog.language.Query;
 import org.peerlog.language.ast.Declaration;
@@ -30,7 +32,8 @@ import org.peerlog.value.Text;
  * What the asked peer would do with a query, in words. It follows calls only into that peer's own
  * rules, and only for its owner: other peers plan from rules that nobody here can see.
  *
- * @param warnings one for each scan, and for each call to this peer that fits no mode
+ * @param warnings one for each scan, for each call to this peer that fits no mode, and for each
+ *     recursion across peers that paths can't shorten
  */
 public record Explanation(String plan, List<String> warnings) {
   /**
@@ -43,13 +46,16 @@ public record Explanation(String plan, List<String> warnings) {
     Predicate<String> mayRead = Planner.readableAt(peer, program, current, isOwner);
     Planner text = own.forQuery(query, current, mayRead);
     writer.describe("the query", text.plan(query, Evidence.NONE));
+    Function<Goal, @Nullable Plan> visible =
+        goal -> text.plan(goal) instanceof Plan ofQuery ? ofQuery : isOwner ? own.plan(goal) : null;
     while (writer.unexplained.poll() instanceof Goal goal) {
       if (mayRead.test(goal.relation()) && own.modeRefusal(goal, current) instanceof String why) {
         writer.warnings.add("%s would deny a call: %s".formatted(peer, why));
       }
-      Plan plan =
-          text.plan(goal) instanceof Plan ofQuery ? ofQuery : isOwner ? own.plan(goal) : null;
-      if (plan != null) {
+      if (visible.apply(goal) instanceof Plan plan) {
+        if (SlowLoops.warningFor(plan, visible) instanceof String warning) {
+          writer.warnings.add(warning);
+        }
         writer.describe(
             goal
                 + (plan.isSelfContained()
