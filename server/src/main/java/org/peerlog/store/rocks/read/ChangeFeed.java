@@ -41,13 +41,19 @@ public final class ChangeFeed {
    *
    * @param floors by {@link KeyHashes#groupOf}; none is below the base
    * @param newest by group too: neither its floor nor any of its slots has a later version
+   * @param filter has a bit set for each key hash in the slots. It is a sixteenth of their size, and
+   *     so is more often in the processor's cache.
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Table(long base, long[] floors, long[] newest, long[] slots) {
+  private record Table(long base, long[] floors, long[] newest, long[] slots, long[] filter) {
+    Table(long base, long[] floors, int slots) {
+      this(base, floors, floors.clone(), new long[slots], new long[slots / FEWEST_SLOTS]);
+    }
+
     static Table empty(long version) {
       var floors = new long[KeyHashes.GROUPS];
       Arrays.fill(floors, version);
-      return new Table(version, floors, floors.clone(), new long[FEWEST_SLOTS]);
+      return new Table(version, floors, FEWEST_SLOTS);
     }
 
     /** The slot that has the hash, or else the empty one where it belongs. */
@@ -57,6 +63,18 @@ public final class ChangeFeed {
         at = (at + 1) & (slots.length - 1);
       }
       return at;
+    }
+
+    boolean mayHave(int keyHash) {
+      return ((long) SLOTS.getOpaque(filter, wordOf(keyHash)) & bitOf(keyHash)) != 0;
+    }
+
+    private int wordOf(int keyHash) {
+      return (keyHash >>> 6) & (filter.length - 1);
+    }
+
+    private static long bitOf(int keyHash) {
+      return 1L << (keyHash & (Long.SIZE - 1));
     }
 
     long get(int at) {
@@ -80,6 +98,7 @@ public final class ChangeFeed {
       }
       int group = KeyHashes.groupOf(keyHash);
       SLOTS.setOpaque(newest, group, Math.max(newest[group], version));
+      SLOTS.setOpaque(filter, wordOf(keyHash), filter[wordOf(keyHash)] | bitOf(keyHash));
       SLOTS.setOpaque(slots, at, (long) keyHash << Integer.SIZE | (version - base));
       return old == 0;
     }
@@ -137,6 +156,9 @@ public final class ChangeFeed {
     if ((long) SLOTS.getOpaque(known.newest(), KeyHashes.groupOf(keyHash))
         <= Math.min(one, other)) {
       return true;
+    }
+    if (!known.mayHave(keyHash)) {
+      return known.floor(keyHash) <= Math.min(one, other);
     }
     // If the key is absent and the writer fills that slot meanwhile, this errs on the safe side.
     long written = Math.max(known.floor(keyHash), known.version(known.get(known.find(keyHash))));
@@ -259,7 +281,7 @@ public final class ChangeFeed {
   private void rebuild(long[] floors, int keysKept) {
     Table old = table;
     int slots = Math.max(FEWEST_SLOTS, 4 * Integer.highestOneBit(keysKept));
-    var next = new Table(old.base(), floors, floors.clone(), new long[slots]);
+    var next = new Table(old.base(), floors, slots);
     for (long slot : old.slots()) {
       next.put(Table.keyHash(slot), old.version(slot));
     }
