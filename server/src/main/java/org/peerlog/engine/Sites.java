@@ -5,10 +5,8 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -54,28 +52,6 @@ final class Sites {
   /** How long a site outlives its query's deadline, so that the origin, not the site, decides. */
   private static final long GRACE_MILLIS = 2000;
 
-  /**
-   * How long a finished attempt is remembered. A later message opens its site again, and the origin
-   * then repeats that it is finished.
-   */
-  private static final long TOMBSTONE_MILLIS = 5000;
-
-  /** While there are sites, all are looked at this often. */
-  private static final int TICK_MILLIS = 2000;
-
-  private static final int TICK_SLACK_MILLIS = 1000;
-
-  /**
-   * The lease is counted in ticks and not in time, so that a pause of this node does not use it up
-   * before the origin could have replied.
-   */
-  private static final int LEASE_TICKS = 15;
-
-  private static final int TICKS_BETWEEN_ASKS = 5;
-
-  /** A younger site is not logged until it closes, so that most queries make one entry. */
-  private static final int UNLOGGED_MILLIS = 3000;
-
   /** A site that has had only pins sends no report, so after this long it speaks up by itself. */
   private static final int UNUSED_MILLIS = 500;
 
@@ -106,7 +82,7 @@ final class Sites {
   private final MessageSink sink;
   private final NodeHealth health;
   private final TimerQueue timers;
-  private final TimerQueue.Timer ticker;
+  private final SiteLeases leases;
   private final Accounts accounts;
   private final Finisher finisher;
   private final KeptVersions keptVersions;
@@ -115,19 +91,13 @@ final class Sites {
   private final Tags tags;
   private final Scheduler scheduler;
 
-  private long tickAt = TimerQueue.NEVER;
-
   /** By {@link #keyOf} their attempts. */
   private final Long2ObjectMap<SiteSlot> slots = new Long2ObjectLinkedOpenHashMap<>();
 
   /** The slots whose sites have given up, oldest first. */
   private final SequencedSet<SiteSlot> failed = new LinkedHashSet<>();
 
-  /** When each expires, soonest first. Expired ones are dropped as new ones are added. */
-  private final SequencedMap<Tombstone, Long> tombstones = new LinkedHashMap<>();
-
-  /** That node has said that the attempt is over, which counts only if it is the origin. */
-  private record Tombstone(long attemptKey, int node) {}
+  private final FinishedAttempts finished = new FinishedAttempts(MOST_TOMBSTONES);
 
   /** Tells a node that an attempt which was coordinated here is over. */
   interface Finisher {
@@ -152,7 +122,13 @@ final class Sites {
     this.sink = sink;
     this.health = health;
     this.timers = timers;
-    this.ticker = timers.newTimer(this::tickIfDue);
+    this.leases =
+        new SiteLeases(
+            slots.values(),
+            host,
+            sink,
+            timers,
+            slot -> giveUp(slot, new FaultCause.LinkLost(slot.originNode)));
     this.scheduler = scheduler;
     this.workspace = new Workspace(context.expansions());
     this.tags = new Tags(host.randomLong(), host.randomLong());
@@ -307,12 +283,7 @@ final class Sites {
     if (find(sender, finish) instanceof SiteSlot slot) {
       remove(slot);
     }
-    long now = host.nowMillis();
-    while (!tombstones.isEmpty()
-        && (tombstones.size() >= MOST_TOMBSTONES || tombstones.firstEntry().getValue() <= now)) {
-      tombstones.pollFirstEntry();
-    }
-    tombstones.putIfAbsent(new Tombstone(keyOf(finish.attempt()), sender), now + TOMBSTONE_MILLIS);
+    finished.add(keyOf(finish.attempt()), sender, host.nowMillis());
   }
 
   /**
@@ -356,7 +327,7 @@ final class Sites {
           new SliceFuel(requireNonNull(slot.memory), site::spendFuel, site::currentPeer),
           () -> site.work(sink, criticalPath, Math.max(0, slot.deadline - now)));
       if (site.awaitsOrigin() && !slot.hasAsked) {
-        askForLease(slot);
+        leases.ask(slot);
       }
     } catch (FaultException e) {
       giveUp(slot, e.fault());
@@ -463,9 +434,7 @@ final class Sites {
       return null; // What a site here sent on would pass for this node's word that it is the
       // origin.
     }
-    if (tombstones.get(new Tombstone(keyOf(first.attempt()), route.originNode()))
-            instanceof Long expiresAt
-        && expiresAt > host.nowMillis()) {
+    if (finished.contains(keyOf(first.attempt()), route.originNode(), host.nowMillis())) {
       return null;
     }
     if (!(context.directory().get().peer(route.originPeer()) instanceof Peer origin
@@ -492,9 +461,7 @@ final class Sites {
     if (sender != context.node()) {
       slot.memory.causedBy(sender, slot.originNode);
     }
-    if (tickAt == TimerQueue.NEVER) {
-      planTick(host.nowMillis() + TICK_MILLIS);
-    }
+    leases.startTicking();
     slot.expiry = timers.newTimer(() -> remove(slot));
     slot.expiry.runNoLaterThan(deadline + GRACE_MILLIS);
     slots.put(keyOf(first.attempt()), slot);
@@ -563,7 +530,7 @@ final class Sites {
             && !slot.turns.hasHadTurn()
             && sender != slot.originNode
             && requireNonNull(slot.memory).reservedBytes() > LARGE_UNCONFIRMED_BYTES) {
-          askForLease(slot);
+          leases.ask(slot);
         }
       }
     } catch (MemoryLimitException e) {
@@ -580,55 +547,13 @@ final class Sites {
 
   private void remindIfUnused(SiteSlot slot) {
     if (!slot.turns.hasHadWork()) {
-      askForLease(slot);
+      leases.ask(slot);
     }
   }
 
-  /** A tick shares a turn that the worker takes anyway, and wakes it only if none comes soon. */
+  /** See {@link SiteLeases#tickIfDue}. */
   void tickIfDue() {
-    long now = host.nowMillis();
-    if (now < tickAt) {
-      return;
-    }
-    long next = Math.max(tickAt + TICK_MILLIS, now + TICK_SLACK_MILLIS);
-    for (SiteSlot slot : List.copyOf(slots.values())) {
-      if (slot.site != null) {
-        if (now - slot.createdAt >= UNLOGGED_MILLIS) {
-          slot.site.disclose();
-        }
-        tendLease(slot, now);
-      }
-    }
-    planTick(slots.size() > failed.size() ? next : TimerQueue.NEVER);
-  }
-
-  private void planTick(long at) {
-    tickAt = at;
-    ticker.cancel();
-    if (at != TimerQueue.NEVER) {
-      ticker.runNoLaterThan(at + TICK_SLACK_MILLIS);
-    }
-  }
-
-  /**
-   * A site whose deadline comes before the end of its lease never asks. Otherwise an overload, in
-   * which all queries last long, would bring each origin a frame from every one of its sites.
-   */
-  private void tendLease(SiteSlot slot, long now) {
-    int ticksLeft = LEASE_TICKS - ++slot.ticksSinceRenewal;
-    if (ticksLeft < 0) {
-      giveUp(slot, new FaultCause.LinkLost(slot.originNode));
-    } else if (ticksLeft > 0
-        && ticksLeft % TICKS_BETWEEN_ASKS == 0
-        && slot.deadline > now + (long) ticksLeft * TICK_MILLIS) {
-      askForLease(slot);
-    }
-  }
-
-  private void askForLease(SiteSlot slot) {
-    slot.hasAsked = true;
-    int age = (int) Math.min(host.nowMillis() - slot.createdAt, Integer.MAX_VALUE);
-    sink.send(slot.originNode, new Message.LeaseDue(slot.query, slot.attempt, age));
+    leases.tickIfDue();
   }
 
   private void remove(SiteSlot slot) {
@@ -639,7 +564,7 @@ final class Sites {
       slot.reminder.cancel();
     }
     if (slots.isEmpty()) {
-      planTick(TimerQueue.NEVER);
+      leases.stopTicking();
     }
     close(slot);
   }

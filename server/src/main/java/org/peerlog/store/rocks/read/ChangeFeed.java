@@ -41,8 +41,8 @@ public final class ChangeFeed {
    *
    * @param floors by {@link KeyHashes#groupOf}; none is below the base
    * @param newest by group too: neither its floor nor any of its slots has a later version
-   * @param filter has a bit set for each key hash in the slots. It is a sixteenth of their size, and
-   *     so is more often in the processor's cache.
+   * @param filter has a bit set for each key hash in the slots. It is a sixteenth of their size,
+   *     and so is more often in the processor's cache.
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Table(long base, long[] floors, long[] newest, long[] slots, long[] filter) {
