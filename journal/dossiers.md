@@ -54,6 +54,8 @@ The smaller changes are below the noise of the totals, so they are read from pro
 | numbering parts in groups of 32: taking rows apart | 22.8% | 19.2% |
 | plans by shape: parsing and planning, on these large audits | 3.4% | under 2%, the least that the profile listed |
 
+Reusing views while taking dossiers apart, and sizing the JSON once, cut what `CostIT`'s large form allocates from 50.0 to 46.2 MB. Small audits are judged on the query's own thread, which was not timed.
+
 Writing dates and CSV without strings, and sharing the portfolio's climbs, were not timed apart. JSON took 0.22 µs a row before the first, and 0.15 after.
 
 **The target of 1.3 times the plain query is missed: it is 2.2 here.** The plain query has become cheaper too, and on three nodes nearly all the cost is for rows. Of the 2 µs between them, 0.7 is taking dossiers apart, which is mostly finding the number of each line's part

@@ -46,6 +46,11 @@ final class Audit implements Findings {
   }
 
   @Override
+  public boolean isLinear() {
+    return withinDays == null;
+  }
+
+  @Override
   public void add(Row row) {
     judgement.add(row);
   }

@@ -49,6 +49,9 @@ final class Bills {
   private final ByteWriter keys = new ByteWriter(0);
   private int unnumbered;
 
+  private final Row maker = new Row();
+  private final Row supplier = new Row();
+
   /** By assembly: the first part of its bill that was not reached. */
   private final Int2IntMap firstUnreached = new Int2IntOpenHashMap();
 
@@ -76,8 +79,8 @@ final class Bills {
 
   /** Only a part's own maker can say that it bought the part from a non-member. */
   void add(int assembly, Row line) {
-    Row maker = line.columns(1, 1);
-    var supplier = new Row(line.bytes(), maker.to(), line.to());
+    maker.wrap(line).dropFirst(1).keepFirst(1);
+    supplier.wrap(line.bytes(), maker.to(), line.to());
     if (!supplier.equals(maker) && maker.equals(parts.row(assembly).dropFirst(1))) {
       memory.reserve((long) ENTRY_BYTES + supplier.length());
       nonMembers.put(uses + unnumbered, supplier.reader().getValue());

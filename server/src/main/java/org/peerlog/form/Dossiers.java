@@ -36,6 +36,8 @@ final class Dossiers {
   private final boolean looksAhead;
   private final Parts.Group group;
   private final int[] dossierEnds = new int[Parts.Group.SIZE];
+  private final Row view = new Row();
+  private final Row column = new Row();
   private final RowSet roots;
   private final RowSet packsOfStandards;
   private final PackReader packs = new PackReader();
@@ -81,7 +83,7 @@ final class Dossiers {
     for (int i = 0; i < count; i++) {
       int part = parts.reach(group.number(i));
       if (dossierEnds[i] >= 0) {
-        addDossier(part, new Row(group.key(i).bytes(), group.key(i).to(), dossierEnds[i]));
+        addDossier(part, view.wrap(group.key(i).bytes(), group.key(i).to(), dossierEnds[i]));
       }
     }
   }
@@ -89,10 +91,11 @@ final class Dossiers {
   private void addDossier(int part, Row dossier) {
     switch (dossier.leadingSmallNumber()) {
       case SUMMARY -> {
-        addPack(part, dossier.columns(1, 1), Evidence.COLUMNS, evidence.tally(), addEvidence);
-        addPack(part, dossier.columns(2, 1), Bills.COLUMNS, bills.tally(), addLine);
+        column.wrap(dossier).keepFirst(1);
+        addPack(part, column.nextIn(dossier, 1), Evidence.COLUMNS, evidence.tally(), addEvidence);
+        addPack(part, column.nextIn(dossier, 1), Bills.COLUMNS, bills.tally(), addLine);
         if (looksAhead) {
-          addStandards(parts.row(part).dropFirst(1), dossier.columns(3, 1));
+          addStandards(parts.row(part).dropFirst(1), column.nextIn(dossier, 1));
         }
       }
       case LOOSE_EVIDENCE -> {

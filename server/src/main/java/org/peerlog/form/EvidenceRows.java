@@ -34,6 +34,8 @@ final class EvidenceRows {
   private final Ints rows;
 
   private int filled;
+  private final Row undated = new Row();
+  private final ByteReader days = undated.reader();
 
   EvidenceRows(MemoryAccount memory) {
     this.memory = memory;
@@ -49,8 +51,8 @@ final class EvidenceRows {
   }
 
   void add(int part, Row row) {
-    Row undated = row.columns(0, UNDATED_COLUMNS);
-    var days = new ByteReader(row.bytes(), undated.to(), row.to());
+    undated.wrap(row).keepFirst(UNDATED_COLUMNS);
+    days.wrap(row).skip(undated.length());
     int added;
     if (days.getValue() instanceof Date from && days.getValue() instanceof Date until) {
       added = patternNumbers.add(0, undated);

@@ -10,17 +10,19 @@ import org.peerlog.value.Row;
 /** Reads the {@link Pack} in one cell of a dossier. */
 final class PackReader {
   private final ByteWriter scratch = new ByteWriter(128);
+  private final Row values = new Row();
   private final Row row = new Row();
+  private final ByteReader text = row.reader();
 
   /** Whether the cell is a text. Otherwise it may count rows that come by themselves. */
   static boolean isPack(Row cell) {
-    return cell.reader().getInt() != 0;
+    return cell.bytes()[cell.from()] != 0;
   }
 
   /** Gives each row with the part's number. Returns how many, or -1 if the pack is malformed. */
   int read(int part, Row cell, int width, ObjIntConsumer<Row> add) {
-    ByteReader text = cell.reader();
-    if (!(Pack.unpack(text.getRow(text.getInt() - 1), scratch) instanceof Row values)) {
+    int length = text.wrap(cell).getInt() - 1;
+    if (!Pack.unpack(values.wrap(cell.bytes(), cell.to() - length, cell.to()), scratch)) {
       return -1;
     }
     int count = 0;

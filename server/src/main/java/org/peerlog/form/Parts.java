@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.peerlog.engine.collection.RowSet;
 import org.peerlog.memory.MemoryAccount;
+import org.peerlog.value.ByteReader;
 import org.peerlog.value.Row;
 import org.peerlog.value.Value;
 
@@ -18,6 +19,8 @@ final class Parts {
   private final RowSet all;
   private final BitSet reached = new BitSet();
   private final BitSet listed = new BitSet();
+  private final Row view = new Row();
+  private final ByteReader reader = view.reader();
 
   Parts(MemoryAccount memory) {
     all = new RowSet(memory);
@@ -100,10 +103,10 @@ final class Parts {
   }
 
   Value nameOf(int part) {
-    return all.row(part).reader().getValue();
+    return reader.wrap(all.row(part, view)).getValue();
   }
 
   Value makerOf(int part) {
-    return all.row(part).dropFirst(1).reader().getValue();
+    return reader.wrap(all.row(part, view).dropFirst(1)).getValue();
   }
 }

@@ -21,4 +21,9 @@ public interface Summary {
   Stream<Value[]> rows(List<Missing> missing);
 
   boolean isOrdered();
+
+  /** Whether making its rows takes no longer than taking the query's did. */
+  default boolean isLinear() {
+    return false;
+  }
 }

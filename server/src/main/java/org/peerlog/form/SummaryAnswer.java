@@ -26,8 +26,8 @@ import org.peerlog.value.Value;
  * lacked room for a row gives none, since that row might have overturned a pass.
  */
 public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
-  private static final int BATCH_BYTES = 64 << 10;
-  private static final int FIRST_BYTES = 1 << 10;
+  private static final int BATCH_BYTES = 8 << 10;
+  private static final int USUAL_ROW_BYTES = 256;
 
   /** Summing up more than this takes longer than some milliseconds. */
   private static final int SMALL_BYTES = 256 << 10;
@@ -93,7 +93,9 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
   @Override
   public void verdict(Verdict verdict) {
     Runnable delivery = () -> deliver(verdict);
-    if (takenBytes <= SMALL_BYTES) {
+    if (takenBytes <= SMALL_BYTES && summary.isLinear()) {
+      delivery.run();
+    } else if (takenBytes <= SMALL_BYTES) {
       Thread.startVirtualThread(delivery);
     } else {
       OwnThread.start("summary", delivery);
@@ -119,7 +121,7 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
           break;
         }
         List<Row> batch = new ArrayList<>();
-        var block = new ByteWriter(delivered == 0 ? FIRST_BYTES : BATCH_BYTES + FIRST_BYTES);
+        var block = new ByteWriter(BATCH_BYTES + USUAL_ROW_BYTES);
         while (block.size() < BATCH_BYTES && rows.hasNext()) {
           Value[] row = rows.next();
           findings += resultColumn >= 0 && row[resultColumn].equals(Result.FINDING.text()) ? 1 : 0;

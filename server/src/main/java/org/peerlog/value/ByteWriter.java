@@ -121,12 +121,20 @@ public final class ByteWriter {
       return putVarint(text.utf8().length + 1L).putRaw(text.utf8(), 0, text.utf8().length);
     }
     if (value instanceof Int number) {
-      return putByte(NOT_TEXT).putVarint(zigzag(number.value()));
+      return putWholeNumber(number.value());
     }
     if (value instanceof Date date) {
-      return putByte(NOT_TEXT).putByte(MORE).putVarint(zigzag(date.epochDay())).endWithZero();
+      return putDate(date.epochDay());
     }
     return putDecimal(((Decimal) value).toBigDecimal());
+  }
+
+  ByteWriter putWholeNumber(long number) {
+    return putByte(NOT_TEXT).putVarint(zigzag(number));
+  }
+
+  ByteWriter putDate(int epochDay) {
+    return putByte(NOT_TEXT).putByte(MORE).putVarint(zigzag(epochDay)).endWithZero();
   }
 
   private ByteWriter putDecimal(BigDecimal number) {
@@ -176,7 +184,7 @@ public final class ByteWriter {
     size = length;
   }
 
-  private void reserve(int more) {
+  public void reserve(int more) {
     if (size + more > bytes.length) {
       bytes = Arrays.copyOf(bytes, Math.max(size + more, 2 * bytes.length));
     }

@@ -30,7 +30,11 @@ public final class Date extends Value {
 
   /** The date so many days after 1970-01-01, or null if its year is out of range. */
   public static @Nullable Date ofEpochDay(long days) {
-    return days < FIRST || days > LAST ? null : new Date((int) days);
+    return isInRange(days) ? new Date((int) days) : null;
+  }
+
+  static boolean isInRange(long days) {
+    return days >= FIRST && days <= LAST;
   }
 
   /**

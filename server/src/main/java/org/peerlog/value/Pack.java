@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A set of rows as one text, so that they travel in one tuple and arrive whole or not at all.
@@ -21,6 +20,8 @@ public final class Pack {
 
   /** Enough for the days of any date, and the length of any text. */
   private static final int MOST_DIGITS = 8;
+
+  private static final int NOT_SMALL = Integer.MIN_VALUE;
 
   private Pack() {}
 
@@ -65,12 +66,12 @@ public final class Pack {
   }
 
   /**
-   * All the values of a pack, as one row. Null if it is malformed, which a member's own may be.
+   * Points the view, which is of a pack's text, at all its values as one row. Returns false if the
+   * pack is malformed, which a member's own may be.
    *
-   * @param pack the bytes of the text. It is itself the result if it has only short texts.
-   * @param scratch holds any other result
+   * @param scratch holds the values, unless they are all short texts
    */
-  public static @Nullable Row unpack(Row pack, ByteWriter scratch) {
+  public static boolean unpack(Row pack, ByteWriter scratch) {
     byte[] bytes = pack.bytes();
     int copied = pack.from();
     int at = copied;
@@ -85,9 +86,12 @@ public final class Pack {
       copied = at;
     }
     if (at != pack.to()) {
-      return null;
+      return false;
     }
-    return copied == pack.from() ? pack : scratch.putRaw(bytes, copied, at - copied).asRow();
+    if (copied != pack.from()) {
+      pack.wrap(scratch.putRaw(bytes, copied, at - copied).array(), 0, scratch.size());
+    }
+    return true;
   }
 
   /** Returns the place after the value, which is beyond the end if it is malformed. */
@@ -96,33 +100,35 @@ public final class Pack {
     while (stop < end && bytes[stop] != ';') {
       stop++;
     }
-    if (stop >= end || !(number(bytes, letter + 1, stop) instanceof Numeric number)) {
+    if (stop >= end) {
       return Integer.MAX_VALUE;
     }
     int next = stop + 1;
-    long whole = number instanceof Int exact ? exact.value() : Long.MIN_VALUE;
-    if (bytes[letter] == 'n') {
+    int small = smallNumber(bytes, letter + 1, stop);
+    if (bytes[letter] == 'n' && small != NOT_SMALL) {
+      out.putWholeNumber(small);
+    } else if (bytes[letter] == 'd' && Date.isInRange(small)) {
+      out.putDate(small);
+    } else if (bytes[letter] == 't' && small >= 0 && small <= end - next) {
+      out.putVarint(small + 1L).putRaw(bytes, next, small);
+      return next + small;
+    } else if (bytes[letter] == 'n'
+        && Numeric.parse(new String(bytes, letter + 1, stop - letter - 1, US_ASCII))
+            instanceof Numeric number) {
       out.putValue(number);
-    } else if (bytes[letter] == 'd' && Date.ofEpochDay(whole) instanceof Date date) {
-      out.putValue(date);
-    } else if (bytes[letter] == 't' && whole >= 0 && whole <= end - next) {
-      out.putVarint(whole + 1).putRaw(bytes, next, (int) whole);
-      return next + (int) whole;
     } else {
       return Integer.MAX_VALUE;
     }
     return next;
   }
 
-  private static @Nullable Numeric number(byte[] bytes, int from, int to) {
+  private static int smallNumber(byte[] bytes, int from, int to) {
     int first = bytes[from] == '-' ? from + 1 : from;
     int small = 0;
     int at = first;
     for (; at < Math.min(to, first + MOST_DIGITS) && bytes[at] >= '0' && bytes[at] <= '9'; at++) {
       small = 10 * small + bytes[at] - '0';
     }
-    return at == to && at > first
-        ? Value.of(first == from ? small : -small)
-        : Numeric.parse(new String(bytes, from, to - from, US_ASCII));
+    return at < to || at == first ? NOT_SMALL : first == from ? small : -small;
   }
 }

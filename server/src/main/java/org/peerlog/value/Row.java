@@ -74,6 +74,13 @@ public final class Row {
     return this;
   }
 
+  /** Moves this view, which is of some columns of that row, on to so many that follow them. */
+  public Row nextIn(Row whole, int columns) {
+    from = to;
+    to = whole.to;
+    return keepFirst(columns);
+  }
+
   public byte[] bytes() {
     return bytes;
   }
@@ -230,17 +237,22 @@ public final class Row {
   private int skip(int start, int values) {
     int at = start;
     for (int i = 0; i < values; i++) {
-      if (isShortText(at)) {
-        at += bytes[at];
-      } else if (at + 1 < to && bytes[at] == ByteWriter.NOT_TEXT && bytes[at + 1] >= 0) {
-        at += 2; // A small number.
-      } else {
-        var in = new ByteReader(bytes, at, to);
-        in.skipValue();
-        at = in.position();
-      }
+      at = isShortText(at) ? at + bytes[at] : afterOtherValue(at);
     }
     return at;
+  }
+
+  private int afterOtherValue(int at) {
+    if (at < to && bytes[at] == ByteWriter.NOT_TEXT) {
+      for (int last = at + 1; last < Math.min(to, at + Long.BYTES); last++) {
+        if (bytes[last] >= 0) {
+          return last + 1;
+        }
+      }
+    }
+    var in = new ByteReader(bytes, at, to);
+    in.skipValue();
+    return in.position();
   }
 
   /** Such a text starts with one byte, which is the length of the whole value. */

@@ -57,6 +57,7 @@ class PackTest {
   }
 
   private static @Nullable Row unpack(byte[] bytes) {
-    return Pack.unpack(new Row(bytes, 0, bytes.length), new ByteWriter(1));
+    var row = new Row(bytes, 0, bytes.length);
+    return Pack.unpack(row, new ByteWriter(1)) ? row : null;
   }
 }

@@ -37,11 +37,10 @@ public final class AnswerLines {
   private static final byte[] NEXT_ROW = ",[".getBytes(US_ASCII);
   private static final byte[] END_OF_ROWS = "]}\n".getBytes(US_ASCII);
 
-  private static final int MOST_RESERVED = 64 << 10;
-
   private final Memory written = new Memory();
   private final JsonGenerator json;
   private final boolean isDocument;
+  private final ByteReader in = Row.EMPTY.reader();
   private boolean inRows;
 
   /** What a verdict needs, to be saved with its rows as a signed record. */
@@ -72,6 +71,16 @@ public final class AnswerLines {
     }
   }
 
+  /** Makes room for them all at once. JSON is about half as long again as the rows are. */
+  public void rows(List<Row> rows) {
+    int bytes = 0;
+    for (Row row : rows) {
+      bytes += row.length();
+    }
+    written.bytes.reserve(bytes + bytes * 3 / 4);
+    rows.forEach(this::row);
+  }
+
   public void row(Row row) {
     ByteWriter out = written.bytes;
     byte[] opening = inRows ? NEXT_ROW : isDocument ? FIRST_ROW_OF_DOCUMENT : FIRST_ROW;
@@ -87,7 +96,7 @@ public final class AnswerLines {
         out.putByte('"').putRaw(bytes, at + 1, end - at - 1).putByte('"');
         at = end;
       } else {
-        var in = new ByteReader(bytes, at, row.to());
+        in.wrap(row).skip(at - row.from());
         value(in.getValue());
         at = in.position();
       }
@@ -151,8 +160,7 @@ public final class AnswerLines {
   /** Hands over all that was written, as whole lines. */
   public ByteBuffer take() {
     endRows();
-    return written.take(
-        Math.min(size() + size() / 8, MOST_RESERVED)); // The next is likely to be as long.
+    return written.take();
   }
 
   /**
@@ -196,7 +204,7 @@ public final class AnswerLines {
       }
       endLine();
       json.close();
-      return written.take(0);
+      return written.take();
     } catch (IOException e) {
       throw impossible(e);
     }
@@ -291,9 +299,9 @@ public final class AnswerLines {
       write(source, 0, source.length);
     }
 
-    ByteBuffer take(int nextCapacity) {
+    ByteBuffer take() {
       var lines = ByteBuffer.wrap(bytes.array(), 0, bytes.size());
-      bytes = new ByteWriter(nextCapacity);
+      bytes = new ByteWriter(0);
       return lines;
     }
   }

@@ -84,7 +84,7 @@ final class JsonAnswer implements AnswerFormat {
   }
 
   private void add(List<Row> rows, @Nullable List<Wait> waiting) {
-    rows.forEach(lines::row);
+    lines.rows(rows);
     if (seal != null) {
       seal.sent(rows);
     }
