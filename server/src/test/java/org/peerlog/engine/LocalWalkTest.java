@@ -224,6 +224,23 @@ class LocalWalkTest {
     assertThat(peers.finish(answer).rows()).containsExactlyInAnyOrderElementsOf(ROWS);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {".export source.", ".export status."})
+  void aMakerThatWithdrawsAnExportBetweenTwoVisitsSendsNothingMore(String kept) {
+    String maker =
+        SOURCE + "component(1, 2, d). component(3, 4, c). status(1, first). status(4, secret).";
+    var peers = new Peers("", BUYER, maker, SOURCE + "component(2, 3, c). status(2, other).");
+    peers.hold((_, to) -> to == 6);
+    Peers.Answer answer = peers.start(AUDIT, true, false);
+    peers.pass(20);
+    assertThat(answer.rows()).containsExactly("1 c first");
+    peers.supersede('c', maker.replace(".export source, status.", kept));
+    peers.release();
+
+    assertThat(peers.finish(answer).missing()).containsExactly("c denied");
+    assertThat(peers.heardBy('a')).doesNotContain("secret");
+  }
+
   private Message noted(Message message) {
     sent.add(message);
     return message;
