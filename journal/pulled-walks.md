@@ -44,6 +44,10 @@ A caller can't know whether its callee's relation is exported to all, and `.expo
 We had expected the first hops to be the cheap gain, and built a limit on hops that followed the load. But a pulled round waits for its slowest node, so a partly direct walk pays most of the frames for little of the time.
 The choice is now all or nothing for each attempt. It is direct if the round trip is 8 ms or more, the nodes are under a quarter busy, and the origin has few queries.
 
+**When the network is the limit, pulling loses.** In the load simulation of twelve nodes, an overload of the busiest interface leaves 79 to 86 audits a second of a capacity of 100, and 70 to 78 if nothing goes directly.
+We first guessed that the policy took a queue for distance and went direct too often, which was backwards. Going direct when the mean of recent round trips is long then gained nothing on the same two seeds (79 and 85), and was dropped.
+With everything direct the figures are 101 and 108, but the simulation then calibrates another capacity, so they do not show that it is faster. The cause is not known.
+
 ## The beat
 
 Rounds used to wait for other queries' rounds that were out, and on a fast network small bundles missed a round (`SharedRounds` and `BatchRelay.staysBehind`, last in 6a0bcefc).
@@ -88,7 +92,7 @@ The floor for a row is about 0.4 µs over both ends: five waits for memory that 
 
 - Adding to both sets in groups of 32, with their loads started first, took them from 0.21 to 0.16 of the sites' time in `EngineBenchmark`, in one pair of profiles.
 - **Not built: one set for both.** A subgoal may be answered by the walk and by tables, and a query that gives up its walk must find its rows again, so rows keep a set of their own. That was 2.3% of all CPU for the form, and is most of the origin's memory.
-- **Not built: a part's own row only if it gets no dossier.** The form needs it only then. It is about 3% of the form's CPU.
+- A form gets a part's own row only if no dossier comes, which the origin knows when the maker answers with nothing, or at the verdict. Those rows were about 3% of the form's CPU in a profile. Rows are also copied once, and replies share a buffer. We did not time these three afterwards.
 
 ## What went wrong
 
