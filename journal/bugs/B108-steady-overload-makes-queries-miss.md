@@ -44,3 +44,7 @@ In one flood of costly calls to a peer on the other node, 179 of 232 admitted qu
 
 Its case passed in earlier runs of CI, and then failed in one at 615f22a, whose admission and engine are those of 236d740. 40 of the 1,292 audits that were admitted in the overload got 429 late, within 1.9 s. None ended with `deadline`.
 Other work ran on the machine's other cores at the time. The cause was not traced, and no fix was tried. So the fix above does not always hold, and the case, which is unchanged, is expected to fail. The unit tests above still run, and must pass.
+
+## Booking
+
+[Booking the work before it starts](../booking.md) was built and tried against this bug. That note has the results, and why it is not shipped.

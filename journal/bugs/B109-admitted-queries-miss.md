@@ -66,3 +66,7 @@ So the bug is open, for these reasons.
 
 Of many long queries at once, a worker takes four if they have 10 s, even if more would fit: an idle node served 4 of 20 joins that needed 2 s together. In an overload, a query with a short deadline is refused if it has not finished in 0.7 s.
 Of a burst that needs two thirds of its deadline, 2% to 17% is now refused, so `LoadTest.andSoIsOneThatJustFits` keeps its bounds and seeds but is expected to fail. A burst that can't fit gets about a quarter fewer answers.
+
+## Booking
+
+[Booking the work before it starts](../booking.md) was built and tried against this bug. That note has the results, and why it is not shipped.

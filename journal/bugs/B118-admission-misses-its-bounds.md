@@ -27,3 +27,7 @@ The same note has the conditions under which the bounds held. A threefold overlo
 The tests in `LoadTest` and `AdmissionQueueTest` that are marked `@KnownBug(id = "B118")` show it. They run with `-Pfull`.
 
 Seeds 214 and 9016 pass since [B25](B25-replica-host-falsifies-audit.md) was mended, and are ordinary tests now.
+
+## Booking
+
+[Booking the work before it starts](../booking.md) was built and tried against this bug. That note has the results, and why it is not shipped.

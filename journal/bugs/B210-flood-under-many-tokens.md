@@ -38,3 +38,7 @@ We kept the change, since without it ten tokens' flood got 21 of another member'
 
 A tester sent one volley of 600 queries under 100 tokens, on four real nodes that shared two cores. In two tries, another member at the same origin had 7 and 8 of 32 small queries refused, and a member at another node had none.
 With one token or three, none was refused.
+
+## Booking
+
+[Booking the work before it starts](../booking.md) was built and tried against this bug. That note has the results, and why it is not shipped.

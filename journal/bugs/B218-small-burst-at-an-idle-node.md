@@ -31,3 +31,7 @@ Short deadlines cut a burst further: of those 20 joins, 4 were served with 10 s,
 ## Cost
 
 None, since nothing has changed.
+
+## Booking
+
+[Booking the work before it starts](../booking.md) was built and tried against this bug. That note has the results, and why it is not shipped.

@@ -13,6 +13,11 @@ public interface LoadListener {
     return true;
   }
 
+  /** Whether a node or a link that this origin needs has lately had a backlog. */
+  default boolean expectsLoad() {
+    return false;
+  }
+
   /** A site has reported, at the end of a chain of messages that has met this load. */
   default void progress(int node, Load load) {}
 

@@ -18,8 +18,11 @@ public final class PullPolicy {
   /** The estimate of the round trip rises by this much with each sample that is longer. */
   private static final double DRIFT_MILLIS = 0.25;
 
-  /** From this load, as a percentage, only thin chains go directly. */
-  private static final int BUSY_LOAD = 25;
+  /**
+   * From this load, as a percentage, only thin chains go directly. A full hub counts as this much,
+   * since the mean of many nodes hides it.
+   */
+  static final int BUSY_LOAD = 25;
 
   /** Attempts in about a second. A burst shows here before any node is busy with it. */
   private static final int MANY_ATTEMPTS = 6;
