@@ -110,7 +110,7 @@ class Site:
             body = long(self.id) + varint(self.reports) + bytes(3)
             body += b"\1" + long(consumed.node << 48 | consumed.id & (1 << 48) - 1) if consumed else b"\0"
             body += varint(len(produced)) + b"".join(varint(number) + varint(node) + b"\0" + varint(self.mal.peer) for number, node in produced)
-            body += b"\0\1" + varint(self.mal.peer) + varint(self.version) + bytes(4) + bytes(3) + blob(batch) + bytes(4)
+            body += b"\0\1" + varint(self.mal.peer) + varint(self.version) + bytes(4) + bytes(3) + blob(batch) + bytes(6)
             self.reports += 1
             self.send(ORIGIN, REPORT, body)
 
