@@ -33,6 +33,7 @@ Two copies run the same code, with one partner in place of two.
 - A replica that had missed writes kept its own old version for the primary's readers, and a retry would have read that. Found by reasoning; it is now a planted bug.
 - A cut-off replica gave 401 for a token made meanwhile, and clients do not try another copy then. My first guard trusted `paired`, but an idle link is silent, and the promise check caught it. It now asks the primary first.
 - Lag in versions, or in fractions of a second, would tell anyone who reads the metrics how busy a member is. The metric has whole seconds.
+- An order to forget could be lost in a move: [B393](bugs/B393-old-primary-ignores-a-former-order.md).
 
 ## Evidence
 
@@ -40,6 +41,7 @@ Two copies run the same code, with one partner in place of two.
   A tenth, which records ends, survived 3,000, and has a scripted test.
 - In the first 4,746 seeds, no storm without a move or a bad disk needed an operator, 2 of 1,187 with bad disks did, and a tenth of those with crashes in the middle of a move. Most of those were a former primary's unconfirmed write, which one signature gives up.
 - The promise check's `three-copies`, with six nodes on two busy cores: 13,740 writes and 4,572 complete answers, none lost, wrong or stale. The slowest of 4,123 writes beside a failed replica took 0.67 s. It had late replies and 429s, and the 401 above.
+  In CI the slowest such write took 0.22 s, and the only violations were fifteen 429s.
 
 ## What it costs
 

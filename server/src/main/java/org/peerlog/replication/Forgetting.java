@@ -45,18 +45,15 @@ final class Forgetting {
    * Goes once the logs match, and saves the latest order. A new primary thereby puts its own code
    * on a former one's.
    *
-   * @param atFormerCopies the latest that a roll call has heard of
+   * @param atOtherCopies those of the replicas, and of the former copies in a roll call
    */
-  void match(List<Forgotten> atReplicas, long atFormerCopies, boolean mustBelieve) {
+  void match(List<Forgotten> atOtherCopies, boolean mustBelieve) {
     long before = store.forgotten().before();
-    for (Forgotten theirs : atReplicas) {
+    for (Forgotten theirs : atOtherCopies) {
       if (theirs.before() <= store.lastVersion()
           && (mustBelieve || theirs.equals(signed(theirs.before())))) {
         before = Math.max(before, theirs.before());
       }
-    }
-    if (mustBelieve && atFormerCopies <= store.lastVersion()) {
-      before = Math.max(before, atFormerCopies);
     }
     if (before > 0) {
       save(before);

@@ -357,10 +357,9 @@ final class Primary extends Replicator {
     current.close();
     store.abandonPrepared();
     // Before the new stamp, which ends the reason to believe an order of another primary's.
-    forgetting.match(
-        reconciliations(_ -> true).stream().map(each -> each.partnersOrder).toList(),
-        stamping.forgottenBefore(),
-        LogChoice.mustBelieve(this));
+    var orders = new ArrayList<>(stamping.ordersToForget());
+    reconciliations(_ -> true).forEach(each -> orders.add(each.partnersOrder));
+    forgetting.match(orders, LogChoice.mustBelieve(this));
     forgetting.tell(to(current));
     if (end.version() > Math.max(summary().reached(), current.partnersLog.reached())) {
       current.phase = Phase.ADOPTING;

@@ -247,11 +247,18 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
 
   static ByteWriter put(ByteWriter out, RollAnswer answer) {
     out.putLong(answer.process()).putLong(answer.stamp());
-    return put(put(out, answer.reach()).putVarint(answer.forgottenBefore()), answer.tellsLog());
+    put(out, answer.reach());
+    Forgotten order = answer.forgotten();
+    return put(order.before() == 0 ? out.putVarint(0) : put(out, order), answer.tellsLog());
   }
 
   static RollAnswer answer(ByteReader in) {
-    return new RollAnswer(in.getLong(), in.getLong(), reach(in), number(in), flag(in));
+    return new RollAnswer(in.getLong(), in.getLong(), reach(in), forgottenIfAny(in), flag(in));
+  }
+
+  private static Forgotten forgottenIfAny(ByteReader in) {
+    long before = number(in);
+    return before == 0 ? Forgotten.NOTHING : new Forgotten(before, in.getLong());
   }
 
   private static Reach reach(ByteReader in) {

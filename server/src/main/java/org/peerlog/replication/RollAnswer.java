@@ -2,6 +2,7 @@ package org.peerlog.replication;
 
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Roster;
+import org.peerlog.store.Forgotten;
 import org.peerlog.store.Store;
 import org.peerlog.value.MalformedException;
 
@@ -12,12 +13,12 @@ import org.peerlog.value.MalformedException;
  * @param process random at each start, and never saved, since an id on disk is copied with it
  * @param stamp that of its store, or {@link Roster#NO_STAMP}
  * @param reach how far its log goes
- * @param forgottenBefore its store's last order to forget, which is in no log
+ * @param forgotten its store's last order to forget, which is in no log
  * @param tellsLog false if its store can't be read, or its key may have been stolen. It can then
  *     warn that a log is short, but not vouch that one is complete.
  */
 public record RollAnswer(
-    long process, long stamp, Reach reach, long forgottenBefore, boolean tellsLog) {
+    long process, long stamp, Reach reach, Forgotten forgotten, boolean tellsLog) {
   /**
    * For a store that no copy has open.
    *
@@ -28,7 +29,7 @@ public record RollAnswer(
   }
 
   public static RollAnswer ofNoStore(long process) {
-    return new RollAnswer(process, Roster.NO_STAMP, Reach.NONE, 0, true);
+    return new RollAnswer(process, Roster.NO_STAMP, Reach.NONE, Forgotten.NOTHING, true);
   }
 
   public static RollAnswer ofUnreadStore(long process) {
@@ -52,6 +53,6 @@ public record RollAnswer(
   }
 
   RollAnswer doubted() {
-    return new RollAnswer(process, stamp, reach, forgottenBefore, false);
+    return new RollAnswer(process, stamp, reach, forgotten, false);
   }
 }

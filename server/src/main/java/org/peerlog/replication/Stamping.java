@@ -9,6 +9,7 @@ import org.peerlog.directory.Moves;
 import org.peerlog.directory.Roster;
 import org.peerlog.replication.ReplicationMessage.Call;
 import org.peerlog.replication.ReplicationMessage.Present;
+import org.peerlog.store.Forgotten;
 import org.peerlog.store.Store;
 import org.peerlog.value.Text;
 
@@ -111,7 +112,9 @@ final class Stamping {
       }
     } else if (!partners.isEmpty()) {
       // The two meet only under the same placement, and the meeting compares their logs.
-      call.take(partnerKey, new RollAnswer(0, partners.getFirst().stamp(), Reach.NONE, 0, true));
+      call.take(
+          partnerKey,
+          new RollAnswer(0, partners.getFirst().stamp(), Reach.NONE, Forgotten.NOTHING, true));
     }
   }
 
@@ -165,15 +168,15 @@ final class Stamping {
         .anyMatch(key -> !ownKeys.contains(key));
   }
 
-  /** The latest order to forget that the roll call has heard of, from keys that are believed. */
-  long forgottenBefore() {
+  /** The orders to forget that the roll call has heard of, from keys that are believed. */
+  List<Forgotten> ordersToForget() {
     Map<String, RollAnswer> answers = call == null ? null : call.answers();
     return answers == null
-        ? 0
+        ? List.of()
         : answers.values().stream()
             .filter(RollAnswer::tellsLog)
-            .mapToLong(RollAnswer::forgottenBefore)
-            .reduce(0, Math::max);
+            .map(RollAnswer::forgotten)
+            .toList();
   }
 
   boolean isCalling() {

@@ -54,7 +54,12 @@ class ReplicationFrameTest {
           new ReplicationMessage.Call(-3),
           new ReplicationMessage.Present(
               "key1",
-              new RollAnswer(-9, -3, Reach.of(new Position(4, 9), new Position(7, 9), 5), 3, true)),
+              new RollAnswer(
+                  -9,
+                  -3,
+                  Reach.of(new Position(4, 9), new Position(7, 9), 5),
+                  new Forgotten(3, -3),
+                  true)),
           new ReplicationMessage.Stamped(),
           new ReplicationMessage.Waiting("a former copy"),
           new ReplicationMessage.Conflict(),

@@ -427,9 +427,11 @@ final class SimulatedStore implements Store {
         for (int left = in.getCount(); left > 0; left--) {
           entries.add(new Entry(entries.size() + 1, in.getVarint(), in.getBytes(), in.getLong()));
         }
+        Forgotten order =
+            image.forgotten.before() <= entries.size() ? image.forgotten : Forgotten.NOTHING;
         sync(
-            new Image(entries, entries.size() + 1, image.metadata, image.lostVersion)
-                .withNote(image.note));
+            new Image(
+                entries, entries.size() + 1, image.metadata, image.lostVersion, order, image.note));
       }
 
       @Override

@@ -58,6 +58,20 @@ class ThreeCopiesTest {
   }
 
   @Test
+  void aPrimaryOnAnOldDiskTakesItsOrderToForgetBackFromAReplicaThatHasLeft() {
+    write();
+    Image old = peer.node(0).disk();
+    cut(0, 2);
+    var order = peer.forget(0, 2);
+    peer.deliverAll();
+    assertThat(order).isCompleted();
+    peer.kill(0);
+    peer.node(0).replaceDisk(old);
+    move(List.of(0, 2), false);
+    assertThat(peer.node(2).store().forgotten().before()).isEqualTo(2);
+  }
+
+  @Test
   void thePrimarySaysHowFarBehindEachReplicaIs() {
     peer.kill(1);
     write();

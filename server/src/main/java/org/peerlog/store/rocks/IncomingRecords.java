@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.store.Forgotten;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.rocks.database.Database;
 import org.peerlog.store.rocks.database.MetadataKeys;
@@ -127,12 +128,16 @@ final class IncomingRecords implements AutoCloseable {
     }
     lastKey = bookmark.lastEvent();
     lastOfBucket = lastKey;
-    if (oldestVersion <= bookmark.progress().oldestVersion()) {
-      return bookmark.progress();
+    return withoutVersionsBefore(oldestVersion, bookmark.progress());
+  }
+
+  private Progress withoutVersionsBefore(long oldestVersion, Progress reached) {
+    if (oldestVersion <= reached.oldestVersion()) {
+      return reached;
     }
-    // This mark has the versions swept that the first part still holds.
+    // This mark has them swept.
     records.add(Map.entry(MetadataKeys.MARK.at(oldestVersion), Database.number(0)));
-    return bookmark.progress().retaining(oldestVersion);
+    return reached.retaining(oldestVersion);
   }
 
   private void takeRecord(ByteReader in, long lastVersion) throws RocksDBException {
@@ -250,13 +255,22 @@ final class IncomingRecords implements AutoCloseable {
     }
   }
 
-  /** Returns the folder of the whole database, which is closed and synced. */
-  Path finish() throws RocksDBException, IOException {
+  /**
+   * Returns the folder of the whole database, which is closed and synced.
+   *
+   * @param order the receiver's own, of which it may have the only copy
+   */
+  Path finish(Forgotten order) throws RocksDBException, IOException {
     if (progress == null) {
       throw new MalformedException("the checkpoint is empty");
     }
     require(
         !hasUnreadableRules, "rules that this release can't read; use the release that made it");
+    if (order.before() > 0 && order.before() <= progress.lastVersion()) {
+      progress = withoutVersionsBefore(order.before(), progress);
+      records.add(Map.entry(MetadataKeys.FORGOTTEN.prefix(), Retention.encode(order)));
+      saveRecords();
+    }
     byte[] encoded = progress.encode();
     saveEvents(events.size(), /* endsBucket= */ true);
     database.write(batch -> batch.put(MetadataKeys.PROGRESS.prefix(), encoded));

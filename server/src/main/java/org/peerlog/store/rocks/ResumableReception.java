@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.store.Forgotten;
 import org.peerlog.store.Reception;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.rocks.database.StoreFolder;
@@ -28,11 +29,14 @@ final class ResumableReception implements Reception {
   private final Path folder;
   private final Tuning tuning;
   private final StoreHealth health;
+  private final Forgotten order;
   private final Consumer<Path> adopt;
   private @Nullable IncomingRecords records;
   private boolean isWorthKeeping = true;
 
-  ResumableReception(Path folder, Tuning tuning, StoreHealth health, Consumer<Path> adopt) {
+  ResumableReception(
+      Path folder, Tuning tuning, StoreHealth health, Forgotten order, Consumer<Path> adopt) {
+    this.order = order;
     this.folder = folder;
     this.tuning = tuning;
     this.health = health;
@@ -74,7 +78,7 @@ final class ResumableReception implements Reception {
       throw new MalformedException("the checkpoint is empty");
     }
     var database = new Path[1];
-    run(() -> database[0] = whole.finish());
+    run(() -> database[0] = whole.finish(order));
     adopt.accept(database[0]);
   }
 

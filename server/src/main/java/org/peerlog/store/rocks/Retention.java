@@ -61,11 +61,15 @@ final class Retention {
     return new Forgotten(in.getLong(), in.getLong());
   }
 
+  static byte[] encode(Forgotten order) {
+    return new ByteWriter(16).putLong(order.before()).putLong(order.mac()).toArray();
+  }
+
   /** A mark at the oldest version is what makes the next pass sweep. The caller holds the lock. */
   void forget(Forgotten order) {
     boolean isNew = order.before() > state.progress().oldestVersion();
     long nowMillis = lastPassMillis(database.numbers(MetadataKeys.MARK));
-    byte[] saved = new ByteWriter(16).putLong(order.before()).putLong(order.mac()).toArray();
+    byte[] saved = encode(order);
     state.retainFrom(
         order.before(),
         batch -> {

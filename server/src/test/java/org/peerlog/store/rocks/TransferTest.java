@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.store.Forgotten;
 import org.peerlog.store.Reception;
 import org.peerlog.store.Store;
 import org.peerlog.store.StoreFailedException;
@@ -143,6 +144,17 @@ class TransferTest {
     assertThat(receivePieces(1000, 1000)).isTrue();
     assertThat(receiver.oldestVersion()).isEqualTo(3);
     assertThat(read(latest(receiver), "e")).isEmpty();
+  }
+
+  @Test
+  void theReceiversOrderToForgetOutlastsATransferFromACopyThatLacksIt() {
+    install(source, RULES);
+    write(source, add("e", spreadRows(10)));
+    Fixtures.replace(receiver, source, 1000);
+    receiver.forget(new Forgotten(2, 77));
+    Fixtures.replace(receiver, source, 1000);
+    assertThat(receiver.forgotten()).isEqualTo(new Forgotten(2, 77));
+    assertThat(receiver.oldestVersion()).isEqualTo(2);
   }
 
   @Test
