@@ -85,7 +85,12 @@ public final class PeerClient {
 
   /** A client for each copy alone, for what the two do not share, such as their disclosure logs. */
   public List<PeerClient> eachCopy() {
-    return copies.nodes().stream().map(this::at).toList();
+    return nodes().stream().map(this::at).toList();
+  }
+
+  /** The addresses that it was given. */
+  public List<URI> nodes() {
+    return copies.nodes();
   }
 
   /** A client for the copy at this address alone. */

@@ -33,11 +33,11 @@ final class PeerHealth {
   static PeerHealth of(PeerClient peer, String path) {
     var health = new PeerHealth(path);
     boolean allReplied = true;
-    for (PeerClient copy : peer.eachCopy()) {
+    for (URI node : peer.nodes()) {
       try {
-        health.ask(copy);
+        health.ask(peer.at(node));
       } catch (IOException e) {
-        health.problems.add(unanswered(e));
+        health.problems.add(unanswered(node, e));
         allReplied = false;
       }
     }
@@ -75,19 +75,23 @@ final class PeerHealth {
     }
   }
 
-  private static JsonNode unanswered(IOException failure) {
+  private static JsonNode unanswered(URI node, IOException failure) {
     int status = failure instanceof RefusedException refused ? refused.status() : 0;
     String action =
         switch (status) {
-          case 401, 403 -> "Use a current token of the peer's owner.";
+          case 401, 403 ->
+              "Use a current token of the peer's owner. If it has expired, or was lost with the"
+                  + " disks, `peerlog owner token` makes another.";
           case 404 ->
               "Check the peer's name and the address. A node before 0.2.0 must be upgraded.";
-          default -> "Start that node, or mend the way to it. Its log says why it stopped.";
+          default ->
+              "Start that node, or mend the way to it. Its log says why it stopped. If the peer has"
+                  + " moved off it, give the new address.";
         };
     return JsonNodeFactory.instance
         .objectNode()
         .put("code", status / 100 == 4 ? "refused" : "unreachable")
-        .put("message", "a copy could not be asked: " + failure.getMessage())
+        .put("message", "the copy at " + node + " could not be asked: " + failure.getMessage())
         .put("action", action);
   }
 }

@@ -47,7 +47,8 @@ final class HealthChecks {
           problem(
               "waiting_for_partner",
               copy + " is waiting, and answers no queries" + why,
-              "Start the peer's other node, or mend the link between the two.");
+              "Do what that reason asks, if it names a disk or a command. Otherwise start the"
+                  + " peer's other nodes, or mend the links to them.");
       case CATCHING_UP ->
           problem("catching_up", copy + " is catching up" + why, "Wait, and ask again.");
       case SERVING -> {
