@@ -32,12 +32,12 @@ BILLS = [("B-1", "pump", "maker"), ("B-2", "gearbox", "maker"), ("B-2", "door", 
 FACTS = {
     "source": [("B-1", "pump", "maker"), ("B-1", "seal", "maker"), *(("B-2", part, "maker") for part in ("gearbox", "door", "rivet", "hinge"))],
     "form__inside": [("B-2", part, "maker") for part in ("gearbox", "door", "rivet", "hinge")],
-    "form__dossier": [], "form__outlook": [], "form__bill": [],
+    "form__recall": [], "form__outlook": [], "form__bill": [],
 }
 for assembly in ("B-1", "B-2"):
     parts = [part for within, part, _ in BILLS if within == assembly]
     summary = assembly, 0, pack("certified", "bill", 1, "AS9100", FROM, UNTIL), "".join(pack(part, "maker", "maker") for part in parts)
-    FACTS["form__dossier"].append((*summary, "", "", "", ""))
+    FACTS["form__recall"].append((*summary, "", "", "", ""))
     FACTS["form__outlook"].append((*summary, pack("AS9100"), "", "", ""))
     FACTS["form__bill"].append((assembly, 0, pack("bill"), "".join(pack(part, "maker", 1, "maker") for part in parts), "", "", "", ""))
 FORMS = {  # The parameters, and the answer that the supplier plays with.
