@@ -4,10 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.engine.path.Call;
+import org.peerlog.engine.path.Hints;
+import org.peerlog.engine.path.MappingForgeries;
 import org.peerlog.engine.path.PathSettings;
+import org.peerlog.engine.wire.Codec;
+import org.peerlog.plan.Adornment;
+import org.peerlog.plan.Evidence;
+import org.peerlog.plan.Goal;
+import org.peerlog.value.Row;
+import org.peerlog.value.Value;
 
 /**
  * How many steps of the network a query waits on a loop of 24 peers, with the usual settings. Only
@@ -35,6 +45,9 @@ class LoopHopsTest {
       """;
   private static final String BROKER = ".export brokered. brokered(X) :- moded@b(0, X, W), W != a.";
   private static final String AUDIT = "?- moded@b(0, X, V), grade@V(X, G).";
+
+  private static final Goal R =
+      new Goal("r", new Adornment(new byte[] {Adornment.BOUND, 0}), Evidence.NONE);
 
   private final Peers peers =
       new Peers(
@@ -86,6 +99,32 @@ class LoopHopsTest {
     assertThat(steps(AUDIT, LOOP)).isGreaterThan(learnt);
     peers.pass(2000);
     assertThat(steps(AUDIT, LOOP)).isEqualTo(learnt);
+  }
+
+  @Test
+  void fewLinksOfADenseGraphAreChecked() {
+    String rules =
+        """
+        .export r. .mode r(+, ?). step(1). step(37). step(201). r(I, I).
+        r(I, X) :- step(D), J = I + D, J < 4000, r@%s(J, X).
+        """;
+    var dense =
+        new Peers("", rules.formatted("c"), rules.formatted("b"))
+            .withPaths(PathSettings.of(64 << 20, PathSettings.USUAL_DEEP));
+    long checks = 0;
+    for (int i = 0; i < 3; i++) {
+      checks = -dense.hints(2).count(Hints.Event.CHECKS);
+      assertThat(dense.asAuditor("?- r@b(0, X).").rows()).hasSize(4000);
+      checks += dense.hints(2).count(Hints.Event.CHECKS);
+      dense
+          .node(2)
+          .receive(
+              0,
+              new Codec()
+                  .encode(MappingForgeries.mappingOf(0, new Call(1, R, Row.of(Value.of(0))))));
+      dense.pass(5000);
+    }
+    assertThat(checks).as("of b's 2,000 links").isBetween(1L, 500L);
   }
 
   private void change(int at, String rules) {

@@ -35,6 +35,9 @@ public final class PathFollower {
   /** Beyond so many checks, or so many links reached, the attempt goes on hop by hop. */
   private static final int MOST = 1 << 16;
 
+  /** A chain's links have about one successor each, and may have so many more at its forks. */
+  private static final int SPARE_SUCCESSORS = 32;
+
   private final ToIntFunction<SubgoalId> nodeOf;
   private final Tickets tickets;
   private final MemoryAccount memory;
@@ -43,6 +46,7 @@ public final class PathFollower {
   private final ArrayDeque<Step> ready = new ArrayDeque<>();
   private final Map<Addressee, List<SubgoalId>> unsent = new LinkedHashMap<>();
   private final IntSet reliedOn = new IntLinkedOpenHashSet();
+  private long successors;
 
   /** Makes the call that a start stands for. */
   public interface Starter {
@@ -79,6 +83,9 @@ public final class PathFollower {
 
   /** See {@link LinkHost#hintFor}. */
   void hinted(int sender, CallHeader header, long tag, Row hint) {
+    if (isDense()) {
+      return;
+    }
     ByteReader in = hint.reader();
     var call = new Hinted(header, tag, in.getInt(), sender);
     Ticket first = Ticket.readFrom(in);
@@ -128,6 +135,7 @@ public final class PathFollower {
         && tickets.unlock(step.ticket, step.check.nonce, requireNonNull(step.check.reply))
             instanceof List<Tickets.Successor> called) {
       reached.add(name);
+      successors += called.size();
       reliedOn.add(step.link.peer());
       called.forEach(next -> approach(call, next.link(), next.ticket(), /* isCalled= */ false));
       if (!step.isCalled) {
@@ -147,6 +155,14 @@ public final class PathFollower {
     List<Integer> peers = new IntArrayList(reliedOn);
     reliedOn.clear();
     return peers;
+  }
+
+  /**
+   * Such a graph takes few hops anyway, and to check a link costs several times as much as to call
+   * it.
+   */
+  private boolean isDense() {
+    return successors > 3L * reached.size() / 2 + SPARE_SUCCESSORS;
   }
 
   private void approach(Hinted call, SubgoalId link, Ticket ticket, boolean isCalled) {

@@ -40,7 +40,8 @@ public final class SitePaths {
 
   /**
    * A site sends this much of paths, and a little more for each call. In a dense graph every call
-   * reaches a link, and their paths would otherwise outweigh the query many times over.
+   * reaches a link, and their paths would otherwise outweigh the query many times over. So a link
+   * with several successors uses up more.
    */
   private static final int FIRST_PATH_BYTES = 16 << 10;
 
@@ -101,7 +102,8 @@ public final class SitePaths {
   /** Whether a call from another peer is worth giving to {@link #hintFor}. It costs one hash. */
   public boolean mayBeOnChain(int callee, Row binding) {
     pathBytesLeft += PATH_BYTES_PER_CALL;
-    return deepCallsLeft > 0 || callee == forgetfulPeer || hints.mayHave(callee, binding);
+    return pathBytesLeft > 0
+        && (deepCallsLeft > 0 || callee == forgetfulPeer || hints.mayHave(callee, binding));
   }
 
   /**
@@ -116,8 +118,7 @@ public final class SitePaths {
 
   @Nullable Row hintFor(CallHeader header, long tag, Call call) {
     Long id = hints.findId(call);
-    if (id != null
-        && !(host().arrives(header, tag, new SubgoalId(call.peer(), id)) && pathBytesLeft > 0)) {
+    if (id != null && !host().arrives(header, tag, new SubgoalId(call.peer(), id))) {
       return null;
     }
     if (id != null && hints.find(call) instanceof Link link && link.hasPath()) {
@@ -125,7 +126,8 @@ public final class SitePaths {
         askMapper(call);
         return null;
       }
-      pathBytesLeft -= link.path().length();
+      long forks = Math.max(1, link.successors().size());
+      pathBytesLeft -= link.path().length() * forks * forks;
       ReturnAddress to = header.address();
       return host().hintFor(link, scope(to.node(), to.inbox(), hints.period()));
     }
