@@ -64,3 +64,47 @@ We took tickets, learning from real calls alone, and the removal of sweeps, walk
 From its 18th hop, at every fourth, a site asks for mappings of up to eight calls that got no hint. A subgoal becomes a link if four calls between peers follow one another below it, and gets a path if twelve do.
 A link that has a new call in place of a successor is mapped again by the first query that reaches it, at most once a second. One that only lacks a successor is mapped again by one query in 16, since a write may soon mend the loop.
 A call that is on no chain costs one hash, and one word of a Bloom filter.
+
+## Local recursion
+
+A rule that called a recursive helper counted as resting on another peer's word, so it dropped the query's second call and was on no path. Now only a call that can leave the peer counts.
+At first only checks solved such a helper on the stack. The starts then went to the pulled walk while the real calls stayed in the tables, and neither saw the other as a repeat: a loop of 24 took 32 steps, against 28 with no path.
+So the `Evaluator` itself solves the helper, and tables, checks and walks all see the same calls.
+
+## Figures
+
+Each is one run, on four cores of a machine whose load was over twice its cores.
+
+**Shapes of rules.** Ten nodes behind proxies, and a loop of 40 peers. The figure is the median wait in round trips of 40 ms. The first column is the designer's run of 8997f7a2.
+
+| shape | before | tickets | and local recursion, records and dossiers |
+|---|---|---|---|
+| tail calls alone; with a second call | 3.7; 3.8 | 3.9; 4.4 | 3.9; 5.6 |
+| a mode; a carried column | 21.9; 21.9 | 3.8; 3.8 | 4.1; 4.0 |
+| a recursive helper at one peer in eight; with a second call | 21.9; 24.5 | 22.6; 22.4 | 4.1; 4.7 |
+| five links replaced, one query ago | 13.1, or 3.7 by luck | 3.8 | 4.0 |
+| another peer joins the answers | 22.9 | 6.5 | 6.0 |
+| `upstream`; `quantities` | 23.1; 42.8 | 6.2; 43.7 | 5.5; 5.5 |
+
+A query with a second call now takes either 4.5 or 5.5 round trips. We did not trace the extra one.
+
+**The form on Keelworks, scaled down:** 400 peers on 8 nodes, 4 million facts, seed 4107, which we had not tuned on; 100 writes and 10 audits a second, 40 ms, default settings. No answer was wrong, and none of these runs had a refusal.
+Cells are p50 / p90 / p99 in ms. A p99 rests on three to six audits. *Cold* is the first 30 s after 15 s of small audits, and the JVMs were still compiling, so it overstates what the loops cost. *Learnt* is 45 s, after 30 s more at 20 audits a second.
+
+| | cold | learnt | learnt, with 10 ms of jitter and 0.5% loss |
+|---|---|---|---|
+| standard rules | 515 / 3,164 / 6,226 | 169 / 306 / 640 | 222 / 386 / 670 |
+| a third with rules of their own | 818 / 4,512 / 8,743 | 215 / 352 / 669 | not run |
+| thousands of loops, which writes break and mend | 386 / 2,884 / 6,269 | 157 / 426 / **1,404** | 224 / 616 / **1,359** |
+
+**Thousands of loops miss the goal.** Only 900 audits had taught them, and p99 was still falling: it was 1,991 ms in the 30 s before. We guess that the slow audits met new loops, and have not shown it.
+That row has the change for dense graphs below, and the others are from before it.
+
+Members' own rules, all together, added 13% to the tuples, 7% to the messages and about one round trip to the median. They were not measured one by one. Builds shared the cores during those runs.
+With 8 nodes a query uses four, so a quarter of a loop's calls cross no link, and nothing is relayed.
+
+## A dense graph
+
+Once the standard rules were on paths, an audit inside the braid of 20,000 parts cost 10 µs a part where it had cost 1.6. About half of its links were checked, to go from 23 hops to 17.
+A site now takes no more hints once the replies show more than one and a half successors a link, a link that forks uses up more of its site's allowance, and a site with none left looks no link up.
+In a test's graph that took the checks from 1,619 of a node's 2,000 links to under 500. The braid itself has not been timed again.
