@@ -88,10 +88,17 @@ public record RecordHead(
   private static String piece(Object value) {
     return switch (value) {
       case Text text -> piece(text.toString());
+      // UTF-8 would turn half of a surrogate pair into a question mark.
+      case String text when text.codePoints().anyMatch(RecordHead::isSurrogate) ->
+          "u" + Arrays.toString(text.chars().toArray());
       case String text -> "t" + text.getBytes(UTF_8).length + ":" + text;
       case LocalDate _, Date _ -> "d" + value + ";";
       default -> "i" + Values.format(value) + ";";
     };
+  }
+
+  private static boolean isSurrogate(int codePoint) {
+    return Character.getType(codePoint) == Character.SURROGATE;
   }
 
   static MessageDigest sha256() {

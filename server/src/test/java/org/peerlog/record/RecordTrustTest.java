@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.config.NodeFolder;
@@ -48,6 +49,12 @@ class RecordTrustTest {
   @Test
   void aRecordOutlivesItsSignersAndItsAuthoritysCertificates() {
     assertThat(trust.check(signedBy(node(authority, "acme")), LONG_AGO)).isEmpty();
+  }
+
+  @Test
+  void halfOfASurrogatePairDoesNotPassForAQuestionMark() {
+    assertThat(RecordHead.line(Stream.of("ok" + Character.MIN_HIGH_SURROGATE)))
+        .isNotEqualTo(RecordHead.line(Stream.of("ok?")));
   }
 
   @Test
