@@ -10,6 +10,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.directory.Directory;
+import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.WalkEntry;
@@ -201,6 +203,38 @@ class PulledWalkTest {
 
     assertThat(answer.rows())
         .containsExactlyInAnyOrder("wing b good", "rib c good", "skin e good", "spar d none");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCopyThatMovesWhileAPartIsUnansweredLeavesTheAnswerComplete(boolean needsEveryOwnRow) {
+    Peers peers = consortium(OPEN);
+    peers.hold((_, to) -> to / 2 == D);
+    Peers.Answer answer =
+        peers.start(
+            "row(P, M, none) :- source(top, P, M). row(P, M, S) :- source(top, P, M), status@M(P,"
+                + " S). ?- row(P, M, S).",
+            false,
+            false);
+    answer.needsEveryOwnRow = needsEveryOwnRow;
+    peers.pass(50);
+
+    peers.useDirectoryAt(
+        _ -> true,
+        old ->
+            new Directory(
+                2,
+                old.nodes(),
+                old.peers().stream()
+                    .map(peer -> peer.id() == C ? new Peer(C, peer.name(), 2 * C, 9) : peer)
+                    .toList()));
+    peers.origin().lost(2 * D);
+    peers.release();
+    peers.finish(answer);
+
+    assertThat(answer.verdict().stats().attempts()).isGreaterThan(1);
+    assertThat(answer.rows()).containsAll(ROWS);
+    assertThat(answer.verdict().missing()).isEmpty();
   }
 
   private List<Integer> visitedPeers() {

@@ -58,6 +58,9 @@ final class PulledWalk {
 
     /** See {@link org.peerlog.engine.api.AnswerListener#needsEveryOwnRow}. */
     boolean needsEveryOwnRow();
+
+    /** Whether an earlier attempt has sent rows. This one must find its own rows again too. */
+    boolean followsSentRows();
   }
 
   PulledWalk(
@@ -166,7 +169,7 @@ final class PulledWalk {
       }
       int taken = entry.has(WalkEntry.KEPT) ? wanted : done;
       if (entry.has(WalkEntry.ANSWERED) && !subgoals.isDone(number, WalkEntry.OFFER)) {
-        if (!needsEveryOwnRow && entry.answers().length() == 0) {
+        if (!needsEveryOwnRow && (entry.answers().length() == 0 || listener.followsSentRows())) {
           rows.reached(entry.binding(), peer);
         }
         if (!rows.answered(entry.binding(), peer, entry.answers())) {

@@ -178,6 +178,10 @@ final class ResultCollector {
     bytes += frameBytes;
   }
 
+  boolean hasDelivered() {
+    return rowsDelivered > 0;
+  }
+
   void startAttempt() {
     rows.startAttempt();
   }
