@@ -45,3 +45,4 @@ Among more than 16 nodes, an attempt is pulled if admission has lately seen a ba
 
 The tests of `LoadTest` that are marked `B370` keep their bounds and seeds, and are expected to fail. The full link's other bounds, and that no audit of a surge ends with `deadline`, are held by unmarked tests.
 The rows that had failed by chance are judged as rates, over their earlier seeds and the new ones.
+A review found that less strict, since the thresholds were set after the runs. So every earlier bound also stands for its earlier seed, as an expected failure where it is missed.

@@ -103,6 +103,18 @@ class LoadTest {
     CONSORTIUM.on(114).check(LoadScenarios::afterRestart, LoadTest::assertRestartIsHandled);
   }
 
+  @Test
+  void underOneInAHundredIsRefusedSoonAfterTheConsortiumHasRestartedOnSeed114() {
+    CONSORTIUM
+        .on(114)
+        .check(
+            LoadScenarios::afterRestart,
+            restart -> {
+              assertThat(restart.count(Fate.LATE)).isZero();
+              assertNearlyAllOnTime(restart.since(15));
+            });
+  }
+
   /** The busiest origin's token then asks a tenth of all audits, and must not be held back. */
   @Test
   void nothingIsRefusedWhenAllOfAnOriginsAuditorsShareAToken() {
@@ -158,6 +170,23 @@ class LoadTest {
   void orElseMostOfItAndNoneOfThatIsLate(int nodes, int percent) {
     checkShareOfBurstsIsServed(
         new Setting(nodes, 300, Conditions.NEAR, 115, 116).andMore(6), percent / 100.0, 10);
+  }
+
+  @Test
+  void mostOfEachBurstThatJustFitsTwelveNodesIsServed() {
+    checkMostOfEachBurstIsServed(12, 0.8);
+  }
+
+  @Test
+  @KnownBug(id = "B118", cause = "On about one seed in four, under 95% is served.")
+  void mostOfEachBurstThatJustFitsTheConsortiumIsServed() {
+    checkMostOfEachBurstIsServed(400, 0.95);
+  }
+
+  private static void checkMostOfEachBurstIsServed(int nodes, double share) {
+    for (long seed : new long[] {115, 116}) {
+      checkShareOfBurstsIsServed(new Setting(nodes, 300, Conditions.NEAR, seed), share, 10);
+    }
   }
 
   /** A test that is expected to fail holds none of its seeds to anything, so these run apart. */
@@ -246,6 +275,26 @@ class LoadTest {
   }
 
   @Test
+  void underOneInAHundredMissesInATenfoldOverloadOfTheConsortiumOnSeed116() {
+    CONSORTIUM
+        .on(116)
+        .check(
+            scenarios -> scenarios.steady(10, 30),
+            overload -> {
+              assertThat(overload.missed()).isLessThan(overload.count(Fate.ON_TIME) / 100);
+              assertThat(overload.slowRefusals()).isLessThan(0.01);
+              assertThat(overload.refusalSeconds()).isLessThan(0.5);
+              assertThat(overload.goodput()).isGreaterThan(0.9 * 0.95 * 200);
+            });
+  }
+
+  @Test
+  @KnownBug(id = "B370", cause = "Goodput is just under nine tenths of the peak.")
+  void aThreefoldOverloadOfTwelveNodesWithLossWastesLittleWorkOnSeed117() {
+    anOverloadIsRefusedPromptlyAndWastesLittleWork(12, 200, Conditions.LOSSY, 3, 117);
+  }
+
+  @Test
   void aThreefoldOverloadOfTwelveNodesWithLossWastesLittleWork() {
     List<Double> shares = new ArrayList<>();
     new Setting(12, 200, Conditions.LOSSY, 117)
@@ -329,11 +378,24 @@ class LoadTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"40, 100, 1, 0", "40, 100, 50, 0", "400, 200, 1, 0", "400, 200, 50, 6"})
+  @CsvSource({"40, 100, 1", "40, 100, 50", "400, 200, 1"})
   void oneTokensFloodOfCostlyQueriesIsRefusedBeforeOtherTokensAre(
-      int nodes, int capacity, int otherTokens, int moreSeeds) {
-    Setting setting = new Setting(nodes, capacity, Conditions.LOSSY, 113, 114).andMore(moreSeeds);
-    assertThat(shareOnTime(setting.together(each -> each.besideFlood(otherTokens))))
+      int nodes, int capacity, int otherTokens) {
+    new Setting(nodes, capacity, Conditions.LOSSY, 113, 114)
+        .check(
+            scenarios -> scenarios.besideFlood(otherTokens),
+            others -> assertThat(shareOnTime(others)).isGreaterThanOrEqualTo(0.95));
+  }
+
+  @Test
+  @KnownBug(id = "B118", cause = "On about one seed in six, under 95% is served.")
+  void fiftyTokensBesideAFloodAreServedOnEachSeed() {
+    oneTokensFloodOfCostlyQueriesIsRefusedBeforeOtherTokensAre(400, 200, 50);
+  }
+
+  @Test
+  void fiftyTokensBesideAFloodAreServedOverManySeeds() {
+    assertThat(shareOnTime(CONSORTIUM.andMore(6).together(each -> each.besideFlood(50))))
         .isGreaterThanOrEqualTo(0.95);
   }
 
