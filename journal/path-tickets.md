@@ -96,9 +96,10 @@ Cells are p50 / p90 / p99 in ms. A p99 rests on three to six audits. *Cold* is t
 | standard rules | 515 / 3,164 / 6,226 | 169 / 306 / 640 | 222 / 386 / 670 |
 | a third with rules of their own | 818 / 4,512 / 8,743 | 215 / 352 / 669 | not run |
 | thousands of loops, which writes break and mend | 386 / 2,884 / 6,269 | 157 / 426 / **1,404** | 224 / 616 / **1,359** |
+| the same, on a new system that was taught by four minutes at 25 audits a second | | 181 / 425 / 833 | 256 / 573 / 958 |
 
-**Thousands of loops miss the goal.** Only 900 audits had taught them, and p99 was still falling: it was 1,991 ms in the 30 s before. We guess that the slow audits met new loops, and have not shown it.
-That row has the change for dense graphs below, and the others are from before it.
+**Thousands of loops miss the goal after 900 audits, and meet it after 6,000.** Those four minutes themselves, from cold, had a p99 of 14 s and 31 refusals. Subjects repeat in these runs; none asked only new ones.
+The last two rows have the change for dense graphs below, and the others are from before it.
 
 Members' own rules, all together, added 13% to the tuples, 7% to the messages and about one round trip to the median. They were not measured one by one. Builds shared the cores during those runs.
 With 8 nodes a query uses four, so a quarter of a loop's calls cross no link, and nothing is relayed.
@@ -107,4 +108,7 @@ With 8 nodes a query uses four, so a quarter of a loop's calls cross no link, an
 
 Once the standard rules were on paths, an audit inside the braid of 20,000 parts cost 10 µs a part where it had cost 1.6. About half of its links were checked, to go from 23 hops to 17.
 A site now takes no more hints once the replies show more than one and a half successors a link, a link that forks uses up more of its site's allowance, and a site with none left looks no link up.
-In a test's graph that took the checks from 1,619 of a node's 2,000 links to under 500. The braid itself has not been timed again.
+In a test's graph that took the checks from 1,619 of a node's 2,000 links to under 500.
+
+The guard's form on the braid has a median of 133 ms with that change, 259 ms without it, and 101 ms with no paths at all (4 nodes, 60 peers, loopback; the fifth pass of 30, one run each). **So paths still cost it a third more.**
+Each of its links also keeps a full path, and `data/paths` was 23 to 27 MB at each node. Links that fork could keep no path, but a long chain with two sources at each step would then lose its own.
