@@ -27,9 +27,18 @@ final class KeptVersions {
   /** An entry, its account and its timer. */
   private static final int ENTRY_BYTES = 512;
 
+  /** The word that a query is over can be lost with no sign of that here. */
+  private static final int REMINDER_MILLIS = 10_000;
+
+  /** Has the origin say whether that query is over. */
+  interface Reminder {
+    void remind(int originNode, long query, long lastAttempt);
+  }
+
   private final Snapshots snapshots;
   private final Accounts accounts;
   private final TimerQueue timers;
+  private final Reminder reminder;
   private final Map<Key, Entry> entries = new HashMap<>();
   private final LongSupplier clockMillis;
 
@@ -72,7 +81,12 @@ final class KeptVersions {
   }
 
   KeptVersions(
-      Snapshots snapshots, Accounts accounts, TimerQueue timers, LongSupplier clockMillis) {
+      Snapshots snapshots,
+      Accounts accounts,
+      TimerQueue timers,
+      LongSupplier clockMillis,
+      Reminder reminder) {
+    this.reminder = reminder;
     this.clockMillis = clockMillis;
     this.forgotAt = clockMillis.getAsLong();
     this.snapshots = snapshots;
@@ -104,14 +118,24 @@ final class KeptVersions {
       drop(entry);
       return;
     }
-    entry.expiry = timers.newTimer(() -> drop(entry));
-    entry.expiry.runNoLaterThan(entry.expiresAt);
+    entry.expiry = timers.newTimer(() -> review(entry));
+    entry.expiry.runNoLaterThan(Math.min(entry.expiresAt, now + REMINDER_MILLIS));
     entry.memory = accounts.open(entry.key.query, asker, _ -> forgetUnlessJoined(entry));
     entry.memory.causedBy(entry.sender, entry.key.originNode);
     try {
       entry.memory.reserve(ENTRY_BYTES + entry.versions.memoryBytes());
     } catch (MemoryLimitException _) {
       forget(entry);
+    }
+  }
+
+  private void review(Entry entry) {
+    long now = clockMillis.getAsLong();
+    if (now >= entry.expiresAt) {
+      drop(entry);
+    } else if (entry.expiry != null) {
+      entry.expiry.runNoLaterThan(Math.min(entry.expiresAt, now + REMINDER_MILLIS));
+      reminder.remind(entry.key.originNode, entry.key.query, entry.lastAttempt);
     }
   }
 

@@ -115,7 +115,9 @@ final class Sites {
       Finisher finisher) {
     this.accounts = accounts;
     this.finisher = finisher;
-    this.keptVersions = new KeptVersions(context.snapshots(), accounts, timers, host::nowMillis);
+    this.keptVersions =
+        new KeptVersions(
+            context.snapshots(), accounts, timers, host::nowMillis, this::remindOrigin);
     this.replicaReads = new ReplicaReads(context.snapshots(), host, timers);
     this.context = context;
     this.host = host;
@@ -306,9 +308,11 @@ final class Sites {
     failed.stream().filter(slot -> slot.originNode == node).forEach(this::reportFault);
     keptVersions
         .lastAttemptsByQuery(node)
-        .forEach(
-            (query, attempt) ->
-                sink.send(node, new Message.Fault(query, attempt, new FaultCause.LinkLost(node))));
+        .forEach((query, attempt) -> remindOrigin(node, query, attempt));
+  }
+
+  private void remindOrigin(int node, long query, long attempt) {
+    sink.send(node, new Message.Fault(query, attempt, new FaultCause.LinkLost(node)));
   }
 
   void suspected(int node) {

@@ -64,6 +64,20 @@ class FirstVersionTest {
   }
 
   @Test
+  void versionsGoIfTheWordThatTheQueryIsOverWasLostUnnoticed() {
+    Peers.Answer answer = askUnheard();
+    peers.hold((from, to) -> from == 0 || to == 0);
+    peers.node(2).lost(0);
+    peers.origin().cancel(answer.query);
+    peers.pass(100);
+    peers.hold((_, _) -> false); // What was held is never released.
+    assertThat(peers.memory(2).heldBytes()).isPositive();
+
+    peers.pass(11_000);
+    assertThat(peers.memory(2).heldBytes()).isZero();
+  }
+
+  @Test
   void versionsArePaidForUntilTheDeadlineIfTheOriginSaysNoMore() {
     askUnheard();
     peers.hold((from, to) -> from == 0 || to == 0);
