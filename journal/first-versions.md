@@ -55,3 +55,9 @@ A report has one more byte for each peer. A lost node costs each open query a `H
 
 `FirstVersionTest` has the three forms, the survivor's hold, and three restarts that must cost nothing. `CopiesTest` has the exchange between real copies. The simulation now runs the real `Readers`,
 and judges that no version is later than the peer's at its first receipt. Its writes do not wait for a dead copy, so it meets the incomplete verdict far more often than nodes do.
+
+## With three copies
+
+With two copies, writes stop when one dies, so the origin's `Hold` has a whole restart in which to arrive. With three they go on at once. In the promise check's `three-copies`, a query was routed to a replica while
+its primary was in reach, the replica was killed, and the retry ended with `version_gone`. So an attempt that reads a peer at another node's replica now sends the primary its `Hold` as it starts.
+A primary that the origin has lost gets none, and such a retry can still be incomplete.

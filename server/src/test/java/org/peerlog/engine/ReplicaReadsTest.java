@@ -65,6 +65,21 @@ class ReplicaReadsTest {
     assertThat(peers.finish(answer).missing()).containsExactly("b version_gone");
   }
 
+  @Test
+  void aPrimaryThatIsOnlySuspectedKeepsTheVersionForARetry() {
+    List.of(at3, at4).forEach(outcome -> outcome.complete(true));
+    peers.hold((_, to) -> to == 3 || to == 4);
+    peers.origin().suspected(2);
+    Peers.Answer answer = ask();
+    peers.write();
+    peers.origin().cleared(2);
+    peers.origin().lost(4);
+
+    assertThat(peers.finish(answer).missing()).isEmpty();
+    assertThat(answer.verdict().stats().attempts()).isEqualTo(2);
+    assertThat(answer.verdict().versions()).containsEntry("b", 1L);
+  }
+
   private Peers.Answer ask() {
     Peers.Answer answer = peers.start("?- p@b(X).", true, false);
     peers.pass(20);

@@ -1,15 +1,18 @@
 package org.peerlog.engine.origin;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.List;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.wire.Message;
+import org.peerlog.engine.wire.Route;
 
 /**
  * Has copies keep the versions that a query may have read without its origin hearing of it, so that
@@ -46,6 +49,24 @@ final class VersionKeepers {
 
   void add(int node) {
     keepers.add(node);
+  }
+
+  /**
+   * At the primary of each peer that this route reads at one of two replicas. Writes go on the
+   * moment that replica dies, so a later word would come too late.
+   */
+  void holdVersionsBehindReplicas(Route route, Directory directory) {
+    Int2ObjectMap<List<Integer>> byPrimary = new Int2ObjectArrayMap<>(0);
+    for (Peer peer : directory.peers()) {
+      int node = peer.hasThreeCopies() ? route.nodeOf(peer) : Route.NOWHERE;
+      if (node != Route.NOWHERE
+          && node != context.node()
+          && peer.maySkip(node)
+          && isUnpinned(peer)) {
+        byPrimary.computeIfAbsent(peer.primary(), _ -> new ArrayList<>()).add(peer.id());
+      }
+    }
+    hold(byPrimary);
   }
 
   /** At the partners of a node that is lost. */
