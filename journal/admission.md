@@ -493,7 +493,7 @@ load is taken to be lasting, and newcomers wait only 100 ms. Auditors take turns
 #### What went wrong
 
 All of these are single runs of `tools/bench run --deadline 10` with 400 peers, 20 million facts and 12 nodes on 16 cores of a busy machine.
-[docs/performance.md](../docs/performance.md) and [docs/scale.md](../docs/scale.md) have the figures that count.
+[the runs on one machine](one-machine-runs.md) and [docs/scale.md](../docs/scale.md) have the figures that count.
 
 **The guarantee swallowed the window.** So that one auditor's long queries could not starve the rest, anyone could run two queries while
 all was calm. With 400 auditors that is 800 queries before any feedback. Warm nodes survived it, and cold ones did not:

@@ -44,7 +44,7 @@ Three changes followed from that profile, and landed together.
   by the ordinary checks, and shares only their test for repeats.
 - **All the lookups of one value share a cache line of the change feed.** Checking remembered expansions had been 7% of a real node's time, which was twice the cost of fetching them. It is now 4%.
 
-On 12 real nodes at 6ff88a7 a row cost 3.9 µs, where the first core cost 6.3 ([later figures](../docs/performance.md)). We wanted 3. The where-used guard takes half
+On 12 real nodes at 6ff88a7 a row cost 3.9 µs, where the first core cost 6.3 ([later figures](one-machine-runs.md)). We wanted 3. The where-used guard takes half
 the CPU on one thread, and yet was 1.3 times slower on freshly started nodes. We suspect code that is not yet compiled, and have not checked.
 
 ## Wrong guesses, and what was not built

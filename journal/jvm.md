@@ -51,7 +51,7 @@ Pairs 7 to 11 are at 29f8a37, with 35 s cold and 3 s between, and the host withh
 - **Huge pages**, where the kernel gives them on request. They were not tried alone here; see [the fact cache](fact-cache.md).
 
 Prefetching showed nothing that we could tell from noise. The first minute is still the worst:
-a cluster that is restarted under load refuses audits until it is compiled. [docs/performance.md](../docs/performance.md) has the warm figures.
+a cluster that is restarted under load refuses audits until it is compiled. [the runs on one machine](one-machine-runs.md) has the warm figures.
 
 ## Starting cold
 

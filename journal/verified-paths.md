@@ -285,7 +285,7 @@ In the model at 40 ms with thousands of loops, p99 is now 824 ms on seed 909 and
 
 ## Why an older folder is slower
 
-[The guards](../docs/performance.md#guards) grew slower with each turn on one folder. We suspected paths, a store or hash index files that writes had aged, delegation, and the check of tables after a start.
+[The guards](one-machine-runs.md#guards) grew slower with each turn on one folder. We suspected paths, a store or hash index files that writes had aged, delegation, and the check of tables after a start.
 
 ### The experiment
 
