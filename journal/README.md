@@ -12,4 +12,4 @@ figure belongs to the commit that it names, and losing designs can be run from t
 | operating it | [rolling upgrades](rolling-upgrades.md), [joining, packages and status](joining-and-packages.md), [starting a command](command-start.md) |
 | what was wrong | [each bug, by its number](bugs), [limits for which we know no fix](limits-without-a-fix.md), [what the review of the language left without a case](language-review.md), [suspicions about tokens and operations](membership-suspicions.md), [what became of every suspicion](suspicions.md), [the final review](final-review.md), [the review of walks and tickets](review-of-walks-and-tickets.md) |
 | reading the code | [names](names.md) |
-| knowing that it works | [the workload](workload.md), [the baseline](baseline.md), [what the safe defaults cost](cost-of-safe-defaults.md), [Neo4j as a rival](rivals.md), [the simulation](simulation.md), [the fault test](fault-test.md), [the promise check after the roll call](promise-check-after-the-roll-call.md), [the gate](gate.md), [trying to break it](attacks.md), [trying to lose a write](trying-to-lose-a-write.md), [leaks and false passes](member-trial.md), [a new user's trial](a-new-users-trial.md), [400 machines](full-size.md) |
+| knowing that it works | [the workload](workload.md), [the baseline](baseline.md), [what the safe defaults cost](cost-of-safe-defaults.md), [Neo4j as a rival](rivals.md), [the simulation](simulation.md), [the fault test](fault-test.md), [the promise check after the roll call](promise-check-after-the-roll-call.md) and [after pulled walks](promise-check-after-pulled-walks.md), [the gate](gate.md), [trying to break it](attacks.md), [trying to lose a write](trying-to-lose-a-write.md), [leaks and false passes](member-trial.md), [a new user's trial](a-new-users-trial.md), [400 machines](full-size.md) |
