@@ -20,14 +20,16 @@ An indented bill needs no guess, so its reader refuses any line below a member's
 
 A finding at audit time was rejected. The stored facts of an honest supplier that sells its own "100" and buys another's are the same, and it could not close the finding in its customers' audits.
 
+The first fix only warned if the buyer listed no products, and had both a row in `part` and a certificate for the number. Buyers keep certificates for what they buy, so that is refused too, and the message gives a way to state each meaning.
+The check also gave way to `--force`, and not to `--skip-check assemblies` as the manual said.
+
 ## What is left
 
-A flat file whose owner lists no products, and has both a row in `part` and a certificate of its own for the bought number, can't be told from that honest supplier's. It gets a warning.
-Its portfolio audits those lines as a product's, but DOOR's own audit does not. Lines that are already stored are judged only when one is added beside them.
+Lines that are already stored are judged only when one is added beside them.
 
 ## Test
 
-`LoadChecksTest.aLineInsideAMembersPartIsRefusedThoughTheBuyerListsThatNumber` and `buyingAPartWhoseBillCameEarlierIsRefused` fail without the fix. `aBuyerMayMakeAPartOfTheSameNumberAsOneThatItBuys` has the four honest cases.
+`LoadChecksTest.aLineInsideAMembersPartIsRefusedThoughTheBuyerListsThatNumber`, `aBuyersOwnCertificateDoesNotSayWhosePartABillIsFor`, `forceDoesNotSaveALineInsideAMembersPart` and `buyingAPartWhoseBillCameEarlierIsRefused` fail without the fix. `aBuyerMayMakeAPartOfTheSameNumberAsOneThatItBuys` has the three honest cases.
 
 ## Cost
 

@@ -14,17 +14,19 @@ It was found while the forms were moved to [dossiers](../dossiers.md). A maker l
 
 ## Fix
 
-A dossier always has the part's lines. A maker with rules of its own for `source` gives `where-used` a sparse dossier, as does one whose `component` is narrow. For each such part the origin asks `source` whether the sought number is inside it.
+A dossier always has the part's lines. A maker with rules of its own for `source` gives `where-used` a sparse dossier, as does one whose `component` is narrow. For each such part the origin asks `form__added_source`, which has the rows of those own rules, and climbs them as it climbs lines.
+
+The first fix asked only whether the sought number was among the part's sources. That missed a source whose own contents are unknown, and one whose bill has the part.
+Cutting every recursive rule down to the part that it calls was tried and dropped: it would name a part that `source` hides. Such a rule is left out only if another rule gives that part.
 
 ## What is left
 
-If such a rule leads to a part whose own contents are unknown, and not to the sought part, the product is not listed as one that might contain it.
 `portfolio` gives a finding that only a rule for `source` leads to, but says that no bill shows which products have it.
 
 ## Test
 
-`DossierTest.whereUsedListsAProductThatOnlyAMakersOwnRuleForSourceLeadsToThePart` and `linesThatOnlyAMakersOwnRulesGiveLeadFromAPartToItsProducts` fail without the fix.
+`DossierTest.whereUsedListsAProductThatOnlyAMakersOwnRuleForSourceLeadsToThePart`, `whereUsedListsAProductWithUnknownContentsBelowAMakersOwnRuleForSource`, the two `whereUsedClimbs` tests and `linesThatOnlyAMakersOwnRulesGiveLeadFromAPartToItsProducts` fail without the fix.
 
 ## Cost
 
-None under the standard rules. Below a sparse maker, `where-used` walks a second time, by tables. That was not timed.
+None under the standard rules. A maker whose own recursive rule is not one of the usual pair, or that also narrows `component`, sends all the sources of each of its parts. That was not timed.

@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P75, P99
-- Tests: UnitsTest, AmbiguousBillTest
+- Tests: UnitsTest, StoredUnitsTest, ImportedUnitsTest, UnitTotalsTest, AmbiguousBillTest
 
 ## How it showed
 
@@ -15,5 +15,5 @@ The column of units was ignored.
 ## Fix
 
 A load or an import compares the units of each part in its files, and refuses two. The mapping file can convert.
-Converting to SI units unasked was rejected: the stored number would no longer be the file's, and nothing stored says what its unit is.
-Units are still not stored, so two commands, or two buyers of one member's part, are not compared. That needs a column in `bom` and in every member's exports.
+Converting to SI units unasked was rejected: the stored number would no longer be the file's.
+That left two commands, and two buyers of one member's part, uncompared. So units are now [stored](../stored-units.md), which also says what is left.

@@ -1,6 +1,7 @@
 package org.peerlog.bills;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.client.Check;
@@ -19,6 +20,7 @@ public record Import(
 
   /**
    * @param bill null if the document does not say what is in the part, and empty if nothing is
+   * @param units of those lines that do not count pieces, in their canonical spelling
    */
-  public record Part(String id, String maker, @Nullable List<Line> bill) {}
+  public record Part(String id, String maker, @Nullable List<Line> bill, Map<Line, String> units) {}
 }

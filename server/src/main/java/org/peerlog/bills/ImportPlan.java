@@ -20,6 +20,7 @@ import org.peerlog.bills.Import.Product;
 import org.peerlog.client.Check;
 import org.peerlog.feed.Spelling;
 import org.peerlog.language.Program;
+import org.peerlog.language.StandardRelease;
 import org.peerlog.memory.Fuel;
 import org.peerlog.store.Snapshot;
 import org.peerlog.value.Value;
@@ -50,6 +51,7 @@ public final class ImportPlan {
   private final StoredFacts stored;
   private final Provenance provenance;
   private final NewBills given;
+  private final ImportedUnits units;
   private final Set<Line> removed = new LinkedHashSet<>();
   private final Remarks remarks;
   private final Edits edits = new Edits();
@@ -65,6 +67,12 @@ public final class ImportPlan {
     this.stored = new StoredFacts(snapshot, tables.links(), isStandard);
     this.provenance = new Provenance(stored, tables.hasBom() && Provenance.isDeclaredIn(rules));
     this.given = new NewBills(request, owner, members, stored, isStandard);
+    this.units =
+        new ImportedUnits(
+            request,
+            given,
+            stored,
+            isStandard && tables.hasBom() && StandardRelease.storesUnits(rules));
   }
 
   /**
@@ -90,13 +98,7 @@ public final class ImportPlan {
                     .filter(line -> !bill.contains(line))
                     .forEach(removed::add));
     check();
-    if (!remarks.missingOptions().isEmpty()) {
-      throw new ImportRefusedException(
-          String.join("\n", remarks.objections())
-              + "\nTo import it as it is, use "
-              + remarks.missingOptions()
-              + ".");
-    }
+    refuseObjections();
     remarks.note(
         "This replaces the earlier bills of: %s. They lose "
             + (removed.size() == 1 ? "1 line." : removed.size() + " lines."),
@@ -104,11 +106,16 @@ public final class ImportPlan {
     if (isStandard) {
       removeUnusedBills();
     }
+    if (isStandard && tables.hasBom()) {
+      units.check(removed, remarks); // Only now is it known which lines stay.
+      refuseObjections();
+    }
     List<Line> added = editBills();
     if (request.dryRun()) {
       remarks.note("These lines would be removed: %s.", removed);
       remarks.note("These lines would be added: %s.", added);
     }
+    units.update(removed, edits);
     editLists();
     listProducts();
     provenance.update(
@@ -121,6 +128,16 @@ public final class ImportPlan {
         added.size(),
         removed.size(),
         Stream.concat(remarks.objections().stream(), remarks.notes().stream()).toList());
+  }
+
+  private void refuseObjections() {
+    if (!remarks.missingOptions().isEmpty()) {
+      throw new ImportRefusedException(
+          String.join("\n", remarks.objections())
+              + "\nTo import it as it is, use "
+              + remarks.missingOptions()
+              + ".");
+    }
   }
 
   private void check() {

@@ -3,6 +3,7 @@ package org.peerlog.bills;
 import java.util.List;
 import java.util.Set;
 import org.peerlog.language.Program;
+import org.peerlog.language.StandardRelease;
 import org.peerlog.language.ast.Relation;
 
 /** The relations that get an import's parts and lines. */
@@ -17,7 +18,15 @@ public record Tables(String parts, String links) {
   /** An import's plan holds as long as none of these is written. */
   public Set<String> allThatAreRead() {
     return Set.copyOf(
-        List.of(parts, links, USUAL.parts, "outside", "raw", "product", Provenance.RELATION));
+        List.of(
+            parts,
+            links,
+            USUAL.parts,
+            "outside",
+            "raw",
+            "product",
+            Provenance.RELATION,
+            StandardRelease.UNITS));
   }
 
   boolean hasBom() {

@@ -12,5 +12,8 @@ public final class SectionOptions {
   /** The file's columns that were not read, any of which might tell such lines apart. */
   public static final String IGNORED = "ignored";
 
+  /** The unit of the quantities in a section of a bill. Without it, they count pieces. */
+  public static final String UNIT = "unit";
+
   private SectionOptions() {}
 }

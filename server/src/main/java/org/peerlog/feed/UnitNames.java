@@ -34,6 +34,11 @@ public final class UnitNames {
     return -1;
   }
 
+  /** For a message, after "has". */
+  public static String describe(String canonical) {
+    return canonical.isEmpty() ? "no unit" : "the unit \"%.40s\"".formatted(canonical);
+  }
+
   /** The same text for each spelling of a unit. It is empty for a count of pieces. */
   public static String canonical(String unit) {
     String lower = unit.toLowerCase(Locale.ROOT);

@@ -48,7 +48,7 @@ record EvidenceQuery(
   static final int WAIVER_COUNT = 14;
   static final int ROOT = 15;
   static final int COVERED = 16;
-  static final int SOUGHT_SOURCE = 17;
+  static final int ADDED_SOURCE = 17;
 
   static final String GOAL = "?- form_row(Kind, Part, Maker, C1, C2, C3, C4, C5, C6, C7).";
 
@@ -81,9 +81,11 @@ record EvidenceQuery(
           Kind != 4, Rows = count { C, S, Supplier : component@M(P, C, S, _, Supplier) }.
       """;
 
-  private static final String SOUGHT_RULE =
+  /** No lines are fetched for a part that is said to have no bill, so its sources are. */
+  private static final String ADDED_SOURCE_RULES =
       """
-      form_row(17, P, M, K, "", "", "", "", "", "") :- SPARSE, source@M(P, SOUGHT, K).
+      form_row(17, P, M, C, K, "", "", "", "", "") :- SPARSE, form__added_source@M(P, C, K).
+      form_row(17, P, M, C, K, "", "", "", "", "") :- SPARSE, Kind != 3, source@M(P, C, K).
       """;
 
   private static final String WAIVER_RULES =
@@ -133,21 +135,20 @@ record EvidenceQuery(
   /**
    * @param hasWaivers whether the origin's rules offer any to its auditors
    * @param rootTerm what stands for the root, if there is one
-   * @param soughtTerm what stands for the part that where-used seeks, or null in any other form
+   * @param isRecall whether the form is where-used
    */
-  String text(boolean hasWaivers, String rootTerm, @Nullable String soughtTerm) {
+  String text(boolean hasWaivers, String rootTerm, boolean isRecall) {
     String rows =
         ACCEPTED_RULE
             + (hasWaivers ? WAIVER_RULES : "")
             + (followsBills() ? LINE_RULES : "")
             + (withinDays == null ? "" : STANDARD_RULES + LATER_RULES)
-            + (withinDays == null || !followsBills() ? "" : LATER_LINE_RULES);
-    String usual = soughtTerm == null ? "form__dossier" : "form__recall";
+            + (withinDays == null || !followsBills() ? "" : LATER_LINE_RULES)
+            + (isRecall ? ADDED_SOURCE_RULES : "");
+    String usual = isRecall ? "form__recall" : "form__dossier";
     String dossier = withinDays == null ? usual : "form__outlook";
     return rules
-        + (soughtTerm == null
-            ? walk(dossier, rows)
-            : walk(dossier, rows + SOUGHT_RULE).replace("SOUGHT", soughtTerm))
+        + walk(dossier, rows)
         + "form_part(%s, %s) :- %s.\n".formatted(part, maker, body)
         + (root == null ? "" : "form_part(" + rootTerm + ", self).\n")
         + (roots == null ? "" : rootRules(roots))

@@ -126,12 +126,8 @@ public final class Form {
   private String text(boolean hasWaivers, UnaryOperator<String> term) {
     if (has("judge")) {
       String root = saved.at("/judge/root").textValue();
-      String sought = saved.at("/recall/part").textValue();
       return evidenceQuery(filled(term))
-          .text(
-              hasWaivers,
-              root == null ? "" : term.apply(root),
-              sought == null ? null : term.apply(sought));
+          .text(hasWaivers, root == null ? "" : term.apply(root), has("recall"));
     }
     return has("totals") ? totalsQuery(term) : filled(term);
   }

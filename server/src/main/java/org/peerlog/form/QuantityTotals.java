@@ -1,5 +1,7 @@
 package org.peerlog.form;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -12,7 +14,10 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,6 +39,8 @@ import org.peerlog.value.Value;
  * that two branches share counts for both. A part on a loop, or inside one that is, is never
  * finished: it has no total, and its row says so.
  *
+ * <p>A part whose lines differ in their units has no total, and nor has any part inside it.
+ *
  * <p>Every part must be raw, or be bought only from non-members, or have a bill that leads to such
  * a part. Any other could contain anything, and so then no part has a total.
  */
@@ -43,6 +50,7 @@ final class QuantityTotals implements Summary {
 
   private static final int QUANTITY_BYTES = 128;
   private static final int LINE_COLUMNS = 4;
+  private static final int LOOSE_UNIT = 1;
   private static final int NONE = -1;
 
   /** Totals are rounded to 18 places only when shown. Kept whole, they would grow at each level. */
@@ -73,6 +81,11 @@ final class QuantityTotals implements Summary {
   private final Ints quantityNumbers;
   private int lines;
 
+  private final LineUnits units;
+
+  /** By part: two lines, for it or for a part above it, whose units differ. */
+  private final Int2ObjectMap<String> unitConflicts = new Int2ObjectOpenHashMap<>();
+
   private final RowSet distinctQuantities;
   private final List<Value> quantities = new ArrayList<>();
   private final Ints unfinishedLines;
@@ -95,6 +108,7 @@ final class QuantityTotals implements Summary {
     this.memory = memory;
     this.needsDossiers = needsDossiers;
     parts = new Parts(memory);
+    units = new LineUnits(parts, memory);
     linesIn = new Chains(memory);
     linesFor = new Chains(memory);
     assemblies = new Ints(memory);
@@ -126,6 +140,7 @@ final class QuantityTotals implements Summary {
     switch (kind) {
       case TotalsQuery.BASIS -> addBasis(row.columns(3, 1), part);
       case TotalsQuery.LINE -> addLine(row.columns(3, LINE_COLUMNS), part);
+      case TotalsQuery.UNIT -> units.add(row.columns(3, LineUnits.COLUMNS), part);
       default -> addDossier(new Row().wrap(row).dropFirst(3), part);
     }
   }
@@ -134,16 +149,24 @@ final class QuantityTotals implements Summary {
     int kind = dossier.leadingSmallNumber();
     if (kind == Dossiers.LOOSE_LINE) {
       addLine(dossier.columns(1, LINE_COLUMNS), part);
+    } else if (kind == LOOSE_UNIT) {
+      units.add(dossier.columns(1, LineUnits.COLUMNS), part);
     } else if (kind == Dossiers.SUMMARY) {
       Row bases = dossier.columns(1, 1);
       Row bill = dossier.columns(2, 1);
       if (PackReader.isPack(bases) && !bill.equals(Dossiers.WITHHELD)) {
         packs.read(part, bases, 1, this::addBasis);
       }
-      if (!PackReader.isPack(bill) || packs.read(part, bill, LINE_COLUMNS, this::addLine) >= 0) {
+      if (read(part, bill, LINE_COLUMNS, this::addLine)
+          && read(part, dossier.columns(3, 1), LineUnits.COLUMNS, units::add)) {
         parts.reach(part);
       }
     }
+  }
+
+  /** Returns false for a malformed pack. Rows that are in no pack come by themselves. */
+  private boolean read(int part, Row cell, int width, ObjIntConsumer<Row> add) {
+    return !PackReader.isPack(cell) || packs.read(part, cell, width, add) >= 0;
   }
 
   private void addBasis(Row basis, int part) {
@@ -170,6 +193,7 @@ final class QuantityTotals implements Summary {
       return;
     }
     Value[] cells = line.values(LINE_COLUMNS);
+    units.setSupplier(lines - 1, cells[3]);
     if (isMember.test(cells[3])) {
       fromMembers.set(part);
     }
@@ -228,6 +252,9 @@ final class QuantityTotals implements Summary {
     var finished = IntArrayList.toList(all().filter(part -> unfinishedLines.get(part) == 0));
     for (int next = 0; next < finished.size(); next++) {
       int assembly = finished.getInt(next);
+      if (!units.isEmpty()) {
+        compareUnits(assembly);
+      }
       for (int line = linesIn.newest(assembly); line != Chains.END; line = linesIn.older(line)) {
         int part = components.get(line);
         Value each = quantities.get(quantityNumbers.get(line));
@@ -239,6 +266,23 @@ final class QuantityTotals implements Summary {
       }
     }
     return totals;
+  }
+
+  /** The part's assemblies must have been compared. A line of none adds nothing in any unit. */
+  private void compareUnits(int part) {
+    int[] counted =
+        IntStream.iterate(linesFor.newest(part), line -> line != Chains.END, linesFor::older)
+            .filter(line -> inside.get(assemblies.get(line)))
+            .filter(line -> !quantities.get(quantityNumbers.get(line)).equals(Value.of(0)))
+            .toArray();
+    Optional.ofNullable(units.conflict(part, IntStream.of(counted), assemblies::get))
+        .or(
+            () ->
+                IntStream.of(counted)
+                    .mapToObj(line -> unitConflicts.get(assemblies.get(line)))
+                    .filter(Objects::nonNull)
+                    .min(Comparator.naturalOrder()))
+        .ifPresent(conflict -> unitConflicts.put(part, conflict));
   }
 
   /** A part that leads to nothing raw or bought, or NONE: for choice, one with no bill. */
@@ -306,6 +350,9 @@ final class QuantityTotals implements Summary {
     if (unfinishedLines.get(part) > 0) {
       return Value.of(
           "no total: " + Outcome.shortened(parts.nameOf(loopAbove(part))) + " contains itself");
+    }
+    if (unitConflicts.get(part) instanceof String conflict) {
+      return Value.of("no total: " + conflict);
     }
     Numeric total = exact == null ? null : rounded(exact);
     if (total == null) {

@@ -18,6 +18,9 @@ final class TotalsQuery {
   /** An assembly, its maker, a part, its maker, the quantity and the supplier. */
   static final int LINE = 4;
 
+  /** An assembly, its maker, a part, the supplier and the unit of that line. */
+  static final int UNIT = 5;
+
   /** How the maker's name begins, for a bought part whose buyer also makes that number. */
   static final String NON_MEMBER = "non-member ";
 
@@ -32,6 +35,7 @@ final class TotalsQuery {
           component@M(P, C, K, Q, S), S != K, not makes@M(C).
       form_row(4, P, M, C, Other, Q, S, "", "", "") :- SPARSE,
           component@M(P, C, K, Q, S), S != K, makes@M(C), Other = concat("non-member ", S).
+      form_row(5, P, M, C, S, U, "", "", "", "") :- SPARSE, form__unit@M(P, C, S, U).
       """;
 
   private TotalsQuery() {}
@@ -63,6 +67,8 @@ final class TotalsQuery {
     form_part(%2$s, %3$s) :- %4$s, %5$s = %3$s.
     form_row(4, %6$s) :- %4$s.
     form_row(3, P, M, B, %7$s) :- form_part(P, M), evidence@M(P, _, B, _, _, _, _).
+    form_assembly(%9$s) :- %4$s.
+    form_row(5, P, M, C, S, U, %10$s) :- form_assembly(P, M), form__unit@M(P, C, S, U).
     ?- form_row(%8$s).\
     """
         .formatted(
@@ -73,6 +79,8 @@ final class TotalsQuery {
             supplier,
             String.join(", ", line),
             String.join(", ", Collections.nCopies(line.size() - 3, "0")),
-            IntStream.rangeClosed(0, line.size()).mapToObj(i -> "C" + i).collect(joining(", ")));
+            IntStream.rangeClosed(0, line.size()).mapToObj(i -> "C" + i).collect(joining(", ")),
+            String.join(", ", columns.subList(0, 2)),
+            String.join(", ", Collections.nCopies(line.size() - 5, "0")));
   }
 }

@@ -5,6 +5,10 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static org.peerlog.form.Evidence.BLANK;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
@@ -13,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,8 +55,11 @@ final class WhereUsed implements Findings {
   private final SortedSet<String> covered = new TreeSet<>();
   private final BitSet contains = new BitSet();
 
-  /** Only a maker whose lines may not tell all is asked whether the part is among its sources. */
-  private final BitSet withSoughtSource = new BitSet();
+  /** By part: those into which a maker's own rule for {@code source} puts it, with no line. */
+  private final Int2ObjectMap<IntList> holders = new Int2ObjectOpenHashMap<>();
+
+  /** For a holder that is in doubt, the part that it holds and that is the reason. */
+  private final Int2IntMap doubtfulSources = new Int2IntOpenHashMap();
 
   /** For each assembly, the use in its own bill that leads down to its cause. */
   private int[] through = {};
@@ -86,10 +94,11 @@ final class WhereUsed implements Findings {
   @Override
   public void add(Row row) {
     int kind = row.leadingSmallNumber();
-    if (kind == EvidenceQuery.SOUGHT_SOURCE) {
-      if (row.columns(3, 1).equals(Row.of(maker)) || !judgement.isMember(maker)) {
-        withSoughtSource.set(parts.number(row.columns(1, 2)));
-      }
+    if (kind == EvidenceQuery.ADDED_SOURCE) {
+      memory.reserve(2L * PART_BYTES);
+      holders
+          .computeIfAbsent(parts.number(row.columns(3, 2)), _ -> new IntArrayList(1))
+          .add(parts.number(row.columns(1, 2)));
     } else if (kind == EvidenceQuery.COVERED) {
       memory.reserve(MEMBER_BYTES + 2L * row.length());
       covered.add(row.columns(2, 1).reader().getValue().toString());
@@ -143,7 +152,7 @@ final class WhereUsed implements Findings {
     causes = new int[parts.size()];
     Arrays.fill(through, NONE);
     Arrays.fill(causes, NONE);
-    spread(bills.uses().filter(use -> isOfSought(use, sought)), contains);
+    spread(bills.uses().filter(use -> isOfSought(use, sought)), contains::set);
     var unknown = new BitSet();
     for (int each = 0; each < parts.size(); each++) {
       if (parts.isListed(each)
@@ -156,14 +165,54 @@ final class WhereUsed implements Findings {
     }
     spread(
         bills.uses().filter(use -> unknown.get(bills.componentOf(use)) || mayBeResold(use)),
-        new BitSet());
+        _ -> {});
+    climbAddedSources();
+  }
+
+  /** Each round goes up by one rule for {@code source}, and then by the bills. */
+  private void climbAddedSources() {
+    IntList level =
+        IntArrayList.toList(
+            holders
+                .keySet()
+                .intStream()
+                .filter(
+                    held -> causes[held] != NONE || !parts.isListed(held) || mayBeSought(held)));
+    while (!level.isEmpty()) {
+      level.sort(parts::compare);
+      var next = new IntArrayList();
+      for (int held : level.toIntArray()) {
+        for (int holder : holders.getOrDefault(held, IntList.of()).toIntArray()) {
+          if (causes[holder] == NONE) {
+            causes[holder] = holder;
+            doubtfulSources.put(holder, held);
+            next.add(holder);
+          }
+        }
+      }
+      spread(
+          IntStream.of(next.toIntArray()).flatMap(each -> bills.usesOf(each).intStream()),
+          next::add);
+      level = next;
+    }
+  }
+
+  private boolean mayBeSought(int held) {
+    return part.equals(parts.nameOf(held))
+        && (maker.equals(parts.makerOf(held))
+            || !judgement.isMember(maker)
+            || !bills.hasLines(held));
   }
 
   private @Nullable String doubtAbout(int assembly) {
-    String why = judgement.unknownContents(assembly);
-    return why == null && withSoughtSource.get(assembly)
+    int held = doubtfulSources.getOrDefault(assembly, NONE);
+    if (held == NONE) {
+      return judgement.unknownContents(assembly);
+    }
+    return mayBeSought(held)
         ? "its maker gives that number as a source, though no bill shows it"
-        : why;
+        : "its maker gives %.200s from %.200s as a source, which may contain the part, though no bill shows it"
+            .formatted(parts.nameOf(held), parts.makerOf(held));
   }
 
   private boolean mayBeResold(int use) {
@@ -184,7 +233,7 @@ final class WhereUsed implements Findings {
    * down, it takes a shortest, and of those the first by name. So the rows do not depend on the
    * order in which the lines came.
    */
-  private void spread(IntStream uses, BitSet marked) {
+  private void spread(IntStream uses, IntConsumer mark) {
     Comparator<Integer> byName =
         comparing((Integer use) -> parts.nameOf(bills.componentOf(use)))
             .thenComparing(this::supplierOf)
@@ -207,7 +256,7 @@ final class WhereUsed implements Findings {
       for (int assembly : found.toIntArray()) {
         int component = bills.componentOf(through[assembly]);
         causes[assembly] = isFirst ? component : causes[component];
-        marked.set(assembly);
+        mark.accept(assembly);
         level.addAll(bills.usesOf(assembly));
       }
     }

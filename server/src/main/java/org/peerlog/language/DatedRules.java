@@ -149,7 +149,7 @@ final class DatedRules {
         : Stream.empty();
   }
 
-  private static boolean isStandard(Rule rule) {
+  static boolean isStandard(Rule rule) {
     return STANDARD.stream()
         .flatMap(release -> rulesOf(release, rule.head().relation()))
         .map(DatedRules::shapeOf)
@@ -183,8 +183,22 @@ final class DatedRules {
     return !causes.isEmpty();
   }
 
+  /** Each as often as it occurs. */
+  static List<String> variablesIn(Rule rule) {
+    List<String> names = new ArrayList<>();
+    UnaryOperator<Term> noting =
+        term -> {
+          if (term instanceof Term.Variable variable) {
+            names.add(variable.name());
+          }
+          return term;
+        };
+    new Rewrite(noting, UnaryOperator.identity(), List.of()).of(rule);
+    return names;
+  }
+
   /** Without places, and with its variables numbered. */
-  private static Rule shapeOf(Rule rule) {
+  static Rule shapeOf(Rule rule) {
     Map<String, Term> numbered = new HashMap<>();
     return new Rewrite(
             term ->

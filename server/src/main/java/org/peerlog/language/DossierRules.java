@@ -43,8 +43,17 @@ final class DossierRules {
   /** For a form that looks ahead. A peer whose rules are dated gives the sparse one. */
   static final String OUTLOOK = "form__outlook";
 
-  /** For totals. Its evidence is only the bases, and its lines have quantities. */
+  /**
+   * For totals. Its evidence is only the bases, and its lines have quantities. Its third pack, and
+   * its rows of kind 1, are their units.
+   */
   private static final String BILL = "form__bill";
+
+  /** The units of a part's lines, for an origin that asks for the lines by itself. */
+  private static final String UNIT = "form__unit";
+
+  /** What a peer's own rules for {@code source} put into a part, beside its lines. */
+  private static final String ADDED_SOURCE = "form__added_source";
 
   private static final String SPARSE = "form__evidence";
 
@@ -59,6 +68,8 @@ final class DossierRules {
       Map.of(
           SOURCE, List.of("source"),
           INSIDE, List.of("source", "component", "makes"),
+          UNIT, List.of("component"),
+          ADDED_SOURCE, List.of("source"),
           SPARSE, List.of("evidence"),
           DOSSIER, List.of("evidence", "component"),
           RECALL, List.of("evidence", "component"),
@@ -95,11 +106,16 @@ final class DossierRules {
               form__packs(P, E, L), L != text(L), E = E, component(P, C, M, _, S).
           form__outlook(_P, 4, "", "", "", "", "", "") :- A = max { S : accepted(S) }, A != text(A).
 
-          form__bill(P, 0, E, L, "", "", "", "") :-
-              form__packed_lines(P, L), E = max { B : evidence(P, _, B, _, _, _, _) }.
+          form__bill(P, 0, E, L, N, "", "", "") :-
+              form__packed_lines(P, L, N), E = max { B : evidence(P, _, B, _, _, _, _) }.
           form__bill(P, 2, C, M, Q, S, "", "") :-
-              form__packed_lines(P, L), L != text(L), form__line(P, C, M, Q, S).
-          form__packed_lines(P, L) :- L = max { C, M, Q, S : form__line(P, C, M, Q, S) }.
+              form__packed_lines(P, L, N), L != text(L), N = N, form__line(P, C, M, Q, S).
+          form__bill(P, 1, C, S, U, "", "", "") :-
+              form__packed_lines(P, L, N), N != text(N), L = L, form__unit(P, C, S, U).
+          form__packed_lines(P, L, N) :-
+              L = max { C, M, Q, S : form__line(P, C, M, Q, S) },
+              N = max { Part, Supplier, U : form__unit(P, Part, Supplier, U) }.
+          form__unit(P, C, S, U) :- bom_unit(P, C, S, U), component(P, C, _, _, S).
           form__line(P, C, M, Q, S) :- component(P, C, M, Q, S), S = M.
           form__line(P, C, M, Q, S) :- component(P, C, M, Q, S), S != M, not makes(C).
           form__line(P, C, Other, Q, S) :-
@@ -109,6 +125,7 @@ final class DossierRules {
           form__inside(A, P, M) :- form__followed(A, C, S), form__inside@S(C, P, M).
           form__followed(P, C, M) :- component(P, C, M, _, S), S = M.
           form__followed(P, C, M) :- component(P, C, M, _, S), S != M, not makes(C).
+          form__added_source(A, P, M) :- source(A, P, M).
           form__source(A, P, M) :- source(A, P, M).
 
           form__evidence(P, 0, E, -1, -1, "", "", "") :- form__packed_evidence(P, E).
@@ -125,8 +142,9 @@ final class DossierRules {
           .mode form__outlook(+, ?, ?, ?, ?, ?, ?, ?).
           .mode form__evidence(+, ?, ?, ?, ?, ?, ?, ?).
           .mode form__bill(+, ?, ?, ?, ?, ?, ?, ?).
-          .mode form__packed_lines(+, ?).
+          .mode form__packed_lines(+, ?, ?).
           .decl source(a: text, p: text, m: text).
+          .decl bom_unit(a: text, p: text, s: text, u: text).
           .decl makes(p: text).
           .decl evidence(p: text, s: text, b: text, n: int, c: text, f: date, u: date).
           .decl component(a: text, p: text, m: text, q: decimal, s: text).
@@ -142,7 +160,11 @@ final class DossierRules {
 
   /** What answers in place of a relation that is not {@linkplain #isOpen open}. */
   static String fallbackOf(String name) {
-    return name.equals(INSIDE) || name.equals(SOURCE) ? SOURCE : SPARSE;
+    return switch (name) {
+      case INSIDE, SOURCE, ADDED_SOURCE -> SOURCE;
+      case UNIT -> UNIT;
+      default -> SPARSE;
+    };
   }
 
   /** Whether whoever may ask for the first relation that it shows may ask for them all. */
@@ -164,7 +186,7 @@ final class DossierRules {
     List<Relation> derived = new ArrayList<>();
     for (Relation each : RULES.relations()) {
       String name = each.name();
-      List<Rule> rules = each.rules().stream().map(DossierRules::packing).toList();
+      List<Rule> rules = rulesOf(each, program);
       if (!(SHOWN.get(name) instanceof List<String> shown)) {
         if (FormRelations.mayHave(name)) {
           derived.add(
@@ -182,6 +204,22 @@ final class DossierRules {
       }
     }
     return derived;
+  }
+
+  private static List<Rule> rulesOf(Relation derived, Program program) {
+    if (derived.name().equals(UNIT) && !StandardRelease.storesUnits(program)) {
+      return List.of();
+    }
+    if (derived.name().equals(ADDED_SOURCE)
+        && standard("source", program) instanceof Relation source
+        && source.declaration() == null) {
+      List<Rule> own = AddedSources.rules(source, ADDED_SOURCE);
+      // They may tell which sources are direct. Where lines are less open, all sources answer.
+      if (own.isEmpty() || isOpen(INSIDE, program)) {
+        return own;
+      }
+    }
+    return derived.rules().stream().map(DossierRules::packing).toList();
   }
 
   /** The peer's relation of that name, if it has as many columns as the standard one. */

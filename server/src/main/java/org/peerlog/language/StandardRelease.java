@@ -2,12 +2,26 @@ package org.peerlog.language;
 
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.peerlog.language.ast.Declaration;
 import org.peerlog.language.ast.Export;
 import org.peerlog.language.ast.Relation;
 
 /** Tells from a program's relations whether it is built on the standard rules, and on which. */
 public final class StandardRelease {
+  /** The relation that holds the units of the lines of {@code bom}. */
+  public static final String UNITS = "bom_unit";
+
   private StandardRelease() {}
+
+  /** A member may have a relation of that name for something else. */
+  public static boolean storesUnits(Program program) {
+    return program.relation(UNITS) instanceof Relation units
+        && units.declaration() instanceof Declaration declaration
+        && declaration
+            .columns()
+            .toString()
+            .equals("[assembly: text, part: text, supplier: text, unit: text]");
+  }
 
   static boolean underlies(Program program) {
     return Stream.of("bom", "certificate", "outside", "component", "evidence")
@@ -16,16 +30,23 @@ public final class StandardRelease {
 
   /** What the owner of a peer with these rules must be told, if they are outdated. */
   public static Optional<String> warning(Program program) {
-    if (!underlies(program) || program.relation("catalogue") != null) {
+    if (!underlies(program)) {
       return Optional.empty();
+    }
+    if (program.relation("catalogue") != null) {
+      return storesUnits(program) ? Optional.empty() : outdated(", and can't store units");
     }
     boolean isOpen =
         program.relation("uses") instanceof Relation uses && uses.export() instanceof Export.Public;
+    return outdated(
+        isOpen
+            ? ", and let any member that knows one of its parts read the bills that use it"
+            : ", and can't answer where-used or portfolio");
+  }
+
+  private static Optional<String> outdated(String effect) {
     return Optional.of(
         "its standard rules are outdated%s; `peerlog rules upgrade` installs the new ones, and keeps its own"
-            .formatted(
-                isOpen
-                    ? ", and let any member that knows one of its parts read the bills that use it"
-                    : ", and can't answer where-used or portfolio"));
+            .formatted(effect));
   }
 }

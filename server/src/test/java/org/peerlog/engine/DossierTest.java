@@ -6,6 +6,7 @@ import static org.peerlog.engine.Forms.assembly;
 import static org.peerlog.engine.Forms.made;
 import static org.peerlog.engine.Forms.raw;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,7 +75,60 @@ class DossierTest {
         .contains(
             "wing|may contain the part, in gearbox from b: its maker gives that number as a"
                 + " source, though no bill shows it");
-    assertThat(forms.ask("where-used", "part", "shim", "maker", "b").rows()).hasSize(1);
+    assertThat(usersOfShim(BUYER, maker + raw("plating"))).isEmpty();
+  }
+
+  @Test
+  void whereUsedListsAProductWithUnknownContentsBelowAMakersOwnRuleForSource() {
+    String maker = RULES + raw("gearbox") + raw("shim") + "source(gearbox, plating, c).";
+    assertThat(usersOfShim(BUYER, maker, RULES + made("plating")))
+        .containsExactly(
+            "wing|may contain the part, in gearbox from b: its maker gives plating from c as a"
+                + " source, which may contain the part, though no bill shows it");
+    assertThat(usersOfShim(BUYER, maker, RULES + raw("plating"))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "bom(tail, plating, c, 1)."})
+  void whereUsedClimbsFromABillThroughAMakersOwnRuleForSource(String otherProduct) {
+    String maker = RULES + raw("gearbox") + raw("shim") + "source(gearbox, plating, c).";
+    assertThat(usersOfShim(BUYER + otherProduct, maker, assembly("plating", "shim", "b")))
+        .anyMatch(row -> row.startsWith("wing|may contain the part, in gearbox from b"));
+  }
+
+  @Test
+  void whereUsedClimbsThroughTheOwnRulesOfSeveralMakersInTurn() {
+    String maker =
+        RULES
+            + raw("gearbox")
+            + raw("shim")
+            + """
+            coat(gearbox, plating, c).
+            source(A, P, M) :- coat(A, P, M).
+            source(A, P, M) :- coat(A, C, S), source@S(C, P, M).
+            """;
+    String plater = RULES + raw("plating") + "source(plating, bath, c).";
+    assertThat(usersOfShim(BUYER, maker, plater)).singleElement().asString().startsWith("wing|may");
+    assertThat(usersOfShim(BUYER, maker, plater + raw("bath"))).isEmpty();
+  }
+
+  @Test
+  void addedSourcesNameOnlyLinksAndNoPartThatSourceHides() {
+    String follows =
+        RULES + "coat(gearbox, plating, c). source(A, P, M) :- coat(A, C, S), source@S(C, P, M).";
+    String names = follows + " source(A, P, M) :- coat(A, P, M).";
+    String narrow = names.replace("source, component,", "source,");
+    String plater = assembly("plating", "zinc", "c");
+    String ask = "?- form__added_source@b(gearbox, P, _).";
+    assertThat(new Peers("", follows, plater).asAuditor(ask).rows()).containsOnly("zinc");
+    assertThat(new Peers("", names, plater).asAuditor(ask).rows()).containsOnly("plating");
+    assertThat(new Peers("", narrow, plater).asAuditor(ask).rows()).containsOnly("plating", "zinc");
+  }
+
+  private static List<String> usersOfShim(String... rules) {
+    Forms.Result answer = new Forms(rules).ask("where-used", "part", "shim", "maker", "b");
+    assertThat(answer.missing()).isEmpty();
+    return answer.columns(0, 2).stream().skip(1).toList();
   }
 
   @Test

@@ -34,6 +34,8 @@ class StandardExportsTest {
         "form__on_day__catalogue@b(X, _, today)",
         "form__on_day__component@b(X, bolt, a, _, _, today)",
         "form__evidence@b(X, _, _, _, _, _, _, _)",
+        "form__unit@b(X, bolt, a, _)",
+        "form__added_source@b(X, bolt, a)",
         "form__inside@b(X, bolt, a)",
         "form__bill@b(X, _, _, _, _, _, _, _)",
         "form__dossier@b(X, _, _, _, _, _, _, _)",

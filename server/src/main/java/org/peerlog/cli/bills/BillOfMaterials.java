@@ -76,7 +76,7 @@ final class BillOfMaterials {
       }
       List<Line> bill = billOf(document, graph, item, statedEmpty.contains(item));
       (item.maker().equals(naming.owner()) ? own : ofNonMembers).add(document.name(), item, bill);
-      parts.add(new Part(item.id(), item.maker(), bill));
+      parts.add(new Part(item.id(), item.maker(), bill, unitsOf(graph, item, bill)));
       boolean isAssembly = item.equals(root) || !graph.contentsOf(item).isEmpty();
       if ((isAssembly && doubtedParts.contains(List.of(item.id(), item.maker())))
           || (mayBeAnExcerpt && bill != null && !complete.contains(item))) {
@@ -95,7 +95,21 @@ final class BillOfMaterials {
     remarkOn(graph);
   }
 
-  /** Units are not stored, so totals would add grams to kilograms. */
+  private static Map<Line, String> unitsOf(
+      PartGraph graph, Item assembly, @Nullable List<Line> bill) {
+    Map<List<String>, String> byPart = new HashMap<>();
+    for (Item part : graph.contentsOf(assembly).keySet()) {
+      byPart.put(List.of(part.id(), part.maker()), UnitNames.canonical(part.unit()));
+    }
+    Map<Line, String> units = new HashMap<>();
+    for (Line line : bill == null ? List.<Line>of() : bill) {
+      units.put(line, byPart.getOrDefault(List.of(line.part(), line.supplier()), ""));
+    }
+    units.values().removeIf(String::isEmpty);
+    return Map.copyOf(units);
+  }
+
+  /** A part in two units would have no total. */
   private void checkUnit(Document document, Item item) {
     String maker = naming.keepsBillOf(item) ? naming.owner() : item.maker();
     Use first =

@@ -109,7 +109,8 @@ public final class ImportCommand implements Callable<Integer> {
       split = ",",
       order = 6,
       description =
-          "Save what this check refuses: incomplete, assemblies, excluded, makers or names.")
+          "Save what this check refuses: incomplete, assemblies, excluded, makers, names or"
+              + " quantities.")
   Set<Check> skipped = EnumSet.noneOf(Check.class);
 
   @Mixin Target target = new Target();
@@ -200,7 +201,11 @@ public final class ImportCommand implements Callable<Integer> {
       json.put(
           "bill",
           bill.stream()
-              .map(line -> List.of(line.part(), line.supplier(), line.quantity()))
+              .map(
+                  line ->
+                      part.units().get(line) instanceof String unit
+                          ? List.of(line.part(), line.supplier(), line.quantity(), unit)
+                          : List.of(line.part(), line.supplier(), line.quantity()))
               .toList());
     }
     return json;

@@ -14,16 +14,21 @@ import org.peerlog.store.entry.FactRows;
 import org.peerlog.value.Value;
 
 /**
- * For a dry run, the parts that bills buy from other members, and the queries that ask whether
- * their makers list them. The client asks those, so that it learns no more than its token may.
+ * For a dry run, other members' parts that bills buy or waivers name, and the queries that ask
+ * whether their makers list them. The client asks those, so that it learns no more than its token
+ * may.
  */
 public final class BoughtParts {
   private static final int PARTS_PER_QUERY = 1_000;
+  private static final Value BOUGHT = Value.of(0);
+  private static final Value WAIVED = Value.of(1);
   private static final String UNLISTED =
       """
-      ?- feed__bought(_P, _S, Source, Line), status@_S(_P, "not listed by its maker"),
+      feed__advice(0, ", so audits will have a finding; use its number for the part").
+      feed__advice(1, "; check the waiver's spelling, unless that is the finding to waive").
+      ?- feed__bought(_P, _S, Source, Line, _Kind), status@_S(_P, "not listed by its maker"),
          _Fault = concat(concat(_S, " does not list "), _P),
-         Message = concat(_Fault, ", so audits will have a finding; use its number for the part")
+         feed__advice(_Kind, _Advice), Message = concat(_Fault, _Advice)
          order by Source, Line.
       """;
 
@@ -49,7 +54,13 @@ public final class BoughtParts {
   public Feed.Output watching(Program rules, Feed.Output output) {
     return (relation, file, options) -> {
       var rows = output.start(relation, file, options);
-      if (!relation.equals("bom") || !hasStandardBills(rules)) {
+      if (relation.equals("waiver") && startsWith(rules, relation, "part", "maker")) {
+        return (line, row) -> {
+          note(file, line, row[0], row[1], WAIVED);
+          rows.accept(line, row);
+        };
+      }
+      if (!relation.equals("bom") || !startsWith(rules, relation, "assembly", "part", "supplier")) {
         return rows;
       }
       return (line, row) -> {
@@ -60,15 +71,19 @@ public final class BoughtParts {
   }
 
   public void add(String file, int line, Value part, Value supplier) {
-    List<Value> key = List.of(part, supplier);
+    note(file, line, part, supplier, BOUGHT);
+  }
+
+  private void note(String file, int line, Value part, Value supplier, Value kind) {
+    List<Value> key = List.of(part, supplier, kind);
     if (supplier.equals(self) || !members.contains(supplier) || facts.containsKey(key)) {
       return;
     }
     hasMore = facts.size() == mostParts;
     if (!hasMore) {
       String fact =
-          "feed__bought(%s, %s, %s, %s). "
-              .formatted(quoted(part), quoted(supplier), quoted(file), line);
+          "feed__bought(%s, %s, %s, %s, %s). "
+              .formatted(quoted(part), quoted(supplier), quoted(file), line, kind);
       Fuel.spend(1, (long) BYTES_PER_CHARACTER * fact.length());
       facts.put(key, fact);
     }
@@ -91,12 +106,12 @@ public final class BoughtParts {
     return TextNode.valueOf(text.toString());
   }
 
-  private static boolean hasStandardBills(Program rules) {
-    return FactRows.declaration(rules, "bom") instanceof Declaration bom
-        && bom.columns().stream()
+  private static boolean startsWith(Program rules, String relation, String... columns) {
+    return FactRows.declaration(rules, relation) instanceof Declaration declared
+        && declared.columns().stream()
             .map(Column::name)
-            .limit(3)
+            .limit(columns.length)
             .toList()
-            .equals(List.of("assembly", "part", "supplier"));
+            .equals(List.of(columns));
   }
 }

@@ -211,8 +211,8 @@ public final class Feed {
         sheet.layout().isIndented()
             ? indented.computeIfAbsent(sheet.relation(), _ -> new IndentedBills(mistakes))
             : null;
-    RowSink sink = output.start(sheet.relation(), file, options);
-    long leftOut = new SheetReader(sheet, reader, sink, tables, bills, units).readAll(mistakes);
+    long leftOut =
+        new SheetReader(sheet, reader, output, options, tables, bills, units).readAll(mistakes);
     if (leftOut > 0) {
       remarks.add(
           file,

@@ -15,7 +15,7 @@ import org.peerlog.value.Value;
 /**
  * The unit of each part in one load's bills.
  *
- * <p>Invariant: a part has one unit. Units are not stored, so totals would add grams to kilograms.
+ * <p>Invariant: a part has one unit. Otherwise it would have no total.
  */
 final class PartUnits {
   private static final int ENTRY_BYTES = 64;
@@ -30,7 +30,7 @@ final class PartUnits {
 
   /** Refuses a line that gives its part another unit than an earlier line did. */
   void check(Value part, Value maker, String unit, String file, int line) {
-    long key = KeyedHash.of(Row.of(part, maker).copy().bytes());
+    long key = keyOf(part, maker);
     long first = firstUses.getOrDefault(key, -1);
     if (first < 0) {
       Fuel.spend(0, ENTRY_BYTES);
@@ -52,6 +52,16 @@ final class PartUnits {
                   (int) first,
                   earlier.file.equals(file) ? "" : " of " + earlier.file));
     }
+  }
+
+  /** In its canonical spelling, for a part that has been checked. */
+  String unitOf(Value part, Value maker) {
+    int index = (int) (firstUses.get(keyOf(part, maker)) >> Integer.SIZE);
+    return UnitNames.canonical(spellings.get(index).unit);
+  }
+
+  private static long keyOf(Value part, Value maker) {
+    return KeyedHash.of(Row.of(part, maker).copy().bytes());
   }
 
   private int add(Spelt spelling) {

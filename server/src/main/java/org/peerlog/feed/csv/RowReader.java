@@ -113,6 +113,10 @@ final class RowReader {
     return csv.text(levelPlace);
   }
 
+  boolean hasUnits() {
+    return unitPlace >= 0;
+  }
+
   /** The unit of the quantity that {@link #values} gives, or null if the file has no units. */
   @Nullable String unit() {
     if (unitPlace < 0) {

@@ -3,6 +3,7 @@ package org.peerlog.feed.csv;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.client.StandardRules;
@@ -14,7 +15,7 @@ import org.peerlog.value.Value;
 final class SheetReader {
   private final Sheet sheet;
   private final RowReader reader;
-  private final RowSink sink;
+  private final UnitSections sink;
   private final CrossReference tables;
   private final @Nullable IndentedBills bills;
   private final PartUnits units;
@@ -28,21 +29,23 @@ final class SheetReader {
   SheetReader(
       Sheet sheet,
       RowReader reader,
-      RowSink sink,
+      Feed.Output output,
+      Map<String, String> options,
       CrossReference tables,
       @Nullable IndentedBills bills,
-      PartUnits units) {
+      PartUnits units)
+      throws IOException {
     this.units = units;
     this.tables = tables;
     this.sheet = sheet;
     this.reader = reader;
-    this.sink = sink;
     this.bills = bills;
     List<String> names = sheet.columns().stream().map(Column::name).toList();
     boolean isKnown = bills != null || StandardRules.RELATIONS.contains(sheet.relation());
     this.assembly = isKnown ? names.indexOf("assembly") : -1;
     this.part = isKnown ? firstOf(names, "part", "id") : -1;
     this.supplier = isKnown ? firstOf(names, "supplier", "maker", "holder") : -1;
+    this.sink = new UnitSections(output, sheet, options, this::unitOf);
   }
 
   /** Returns how many lines were left out. */
@@ -63,6 +66,7 @@ final class SheetReader {
     if (bills != null) {
       bills.endFile();
     }
+    sink.flush();
     return leftOut;
   }
 
@@ -137,12 +141,20 @@ final class SheetReader {
       throw new BadFieldException(SizeLimits.LONG_ROW + "; shorten the row");
     }
     if (reader.unit() instanceof String unit) {
-      // Totals count a non-member's part as its buyer's.
-      boolean isMembers = supplier >= 0 && tables.isAnotherMember(row[supplier]);
-      Value maker = isMembers ? row[supplier] : CrossReference.BLANK;
-      units.check(row[part], maker, unit, sheet.input().name(), reader.line());
+      units.check(row[part], makerOf(row), unit, sheet.input().name(), reader.line());
     }
     return row;
+  }
+
+  /** An indented bill passes a line on only after the reader has left it. */
+  private String unitOf(Value[] line) {
+    return reader.hasUnits() ? units.unitOf(line[part], makerOf(line)) : "";
+  }
+
+  /** Totals count a non-member's part as its buyer's. */
+  private Value makerOf(Value[] line) {
+    boolean isMembers = supplier >= 0 && tables.isAnotherMember(line[supplier]);
+    return isMembers ? line[supplier] : CrossReference.BLANK;
   }
 
   private Value orFallback(@Nullable Value[] row, int column) {

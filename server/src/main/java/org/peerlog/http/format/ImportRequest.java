@@ -3,7 +3,9 @@ package org.peerlog.http.format;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.peerlog.bills.Import;
 import org.peerlog.bills.Import.Part;
@@ -11,6 +13,7 @@ import org.peerlog.bills.Import.Product;
 import org.peerlog.bills.Line;
 import org.peerlog.bills.Tables;
 import org.peerlog.client.Check;
+import org.peerlog.feed.UnitNames;
 import org.peerlog.memory.Fuel;
 import org.peerlog.value.Numeric;
 import org.peerlog.value.Text;
@@ -95,19 +98,25 @@ public final class ImportRequest {
       throw in.mustBe("a part with an id and a maker");
     }
     if (rows == null) {
-      return new Part(id, maker, null);
+      return new Part(id, maker, null, Map.of());
     }
     List<Line> bill = new ArrayList<>();
+    Map<Line, String> units = new HashMap<>();
     for (Value[] row : rows) {
-      if (!(row.length == 3
+      if (!((row.length == 3 || (row.length == 4 && row[3] instanceof Text))
           && row[0] instanceof Text part
           && row[1] instanceof Text supplier
           && row[2] instanceof Numeric quantity)) {
-        throw in.mustBe("a part whose bill has rows of a part, a supplier and a quantity");
+        throw in.mustBe(
+            "a part whose bill has rows of a part, a supplier, a quantity and perhaps a unit");
       }
       bill.add(new Line(id, part.toString(), supplier.toString(), quantity.toBigDecimal()));
+      String unit = row.length == 4 ? UnitNames.canonical(row[3].toString()) : "";
+      if (!unit.isEmpty()) {
+        units.put(bill.getLast(), unit);
+      }
     }
-    return new Part(id, maker, bill);
+    return new Part(id, maker, bill, units);
   }
 
   private static Check check(JsonInput in) throws IOException {

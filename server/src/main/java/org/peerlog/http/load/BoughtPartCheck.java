@@ -1,11 +1,11 @@
 package org.peerlog.http.load;
 
 import static org.peerlog.http.load.StandardTables.BOM;
-import static org.peerlog.http.load.StandardTables.CERTIFICATE;
 import static org.peerlog.http.load.StandardTables.PART;
 
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.client.Check;
 import org.peerlog.store.load.Comparison;
 import org.peerlog.store.load.Origin;
 import org.peerlog.store.load.RowCursor;
@@ -19,9 +19,8 @@ import org.peerlog.value.Value;
  *
  * <p>Two members may use one number. The bill is taken for the peer's own part of that number if
  * another of its bills uses that part, if it is in {@code product}, or if it is listed and contains
- * the member's part. A peer that lists no products has a weaker sign, which gets a warning: it
- * lists the number and holds a certificate for it. Its portfolio then audits the bill as a
- * product's.
+ * the member's part. A row in {@code part} or a certificate is no such sign, since buyers keep
+ * those for what they buy too.
  */
 final class BoughtPartCheck implements LoadCheck {
   private static final int FILTER_BITS = 1 << 25;
@@ -34,9 +33,14 @@ final class BoughtPartCheck implements LoadCheck {
   private static final Value USED = Value.of("used, and ours");
 
   @Override
+  public Check name() {
+    return Check.ASSEMBLIES;
+  }
+
+  @Override
   public void check(LoadRequest request, Comparison staged, LoadNotes notes) {
     var tables = new StandardTables(staged.before());
-    if (!request.isForced() && tables.areStandard() && staged.relations().contains(BOM)) {
+    if (!request.skips(name()) && tables.areStandard() && staged.relations().contains(BOM)) {
       new Run(request, staged, tables, notes).checkAll();
     }
   }
@@ -66,9 +70,7 @@ final class BoughtPartCheck implements LoadCheck {
         return;
       }
       var parts = new KeyGroups(staged.after(PART));
-      var certificates = new KeyGroups(staged.after(CERTIFICATE));
       var products = new KeyGroups(tables.productsAfter(staged));
-      boolean listsProducts = products.hasNext();
       RowCursor sorted = rolesOf(suspects);
       for (boolean hasRow = sorted.next(); hasRow; ) {
         var uses = new Uses(sorted.row()[0], sorted.sortKey(1));
@@ -80,14 +82,8 @@ final class BoughtPartCheck implements LoadCheck {
         if (cause == null || !uses.hasBill || uses.member == null || isOurs) {
           continue;
         }
-        boolean isListed = !parts.take(uses.key).isEmpty();
-        if (isListed && uses.isResold) {
-          continue;
-        }
-        if (isListed && !listsProducts && !certificates.take(uses.key).isEmpty()) {
-          notes.warning(cause, takenForAProduct(uses));
-        } else {
-          notes.problem(cause, neverRead(uses));
+        if (!uses.isResold || parts.take(uses.key).isEmpty()) {
+          notes.problem(cause, neverRead(uses, request.self()));
         }
       }
     }
@@ -161,21 +157,17 @@ final class BoughtPartCheck implements LoadCheck {
     }
   }
 
-  private static String neverRead(Uses uses) {
-    return ("assembly \"%s\" is bought from %s, so audits ask that member what is in it, and never"
-            + " read its lines here; move what you add to one of your assemblies and delete the"
-            + " rest, or if you also make and sell a part of that number, list it in product.csv")
-        .formatted(uses.number, uses.member);
+  private static String neverRead(Uses uses, Value self) {
+    return ("assembly \"%1$s\" is bought from %2$s, so audits ask that member what is in it, and"
+            + " never read its lines here. If %2$s puts them in, delete them. If you add them, name"
+            + " %3$s as the supplier where you use it, list it in part.csv, and give it the line"
+            + " %1$s,%1$s,%2$s,1. If you make and sell another part of that number, list it in"
+            + " product.csv, with all your other products")
+        .formatted(uses.number, uses.member, self);
   }
 
-  private static String takenForAProduct(Uses uses) {
-    return ("assembly \"%s\" has your certificate, so it is taken for a product of your own, and"
-            + " not for the part of that number that you buy from %s; list your products in"
-            + " product.csv to be sure")
-        .formatted(uses.number, uses.member);
-  }
-
-  private static int bitOf(Value number) {
+  /** Its place in a Bloom filter. */
+  static int bitOf(Value number) {
     return number.hashCode() & (FILTER_BITS - 1);
   }
 }

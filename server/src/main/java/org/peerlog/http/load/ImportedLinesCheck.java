@@ -53,7 +53,7 @@ final class ImportedLinesCheck implements LoadCheck {
     }
   }
 
-  private static boolean replacesAll(LoadRequest request, String relation) {
+  static boolean replacesAll(LoadRequest request, String relation) {
     return request.sections().stream()
         .anyMatch(
             section ->
@@ -83,7 +83,7 @@ final class ImportedLinesCheck implements LoadCheck {
     add(kept, keptIn(list), staging);
   }
 
-  private static Section keptIn(String relation) {
+  static Section keptIn(String relation) {
     return new Section(relation, Section.Mode.ADD, Map.of(), "imported documents", Map.of());
   }
 

@@ -8,15 +8,21 @@ import org.peerlog.store.load.Origin;
 import org.peerlog.store.load.RowCursor;
 import org.peerlog.value.Value;
 
-/** A cursor's rows, grouped by their first column. Another cursor can be merged with it. */
+/** A cursor's rows, grouped by their first columns. Another cursor can be merged with it. */
 final class KeyGroups {
   /** The origin is null for a row that is only stored. */
   record Line(Value[] row, @Nullable Origin origin) {}
 
   private final RowCursor cursor;
+  private final int columns;
   private boolean hasRow;
 
   KeyGroups(RowCursor cursor) {
+    this(cursor, 1);
+  }
+
+  KeyGroups(RowCursor cursor, int columns) {
+    this.columns = columns;
     this.cursor = cursor;
     this.hasRow = cursor.next();
   }
@@ -27,14 +33,14 @@ final class KeyGroups {
 
   /** The next group's key, as {@link #take} wants it. */
   byte[] key() {
-    return cursor.sortKey(1);
+    return cursor.sortKey(columns);
   }
 
   /** The first rows with this key, if there are any. Keys must be asked for in rising order. */
   List<Line> take(byte[] key) {
     List<Line> lines = new ArrayList<>();
     for (; hasRow; hasRow = cursor.next()) {
-      int order = Arrays.compareUnsigned(cursor.sortKey(1), key);
+      int order = Arrays.compareUnsigned(cursor.sortKey(columns), key);
       if (order > 0) {
         break;
       }

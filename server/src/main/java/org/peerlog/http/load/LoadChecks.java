@@ -11,10 +11,12 @@ final class LoadChecks {
           new IdentifierCheck(),
           new QuantityCheck(),
           new ImportedLinesCheck(), // After the sums, which are only of the files.
+          new UnitCheck(), // After the imported lines, which keep their units.
           new AssemblyCheck(),
           new BoughtPartCheck(),
           new RevocationCheck(),
-          new SupplierCheck());
+          new SupplierCheck(),
+          new WaiverCheck());
 
   private LoadChecks() {}
 }

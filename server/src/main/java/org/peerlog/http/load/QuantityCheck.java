@@ -47,7 +47,9 @@ final class QuantityCheck implements LoadCheck {
       Value[] first = given.row();
       Origin origin = requireNonNull(given.origin());
       BigDecimal sum = null;
-      while ((hasRow = given.next()) && startAlike(first, given.row(), quantity)) {
+      while ((hasRow = given.next())
+          && startAlike(first, given.row(), quantity)
+          && UnitCheck.unitOf(request, origin).equals(UnitCheck.unitOf(request, given.origin()))) {
         sum = (sum == null ? amount(first[quantity]) : sum).add(amount(given.row()[quantity]));
       }
       if (sum != null) {

@@ -1,5 +1,6 @@
 package org.peerlog.http.load;
 
+import org.peerlog.language.StandardRelease;
 import org.peerlog.store.load.Comparison;
 import org.peerlog.store.load.Origin;
 
@@ -13,6 +14,10 @@ final class RemovalGuard implements LoadCheck {
       return;
     }
     for (String relation : staged.relations()) {
+      if (relation.equals(StandardRelease.UNITS)
+          && staged.relations().contains(StandardTables.BOM)) {
+        continue; // Units go with their lines, which are guarded.
+      }
       Comparison.Counts counts = staged.counts(relation);
       long stored = counts.stored().orElse(0);
       if (stored >= FEWEST_GUARDED_ROWS && 10 * counts.dropped() > stored) {

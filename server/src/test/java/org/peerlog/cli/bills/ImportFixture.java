@@ -64,6 +64,8 @@ abstract class ImportFixture {
           1,
           "bom",
           4,
+          "bom_unit",
+          4,
           "draft_bom",
           4,
           "certificate",

@@ -21,6 +21,8 @@ import org.peerlog.client.RefusedException;
 
 /** Files after which an audit would pass wrongly are refused, and honest ones like them are not. */
 class LoadChecksTest {
+  private static final String WAIVER = "part,maker,reason,by,until\n";
+
   @RegisterExtension final Workshop acme = new Workshop();
 
   @ParameterizedTest
@@ -213,18 +215,64 @@ class LoadChecksTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"used", "resold", "product", "certified"})
+  @ValueSource(strings = {"used", "resold", "product"})
   void aBuyerMayMakeAPartOfTheSameNumberAsOneThatItBuys(String sign) throws IOException {
     String bills = DOOR + "LATCH,00417,acme,1\n";
     switch (sign) {
       case "used" -> bills += "HINGE,LATCH,acme,1\n";
       case "resold" -> bills += "LATCH,LATCH,rivet-co,1\n";
-      case "product" -> acme.file("product.csv", "id\nDOOR\nLATCH\n");
-      default -> acme.file("certificate.csv", CERTIFICATES + "LATCH,AS9100,2099-06-30\n");
+      default -> acme.file("product.csv", "id\nDOOR\nLATCH\n");
     }
     acme.file("part.csv", PARTS + "LATCH\n").file("bom.csv", bills);
-    assertThat(acme.run("sync").expect(0).err().contains("taken for a product of your own"))
-        .isEqualTo(sign.equals("certified"));
+    assertThat(acme.run("sync").expect(0).err()).doesNotContain("LATCH");
+  }
+
+  @Test
+  void aBuyersOwnCertificateDoesNotSayWhosePartABillIsFor() throws IOException {
+    acme.file("part.csv", PARTS + "LATCH\n").file("bom.csv", DOOR + "LATCH,PIN,rivet-co,1\n");
+    acme.file("certificate.csv", CERTIFICATES + "LATCH,AS9100,2099-06-30\n");
+    assertThat(acme.refusal("sync"))
+        .contains("bom.csv:5: assembly \"LATCH\" is bought from", "product.csv");
+  }
+
+  @Test
+  void whatABuyerAddsToAMembersPartIsAuditedOnceItIsStatedAsTheRefusalSays() throws IOException {
+    String bills = DOOR.replace("LATCH,rivet-co", "LATCH,acme");
+    acme.file("bom.csv", bills + "LATCH,LATCH,rivet-co,1\nLATCH,PIN,rivet-co,1\n");
+    acme.file("part.csv", PARTS + "LATCH\n").run("sync").expect(0);
+    assertThat(acme.audit("DOOR")).containsEntry("PIN", "expired on 2024-03-31");
+  }
+
+  @Test
+  void forceDoesNotSaveALineInsideAMembersPart() throws IOException {
+    String line = BOM + "LATCH,PIN,rivet-co,1\n";
+    acme.file("part.csv", "id\nLATCH\n").run("load").expect(0);
+    assertThat(acme.file("bom.csv", line).refusal("load", "--force"))
+        .contains("is bought from", "--skip-check assemblies");
+    acme.file("bom.csv", line).run("load", "--skip-check", "assemblies").expect(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "HINGES, acme, no part \"HINGES\"",
+    "TAPES, Alder, no part \"TAPES\"",
+    "PINS, rivet-co, rivet-co does not list PINS",
+    "PIN, Rivet Co, the member's name is rivet-co",
+    "TAPE, Adler, maker \"Adler\" is neither"
+  })
+  void aDryRunNamesAWaiverThatMatchesNothing(String part, String maker, String warning)
+      throws IOException {
+    acme.file("bom.csv", BOM + "DOOR,TAPE,Alder,1\n");
+    acme.file("waiver.csv", WAIVER + "%s,%s,tested,Ann,2099-01-01\n".formatted(part, maker));
+    assertThat(acme.run("load", "--dry-run").expect(0).err()).contains("waiver.csv:2:", warning);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DOOR,acme", "TAPE,acme", "TAPE,Alder", "PIN,rivet-co"})
+  void aDryRunSaysNothingOfAWaiverForAKnownPart(String waived) throws IOException {
+    acme.file("bom.csv", BOM + "DOOR,TAPE,Alder,1\n");
+    acme.file("waiver.csv", WAIVER + waived + ",tested,Ann,2099-01-01\n");
+    assertThat(acme.run("load", "--dry-run").expect(0).err()).doesNotContain("waiver.csv");
   }
 
   @ParameterizedTest

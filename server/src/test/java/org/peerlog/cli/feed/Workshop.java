@@ -77,7 +77,8 @@ final class Workshop implements BeforeEachCallback {
   private static Shared start() {
     try {
       Path root = Files.createTempDirectory("workshop");
-      var peers = List.of("acme", "rivet-co", "newcomer", "own-rules", "late-rules");
+      var peers =
+          List.of("acme", "rivet-co", "newcomer", "own-rules", "late-rules", "earlier-rules");
       return new Shared(root, new InProcessCluster(root.resolve("cluster"), peers));
     } catch (Exception e) {
       throw new IllegalStateException(e);

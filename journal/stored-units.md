@@ -1,0 +1,33 @@
+# Storing units
+
+## The problem
+
+`quantities` gave 501 for 500 g and 1 kg, if they came in two commands or from two buyers ([B380](bugs/B380-units-are-added-up.md)).
+
+## Where a unit is kept
+
+| option | why not, or why |
+|---|---|
+| A fifth column in `bom` and a sixth in `component` | It breaks members' stored rules, and every program that reads them. |
+| One unit for each part | It can't describe lines that already differ, and it is read by part, which leads upward. |
+| **`bom_unit`, with a row for each line that does not count pieces** | Taken. A bill of pieces stores nothing more, and no audit reads it. |
+
+It has no export of its own. `rules upgrade` would have made that public at a member that had narrowed `component`. The derived `form__unit` has the export of `component`, and only rows whose lines `component` gives.
+The units are a third pack in `form__bill`, which takes one more lookup for each part. A fifth column in the lines would have taken two for each line.
+
+## How it gets there
+
+A section of a load names its unit, and the node derives the rows. Sending them as a relation would send each such line twice, and could tell a peer with earlier rules nothing.
+The check reads all the bills once, but only if the load adds a line or a unit for a number that has a unit.
+
+## No unit means pieces
+
+Taking it to agree with any unit would keep more totals, but 500 g and a bare 1 would be 501 again.
+
+A peer with earlier rules is not refused a file with units, since its nightly feed, with its certificates, would stop. It is warned, and refused only if a part with a unit has stored lines that the command does not give.
+
+## What is left
+
+- Lines with no stored unit are added to each other, whatever their files said. That is so for two buyers that both keep earlier rules, or have not loaded their bills since upgrading.
+- No maker states the unit that its own bill is for. If every buyer gives grams of a part whose bill is for a kilogram, the totals inside that part are a thousand times too high.
+- The answer has no column for the unit, since programs read its three.

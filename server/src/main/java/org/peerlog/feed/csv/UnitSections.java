@@ -1,0 +1,83 @@
+package org.peerlog.feed.csv;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.feed.SectionOptions;
+import org.peerlog.memory.Fuel;
+import org.peerlog.value.SizeLimits;
+import org.peerlog.value.Value;
+
+/**
+ * Sends each of a bill's lines in a section that names its unit. Sections follow one another, so
+ * lines with a unit wait here, up to a bound, and counts of pieces go straight on.
+ */
+final class UnitSections implements RowSink {
+  private static final int MOST_BYTES = 8 << 20;
+  private static final int LINE_BYTES = 240;
+
+  private record Line(int number, Value[] row) {}
+
+  private final Feed.Output output;
+  private final Sheet sheet;
+  private final Map<String, String> options;
+  private final Function<Value[], String> unitOf;
+  private final Map<String, List<Line>> waiting = new LinkedHashMap<>();
+  private long bytes;
+  private long paidBytes;
+  private @Nullable RowSink pieces;
+
+  UnitSections(
+      Feed.Output output,
+      Sheet sheet,
+      Map<String, String> options,
+      Function<Value[], String> unitOf)
+      throws IOException {
+    this.output = output;
+    this.sheet = sheet;
+    this.options = options;
+    this.unitOf = unitOf;
+    pieces = start(options); // Even an empty file has a section.
+  }
+
+  @Override
+  public void accept(int line, Value[] row) throws IOException {
+    String unit = unitOf.apply(row);
+    if (unit.isEmpty()) {
+      pieces = pieces == null ? start(options) : pieces;
+      pieces.accept(line, row);
+      return;
+    }
+    waiting.computeIfAbsent(unit, _ -> new ArrayList<>()).add(new Line(line, row));
+    bytes += LINE_BYTES + SizeLimits.textBytes(row, row.length);
+    Fuel.spend(0, Math.max(0, bytes - paidBytes));
+    paidBytes = Math.max(paidBytes, bytes);
+    if (bytes > MOST_BYTES) {
+      flush();
+    }
+  }
+
+  /** Call it after the file's last line. */
+  void flush() throws IOException {
+    for (Map.Entry<String, List<Line>> group : waiting.entrySet()) {
+      Map<String, String> withUnit = new HashMap<>(options);
+      withUnit.put(SectionOptions.UNIT, group.getKey());
+      RowSink section = start(withUnit);
+      for (Line line : group.getValue()) {
+        section.accept(line.number, line.row);
+      }
+      pieces = null;
+    }
+    waiting.clear();
+    bytes = 0;
+  }
+
+  private RowSink start(Map<String, String> all) throws IOException {
+    return output.start(sheet.relation(), sheet.input().name(), all);
+  }
+}

@@ -1,0 +1,97 @@
+package org.peerlog.form;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.feed.UnitNames;
+import org.peerlog.memory.MemoryAccount;
+import org.peerlog.value.Row;
+import org.peerlog.value.Value;
+
+/** The units of the lines that a total adds up. A line with none counts pieces. */
+final class LineUnits {
+  /** After its assembly, a unit comes as a part, a supplier and the unit. */
+  static final int COLUMNS = 3;
+
+  private static final int ENTRY_BYTES = 256;
+  private static final List<String> PIECES = List.of("");
+
+  private record Key(int assembly, Value part, Value supplier) implements Comparable<Key> {
+    /** Suppliers choose the names, and so could make their hashes collide. */
+    @Override
+    public int compareTo(Key other) {
+      int order = Integer.compare(assembly, other.assembly);
+      order = order != 0 ? order : part.compareTo(other.part);
+      return order != 0 ? order : supplier.compareTo(other.supplier);
+    }
+  }
+
+  private final Parts parts;
+  private final MemoryAccount memory;
+  private final Map<Key, List<String>> units = new HashMap<>();
+
+  /** By line, where that is not the part's maker. */
+  private final Int2ObjectMap<Value> suppliers = new Int2ObjectOpenHashMap<>();
+
+  LineUnits(Parts parts, MemoryAccount memory) {
+    this.parts = parts;
+    this.memory = memory;
+  }
+
+  boolean isEmpty() {
+    return units.isEmpty();
+  }
+
+  void add(Row unit, int assembly) {
+    memory.reserve(ENTRY_BYTES + 2L * unit.length());
+    Value[] cells = unit.values(COLUMNS);
+    units
+        .computeIfAbsent(new Key(assembly, cells[0], cells[1]), _ -> new ArrayList<>(1))
+        .add(UnitNames.canonical(cells[2].toString()));
+  }
+
+  void setSupplier(int line, Value supplier) {
+    memory.reserve(ENTRY_BYTES / 4L + supplier.mostEncodedBytes());
+    suppliers.put(line, supplier);
+  }
+
+  /** Names two of these lines for a part whose units differ. Null if they all agree. */
+  @Nullable String conflict(int part, IntStream lines, IntUnaryOperator assemblyOf) {
+    Value name = parts.nameOf(part);
+    Value maker = parts.makerOf(part);
+    var assemblies = new TreeMap<String, Integer>();
+    lines
+        .mapToObj(
+            line -> new Key(assemblyOf.applyAsInt(line), name, suppliers.getOrDefault(line, maker)))
+        .distinct()
+        .forEach(
+            key -> {
+              for (String unit : units.getOrDefault(key, PIECES)) {
+                assemblies.merge(unit, key.assembly, (a, b) -> parts.compare(a, b) < 0 ? a : b);
+              }
+            });
+    if (assemblies.size() < 2) {
+      return null;
+    }
+    String conflict =
+        "%.200s has %s, but %s"
+            .formatted(name, describe(assemblies.firstEntry()), describe(assemblies.lastEntry()));
+    memory.reserve(2L * conflict.length());
+    return conflict;
+  }
+
+  private String describe(Map.Entry<String, Integer> use) {
+    return "%s in %.200s from %.200s"
+        .formatted(
+            UnitNames.describe(use.getKey()),
+            parts.nameOf(use.getValue()),
+            parts.makerOf(use.getValue()));
+  }
+}

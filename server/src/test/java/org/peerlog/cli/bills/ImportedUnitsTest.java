@@ -1,0 +1,54 @@
+package org.peerlog.cli.bills;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+/** An import stores its lines' units, and compares them with those that are stored. */
+class ImportedUnitsTest extends ImportFixture {
+  @Test
+  void aSecondImportInAnotherUnitIsRefused() throws IOException {
+    imports(product("A", rivets(500, "g")));
+    assertThat(refuses(product("B", rivets(1, "kg"))))
+        .contains("RIVET has the unit \"kg\" in B, but the unit \"g\" in A");
+    assertThat(refuses("--force", product("B", rivets(1, "EA")))).contains("no unit in B");
+    imports(product("B", rivets(1000, "G")));
+    assertThat(rows("bom_unit")).containsOnly("A RIVET rivet-co g", "B RIVET rivet-co g");
+  }
+
+  @Test
+  void unitsThatWereLetThroughGiveNoTotal() throws IOException {
+    imports(product("A", rivets(500, "g")));
+    imports("--skip-check", "quantities", product("B", rivets(1, "kg"), part("A")));
+    assertThat(totals("B").get("RIVET")).startsWith("no total: RIVET has the unit \"g\" in A");
+  }
+
+  @Test
+  void aNewRevisionReplacesTheUnits() throws IOException {
+    imports(product("A", part("GEAR", rivets(500, "g"))));
+    imports(product("A", rivets(1, "kg")));
+    assertThat(rows("bom_unit")).containsOnly("A RIVET rivet-co kg");
+    imports(product("A", rivets(7, "EA")));
+    assertThat(rows("bom_unit")).isEmpty();
+  }
+
+  @Test
+  void aSyncKeepsTheUnitsOfTheImportedLinesThatItKeeps() throws IOException {
+    imports(product("A", rivets(500, "g")));
+    add("part B");
+    String bill = "assembly,part,supplier,quantity,unit\nB,RIVET,rivet-co,1,";
+    Path inKilograms = write(bill + "kg");
+    assertThat(cluster.run("acme", "sync", "--into", "bom", inKilograms).expect(2).err())
+        .contains("the unit \"g\" in A");
+    cluster.run("acme", "sync", "--into", "bom", write(bill + "g")).expect(0);
+    assertThat(rows("bom_unit")).containsOnly("A RIVET rivet-co g", "B RIVET rivet-co g");
+  }
+
+  private static Json rivets(int quantity, String unit) {
+    Json rivets = part("RIVET").from("Rivet Co").times(quantity);
+    rivets.node.withArrayProperty("properties").addObject().put("name", "unit").put("value", unit);
+    return rivets;
+  }
+}
