@@ -20,6 +20,9 @@ The units are a third pack in `form__bill`, which takes one more lookup for each
 A section of a load names its unit, and the node derives the rows. Sending them as a relation would send each such line twice, and could tell a peer with earlier rules nothing.
 The check reads all the bills once, but only if the load adds a line or a unit for a number that has a unit.
 
+A bill of a million lines, half of them with units, took 20 s for its first `sync` (31 s at cold nodes) and 5.5 s unchanged. With pieces only it took 19 s and 4.1 s. A `load` of one more line with a unit took 2.6 s.
+These are single runs by the clock, on four cores of a busy machine.
+
 ## No unit means pieces
 
 Taking it to agree with any unit would keep more totals, but 500 g and a bare 1 would be 501 again.
