@@ -54,6 +54,10 @@ final class CopyRecords {
     return byName.get(HostedCopy.nameOf(peer));
   }
 
+  ReachedFile reachedFile(Peer peer) {
+    return new ReachedFile(folder.resolveSibling("reached").resolve(HostedCopy.nameOf(peer)));
+  }
+
   void save(Peer peer, CopyRecord record) {
     String name = HostedCopy.nameOf(peer);
     String line =

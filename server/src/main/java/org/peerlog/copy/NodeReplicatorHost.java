@@ -6,6 +6,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.replication.Assignment;
 import org.peerlog.replication.CopyRecord;
+import org.peerlog.replication.Position;
 import org.peerlog.replication.Replicator;
 import org.peerlog.replication.ReplicatorHost;
 import org.peerlog.replication.SendWindow;
@@ -27,12 +28,14 @@ final class NodeReplicatorHost implements ReplicatorHost {
   private final Store disk;
   private final Readers readers;
   private final PositionMac mac;
+  private final ReachedFile reached;
   private long shownVersion;
 
   NodeReplicatorHost(HostedCopy copy, CopyResources node, Store disk) {
     this.copy = copy;
     this.node = node;
     this.disk = disk;
+    this.reached = node.records().reachedFile(copy.peer());
     this.readers = copy.readers();
     this.mac = new PositionMac(node.secret(), copy.peer().name());
   }
@@ -62,6 +65,16 @@ final class NodeReplicatorHost implements ReplicatorHost {
   @Override
   public void save(CopyRecord record) {
     node.records().save(copy.peer(), record);
+  }
+
+  @Override
+  public void noteReached(Position place) {
+    reached.write(place);
+  }
+
+  @Override
+  public Position reached() {
+    return reached.read();
   }
 
   @Override

@@ -27,6 +27,12 @@ public interface ReplicatorHost {
    */
   void save(CopyRecord record);
 
+  /** Notes, outside the data folder and unsynced, a place that is on two disks. */
+  void noteReached(Position place);
+
+  /** What {@link #noteReached} last noted, or {@link Position#START}. */
+  Position reached();
+
   /** Asks for a sign of life from that node. */
   void probe(int node);
 

@@ -133,9 +133,28 @@ final class Stamping {
       if (process == 0) {
         process = host.random() | 1;
       }
-      var present = new Present(host.key(), epochs.answer(process, isServing));
+      var present = new Present(host.key(), withLostPlace(epochs.answer(process, isServing)));
       outbox.accept(() -> host.send(node, new ReplicationFrame(peer, question, present).encode()));
     }
+  }
+
+  /** The logs of the present copies are compared when they meet, so this says more than the log. */
+  private RollAnswer withLostPlace(RollAnswer answer) {
+    if (!(lostPlace() instanceof Position lost)) {
+      return answer;
+    }
+    return new RollAnswer(
+        answer.process(),
+        answer.stamp(),
+        Reach.of(lost, lost, lost.version()),
+        answer.forgotten(),
+        answer.tellsLog());
+  }
+
+  /** A place that this node has reached as one of three copies, and that its store lacks. */
+  private @Nullable Position lostPlace() {
+    Position reached = moves().present().keys().size() > 2 ? host.reached() : Position.START;
+    return reached.isIn(store) ? null : reached;
   }
 
   /** A node may only speak for itself. */
@@ -205,11 +224,17 @@ final class Stamping {
     }
     List<Epochs.End> partnersEnds =
         partners.stream().flatMap(partner -> partner.ends().stream()).toList();
-    return call.roll.judge(
-        answers,
-        epochs.stamp() == Roster.NO_STAMP ? List.of() : ownKeys,
-        place -> place.isIn(store),
-        mark -> epochs.covers(mark, partnersEnds));
+    Wait wait =
+        call.roll.judge(
+            answers,
+            epochs.stamp() == Roster.NO_STAMP ? List.of() : ownKeys,
+            place -> place.isIn(store),
+            mark -> epochs.covers(mark, partnersEnds));
+    boolean isInDoubt =
+        call.roll.mode() == Roll.Mode.RESTARTED && moves().present().goOnFrom() == null;
+    return wait == null && isInDoubt && lostPlace() instanceof Position lost
+        ? new Wait.Lost(lost.version())
+        : wait;
   }
 
   private Moves moves() {

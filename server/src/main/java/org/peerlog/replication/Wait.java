@@ -20,6 +20,9 @@ sealed interface Wait {
   /** This machine's log goes further than the one that would be served. */
   record Behind(String key, long version) implements Wait {}
 
+  /** One of the present nodes has reached this version, and no store has it now. */
+  record Lost(long version) implements Wait {}
+
   /** The history does not say who has held the peer since the store's stamp. */
   record Gap() implements Wait {}
 
@@ -54,6 +57,10 @@ sealed interface Wait {
                       + " %d, lack that write. Keep its folder, on %s, and place the peer back"
                       + " there; see the runbook. If that folder is lost")
                   .formatted(version, end.version(), now.describe(key));
+          case Lost(long version) ->
+              ("the peer had reached version %d, and no copy has it now, so two disks are old or"
+                      + " empty. Put one back; see the runbook. If they are lost")
+                  .formatted(version);
           case Gap _ ->
               held
                   + "writes wait, since the directory does not say who has held the peer since this"
@@ -68,7 +75,8 @@ sealed interface Wait {
                   .formatted(signed);
         };
     boolean needsPlace = roll.mode() == Roll.Mode.RESTARTED;
-    boolean needsOff = !(this instanceof Emptied || this instanceof WrongPlace);
+    boolean needsOff =
+        !(this instanceof Emptied || this instanceof Lost || this instanceof WrongPlace);
     List<String> present = now.moves().present().keys();
     return "%s%s, the owner signs `peerlog owner place FOLDER %s --primary %s --replica %s%s%s`"
         .formatted(

@@ -13,6 +13,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.LogPlace;
 import org.peerlog.directory.Moves;
 import org.peerlog.directory.Roster;
 import org.peerlog.store.OpenQuery;
@@ -91,6 +93,9 @@ final class PlacedPeer {
   /** Whether events may pile up before a flush, as they do in a mailbox. */
   boolean batchesEvents;
 
+  /** What the next placements say. */
+  @Nullable LogPlace goOnFrom;
+
   long acknowledged;
   int confirmedAtReplicas;
 
@@ -137,7 +142,7 @@ final class PlacedPeer {
   void place(List<Integer> next, boolean othersAreOff) {
     placements.add(next);
     List<String> keys = next.stream().map(id -> node(id).key).toList();
-    rosters.add(new Roster(placements.size(), placements.size(), keys, othersAreOff, null));
+    rosters.add(new Roster(placements.size(), placements.size(), keys, othersAreOff, goOnFrom));
     for (int id = 0; id < NODES; id++) {
       if (othersAreOff && !next.contains(id)) {
         kill(id);

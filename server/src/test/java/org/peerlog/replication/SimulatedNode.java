@@ -49,6 +49,9 @@ final class SimulatedNode implements ReplicatorHost {
   /** In the node's own folder, so it outlives the disk. */
   @Nullable CopyRecord record;
 
+  /** In that folder too. */
+  Position reached = Position.START;
+
   CopyRole role;
   boolean congested;
   List<OpenQuery> readers = List.of();
@@ -235,6 +238,16 @@ final class SimulatedNode implements ReplicatorHost {
     recordHazard.run();
     record = next;
     recordHazard.run();
+  }
+
+  @Override
+  public void noteReached(Position place) {
+    reached = place;
+  }
+
+  @Override
+  public Position reached() {
+    return reached;
   }
 
   @Override

@@ -8,6 +8,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.replication.SimulatedStore.Image;
 import org.peerlog.replication.ThreeCopiesSimulation.Outcome;
 
@@ -120,6 +122,23 @@ class ThreeCopiesTest {
     peer.place(List.of(1, 3), false);
     assertThat(peer.heal()).isFalse();
     assertThat(peer.node(1).status().reason()).contains("a copy had reached version 2");
+  }
+
+  @ParameterizedTest(name = "the whole folder of node {0} is lost")
+  @ValueSource(ints = {0, 2})
+  void anOldPrimaryAndAnEmptiedReplicaWaitForTheOwnerIfEitherNodeRemembers(int forgetful) {
+    Image old = peer.node(0).disk();
+    peer.kill(1);
+    write();
+    peer.kill(2);
+    peer.node(forgetful).reached = Position.START;
+    restartOn(0, old);
+    restartOn(2, Image.EMPTY);
+    assertThat(peer.heal()).isFalse();
+    assertThat(peer.node(0).status().reason()).contains("had reached version 2", "--go-on-from 1-");
+
+    peer.goOnFrom = Position.endOf(peer.node(0).store()).place();
+    move(List.of(0, 1, 2), false);
   }
 
   @Test
