@@ -14,6 +14,11 @@ public interface Findings extends Summary {
    */
   @Nullable String grounds(Value[] row, List<Missing> missing);
 
+  @Override
+  default RowCursor cursor(List<Missing> missing) {
+    return RowCursor.over(rows(missing), columns().indexOf(Result.COLUMN));
+  }
+
   /** The members whose products were looked through, in order. */
   default List<String> covers() {
     return List.of();

@@ -20,6 +20,11 @@ public interface Summary {
   /** The rows to send, once the query has ended without these peers. */
   Stream<Value[]> rows(List<Missing> missing);
 
+  /** In place of {@link #rows}, the same rows encoded. */
+  default RowCursor cursor(List<Missing> missing) {
+    return RowCursor.over(rows(missing), -1);
+  }
+
   boolean isOrdered();
 
   /** Whether making its rows takes no longer than taking the query's did. */

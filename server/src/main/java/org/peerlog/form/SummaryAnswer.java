@@ -1,5 +1,7 @@
 package org.peerlog.form;
 
+import java.util.stream.Stream;
+import org.peerlog.value.RowBlock;
 import static java.util.Collections.emptyIterator;
 import static java.util.Objects.requireNonNull;
 
@@ -106,13 +108,13 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
     List<Missing> missing = new ArrayList<>(verdict.missing());
     long delivered = 0;
     long findings = 0;
-    int resultColumn = summary instanceof Findings ? summary.columns().indexOf(Result.COLUMN) : -1;
     try {
       if (verdict.isComplete()) {
         confirmed(); // So that the rows can leave while more are made.
       }
-      Iterator<Value[]> rows =
-          isDropped ? emptyIterator() : summary.rows(verdict.missing()).iterator();
+      RowCursor rows =
+          isDropped ? RowCursor.over(Stream.empty(), -1) : summary.cursor(verdict.missing());
+      var block = new ByteWriter(USUAL_ROW_BYTES);
       while (!isDropped && !verdict.isBusy() && rows.hasNext()) {
         if (isLate.getAsBoolean()) {
           missing.add(
@@ -120,19 +122,12 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
                   origin, Missing.Reason.DEADLINE, "not every row was sent by the deadline"));
           break;
         }
-        List<Row> batch = new ArrayList<>();
-        var block = new ByteWriter(BATCH_BYTES + USUAL_ROW_BYTES);
-        while (block.size() < BATCH_BYTES && rows.hasNext()) {
-          Value[] row = rows.next();
-          findings += resultColumn >= 0 && row[resultColumn].equals(Result.FINDING.text()) ? 1 : 0;
-          int from = block.size();
-          for (Value value : row) {
-            block.putValue(value);
-          }
-          batch.add(new Row(block.array(), from, block.size()));
+        int count = 0;
+        for (block.clear(); block.size() < BATCH_BYTES && rows.hasNext(); count++) {
+          findings += rows.writeNext(block) ? 1 : 0;
         }
-        client().rows(batch);
-        delivered += batch.size();
+        client().block(new RowBlock(block.array(), block.size(), count));
+        delivered += count;
       }
     } catch (MemoryLimitException e) {
       isTooLargeAlone = e.isTooLargeAlone();

@@ -200,6 +200,25 @@ public final class ByteReader {
     return value;
   }
 
+  /** Whether the next value, which must be well formed, is a date. */
+  public boolean isAtDate() {
+    if (bytes[position] != ByteWriter.NOT_TEXT || bytes[position + 1] != (byte) ByteWriter.MORE) {
+      return false;
+    }
+    int last = position + 2;
+    while (bytes[last] < 0) {
+      last++;
+    }
+    return bytes[last] == 0;
+  }
+
+  /** Reads a date as its days since 1970, once {@link #isAtDate} has found one. */
+  public int getEpochDay() {
+    int from = advance(2) + 2;
+    skipGroups();
+    return (int) signed(from, position - 1);
+  }
+
   /** Moves past the next byte that lacks the top bit. */
   private void skipGroups() {
     int from = position;

@@ -84,10 +84,20 @@ public final class ByteWriter {
 
   /** As {@link #putRow(Row)}, for a row that is not encoded yet. Returns the row's length. */
   public int putRow(Value[] row) {
-    int start = putByte(0).size();
+    int start = beginRow();
     for (Value value : row) {
       putValue(value);
     }
+    return endRow(start);
+  }
+
+  /** Begins a row that is written piece by piece. Returns what {@link #endRow} needs. */
+  public int beginRow() {
+    return putByte(0).size();
+  }
+
+  /** Leaves the row as {@link #putRow(Row)} would have written it, and returns its length. */
+  public int endRow(int start) {
     int length = size - start;
     if (length < MORE) {
       bytes[start - 1] = (byte) length;
@@ -133,7 +143,7 @@ public final class ByteWriter {
     return putByte(NOT_TEXT).putVarint(zigzag(number));
   }
 
-  ByteWriter putDate(int epochDay) {
+  public ByteWriter putDate(int epochDay) {
     return putByte(NOT_TEXT).putByte(MORE).putVarint(zigzag(epochDay)).endWithZero();
   }
 
@@ -182,6 +192,11 @@ public final class ByteWriter {
   /** Drops all but the first bytes. */
   public void truncate(int length) {
     size = length;
+  }
+
+  /** Counts so many more bytes, which the caller has put into the {@link #array} itself. */
+  public void advance(int length) {
+    size += length;
   }
 
   public void reserve(int more) {

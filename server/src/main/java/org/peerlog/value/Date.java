@@ -60,6 +60,11 @@ public final class Date extends Value {
 
   /** Writes what {@link #toString} gives, with no string made. */
   public void writeTo(ByteWriter out) {
+    write(epochDay, out);
+  }
+
+  /** As {@link #writeTo}, for the date so many days after 1970-01-01. */
+  public static void write(int epochDay, ByteWriter out) {
     LocalDate day = LocalDate.ofEpochDay(epochDay);
     out.putFixedInt(twoDigits(day.getYear() / 100) << 16 | twoDigits(day.getYear() % 100));
     out.putFixedInt('-' << 24 | twoDigits(day.getMonthValue()) << 8 | '-');

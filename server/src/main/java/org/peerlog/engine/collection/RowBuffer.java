@@ -1,5 +1,8 @@
 package org.peerlog.engine.collection;
 
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.peerlog.value.RowBlock;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.util.Objects.requireNonNull;
 
@@ -28,6 +31,12 @@ public final class RowBuffer {
   private static final int OFFSET_BITS = 16;
 
   private static final int BLOCK_BYTES = 1 << OFFSET_BITS;
+  /** A block has this much to spare, so that its last rows seldom make it grow. */
+  private static final int SPARE_BYTES = 1 << 10;
+
+  /** The room that a writer wants for a row's length. */
+  private static final int LENGTH_BYTES = 10;
+
   private static final int MOST_RESIDENT_BLOCKS = 512;
 
   private final MemoryAccount memory;
@@ -35,9 +44,14 @@ public final class RowBuffer {
   /** Null once taken. */
   private final List<@Nullable MemorySegment> full = new ArrayList<>(0);
 
-  private final ByteWriter last = new ByteWriter(0);
+  /** The number of rows in each full block. */
+  private final IntList counts = new IntArrayList(0);
+
+  /** Its array is charged twice, since a reader makes a copy. It becomes the full block. */
+  private ByteWriter last = new ByteWriter(0);
+
+  private int lastCount;
   private final BitSet resident = new BitSet(0);
-  private long reservedForLast;
   private int taken;
 
   public RowBuffer(MemoryAccount memory) {
@@ -51,7 +65,10 @@ public final class RowBuffer {
    *     then be used no more.
    */
   public long add(Row row) {
-    return add(row, /* maySpill= */ true);
+    long location = (long) full.size() << OFFSET_BITS | last.size();
+    append(row);
+    spill(closeIfFull(), this);
+    return location;
   }
 
   /**
@@ -60,36 +77,57 @@ public final class RowBuffer {
    */
   public void addAll(List<Row> rows, Object lock) {
     for (Iterator<Row> left = rows.iterator(); left.hasNext(); ) {
-      int number;
-      MemorySegment filled;
+      int closed;
       synchronized (lock) {
-        number = full.size();
-        while (left.hasNext() && full.size() == number) {
-          add(left.next(), /* maySpill= */ false);
+        while (left.hasNext() && last.size() < BLOCK_BYTES) {
+          append(left.next());
         }
-        filled = full.size() > number ? full.get(number) : null;
+        closed = closeIfFull();
       }
-      if (filled != null && spill(filled) instanceof MemorySegment disk) {
-        synchronized (lock) {
-          if (number >= taken) {
-            full.set(number, disk);
-            memory.release(filled.byteSize());
-          }
-        }
-      }
+      spill(closed, lock);
     }
   }
 
-  private long add(Row row, boolean maySpill) {
-    long location = (long) full.size() << OFFSET_BITS | last.size();
-    if (last.putRow(row).array().length > reservedForLast) {
-      memory.reserve(2 * (last.array().length - reservedForLast)); // A reader makes a copy.
-      reservedForLast = last.array().length;
+  /** As {@link #addAll(List, Object)}, in one copy. */
+  public void addAll(RowBlock rows, Object lock) {
+    int closed;
+    synchronized (lock) {
+      makeRoom(rows.length());
+      last.putRaw(rows.bytes(), 0, rows.length());
+      lastCount += rows.count();
+      closed = closeIfFull();
     }
-    if (last.size() >= BLOCK_BYTES) {
-      closeBlock(maySpill);
+    spill(closed, lock);
+  }
+
+  private void append(Row row) {
+    makeRoom(LENGTH_BYTES + row.length());
+    last.putRow(row);
+    lastCount++;
+  }
+
+  /** Only an answer that has filled a block gets room for a whole one at once. */
+  private void makeRoom(int more) {
+    int room = last.array().length;
+    if (last.size() + more > room) {
+      int wanted = full.isEmpty() ? Math.min(4 * room, BLOCK_BYTES) : BLOCK_BYTES;
+      int larger = wanted + more + SPARE_BYTES;
+      memory.resize(2L * room, 2L * larger);
+      last = new ByteWriter(larger).putRaw(last.array(), 0, last.size());
     }
-    return location;
+  }
+
+  /** Returns the block's number, or -1 if it has room left. */
+  private int closeIfFull() {
+    if (last.size() < BLOCK_BYTES) {
+      return -1;
+    }
+    full.add(MemorySegment.ofArray(last.array()).asSlice(0, last.size()));
+    counts.add(lastCount);
+    memory.release(last.array().length);
+    last = new ByteWriter(0);
+    lastCount = 0;
+    return full.size() - 1;
   }
 
   /**
@@ -104,7 +142,7 @@ public final class RowBuffer {
       return new ByteReader(last.array(), offset, last.size()).getRow(new Row());
     }
     MemorySegment block = requireNonNull(full.get(number));
-    if (block.heapBase().orElse(null) instanceof byte[] bytes) {
+    if (arrayOf(block) instanceof byte[] bytes) {
       return new ByteReader(bytes, offset, bytes.length).getRow(new Row());
     }
     try {
@@ -119,26 +157,26 @@ public final class RowBuffer {
 
   /** Gives every row in its order, if none has been taken. A row is valid only during its call. */
   public void forEach(Consumer<Row> action) {
-    var row = new Row();
-    for (int number = 0; number <= full.size(); number++) {
-      for (var in = new ByteReader(bytesOf(number)); in.remaining() > 0; ) {
-        action.accept(in.getRow(row));
-      }
+    for (int number = 0; number < full.size(); number++) {
+      fullBlock(number).forEach(action);
     }
+    new RowBlock(last.array(), last.size(), lastCount).forEach(action);
   }
 
-  private byte[] bytesOf(int number) {
-    if (number == full.size()) {
-      return last.toArray();
-    }
+  private RowBlock fullBlock(int number) {
     MemorySegment block = requireNonNull(full.get(number));
     try {
-      byte[] bytes = block.toArray(JAVA_BYTE);
+      byte[] bytes = arrayOf(block) instanceof byte[] own ? own : block.toArray(JAVA_BYTE);
       unload(block);
-      return bytes;
+      return new RowBlock(bytes, (int) block.byteSize(), counts.getInt(number));
     } catch (IllegalStateException _) {
       throw MemoryLimitException.nodeIsFull();
     }
+  }
+
+  /** Null if the block is on disk. */
+  private static byte @Nullable [] arrayOf(MemorySegment block) {
+    return (byte[]) block.heapBase().orElse(null);
   }
 
   public boolean isEmpty() {
@@ -150,21 +188,15 @@ public final class RowBuffer {
   }
 
   /** Removes the oldest block, full or not, and returns its rows, which the caller may keep. */
-  public List<Row> take() {
-    byte[] bytes;
+  public RowBlock take() {
     if (hasFullBlock()) {
-      MemorySegment block = requireNonNull(full.set(taken++, null));
-      bytes = block.toArray(JAVA_BYTE);
-      memory.release(block.isNative() ? 0 : bytes.length);
-      unload(block);
-    } else {
-      bytes = last.toArray();
-      last.clear();
+      RowBlock rows = fullBlock(taken);
+      replace(taken++, null);
+      return rows;
     }
-    List<Row> rows = new ArrayList<>();
-    for (var in = new ByteReader(bytes); in.remaining() > 0; ) {
-      rows.add(in.getRow(new Row()));
-    }
+    var rows = new RowBlock(last.toArray(), last.size(), lastCount);
+    last.clear();
+    lastCount = 0;
     return rows;
   }
 
@@ -176,7 +208,7 @@ public final class RowBuffer {
   }
 
   /** A copy on the disk, or null if there is no need or no room for one. */
-  private @Nullable MemorySegment spill(MemorySegment block) {
+  private @Nullable MemorySegment copyToDisk(MemorySegment block) {
     try {
       if (memory.shouldSpill()
           && memory.spill((int) block.byteSize()) instanceof MemorySegment disk) {
@@ -189,16 +221,32 @@ public final class RowBuffer {
     }
   }
 
-  private void closeBlock(boolean maySpill) {
-    if (maySpill
-        && spill(MemorySegment.ofArray(last.array()).asSlice(0, last.size()))
-            instanceof MemorySegment disk) {
-      full.add(disk);
-    } else {
-      memory.reserve(last.size());
-      full.add(MemorySegment.ofArray(last.toArray()));
+  /**
+   * Moves a full block to the disk if memory is short.
+   *
+   * @param number -1 for none
+   */
+  private void spill(int number, Object lock) {
+    if (number < 0) {
+      return;
     }
-    last.clear();
+    MemorySegment filled;
+    synchronized (lock) {
+      filled = full.get(number);
+    }
+    if (filled != null && copyToDisk(filled) instanceof MemorySegment disk) {
+      synchronized (lock) {
+        if (number >= taken) {
+          replace(number, disk);
+        }
+      }
+    }
+  }
+
+  private void replace(int number, @Nullable MemorySegment next) {
+    if (arrayOf(requireNonNull(full.set(number, next))) instanceof byte[] freed) {
+      memory.release(freed.length);
+    }
   }
 
   private void makeResident(int number) {

@@ -1,5 +1,9 @@
 package org.peerlog.http.format;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import org.peerlog.value.RowBlock;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -37,6 +41,10 @@ public final class AnswerLines {
   private static final byte[] NEXT_ROW = ",[".getBytes(US_ASCII);
   private static final byte[] END_OF_ROWS = "]}\n".getBytes(US_ASCII);
 
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long EACH_BYTE = 0x0101010101010101L;
+
   private final Memory written = new Memory();
   private final JsonGenerator json;
   private final boolean isDocument;
@@ -72,12 +80,8 @@ public final class AnswerLines {
   }
 
   /** Makes room for them all at once. JSON is about half as long again as the rows are. */
-  public void rows(List<Row> rows) {
-    int bytes = 0;
-    for (Row row : rows) {
-      bytes += row.length();
-    }
-    written.bytes.reserve(bytes + bytes * 3 / 4);
+  public void rows(RowBlock rows) {
+    written.bytes.reserve(rows.length() + rows.length() * 3 / 4);
     rows.forEach(this::row);
   }
 
@@ -86,53 +90,73 @@ public final class AnswerLines {
     byte[] opening = inRows ? NEXT_ROW : isDocument ? FIRST_ROW_OF_DOCUMENT : FIRST_ROW;
     out.putRaw(opening, 0, opening.length);
     inRows = true;
-    byte[] bytes = row.bytes();
-    for (int at = row.from(); at < row.to(); ) {
-      if (at > row.from()) {
-        out.putByte(',');
-      }
-      int end = at + bytes[at]; // If this is a short text; see ByteWriter.
-      if (bytes[at] > 0 && isPlain(bytes, at + 1, end)) {
-        out.putByte('"').putRaw(bytes, at + 1, end - at - 1).putByte('"');
-        at = end;
+    for (int at = plainTexts(row, row.from()); at < row.to(); at = plainTexts(row, in.position())) {
+      in.wrap(row).skip(at - row.from());
+      if (in.isAtDate()) {
+        written.put(DATE_OPENING);
+        Date.write(in.getEpochDay(), out);
+        out.putByte('"').putByte('}');
       } else {
-        in.wrap(row).skip(at - row.from());
         value(in.getValue());
-        at = in.position();
       }
+      out.putByte(',');
     }
+    out.truncate(out.size() - Integer.signum(row.length())); // The last comma.
     out.putByte(']');
   }
 
-  private void value(Value value) {
-    if (value instanceof Date date) {
-      written.put(DATE_OPENING);
-      date.writeTo(written.bytes);
-      written.bytes.putByte('"').putByte('}');
-      return;
+  /**
+   * Writes short texts that need no escapes, each with a comma after it, and returns the place of
+   * the first other value. They are checked and copied eight bytes at a time.
+   */
+  private int plainTexts(Row row, int from) {
+    ByteWriter out = written.bytes;
+    byte[] bytes = row.bytes();
+    int at = from;
+    // A short text's first byte is the length of the whole value; see ByteWriter.
+    while (at < row.to() && bytes[at] > 0 && at + bytes[at] + Long.BYTES <= bytes.length) {
+      int length = bytes[at] - 1;
+      out.reserve(length + 2 * Long.BYTES);
+      byte[] text = out.array();
+      int start = out.size() + 1;
+      for (int done = 0; done < length; done += Long.BYTES) {
+        long word = (long) WORDS.get(bytes, at + 1 + done);
+        if (plainBytes(word) < Math.min(Long.BYTES, length - done)) {
+          return at;
+        }
+        WORDS.set(text, start + done, word);
+      }
+      text[start - 1] = '"';
+      text[start + length] = '"';
+      text[start + length + 1] = ',';
+      out.advance(length + 3);
+      at += length + 1;
     }
+    return at;
+  }
+
+  /** How many of the word's bytes, from the lowest, are ASCII that JSON takes as it is. */
+  private static int plainBytes(long word) {
+    // Each term sets a byte's top bit. A borrow spoils only the bytes above the first such byte.
+    long others =
+        word
+            | (word - ' ' * EACH_BYTE)
+            | ((word ^ ('"' * EACH_BYTE)) - EACH_BYTE)
+            | ((word ^ ('\\' * EACH_BYTE)) - EACH_BYTE);
+    return Long.numberOfTrailingZeros(others & (EACH_BYTE << 7)) / Byte.SIZE;
+  }
+
+  private void value(Value value) {
     if (!(value instanceof Text text)) {
       written.put(JsonValues.of(value).getBytes(US_ASCII));
       return;
     }
     written.write('"');
     // Decoding also mends bad UTF-8, which only a member that breaks the protocol can send.
-    written.put(
-        isPlain(text.utf8(), 0, text.utf8().length)
-            ? text.utf8()
-            : JsonStringEncoder.getInstance().quoteAsUTF8(text.toString()));
+    written.put(JsonStringEncoder.getInstance().quoteAsUTF8(text.toString()));
     written.write('"');
   }
 
-  /** Whether the text is ASCII that JSON takes as it is. */
-  private static boolean isPlain(byte[] utf8, int from, int to) {
-    for (int at = from; at < to; at++) {
-      if (utf8[at] < ' ' || utf8[at] == '"' || utf8[at] == '\\') {
-        return false;
-      }
-    }
-    return true;
-  }
 
   /** A line that says which peers the query is waiting for. */
   public void waiting(List<Wait> peers) {

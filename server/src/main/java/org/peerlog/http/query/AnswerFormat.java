@@ -1,5 +1,6 @@
 package org.peerlog.http.query;
 
+import org.peerlog.value.RowBlock;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerResponse;
@@ -22,6 +23,8 @@ interface AnswerFormat {
   /** Hears of each row as it is found, on the query's worker. */
   default void found(Row row) {}
 
+  default void found(RowBlock rows) {}
+
   /** Sets the headers, before the first part. */
   void begin(HttpServerResponse response, boolean isOnlyPart);
 
@@ -30,10 +33,10 @@ interface AnswerFormat {
    *
    * @param waiting null if those peers have not changed
    */
-  ByteBuffer part(List<Row> rows, @Nullable List<Wait> waiting);
+  ByteBuffer part(RowBlock rows, @Nullable List<Wait> waiting);
 
   default Future<ByteBuffer> lastPart(
-      List<Row> rows, @Nullable List<Wait> waiting, Verdict verdict) {
+      RowBlock rows, @Nullable List<Wait> waiting, Verdict verdict) {
     return Future.succeededFuture(part(rows, waiting));
   }
 

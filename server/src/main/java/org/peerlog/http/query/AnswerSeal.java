@@ -1,5 +1,6 @@
 package org.peerlog.http.query;
 
+import org.peerlog.value.RowBlock;
 import io.vertx.core.Future;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -59,7 +60,7 @@ final class AnswerSeal {
     call.exchange().memory().reserve((long) RowHashes.BYTES_PER_ROW * rows);
   }
 
-  void sent(List<Row> rows) {
+  void sent(RowBlock rows) {
     rows.forEach(row -> hashes.add(List.of(row.values(columns.size()))));
   }
 

@@ -1,5 +1,6 @@
 package org.peerlog.http.query;
 
+import org.peerlog.value.RowBlock;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
 import io.netty.buffer.Unpooled;
@@ -186,14 +187,23 @@ final class AnswerStream implements Queries.Client {
 
   @Override
   public void rows(List<Row> rows) {
+    add(rows.size(), () -> unsent.addAll(rows, this), () -> rows.forEach(format::found));
+  }
+
+  @Override
+  public void block(RowBlock rows) {
+    add(rows.count(), () -> unsent.addAll(rows, this), () -> format.found(rows));
+  }
+
+  private void add(int count, Runnable buffer, Runnable tellFormat) {
     if (!hearsEngine()) {
       return;
     }
-    hasHadNews |= !rows.isEmpty();
+    hasHadNews |= count > 0;
     try {
-      format.reserve(rows.size());
-      unsent.addAll(rows, this);
-      added(rows);
+      format.reserve(count);
+      buffer.run();
+      added(tellFormat);
     } catch (MemoryLimitException e) {
       synchronized (this) {
         if (hearsEngine()) {
@@ -203,8 +213,8 @@ final class AnswerStream implements Queries.Client {
     }
   }
 
-  private synchronized void added(List<Row> rows) {
-    rows.forEach(format::found);
+  private synchronized void added(Runnable tellFormat) {
+    tellFormat.run();
     if (unsent.hasFullBlock()) {
       sendSoon();
     } else if (wake == Wake.NOT_PLANNED && maySend()) {
@@ -304,7 +314,7 @@ final class AnswerStream implements Queries.Client {
 
   /** Returns whether there is more, for which the caller must come back. */
   private boolean sendPart() {
-    List<Row> rows;
+    RowBlock rows;
     List<Wait> peers;
     Verdict last;
     boolean hasMore;
@@ -328,12 +338,12 @@ final class AnswerStream implements Queries.Client {
     return hasMore;
   }
 
-  private void write(List<Row> rows, @Nullable List<Wait> peers, @Nullable Verdict last) {
+  private void write(RowBlock rows, @Nullable List<Wait> peers, @Nullable Verdict last) {
     if (!response.headWritten()) {
       format.begin(response, last != null);
     }
-    rowsSent += rows.size();
-    partsSent += rows.isEmpty() ? 0 : 1;
+    rowsSent += rows.count();
+    partsSent += rows.count() == 0 ? 0 : 1;
     if (last != null) {
       Future<ByteBuffer> rest = format.lastPart(rows, peers, last);
       end();
@@ -459,7 +469,7 @@ final class AnswerStream implements Queries.Client {
       return;
     }
     if (format.hasVerdict()) {
-      write(List.of(), null, incomplete);
+      write(RowBlock.EMPTY, null, incomplete);
     } else {
       call.exchange().refuse(CsvAnswer.refusal(incomplete));
       shared.noteEnd(call, id, incomplete);

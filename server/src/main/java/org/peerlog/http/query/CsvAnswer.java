@@ -1,5 +1,6 @@
 package org.peerlog.http.query;
 
+import org.peerlog.value.RowBlock;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerResponse;
@@ -57,6 +58,11 @@ final class CsvAnswer implements AnswerFormat {
   }
 
   @Override
+  public void found(RowBlock rows) {
+    rows.forEach(this::found);
+  }
+
+  @Override
   public void begin(HttpServerResponse response, boolean isOnlyPart) {
     if (!hasColumns) {
       put(CsvLines.row(Row.of(Value.of(String.valueOf(rowBytes > 0)))));
@@ -70,7 +76,7 @@ final class CsvAnswer implements AnswerFormat {
   }
 
   @Override
-  public ByteBuffer part(List<Row> rows, @Nullable List<Wait> waiting) {
+  public ByteBuffer part(RowBlock rows, @Nullable List<Wait> waiting) {
     if (hasColumns) {
       rows.forEach(row -> put(CsvLines.row(row)));
     }

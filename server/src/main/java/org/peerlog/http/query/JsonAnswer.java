@@ -1,5 +1,6 @@
 package org.peerlog.http.query;
 
+import org.peerlog.value.RowBlock;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
@@ -69,21 +70,21 @@ final class JsonAnswer implements AnswerFormat {
   }
 
   @Override
-  public ByteBuffer part(List<Row> rows, @Nullable List<Wait> waiting) {
+  public ByteBuffer part(RowBlock rows, @Nullable List<Wait> waiting) {
     add(rows, waiting);
     return lines.take();
   }
 
   @Override
   public Future<ByteBuffer> lastPart(
-      List<Row> rows, @Nullable List<Wait> waiting, Verdict verdict) {
+      RowBlock rows, @Nullable List<Wait> waiting, Verdict verdict) {
     add(rows, waiting);
     return seal == null
         ? Future.succeededFuture(finish(verdict, null))
         : seal.sign(verdict).map(signed -> finish(verdict, signed));
   }
 
-  private void add(List<Row> rows, @Nullable List<Wait> waiting) {
+  private void add(RowBlock rows, @Nullable List<Wait> waiting) {
     lines.rows(rows);
     if (seal != null) {
       seal.sent(rows);

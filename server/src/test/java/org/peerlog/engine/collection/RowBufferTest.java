@@ -36,11 +36,11 @@ class RowBufferTest {
       for (int n = 0; n < ROWS.size(); n++) {
         buffer.add(ROWS.get(n));
         if (n < 100 && n % 7 == 0) {
-          taken.addAll(buffer.take());
+          taken.addAll(buffer.take().toList());
         }
       }
       while (!buffer.isEmpty()) {
-        taken.addAll(buffer.take());
+        taken.addAll(buffer.take().toList());
       }
       assertThat(taken).isEqualTo(ROWS);
     }
