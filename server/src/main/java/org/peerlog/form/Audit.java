@@ -1,5 +1,6 @@
 package org.peerlog.form;
 
+import org.peerlog.value.ByteWriter;
 import static org.peerlog.form.Evidence.BLANK;
 
 import java.util.Arrays;
@@ -18,6 +19,8 @@ import org.peerlog.value.Value;
  * findings are given, and the parts that will be findings within so many days, soonest first.
  */
 final class Audit implements Findings {
+  private static final int EXPIRES_COLUMN = 4;
+
   private final Judgement judgement;
   private final Parts parts;
   private final @Nullable Long withinDays;
@@ -62,17 +65,60 @@ final class Audit implements Findings {
 
   @Override
   public Stream<Value[]> rows(List<Missing> missing) {
-    judgement.conclude(missing);
     if (withinDays != null) {
+      judgement.conclude(missing);
       return due(withinDays).mapToObj(part -> dueRow(part, judgement.judge(part)));
     }
-    // The product comes last, since its row counts the findings among the others.
-    int last = parts.size() - 1;
-    int product = judgement.product() < 0 ? last : judgement.product();
-    return IntStream.rangeClosed(0, last)
-        .map(place -> place == last ? product : place < product ? place : place + 1)
-        .filter(parts::isListed)
-        .mapToObj(this::countedRow);
+    var out = new ByteWriter(0);
+    return Stream.iterate(cursor(missing), RowCursor::hasNext, same -> same)
+        .map(
+            rows -> {
+              out.clear();
+              rows.writeNext(out);
+              return out.asRow().reader().getRow(new Row()).values();
+            });
+  }
+
+  @Override
+  public RowCursor cursor(List<Missing> missing) {
+    if (withinDays != null) {
+      return Findings.super.cursor(missing);
+    }
+    judgement.conclude(missing);
+    return new EveryPart();
+  }
+
+  /** The product comes last, since its row counts the findings among the others. */
+  private final class EveryPart implements RowCursor {
+    private final PassingRows passing = new PassingRows(judgement, EXPIRES_COLUMN, memory);
+    private final int product = judgement.product();
+    private int next = listedFrom(0);
+
+    @Override
+    public boolean hasNext() {
+      return next >= 0;
+    }
+
+    @Override
+    public boolean writeNext(ByteWriter out) {
+      int part = next;
+      next = part == product ? -1 : listedFrom(part + 1);
+      if (part != product && passing.write(part, out)) {
+        return false;
+      }
+      Outcome outcome = judgement.judge(part);
+      Value[] row = countedRow(part, outcome);
+      if (outcome.result() == Result.PASS && hasNext()) {
+        passing.remember(part, row);
+      }
+      out.putRow(row);
+      return outcome.result() == Result.FINDING;
+    }
+
+    private int listedFrom(int first) {
+      int part = parts.nextListed(first);
+      return part < 0 ? product : part == product ? listedFrom(part + 1) : part;
+    }
   }
 
   @Override
@@ -84,8 +130,7 @@ final class Audit implements Findings {
     return judgement.grounds(part, judgement.judge(part), part != judgement.product());
   }
 
-  private Value[] countedRow(int part) {
-    Outcome outcome = judgement.judge(part);
+  private Value[] countedRow(int part, Outcome outcome) {
     String note = outcome.note();
     if (part == judgement.product()) {
       note = Outcome.sentences(Stream.of(contents(), note));

@@ -38,10 +38,15 @@ final class Bills {
   private final BitSet traced = new BitSet();
 
   // A use is one line of one bill. Uses are numbered as they come.
-  private final Chains usesOf;
   private final Ints assemblies;
   private final Ints components;
   private int uses;
+
+  /** By component. It is filled on first need, since an audit that passes has none. */
+  private final Chains usesOf;
+
+  private int chainedUses;
+  private final BitSet boughtOutside = new BitSet();
   private final Int2ObjectMap<Value> nonMembers = new Int2ObjectOpenHashMap<>();
 
   // The last lines, whose parts are still to be numbered.
@@ -100,7 +105,9 @@ final class Bills {
     for (int i = 0; i < unnumbered; i++, uses++) {
       int component = group.number(i);
       components.set(uses, component);
-      usesOf.add(component);
+      if (!nonMembers.isEmpty() && nonMembers.containsKey(uses)) {
+        boughtOutside.set(component);
+      }
       if (component != assemblyOf(uses)) {
         withLines.set(assemblyOf(uses));
       }
@@ -125,24 +132,42 @@ final class Bills {
    * line to a part that was not reached counts as an end, since it is a finding in itself.
    */
   void trace(IntPredicate isEnd, boolean isComplete) {
-    memory.reserve((long) Integer.BYTES * parts.size());
-    parts.listed().filter(isEnd).forEach(traced::set);
-    for (int use = 0; use < uses; use++) {
-      if (!parts.isReached(componentOf(use))) {
-        noteUnreached(assemblyOf(use), componentOf(use));
-        if (isComplete) { // Or else it may yet be reached, and lead round a loop.
-          traced.set(assemblyOf(use));
-        }
+    for (int part = parts.nextListed(0); part >= 0; part = parts.nextListed(part + 1)) {
+      if (isEnd.test(part)) {
+        traced.set(part);
       }
     }
-    var waiting = new IntArrayList(parts.size());
-    traced.stream().forEach(waiting::add);
-    while (!waiting.isEmpty()) {
-      for (int use = usesOf.newest(waiting.popInt()); use != Chains.END; use = usesOf.older(use)) {
-        int assembly = assemblyOf(use);
-        if (!traced.get(assembly)) {
-          traced.set(assembly);
-          waiting.add(assembly);
+    // A bill mostly comes before those of its parts, so going backwards few lines are left open.
+    var open = new Ints(memory);
+    var openUsesOf = new Chains(memory);
+    var waiting = new IntArrayList();
+    int openCount = 0;
+    memory.reserve((long) Integer.BYTES * parts.size());
+    for (int use = uses - 1; use >= 0; use--) {
+      int assembly = assemblyOf(use);
+      int component = componentOf(use);
+      boolean isReached = parts.isReached(component);
+      if (!isReached) {
+        noteUnreached(assembly, component);
+      }
+      if (traced.get(assembly)) {
+        continue;
+      }
+      // In an incomplete answer the part may yet be reached, and lead round a loop.
+      if (!traced.get(component) && (isReached || !isComplete)) {
+        open.set(openCount++, assembly);
+        openUsesOf.add(component);
+        continue;
+      }
+      traced.set(assembly);
+      waiting.add(assembly);
+      while (!waiting.isEmpty()) {
+        int part = waiting.popInt();
+        for (int at = openUsesOf.newest(part); at != Chains.END; at = openUsesOf.older(at)) {
+          if (!traced.get(open.get(at))) {
+            traced.set(open.get(at));
+            waiting.add(open.get(at));
+          }
         }
       }
     }
@@ -160,7 +185,7 @@ final class Bills {
 
   IntList usesOf(int part) {
     var found = new IntArrayList();
-    for (int use = usesOf.newest(part); use != Chains.END; use = usesOf.older(use)) {
+    for (int use = newestUse(part); use != Chains.END; use = olderUse(use)) {
       found.add(use);
     }
     return found;
@@ -182,6 +207,11 @@ final class Bills {
   /** Whom the line names as the supplier, if that is not the part's maker. */
   @Nullable Value nonMemberOf(int use) {
     return nonMembers.get(use);
+  }
+
+  /** Whether some line gives a non-member as the part's supplier. */
+  boolean isBoughtOutside(int part) {
+    return boughtOutside.get(part);
   }
 
   /**
@@ -210,6 +240,9 @@ final class Bills {
 
   /** With {@link #olderUse}, it gives each use of the part, and then {@link Chains#END}. */
   int newestUse(int part) {
+    for (; chainedUses < uses; chainedUses++) {
+      usesOf.add(componentOf(chainedUses));
+    }
     return usesOf.newest(part);
   }
 

@@ -23,10 +23,19 @@ final class EvidenceRows {
 
   private static final int PATTERN_BYTES = 320;
   private static final int UNDATED_COLUMNS = 4;
+  private static final int BILL = 1;
+  private static final int RAW = 2;
+
+  /** Before every date. */
+  private static final int NO_DAY = Integer.MIN_VALUE;
 
   private final MemoryAccount memory;
   private final RowSet patternNumbers;
   private final List<Evidence> patterns = new ArrayList<>();
+
+  /** For each pattern, whether its basis means {@link #BILL}, {@link #RAW}, or both. */
+  private final Ints bases;
+
   private final Chains byPart;
   private final Tally tally;
 
@@ -40,6 +49,7 @@ final class EvidenceRows {
   EvidenceRows(MemoryAccount memory) {
     this.memory = memory;
     patternNumbers = new RowSet(memory);
+    bases = new Ints(memory);
     byPart = new Chains(memory);
     tally = new Tally(memory);
     rows = new Ints(memory);
@@ -53,21 +63,20 @@ final class EvidenceRows {
   void add(int part, Row row) {
     undated.wrap(row).keepFirst(UNDATED_COLUMNS);
     days.wrap(row).skip(undated.length());
-    int added;
-    if (days.getValue() instanceof Date from && days.getValue() instanceof Date until) {
-      added = patternNumbers.add(0, undated);
-      rows.set(filled + 1, from.epochDay());
-      rows.set(filled + 2, until.epochDay());
-    } else {
-      added = patternNumbers.add(1, row);
-    }
+    int first = days.isAtDate() ? days.getEpochDay() : NO_DAY;
+    int last = days.isAtDate() ? days.getEpochDay() : NO_DAY; // None, too, if the first is none.
+    int added = last == NO_DAY ? patternNumbers.add(1, row) : patternNumbers.add(0, undated);
     if (RowSet.isNew(added)) {
-      patterns.add(Evidence.of(row.values(Evidence.COLUMNS)));
+      Evidence pattern = Evidence.of(row.values(Evidence.COLUMNS));
+      patterns.add(pattern);
       memory.reserve((long) PATTERN_BYTES + row.length());
+      Value basis = pattern.basis();
+      bases.set(added, (Evidence.meansBill(basis) ? BILL : 0) | (Evidence.meansRaw(basis) ? RAW : 0));
     }
-    rows.set(filled, RowSet.numberOf(added));
+    rows.set(filled++, RowSet.numberOf(added));
+    rows.set(filled++, first);
+    rows.set(filled++, last);
     byPart.add(part);
-    filled += 3;
   }
 
   boolean isWhole(int part) {
@@ -78,13 +87,30 @@ final class EvidenceRows {
     return byPart.newest(part) == Chains.END;
   }
 
-  boolean hasBasis(int part, Predicate<Value> test) {
+  /** Whether some row says that the part has a bill, and none that it is raw. */
+  boolean restsOnBillAlone(int part) {
+    int all = 0;
     for (int at = byPart.newest(part); at != Chains.END; at = byPart.older(at)) {
-      if (test.test(patterns.get(rows.get(3 * at)).basis())) {
-        return true;
-      }
+      all |= bases.get(rows.get(3 * at));
     }
-    return false;
+    return all == BILL;
+  }
+
+  boolean meansBill(int pattern) {
+    return (bases.get(pattern) & BILL) != 0;
+  }
+
+  /** The part's pattern if its whole evidence is one certificate that holds on that day, or -1. */
+  int onlyPatternOn(int epochDay, int part) {
+    int at = byPart.newest(part);
+    boolean isOnly = at != Chains.END && byPart.older(at) == Chains.END && isWhole(part);
+    return isOnly && rows.get(3 * at + 1) <= epochDay && epochDay <= rows.get(3 * at + 2)
+        ? rows.get(3 * at)
+        : -1;
+  }
+
+  int lastDayOfNewest(int part) {
+    return rows.get(3 * byPart.newest(part) + 2);
   }
 
   /** A new list, which is empty also if there are too many. */

@@ -79,6 +79,11 @@ final class Parts {
     return listed.stream();
   }
 
+  /** The first listed part from that number on, or -1. */
+  int nextListed(int from) {
+    return listed.nextSetBit(from);
+  }
+
   boolean isListed(int part) {
     return listed.get(part);
   }
@@ -100,6 +105,10 @@ final class Parts {
 
   Row row(int part) {
     return all.row(part);
+  }
+
+  Row row(int part, Row into) {
+    return all.row(part, into);
   }
 
   Value nameOf(int part) {
