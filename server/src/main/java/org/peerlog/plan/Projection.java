@@ -84,6 +84,13 @@ public final class Projection {
     return operands;
   }
 
+  /** The constants, if the result is just those and then a whole source of that width. Or null. */
+  public @Nullable Row constantsBeforeWhole(int width) {
+    return runs.length == 1 && runs[0].first == 0 && runs[0].count == width
+        ? runs[0].constants
+        : null;
+  }
+
   /**
    * @param view is pointed at the result, and returned. It may be the source itself.
    */
@@ -92,7 +99,7 @@ public final class Projection {
       view.wrap(source).dropFirst(columns.length == 0 ? 0 : columns[0]).keepFirst(columns.length);
     } else {
       var out = new ByteWriter(source.length() + constantBytes);
-      writeRuns(source, out);
+      write(source, out);
       view.wrap(out.array(), 0, out.size());
     }
     if (!SizeLimits.fits(view)) {
@@ -101,18 +108,9 @@ public final class Projection {
     return view;
   }
 
-  /** As {@link #apply}, but adds the result to a buffer, and returns a view of it there. */
-  public Row append(Row source, ByteWriter out) {
-    int from = out.size();
-    writeRuns(source, out);
-    var row = new Row(out.array(), from, out.size());
-    if (!SizeLimits.fits(row)) {
-      throw MemoryLimitException.tooLarge();
-    }
-    return row;
-  }
 
-  private void writeRuns(Row source, ByteWriter out) {
+  /** Adds the result to a buffer. Its size is not checked. */
+  public void write(Row source, ByteWriter out) {
     Row rest = new Row().wrap(source);
     int restColumn = 0;
     for (Run run : runs) {

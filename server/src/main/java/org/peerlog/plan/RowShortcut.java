@@ -55,7 +55,7 @@ public final class RowShortcut {
       return true;
     }
     for (Exclusion each : exclusions) {
-      if (answer.columns(each.column, 1).equals(each.value)) {
+      if (answer.hasAt(each.column, each.value)) {
         return true;
       }
     }

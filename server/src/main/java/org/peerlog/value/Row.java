@@ -144,6 +144,12 @@ public final class Row {
     return new Row(bytes, start, skip(start, count));
   }
 
+  /** Whether that column holds this one value. */
+  public boolean hasAt(int column, Row value) {
+    int start = skip(from, column);
+    return value.length() <= to - start && value.isAt(bytes, start);
+  }
+
   /**
    * Checks a row that another node sent.
    *
@@ -262,6 +268,9 @@ public final class Row {
 
   /** A value that is not in its one proper form could pass for another that is equal to it. */
   private int afterCheckedValue(int at) {
+    if (at + 1 < to && bytes[at] == ByteWriter.NOT_TEXT && bytes[at + 1] >= 0) {
+      return at + 2; // A small whole number.
+    }
     var in = new ByteReader(bytes, at, to);
     if (at < to && bytes[at] == ByteWriter.NOT_TEXT) {
       in.getValue();

@@ -126,15 +126,28 @@ public final class RowSet {
   }
 
   /**
-   * Keeps a row that need never be found again, and returns its number. This saves the wait for the
-   * hash table's memory.
+   * As {@link #add}, but a new row is left out of the hash table, which saves the wait for its
+   * memory. Until {@link #indexFrom}, rows may be added only in this way, and none may be sought.
    */
-  public int addUnindexed(Row row) {
+  int addUnindexed(Row row) {
+    int found = slots.length == 0 ? -1 : find(0, row);
+    if (found >= 0) {
+      return ~found;
+    }
     if (size == locations.length) {
-      grow();
+      growLocations();
     }
     locations[size] = append(0, row);
     return size++;
+  }
+
+  /** Puts into the hash table the rows from that number on, which all came unindexed. */
+  void indexFrom(int first) {
+    fitSlots(locations.length);
+    var view = new Row();
+    for (int number = first; number < size; number++) {
+      place((long) hash(0, row(number, view)) << Integer.SIZE | (number + 1));
+    }
   }
 
   /** The row's number, or -1 if it is absent. */
@@ -205,22 +218,45 @@ public final class RowSet {
   }
 
   private void grow() {
-    long[] old = slots;
-    int count = Math.max(8, Math.multiplyExact(old.length, old.length < LARGE_TABLE_SLOTS ? 4 : 2));
-    int rows = count / 4 * 3;
-    memory.reserve((long) Long.BYTES * (count + rows));
-    slots = new long[count];
+    fitSlots(nextCapacity());
+    growLocations();
+  }
+
+  private int nextCapacity() {
+    int factor = locations.length < LARGE_TABLE_SLOTS / 4 * 3 ? 4 : 2;
+    return Math.max(6, Math.multiplyExact(locations.length, factor));
+  }
+
+  private void growLocations() {
+    int rows = nextCapacity();
+    memory.reserve((long) Long.BYTES * rows);
     locations = Arrays.copyOf(locations, rows);
+    memory.release((long) Long.BYTES * size);
+  }
+
+  /** Makes the table so large that this many rows fill three quarters of it. */
+  private void fitSlots(int rows) {
+    long[] old = slots;
+    int count = Math.multiplyExact(rows / 3, 4);
+    if (count <= old.length) {
+      return;
+    }
+    memory.reserve((long) Long.BYTES * count);
+    slots = new long[count];
     for (long entry : old) {
       if (entry != 0) {
-        int slot = (int) (entry >> Integer.SIZE) & (count - 1);
-        while (slots[slot] != 0) {
-          slot = (slot + 1) & (count - 1);
-        }
-        slots[slot] = entry;
+        place(entry);
       }
     }
-    memory.release((long) Long.BYTES * (old.length + size));
+    memory.release((long) Long.BYTES * old.length);
+  }
+
+  private void place(long entry) {
+    int slot = (int) (entry >> Integer.SIZE) & (slots.length - 1);
+    while (slots[slot] != 0) {
+      slot = (slot + 1) & (slots.length - 1);
+    }
+    slots[slot] = entry;
   }
 
   private byte[] chunkOf(long location) {

@@ -45,6 +45,9 @@ public final class SpillingRowSet {
   private int size;
   private int unreviewedBytes;
 
+  /** How many of the last rows came by {@link #addDistinct}, and are not in the hash table yet. */
+  private int unindexed;
+
   private static final class Partition {
     MemorySegment slots;
     long size;
@@ -70,6 +73,7 @@ public final class SpillingRowSet {
    * @param results gets what {@link RowSet#add} would give for each
    */
   public void addAll(List<Row> rows, int from, int count, int[] results) {
+    index();
     if (!partitions.isEmpty()) {
       for (int i = 0; i < count; i++) {
         results[i] = addSpilled(rows.get(from + i));
@@ -86,6 +90,35 @@ public final class SpillingRowSet {
       Row row = rows.get(from + i);
       results[i] = onHeap.add(hashes[i], 0, row, row);
     }
+    review();
+  }
+
+  /**
+   * As {@link #addAll}, for rows that are known to differ from each other, and from all that have
+   * come this way since the last {@link #addAll}. They are indexed only if another of those follows.
+   */
+  public void addDistinct(List<Row> rows, int from, int count, int[] results) {
+    if (!partitions.isEmpty()) {
+      addAll(rows, from, count, results);
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      Row row = rows.get(from + i);
+      results[i] = onHeap.addUnindexed(row);
+      unindexed += RowSet.isNew(results[i]) ? 1 : 0;
+      unreviewedBytes += ROW_OVERHEAD_BYTES + row.length();
+    }
+    review();
+  }
+
+  private void index() {
+    if (unindexed > 0) {
+      onHeap.indexFrom(onHeap.size() - unindexed);
+      unindexed = 0;
+    }
+  }
+
+  private void review() {
     size = onHeap.size();
     if (unreviewedBytes > REVIEW_BYTES) {
       unreviewedBytes = 0;

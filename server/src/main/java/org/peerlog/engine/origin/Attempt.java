@@ -486,8 +486,8 @@ final class Attempt {
 
   private final class WalkListener implements PulledWalk.Listener {
     @Override
-    public void rows(List<Row> rows) {
-      results.deliverOfWalk(rows, listener);
+    public void rows(List<Row> rows, boolean areDistinct) {
+      results.deliverOfWalk(rows, areDistinct, listener);
     }
 
     @Override

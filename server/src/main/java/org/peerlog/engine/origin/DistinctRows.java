@@ -23,6 +23,9 @@ final class DistinctRows {
   private final int[] added = new int[SpillingRowSet.GROUP];
   private long markBytes;
 
+  /** An attempt can vouch only that its rows differ from its own. */
+  private boolean hasRowsOfThisAttempt;
+
   DistinctRows(MemoryAccount memory) {
     this.memory = memory;
     this.sent = new SpillingRowSet(memory);
@@ -30,6 +33,7 @@ final class DistinctRows {
 
   void startAttempt() {
     found.clear();
+    hasRowsOfThisAttempt = false;
   }
 
   /** Later attempts will not go on with the walk, and so must find its rows again. */
@@ -45,19 +49,29 @@ final class DistinctRows {
 
   /** Adds the rows, and returns those that are new, in views that the caller may keep. */
   List<Row> addAll(List<Row> rows) {
-    return addAll(rows, found);
+    return addAll(rows, found, /* areDistinct= */ false);
   }
 
-  /** As {@link #addAll}, for rows of subgoals that no later attempt will repeat or leave out. */
-  List<Row> addAllOfWalk(List<Row> rows) {
-    return addAll(rows, ofWalk);
+  /**
+   * As {@link #addAll}, for rows of subgoals that no later attempt will repeat or leave out.
+   *
+   * @param areDistinct whether they differ from each other, and from all the other rows of this
+   *     attempt of which that is said
+   */
+  List<Row> addAllOfWalk(List<Row> rows, boolean areDistinct) {
+    return addAll(rows, ofWalk, areDistinct);
   }
 
-  private List<Row> addAll(List<Row> rows, BitSet marks) {
+  private List<Row> addAll(List<Row> rows, BitSet marks, boolean areDistinct) {
     List<Row> fresh = new ArrayList<>(rows.size());
     for (int from = 0; from < rows.size(); from += added.length) {
       int count = Math.min(added.length, rows.size() - from);
-      sent.addAll(rows, from, count, added);
+      if (areDistinct && hasRowsOfThisAttempt) {
+        sent.addDistinct(rows, from, count, added);
+      } else {
+        sent.addAll(rows, from, count, added);
+        hasRowsOfThisAttempt = true;
+      }
       for (int i = 0; i < count; i++) {
         marks.set(RowSet.numberOf(added[i]));
         if (RowSet.isNew(added[i])) {

@@ -200,8 +200,8 @@ final class ResultCollector {
   }
 
   /** See {@link DistinctRows#addAllOfWalk}. */
-  void deliverOfWalk(List<Row> found, AnswerListener listener) {
-    give(rows.addAllOfWalk(found), listener);
+  void deliverOfWalk(List<Row> found, boolean areDistinct, AnswerListener listener) {
+    give(rows.addAllOfWalk(found, areDistinct), listener);
   }
 
   void forgetWalk() {

@@ -1,5 +1,6 @@
 package org.peerlog.engine.origin;
 
+import org.peerlog.memory.MemoryLimitException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,9 @@ import org.peerlog.value.SizeLimits;
 /**
  * Makes a query's rows from the entries of its walk. The origin writes each maker's name itself. An
  * answer on which the query does more work goes to the origin's own tables instead.
+ *
+ * <p>Invariant: a row is called distinct only if it holds its whole subgoal, and is that subgoal's
+ * only answer. The subgoal is then done, and is never answered again.
  */
 final class WalkRows {
   /** Rows are passed on whenever they have about so many bytes. */
@@ -28,17 +32,26 @@ final class WalkRows {
   private final int answerWidth;
   private final MemoryAccount memory;
   private final Sink sink;
-  private final ByteWriter joined = new ByteWriter(128);
+
+  /** Null unless a row is these constants, and then the binding, the peer and the answer. */
+  private final @Nullable Row constants;
+
+  private final ByteWriter joined = new ByteWriter(0);
   private final Row answer = new Row();
   private final Row view = new Row();
   private final ByteReader answers = answer.reader();
   private final ByteWriter block = new ByteWriter(0);
+
+  /** Views of the block, which are used again. */
   private final List<Row> rows = new ArrayList<>();
+
+  private int count;
+  private boolean areDistinct = true;
   private @Nullable BatchWriter forTables;
 
   interface Sink {
-    /** They are valid only during the call. */
-    void rows(List<Row> rows);
+    /** They are valid only during the call. See {@link DistinctRows#addAllOfWalk}. */
+    void rows(List<Row> rows, boolean areDistinct);
 
     void batchForTables(byte[] batch);
   }
@@ -49,13 +62,18 @@ final class WalkRows {
     this.sink = sink;
     isNegated = start.shape().continuation().negated();
     answerWidth = start.shape().continuation().goal().answerWidth();
+    int width = start.shape().bindingWidth() + 1 + (isNegated ? 0 : answerWidth);
+    constants =
+        start.joined() instanceof RowShortcut shortcut
+            ? shortcut.projection().constantsBeforeWhole(width)
+            : null;
   }
 
   /** Makes the row that the first call's answer has by itself, if it has one. */
   void reached(Row binding, Peer peer) {
     if (start.alone() instanceof Projection alone) {
-      beginRow(binding, peer);
-      add(alone, joinedRow());
+      joined.clear();
+      project(alone, join(binding, peer, Row.EMPTY, joined));
     }
   }
 
@@ -65,19 +83,18 @@ final class WalkRows {
    * @throws MalformedException unless the answers are those of the second call
    */
   boolean answered(Row binding, Peer peer, Row all) {
-    int firstBytes = beginRow(binding, peer);
     if (isNegated) {
-      return all.length() > 0 || addJoined();
+      return all.length() > 0 || addJoined(binding, peer, Row.EMPTY, /* isOnly= */ true);
     }
     boolean areRows = true;
+    boolean isOnly = true;
     for (answers.wrap(all); answers.remaining() > 0; ) {
       answers.getRow(answer).checkWidth(answerWidth);
       if (!SizeLimits.fits(answer)) {
         throw new MalformedException("an answer is too long");
       }
-      joined.truncate(firstBytes);
-      joined.putRaw(answer);
-      areRows &= addJoined();
+      isOnly &= answers.remaining() == 0;
+      areRows &= addJoined(binding, peer, answer, isOnly);
     }
     return areRows;
   }
@@ -93,11 +110,12 @@ final class WalkRows {
 
   /** Passes on all that has been made. */
   void flush() {
-    if (!rows.isEmpty()) {
+    if (count > 0) {
       try {
-        sink.rows(rows);
+        sink.rows(rows.subList(0, count), areDistinct);
       } finally {
-        rows.clear();
+        count = 0;
+        areDistinct = true;
         block.clear();
       }
     }
@@ -107,30 +125,47 @@ final class WalkRows {
     }
   }
 
-  private int beginRow(Row binding, Peer peer) {
+  private Row join(Row binding, Peer peer, Row second, ByteWriter out) {
+    int from = out.size();
+    out.putRaw(binding).putValue(peer.name()).putRaw(second);
+    return view.wrap(out.array(), from, out.size());
+  }
+
+  private boolean addJoined(Row binding, Peer peer, Row second, boolean isOnly) {
+    int from = block.size();
     joined.clear();
-    return joined.putRaw(binding).putValue(peer.name()).size();
-  }
-
-  private Row joinedRow() {
-    return view.wrap(joined.array(), 0, joined.size());
-  }
-
-  private boolean addJoined() {
-    Row row = joinedRow();
+    Row row = join(binding, peer, second, constants == null ? joined : block.putRaw(constants));
     if (start.joined() instanceof RowShortcut shortcut && shortcut.covers(row)) {
-      add(shortcut.projection(), row);
+      if (constants == null) {
+        project(shortcut.projection(), row);
+      } else {
+        endRow(from, isOnly);
+      }
       return true;
     }
     if (forTables == null) {
       forTables = new BatchWriter(memory);
     }
     forTables.continued(start.address().continuationInbox(), start.tag(), start.digest(), row);
+    block.truncate(from);
     return false;
   }
 
-  private void add(Projection projection, Row source) {
-    rows.add(projection.append(source, block));
+  private void project(Projection projection, Row source) {
+    int from = block.size();
+    projection.write(source, block);
+    endRow(from, /* isDistinct= */ false);
+  }
+
+  private void endRow(int from, boolean isDistinct) {
+    if (count == rows.size()) {
+      rows.add(new Row());
+    }
+    if (!SizeLimits.fits(rows.get(count).wrap(block.array(), from, block.size()))) {
+      throw MemoryLimitException.tooLarge();
+    }
+    count++;
+    areDistinct &= isDistinct;
     if (block.size() > BLOCK_BYTES) {
       flush();
     }

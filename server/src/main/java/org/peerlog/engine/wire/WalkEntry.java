@@ -67,7 +67,11 @@ public final class WalkEntry {
     flags = in.getByte();
     int from = in.position();
     peer = in.getInt();
+    int afterPeer = in.position();
     in.getRow(binding).checkWidth(bindingWidth);
+    if (isPadded(from, afterPeer) || isPadded(afterPeer, binding.from())) {
+      throw new MalformedException("a subgoal with needless digits");
+    }
     if (flags == 0 || flags >= 2 * REFUSED || !SizeLimits.fits(binding)) {
       throw new MalformedException("a subgoal with unknown flags, or too long a binding");
     }
@@ -76,6 +80,11 @@ public final class WalkEntry {
       in.getRow(answers);
     }
     return true;
+  }
+
+  /** A varint that ends in a needless zero would let one subgoal pass for two. */
+  private boolean isPadded(int from, int to) {
+    return to - from > 1 && bytes[to - 1] == 0;
   }
 
   /**
