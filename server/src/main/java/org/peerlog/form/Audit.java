@@ -133,7 +133,8 @@ final class Audit implements Findings {
   private Value[] countedRow(int part, Outcome outcome) {
     String note = outcome.note();
     if (part == judgement.product()) {
-      note = Outcome.sentences(Stream.of(contents(), note));
+      String warning = judgement.isComplete() ? "" : "the audit is incomplete";
+      note = Outcome.sentences(Stream.of(contents(), warning, note));
     } else if (outcome.result() == Result.FINDING) {
       findingsInside++;
     }
@@ -154,12 +155,8 @@ final class Audit implements Findings {
    * The product's status and result are about its own evidence, and could be read as the audit's.
    */
   private String contents() {
-    String found =
-        "contains %d finding%s".formatted(findingsInside, findingsInside == 1 ? "" : "s");
-    return Outcome.sentences(
-        Stream.of(
-            findingsInside == 0 ? "" : found,
-            judgement.isComplete() ? "" : "the audit is incomplete"));
+    String found = "contains " + findingsInside + (findingsInside == 1 ? " finding" : " findings");
+    return findingsInside == 0 ? "" : found;
   }
 
   private IntStream due(long days) {

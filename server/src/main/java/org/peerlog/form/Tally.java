@@ -1,5 +1,6 @@
 package org.peerlog.form;
 
+import java.util.BitSet;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.Int;
 import org.peerlog.value.Value;
@@ -8,7 +9,9 @@ import org.peerlog.value.Value;
 final class Tally {
   private static final int CONFLICTING = -1;
 
-  /** Each is a count plus one, or 0 while none has come. */
+  private final BitSet counted = new BitSet();
+
+  /** Nearly all counts are 0, since rows come in packs, and those are not written. */
   private final Ints expected;
 
   private final Ints sizes;
@@ -21,8 +24,11 @@ final class Tally {
   /** A second count is a conflict, and so is one that is no count. */
   void expect(int group, Value count) {
     long claimed = count instanceof Int number ? number.value() : -1;
-    boolean isSound = expected.get(group) == 0 && claimed >= 0 && claimed < Integer.MAX_VALUE;
-    expected.set(group, isSound ? (int) claimed + 1 : CONFLICTING);
+    boolean isSound = !counted.get(group) && claimed >= 0 && claimed < Integer.MAX_VALUE;
+    counted.set(group);
+    if (!isSound || claimed > 0) {
+      expected.set(group, isSound ? (int) claimed : CONFLICTING);
+    }
   }
 
   void countRow(int group) {
@@ -34,6 +40,6 @@ final class Tally {
   }
 
   boolean isWhole(int group) {
-    return group >= 0 && expected.get(group) == sizes.get(group) + 1;
+    return group >= 0 && counted.get(group) && expected.get(group) == sizes.get(group);
   }
 }
