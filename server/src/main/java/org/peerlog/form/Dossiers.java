@@ -24,7 +24,6 @@ final class Dossiers {
   static final Row WITHHELD = Row.of(Value.of(-1));
 
   private static final Value NO_LOOSE_ROWS = Value.of(0);
-  private static final Value NO_COUNT = Evidence.BLANK;
 
   final Parts parts;
   final EvidenceRows evidence;
@@ -41,7 +40,6 @@ final class Dossiers {
   private final RowSet roots;
   private final RowSet packsOfStandards;
   private final PackReader packs = new PackReader();
-  private final ObjIntConsumer<Row> addEvidence;
   private final ObjIntConsumer<Row> addLine;
 
   Dossiers(EvidenceQuery query, MemoryAccount memory) {
@@ -55,7 +53,6 @@ final class Dossiers {
     waivers = new Waivers(memory);
     roots = new RowSet(memory);
     packsOfStandards = new RowSet(memory);
-    addEvidence = (row, part) -> evidence.add(part, row);
     addLine = query.followsBills() ? (row, part) -> bills.add(part, row) : (_, _) -> {};
   }
 
@@ -92,8 +89,10 @@ final class Dossiers {
     switch (dossier.leadingSmallNumber()) {
       case SUMMARY -> {
         column.wrap(dossier).keepFirst(1);
-        addPack(part, column.nextIn(dossier, 1), Evidence.COLUMNS, evidence.tally(), addEvidence);
-        addPack(part, column.nextIn(dossier, 1), Bills.COLUMNS, bills.tally(), addLine);
+        column.nextIn(dossier, 1);
+        expect(evidence.tally(), part, PackReader.isPack(column) && evidence.addPack(part, column));
+        column.nextIn(dossier, 1);
+        expect(bills.tally(), part, PackReader.isPack(column) && packs.read(part, column, Bills.COLUMNS, addLine) >= 0);
         if (looksAhead) {
           addStandards(parts.row(part).dropFirst(1), column.nextIn(dossier, 1));
         }
@@ -107,11 +106,12 @@ final class Dossiers {
     }
   }
 
-  private void addPack(int part, Row cell, int width, Tally tally, ObjIntConsumer<Row> add) {
-    if (PackReader.isPack(cell)) {
-      tally.expect(part, packs.read(part, cell, width, add) >= 0 ? NO_LOOSE_ROWS : NO_COUNT);
-    } else if (!cell.equals(WITHHELD)) {
-      tally.expect(part, cell.reader().getValue());
+  /** Unless the column was a sound pack, it counts loose rows. A malformed pack is no count. */
+  private void expect(Tally tally, int part, boolean wasSoundPack) {
+    if (wasSoundPack) {
+      tally.expect(part, NO_LOOSE_ROWS);
+    } else if (!column.equals(WITHHELD)) {
+      tally.expect(part, column.reader().getValue());
     }
   }
 

@@ -1,5 +1,6 @@
 package org.peerlog.form;
 
+import org.peerlog.value.Pack;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -36,6 +37,12 @@ final class EvidenceRows {
   /** For each pattern, whether its basis means {@link #BILL}, {@link #RAW}, or both. */
   private final Ints bases;
 
+  /** The packs of one certificate that have been read, without their dates. */
+  private final RowSet undatedPacks;
+
+  private final Ints patternsOfPacks;
+  private final PackReader packs = new PackReader();
+  private final Row undatedPack = new Row();
   private final Chains byPart;
   private final Tally tally;
 
@@ -50,6 +57,8 @@ final class EvidenceRows {
     this.memory = memory;
     patternNumbers = new RowSet(memory);
     bases = new Ints(memory);
+    undatedPacks = new RowSet(memory);
+    patternsOfPacks = new Ints(memory);
     byPart = new Chains(memory);
     tally = new Tally(memory);
     rows = new Ints(memory);
@@ -73,7 +82,28 @@ final class EvidenceRows {
       Value basis = pattern.basis();
       bases.set(added, (Evidence.meansBill(basis) ? BILL : 0) | (Evidence.meansRaw(basis) ? RAW : 0));
     }
-    rows.set(filled++, RowSet.numberOf(added));
+    add(part, RowSet.numberOf(added), first, last);
+  }
+
+  /** Returns false if the pack is malformed. One that differs from an earlier one only in its one certificate's dates is not unpacked. */
+  boolean addPack(int part, Row cell) {
+    Row start = undatedPack.wrap(packs.textOf(cell));
+    int last = Pack.dropLastDate(start);
+    int first = Pack.dropLastDate(start); // None, too, if the last is none.
+    int known = first == NO_DAY ? -1 : undatedPacks.find(0, start);
+    if (known >= 0) {
+      add(part, patternsOfPacks.get(known), first, last);
+      return true;
+    }
+    int count = packs.read(part, cell, Evidence.COLUMNS, (row, same) -> add(same, row));
+    if (count == 1 && lastDayOfNewest(part) != NO_DAY) {
+      patternsOfPacks.set(RowSet.numberOf(undatedPacks.add(0, start)), rows.get(filled - 3));
+    }
+    return count >= 0;
+  }
+
+  private void add(int part, int pattern, int first, int last) {
+    rows.set(filled++, pattern);
     rows.set(filled++, first);
     rows.set(filled++, last);
     byPart.add(part);

@@ -19,10 +19,15 @@ final class PackReader {
     return cell.bytes()[cell.from()] != 0;
   }
 
+  /** A view of the pack itself, which is valid until this reader is next used. */
+  Row textOf(Row cell) {
+    int length = text.wrap(cell).getInt() - 1;
+    return values.wrap(cell.bytes(), cell.to() - length, cell.to());
+  }
+
   /** Gives each row with the part's number. Returns how many, or -1 if the pack is malformed. */
   int read(int part, Row cell, int width, ObjIntConsumer<Row> add) {
-    int length = text.wrap(cell).getInt() - 1;
-    if (!Pack.unpack(values.wrap(cell.bytes(), cell.to() - length, cell.to()), scratch)) {
+    if (!Pack.unpack(textOf(cell), scratch)) {
       return -1;
     }
     int count = 0;

@@ -94,6 +94,29 @@ public final class Pack {
     return true;
   }
 
+  /**
+   * If the view, which is of a pack's text, ends as a date is packed, takes that off and returns its
+   * days since 1970. Otherwise returns {@link Integer#MIN_VALUE}. Those bytes are truly a date only
+   * if what is left is a pack too.
+   */
+  public static int dropLastDate(Row pack) {
+    byte[] bytes = pack.bytes();
+    int stop = pack.to() - 1;
+    int mark = stop - 2;
+    while (mark >= pack.from() && bytes[mark] != 0) {
+      mark--;
+    }
+    if (mark < pack.from() || bytes[mark + 1] != 'd' || bytes[stop] != ';') {
+      return NOT_SMALL;
+    }
+    int days = smallNumber(bytes, mark + 2, stop);
+    if (!Date.isInRange(days)) {
+      return NOT_SMALL;
+    }
+    pack.wrap(bytes, pack.from(), mark);
+    return days;
+  }
+
   /** Returns the place after the value, which is beyond the end if it is malformed. */
   private static int unpackMarked(byte[] bytes, int letter, int end, ByteWriter out) {
     int stop = letter + 1;
