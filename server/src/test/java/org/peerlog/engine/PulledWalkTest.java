@@ -1,5 +1,7 @@
 package org.peerlog.engine;
 
+import java.util.function.Function;
+import org.peerlog.value.ByteWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -117,6 +119,42 @@ class PulledWalkTest {
     assertThat(answer.rows()).containsExactlyInAnyOrderElementsOf(ROWS);
     assertThat(answer.missing()).isEmpty();
     assertThat(answer.verdict().stats().attempts()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"entry", "answer", "padded peer", "padded length"})
+  void aMakerThatSaysTheSameTwiceGivesOneRow(String repeated) {
+    Peers peers = consortium(OPEN);
+    var isFirst = new AtomicBoolean(true);
+    editReplies(
+        peers,
+        entries -> {
+          var out = new ByteWriter(64);
+          for (WalkEntries.Entry entry : entries) {
+            boolean repeats =
+                entry.peer() == D && entry.has(WalkEntry.ANSWERED) && isFirst.getAndSet(false);
+            Row bad = Row.of(Value.of("bad"));
+            boolean inOneEntry = repeats && repeated.equals("answer");
+            byte[] once =
+                WalkEntries.write(List.of(inOneEntry ? entry.with(entry.flags(), bad, bad) : entry));
+            out.putRaw(once, 0, once.length);
+            int padded = List.of("", "padded peer", "padded length").indexOf(repeated);
+            for (int at = 0; repeats && at < once.length; at++) {
+              if (at == padded) {
+                out.putByte(once[at] | 0x80).putByte(0);
+              } else {
+                out.putByte(once[at]);
+              }
+            }
+          }
+          return out.toArray();
+        });
+
+    Peers.Answer answer = peers.asAuditor(AUDIT);
+
+    assertThat(isFirst).isFalse();
+    assertThat(answer.rows()).containsExactlyInAnyOrderElementsOf(ROWS);
+    assertThat(answer.missing()).isEmpty();
   }
 
   @Test
@@ -275,6 +313,10 @@ class PulledWalkTest {
   }
 
   private static void editEntries(Peers peers, UnaryOperator<WalkEntries.Entry> edit) {
+    editReplies(peers, entries -> WalkEntries.write(entries.stream().map(edit).toList()));
+  }
+
+  private static void editReplies(Peers peers, Function<List<WalkEntries.Entry>, byte[]> edit) {
     peers.tamper(
         message -> {
           if (!(message instanceof Message.Report report)) {
@@ -286,8 +328,7 @@ class PulledWalkTest {
                   new Message.Visited(
                       each.addressDigest(),
                       each.tag(),
-                      WalkEntries.write(
-                          WalkEntries.read(each.entries()).stream().map(edit).toList())));
+                      edit.apply(WalkEntries.read(each.entries()))));
           return copy.build(report, report.site(), report.sequence());
         });
   }

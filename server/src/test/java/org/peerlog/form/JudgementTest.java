@@ -1,5 +1,6 @@
 package org.peerlog.form;
 
+import org.peerlog.value.Text;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
@@ -59,6 +60,52 @@ class JudgementTest {
                 "1,p,b,certified,bill,3,ISO9001,2020-01-01,2099-01-01",
                 "1,p,b,certified,bill,3,AS9100,2027-01-04,2027-01-04"))
         .isEqualTo("certified");
+  }
+
+  @Test
+  void aPartIsJudgedAmongManyThatAreAlikeAsItIsAlone() {
+    var random = new Random(1);
+    Audit together = judgement(null, 1 << 24);
+    together.add(row(ACCEPTS));
+    List<Row> alone = new ArrayList<>();
+    for (int part = 0; part < 3000; part++) {
+      Value name = Value.of("p" + part + "x".repeat(part % 150));
+      List<Row> dossiers =
+          Stream.generate(() -> nearlyGoodDossier(name, random)).limit(part % 10 == 9 ? 2 : 1).distinct().toList();
+      Audit single = judgement(null, 1 << 20);
+      single.add(row(ACCEPTS));
+      single.addAll(dossiers);
+      single.rows(List.of()).map(Row::of).forEach(alone::add);
+      together.addAll(dossiers);
+    }
+
+    assertThat(together.rows(List.of()).map(Row::of).toList()).isEqualTo(alone);
+    assertThat(alone).filteredOn(row -> row.hasAt(6, Row.of(Result.PASS.text()))).hasSizeBetween(300, 2000);
+  }
+
+  private static Row nearlyGoodDossier(Value part, Random random) {
+    String[][] choices = {
+      {"certified", "recalled"},
+      {"raw", "bill", "bill and raw", "unknown"},
+      {"1", "2"},
+      {"AS9100", "OWN" + random.nextInt(200), "AS9100\0d18262;"},
+      {"2020-01-01", "2027-01-04", "2027-01-05", "1960-01-01", "\0d18262;", "64"},
+      {"2029-01-1" + random.nextInt(10), "2027-01-04", "2027-01-03", "\0d29000;", "0.5"}
+    };
+    Value pack =
+        Pack.of(
+            random.nextInt(8) == 0 ? 2 : 1,
+            _ -> Stream.of(choices)
+                    .map(some -> value(some[random.nextInt(4) == 0 ? random.nextInt(some.length) : 0]))
+                    .toArray(Value[]::new));
+    byte[] bytes = ((Text) pack).utf8();
+    if (random.nextInt(10) == 0) {
+      bytes[random.nextInt(bytes.length)] = (byte) random.nextInt(128);
+    }
+    Value[] dossier = row("1,q,b,0,,-1,,,").values();
+    dossier[1] = part;
+    dossier[4] = pack;
+    return Row.of(dossier);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package org.peerlog.engine.collection;
 
+import org.peerlog.value.RowBlock;
+import org.peerlog.value.ByteWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -41,6 +43,25 @@ class RowBufferTest {
       }
       while (!buffer.isEmpty()) {
         taken.addAll(buffer.take().toList());
+      }
+      assertThat(taken).isEqualTo(ROWS);
+    }
+  }
+
+  @Test
+  void blocksOfRowsSpillAndAreTakenInOrderWithTheirCounts() {
+    try (MemoryAccount memory = withDisk()) {
+      var buffer = new RowBuffer(memory);
+      for (int n = 0; n < ROWS.size(); n += 500) {
+        var block = new ByteWriter(0);
+        ROWS.subList(n, n + 500).forEach(block::putRow);
+        buffer.addAll(new RowBlock(block.array(), block.size(), 500), this);
+      }
+      List<Row> taken = new ArrayList<>();
+      while (!buffer.isEmpty()) {
+        RowBlock block = buffer.take();
+        assertThat(block.toList()).hasSize(block.count());
+        taken.addAll(block.toList());
       }
       assertThat(taken).isEqualTo(ROWS);
     }

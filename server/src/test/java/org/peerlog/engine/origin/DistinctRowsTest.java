@@ -1,5 +1,7 @@
 package org.peerlog.engine.origin;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashSet;
@@ -31,6 +33,27 @@ class DistinctRowsTest {
         assertThat(distinct.addAll(rows)).isEqualTo(rows.stream().filter(seen::add).toList());
       }
       assertThat(seen).hasSizeBetween(100_000, 250_000);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1 << 20, 1 << 30})
+  void aWalksDistinctRowPassesOnceThoughTablesAndLaterAttemptsRepeatIt(int memoryBytes) {
+    try (MemoryAccount memory =
+        new MemoryBudget(memoryBytes, new NativeSpillSpace()).open(new Asker(0, "a"))) {
+      var distinct = new DistinctRows(memory);
+      Set<Row> seen = new HashSet<>();
+      for (int attempt = 0; attempt < 6; attempt++) {
+        distinct.startAttempt();
+        Set<Row> walked = new HashSet<>();
+        for (int batch = 0; batch < 200; batch++) {
+          boolean isOfTables = attempt % 2 == 0 && random.nextInt(50) == 0;
+          List<Row> rows =
+              Stream.generate(() -> row(false)).limit(100).filter(row -> isOfTables || walked.add(row)).toList();
+          assertThat(isOfTables ? distinct.addAll(rows) : distinct.addAllOfWalk(rows, true))
+              .isEqualTo(rows.stream().filter(seen::add).toList());
+        }
+      }
     }
   }
 
