@@ -1,6 +1,5 @@
 package org.peerlog.form;
 
-import org.peerlog.value.ByteWriter;
 import static org.peerlog.form.Evidence.BLANK;
 
 import java.util.Arrays;
@@ -10,6 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.memory.MemoryAccount;
+import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Date;
 import org.peerlog.value.Row;
 import org.peerlog.value.Value;

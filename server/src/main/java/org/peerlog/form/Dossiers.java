@@ -92,7 +92,10 @@ final class Dossiers {
         column.nextIn(dossier, 1);
         expect(evidence.tally(), part, PackReader.isPack(column) && evidence.addPack(part, column));
         column.nextIn(dossier, 1);
-        expect(bills.tally(), part, PackReader.isPack(column) && packs.read(part, column, Bills.COLUMNS, addLine) >= 0);
+        expect(
+            bills.tally(),
+            part,
+            PackReader.isPack(column) && packs.read(part, column, Bills.COLUMNS, addLine) >= 0);
         if (looksAhead) {
           addStandards(parts.row(part).dropFirst(1), column.nextIn(dossier, 1));
         }

@@ -1,16 +1,15 @@
 package org.peerlog.form;
 
-import org.peerlog.value.Pack;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import org.peerlog.engine.collection.Chains;
 import org.peerlog.engine.collection.RowSet;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.Date;
+import org.peerlog.value.Pack;
 import org.peerlog.value.Row;
 import org.peerlog.value.Value;
 
@@ -80,12 +79,16 @@ final class EvidenceRows {
       patterns.add(pattern);
       memory.reserve((long) PATTERN_BYTES + row.length());
       Value basis = pattern.basis();
-      bases.set(added, (Evidence.meansBill(basis) ? BILL : 0) | (Evidence.meansRaw(basis) ? RAW : 0));
+      bases.set(
+          added, (Evidence.meansBill(basis) ? BILL : 0) | (Evidence.meansRaw(basis) ? RAW : 0));
     }
     add(part, RowSet.numberOf(added), first, last);
   }
 
-  /** Returns false if the pack is malformed. One that differs from an earlier one only in its one certificate's dates is not unpacked. */
+  /**
+   * Returns false if the pack is malformed. One that differs from an earlier one only in its one
+   * certificate's dates is not unpacked.
+   */
   boolean addPack(int part, Row cell) {
     Row start = undatedPack.wrap(packs.textOf(cell));
     int last = Pack.dropLastDate(start);

@@ -4,8 +4,8 @@ import java.util.Arrays;
 import org.peerlog.memory.MemoryAccount;
 
 /**
- * An array of ints that grows as it is written, and is charged before it does. The rest are 0. It is
- * kept in pages, so only the first is ever copied.
+ * An array of ints that grows as it is written, and is charged before it does. The rest are 0. It
+ * is kept in pages, so only the first is ever copied.
  */
 final class Ints {
   private static final int PAGE_BITS = 10;

@@ -7,8 +7,8 @@ import org.peerlog.value.Row;
 import org.peerlog.value.Value;
 
 /**
- * Writes the row of a part that passes by copying that of an earlier part, which was judged in full.
- * Most parts pass, in one of a few ways. See {@link Judgement#likeness}.
+ * Writes the row of a part that passes by copying that of an earlier part, which was judged in
+ * full. Most parts pass, in one of a few ways. See {@link Judgement#likeness}.
  */
 final class PassingRows {
   /** A maker may invent any number of likenesses, so only the latest in each place is kept. */
@@ -44,7 +44,8 @@ final class PassingRows {
               likeness,
               row.columns(2, expiresColumn - 2).copy(),
               row.dropFirst(expiresColumn + 1).copy());
-      memory.resize(models[likeness % PLACES] instanceof Model old ? old.bytes() : 0, model.bytes());
+      memory.resize(
+          models[likeness % PLACES] instanceof Model old ? old.bytes() : 0, model.bytes());
       models[likeness % PLACES] = model;
     }
   }

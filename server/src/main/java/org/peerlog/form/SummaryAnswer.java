@@ -1,14 +1,11 @@
 package org.peerlog.form;
 
-import java.util.stream.Stream;
-import org.peerlog.value.RowBlock;
-import static java.util.Collections.emptyIterator;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
@@ -18,8 +15,8 @@ import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.process.OwnThread;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Row;
+import org.peerlog.value.RowBlock;
 import org.peerlog.value.Text;
-import org.peerlog.value.Value;
 
 /**
  * Gives a query's rows to a {@link Summary}, and at the verdict gives the summary's to the client.

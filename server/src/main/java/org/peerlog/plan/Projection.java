@@ -108,7 +108,6 @@ public final class Projection {
     return view;
   }
 
-
   /** Adds the result to a buffer. Its size is not checked. */
   public void write(Row source, ByteWriter out) {
     Row rest = new Row().wrap(source);

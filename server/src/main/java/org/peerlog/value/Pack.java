@@ -95,9 +95,9 @@ public final class Pack {
   }
 
   /**
-   * If the view, which is of a pack's text, ends as a date is packed, takes that off and returns its
-   * days since 1970. Otherwise returns {@link Integer#MIN_VALUE}. Those bytes are truly a date only
-   * if what is left is a pack too.
+   * If the view, which is of a pack's text, ends as a date is packed, takes that off and returns
+   * its days since 1970. Otherwise returns {@link Integer#MIN_VALUE}. Those bytes are truly a date
+   * only if what is left is a pack too.
    */
   public static int dropLastDate(Row pack) {
     byte[] bytes = pack.bytes();

@@ -1,12 +1,11 @@
 package org.peerlog.engine;
 
-import java.util.function.Function;
-import org.peerlog.value.ByteWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -17,6 +16,7 @@ import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.WalkEntry;
+import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Row;
 import org.peerlog.value.Value;
 
@@ -136,7 +136,8 @@ class PulledWalkTest {
             Row bad = Row.of(Value.of("bad"));
             boolean inOneEntry = repeats && repeated.equals("answer");
             byte[] once =
-                WalkEntries.write(List.of(inOneEntry ? entry.with(entry.flags(), bad, bad) : entry));
+                WalkEntries.write(
+                    List.of(inOneEntry ? entry.with(entry.flags(), bad, bad) : entry));
             out.putRaw(once, 0, once.length);
             int padded = List.of("", "padded peer", "padded length").indexOf(repeated);
             for (int at = 0; repeats && at < once.length; at++) {

@@ -43,7 +43,9 @@ class BillsTest {
       bills.trace(part -> part == 1, isComplete);
 
       for (int part = 1; part < PARTS; part++) {
-        assertThat(bills.isTraced(part)).as("seed %d, part %d", seed, part).isEqualTo(expected.get(part));
+        assertThat(bills.isTraced(part))
+            .as("seed %d, part %d", seed, part)
+            .isEqualTo(expected.get(part));
       }
     }
   }

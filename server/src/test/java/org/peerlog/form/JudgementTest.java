@@ -1,6 +1,5 @@
 package org.peerlog.form;
 
-import org.peerlog.value.Text;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
@@ -29,6 +28,7 @@ import org.peerlog.value.Date;
 import org.peerlog.value.Numeric;
 import org.peerlog.value.Pack;
 import org.peerlog.value.Row;
+import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
 /**
@@ -71,7 +71,10 @@ class JudgementTest {
     for (int part = 0; part < 3000; part++) {
       Value name = Value.of("p" + part + "x".repeat(part % 150));
       List<Row> dossiers =
-          Stream.generate(() -> nearlyGoodDossier(name, random)).limit(part % 10 == 9 ? 2 : 1).distinct().toList();
+          Stream.generate(() -> nearlyGoodDossier(name, random))
+              .limit(part % 10 == 9 ? 2 : 1)
+              .distinct()
+              .toList();
       Audit single = judgement(null, 1 << 20);
       single.add(row(ACCEPTS));
       single.addAll(dossiers);
@@ -80,7 +83,9 @@ class JudgementTest {
     }
 
     assertThat(together.rows(List.of()).map(Row::of).toList()).isEqualTo(alone);
-    assertThat(alone).filteredOn(row -> row.hasAt(6, Row.of(Result.PASS.text()))).hasSizeBetween(300, 2000);
+    assertThat(alone)
+        .filteredOn(row -> row.hasAt(6, Row.of(Result.PASS.text())))
+        .hasSizeBetween(300, 2000);
   }
 
   private static Row nearlyGoodDossier(Value part, Random random) {
@@ -95,8 +100,11 @@ class JudgementTest {
     Value pack =
         Pack.of(
             random.nextInt(8) == 0 ? 2 : 1,
-            _ -> Stream.of(choices)
-                    .map(some -> value(some[random.nextInt(4) == 0 ? random.nextInt(some.length) : 0]))
+            _ ->
+                Stream.of(choices)
+                    .map(
+                        some ->
+                            value(some[random.nextInt(4) == 0 ? random.nextInt(some.length) : 0]))
                     .toArray(Value[]::new));
     byte[] bytes = ((Text) pack).utf8();
     if (random.nextInt(10) == 0) {

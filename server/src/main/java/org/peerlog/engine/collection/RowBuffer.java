@@ -1,11 +1,10 @@
 package org.peerlog.engine.collection;
 
-import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import org.peerlog.value.RowBlock;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -18,6 +17,7 @@ import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Row;
+import org.peerlog.value.RowBlock;
 
 /**
  * The rows of an answer, encoded, in order of arrival. They are kept in blocks: on the heap at
@@ -31,6 +31,7 @@ public final class RowBuffer {
   private static final int OFFSET_BITS = 16;
 
   private static final int BLOCK_BYTES = 1 << OFFSET_BITS;
+
   /** A block has this much to spare, so that its last rows seldom make it grow. */
   private static final int SPARE_BYTES = 1 << 10;
 

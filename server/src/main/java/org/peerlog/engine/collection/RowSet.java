@@ -113,7 +113,7 @@ public final class RowSet {
   }
 
   int add(int hash, long tag, Row key, Row row) {
-    if (size == locations.length) {
+    if (size >= (slots.length >> 2) * 3) {
       grow();
     }
     int slot = slotOf(hash, tag, key);
@@ -126,14 +126,10 @@ public final class RowSet {
   }
 
   /**
-   * As {@link #add}, but a new row is left out of the hash table, which saves the wait for its
-   * memory. Until {@link #indexFrom}, rows may be added only in this way, and none may be sought.
+   * Keeps a row that need not be found again, and returns its number. This saves the wait for the
+   * hash table's memory.
    */
-  int addUnindexed(Row row) {
-    int found = slots.length == 0 ? -1 : find(0, row);
-    if (found >= 0) {
-      return ~found;
-    }
+  public int addUnindexed(Row row) {
     if (size == locations.length) {
       growLocations();
     }
@@ -152,7 +148,7 @@ public final class RowSet {
 
   /** The row's number, or -1 if it is absent. */
   public int find(long tag, Row row) {
-    return size == 0 ? -1 : (int) slots[slotOf(hash(tag, row), tag, row)] - 1;
+    return slots.length == 0 ? -1 : (int) slots[slotOf(hash(tag, row), tag, row)] - 1;
   }
 
   public Row row(int number) {
@@ -218,17 +214,16 @@ public final class RowSet {
   }
 
   private void grow() {
-    fitSlots(nextCapacity());
-    growLocations();
+    if (size == locations.length) {
+      growLocations();
+    }
+    fitSlots(locations.length);
   }
 
-  private int nextCapacity() {
-    int factor = locations.length < LARGE_TABLE_SLOTS / 4 * 3 ? 4 : 2;
-    return Math.max(6, Math.multiplyExact(locations.length, factor));
-  }
 
   private void growLocations() {
-    int rows = nextCapacity();
+    int factor = size < LARGE_TABLE_SLOTS / 4 * 3 ? 4 : 2;
+    int rows = Math.max(6, Math.multiplyExact(size, factor));
     memory.reserve((long) Long.BYTES * rows);
     locations = Arrays.copyOf(locations, rows);
     memory.release((long) Long.BYTES * size);

@@ -95,7 +95,8 @@ public final class SpillingRowSet {
 
   /**
    * As {@link #addAll}, for rows that are known to differ from each other, and from all that have
-   * come this way since the last {@link #addAll}. They are indexed only if another of those follows.
+   * come this way since the last {@link #addAll}. They are indexed only if another of those
+   * follows.
    */
   public void addDistinct(List<Row> rows, int from, int count, int[] results) {
     if (!partitions.isEmpty()) {
@@ -104,7 +105,8 @@ public final class SpillingRowSet {
     }
     for (int i = 0; i < count; i++) {
       Row row = rows.get(from + i);
-      results[i] = onHeap.addUnindexed(row);
+      int found = onHeap.find(0, row);
+      results[i] = found >= 0 ? ~found : onHeap.addUnindexed(row);
       unindexed += RowSet.isNew(results[i]) ? 1 : 0;
       unreviewedBytes += ROW_OVERHEAD_BYTES + row.length();
     }

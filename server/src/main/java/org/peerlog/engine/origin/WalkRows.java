@@ -1,6 +1,5 @@
 package org.peerlog.engine.origin;
 
-import org.peerlog.memory.MemoryLimitException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +7,7 @@ import org.peerlog.directory.Peer;
 import org.peerlog.engine.table.WalkStart;
 import org.peerlog.engine.wire.BatchWriter;
 import org.peerlog.memory.MemoryAccount;
+import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.plan.Projection;
 import org.peerlog.plan.RowShortcut;
 import org.peerlog.value.ByteReader;

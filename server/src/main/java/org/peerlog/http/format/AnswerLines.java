@@ -1,9 +1,5 @@
 package org.peerlog.http.format;
 
-import java.nio.ByteOrder;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import org.peerlog.value.RowBlock;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -13,7 +9,10 @@ import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +23,7 @@ import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Date;
 import org.peerlog.value.Row;
+import org.peerlog.value.RowBlock;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
@@ -156,7 +156,6 @@ public final class AnswerLines {
     written.put(JsonStringEncoder.getInstance().quoteAsUTF8(text.toString()));
     written.write('"');
   }
-
 
   /** A line that says which peers the query is waiting for. */
   public void waiting(List<Wait> peers) {

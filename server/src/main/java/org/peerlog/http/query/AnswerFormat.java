@@ -1,6 +1,5 @@
 package org.peerlog.http.query;
 
-import org.peerlog.value.RowBlock;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerResponse;
@@ -11,6 +10,7 @@ import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.api.Wait;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.value.Row;
+import org.peerlog.value.RowBlock;
 
 /** How one answer is written. It is used on the event loop, unless a method says not. */
 interface AnswerFormat {

@@ -1,6 +1,5 @@
 package org.peerlog.http.query;
 
-import org.peerlog.value.RowBlock;
 import io.vertx.core.Future;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -17,7 +16,7 @@ import org.peerlog.process.OwnThread;
 import org.peerlog.record.RecordHead;
 import org.peerlog.record.RecordSignature;
 import org.peerlog.record.RowHashes;
-import org.peerlog.value.Row;
+import org.peerlog.value.RowBlock;
 
 /**
  * Signs one answer.

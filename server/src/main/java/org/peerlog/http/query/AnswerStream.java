@@ -1,6 +1,5 @@
 package org.peerlog.http.query;
 
-import org.peerlog.value.RowBlock;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
 import io.netty.buffer.Unpooled;
@@ -30,6 +29,7 @@ import org.peerlog.http.format.QueryRequest;
 import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.record.RecordSignature;
 import org.peerlog.value.Row;
+import org.peerlog.value.RowBlock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,6 +1,5 @@
 package org.peerlog.http.query;
 
-import org.peerlog.value.RowBlock;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerResponse;
@@ -17,6 +16,7 @@ import org.peerlog.http.format.CsvLines;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Date;
 import org.peerlog.value.Row;
+import org.peerlog.value.RowBlock;
 import org.peerlog.value.Value;
 
 /**

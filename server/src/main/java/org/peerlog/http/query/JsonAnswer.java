@@ -1,6 +1,5 @@
 package org.peerlog.http.query;
 
-import org.peerlog.value.RowBlock;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
@@ -13,7 +12,7 @@ import org.peerlog.engine.api.Wait;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.format.AnswerLines;
 import org.peerlog.http.format.QueryRequest;
-import org.peerlog.value.Row;
+import org.peerlog.value.RowBlock;
 
 /** An answer as lines of JSON or as one document, which is signed if the request asks for that. */
 final class JsonAnswer implements AnswerFormat {
@@ -76,8 +75,7 @@ final class JsonAnswer implements AnswerFormat {
   }
 
   @Override
-  public Future<ByteBuffer> lastPart(
-      RowBlock rows, @Nullable List<Wait> waiting, Verdict verdict) {
+  public Future<ByteBuffer> lastPart(RowBlock rows, @Nullable List<Wait> waiting, Verdict verdict) {
     add(rows, waiting);
     return seal == null
         ? Future.succeededFuture(finish(verdict, null))

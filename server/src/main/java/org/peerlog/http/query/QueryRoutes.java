@@ -1,5 +1,6 @@
 package org.peerlog.http.query;
 
+import org.peerlog.value.RowBlock;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -148,7 +149,7 @@ public final class QueryRoutes {
     }
     var answer = new JsonAnswer(call, unread.request(), List.of(), null, streams);
     return answer
-        .lastPart(List.of(), null, verdict)
+        .lastPart(RowBlock.EMPTY, null, verdict)
         .compose(body -> call.exchange().reply(answer.contentType(), AnswerStream.wrap(body)));
   }
 

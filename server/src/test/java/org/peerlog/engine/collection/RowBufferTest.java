@@ -1,7 +1,5 @@
 package org.peerlog.engine.collection;
 
-import org.peerlog.value.RowBlock;
-import org.peerlog.value.ByteWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,7 +12,9 @@ import org.peerlog.memory.MemoryAccount;
 import org.peerlog.memory.MemoryBudget;
 import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.memory.NativeSpillSpace;
+import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Row;
+import org.peerlog.value.RowBlock;
 import org.peerlog.value.Value;
 
 class RowBufferTest {

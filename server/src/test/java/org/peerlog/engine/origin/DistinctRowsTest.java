@@ -1,7 +1,5 @@
 package org.peerlog.engine.origin;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashSet;
@@ -10,6 +8,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.fairness.Asker;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.memory.MemoryBudget;
@@ -49,7 +49,10 @@ class DistinctRowsTest {
         for (int batch = 0; batch < 200; batch++) {
           boolean isOfTables = attempt % 2 == 0 && random.nextInt(50) == 0;
           List<Row> rows =
-              Stream.generate(() -> row(false)).limit(100).filter(row -> isOfTables || walked.add(row)).toList();
+              Stream.generate(() -> row(false))
+                  .limit(100)
+                  .filter(row -> isOfTables || walked.add(row))
+                  .toList();
           assertThat(isOfTables ? distinct.addAll(rows) : distinct.addAllOfWalk(rows, true))
               .isEqualTo(rows.stream().filter(seen::add).toList());
         }
