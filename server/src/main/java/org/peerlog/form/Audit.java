@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.api.KeyedRows;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.ByteWriter;
@@ -59,8 +60,8 @@ final class Audit implements Findings {
   }
 
   @Override
-  public void addAll(List<Row> rows) {
-    judgement.addAll(rows);
+  public KeyedRows keyedRows() {
+    return judgement.keyedRows();
   }
 
   @Override

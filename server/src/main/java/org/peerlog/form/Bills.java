@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.collection.Chains;
@@ -114,6 +115,18 @@ final class Bills {
     }
     unnumbered = 0;
     keys.clear();
+  }
+
+  /**
+   * A part may travel to the origin by way of its maker. If that fails, its buyer's line counts.
+   */
+  void listPartsOf(Predicate<Value> isFailedMaker) {
+    for (int use = 0; use < uses; use++) {
+      int part = componentOf(use);
+      if (!parts.isListed(part) && isFailedMaker.test(parts.makerOf(part))) {
+        parts.list(part);
+      }
+    }
   }
 
   /** A line that names only the part itself is no bill. */

@@ -1,7 +1,7 @@
 package org.peerlog.form;
 
-import java.util.List;
 import java.util.function.ObjIntConsumer;
+import org.peerlog.engine.api.KeyedRows;
 import org.peerlog.engine.collection.RowSet;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.Row;
@@ -14,7 +14,7 @@ import org.peerlog.value.Value;
  * <p>Invariant: a part's evidence is whole only if exactly one summary of it has come, with a sound
  * pack or with as many loose rows as it announces. So are its lines.
  */
-final class Dossiers {
+final class Dossiers implements KeyedRows {
   // The kinds of a dossier's rows that hold something; see language.DossierRules.
   static final int SUMMARY = 0;
   private static final int LOOSE_EVIDENCE = 1;
@@ -23,6 +23,7 @@ final class Dossiers {
   /** In place of a pack: the origin asks for these rows itself. */
   static final Row WITHHELD = Row.of(Value.of(-1));
 
+  private static final Row KIND = Row.of(Value.of(EvidenceQuery.DOSSIER));
   private static final Value NO_LOOSE_ROWS = Value.of(0);
 
   final Parts parts;
@@ -33,8 +34,6 @@ final class Dossiers {
   final Waivers waivers;
 
   private final boolean looksAhead;
-  private final Parts.Group group;
-  private final int[] dossierEnds = new int[Parts.Group.SIZE];
   private final Row view = new Row();
   private final Row column = new Row();
   private final RowSet roots;
@@ -45,7 +44,6 @@ final class Dossiers {
   Dossiers(EvidenceQuery query, MemoryAccount memory) {
     looksAhead = query.withinDays() != null;
     parts = new Parts(memory);
-    group = parts.new Group();
     evidence = new EvidenceRows(memory);
     bills = new Bills(parts, memory);
     standards = new Standards(parts, memory);
@@ -56,36 +54,19 @@ final class Dossiers {
     addLine = query.followsBills() ? (row, part) -> bills.add(part, row) : (_, _) -> {};
   }
 
-  void addAll(List<Row> rows) {
-    int count = 0;
-    for (Row row : rows) {
-      int kind = row.leadingSmallNumber();
-      if (kind != EvidenceQuery.PART && kind != EvidenceQuery.DOSSIER) {
-        addOther(kind, row);
-        continue;
-      }
-      group.key(count).wrap(row).dropFirst(1).keepFirst(2);
-      dossierEnds[count] = kind == EvidenceQuery.DOSSIER ? row.to() : -1;
-      if (++count == Parts.Group.SIZE) {
-        addGroup(count);
-        count = 0;
-      }
-    }
-    addGroup(count);
-    bills.numberLines();
-  }
-
-  private void addGroup(int count) {
-    group.numberFirst(count);
-    for (int i = 0; i < count; i++) {
-      int part = parts.reach(group.number(i));
-      if (dossierEnds[i] >= 0) {
-        addDossier(part, view.wrap(group.key(i).bytes(), group.key(i).to(), dossierEnds[i]));
-      }
+  /** The last lines count only after {@link Bills#numberLines}. */
+  void add(Row row) {
+    int kind = row.leadingSmallNumber();
+    if (kind == EvidenceQuery.DOSSIER) {
+      add(partIn(row), view.wrap(row).dropFirst(1 + KEY_COLUMNS));
+    } else {
+      addOther(kind, row);
     }
   }
 
-  private void addDossier(int part, Row dossier) {
+  @Override
+  public void add(int part, Row dossier) {
+    parts.reach(part);
     switch (dossier.leadingSmallNumber()) {
       case SUMMARY -> {
         column.wrap(dossier).keepFirst(1);
@@ -107,6 +88,21 @@ final class Dossiers {
       case LOOSE_LINE -> addLooseLine(part, dossier.columns(1, Bills.COLUMNS));
       default -> {} // The query has acted on it.
     }
+  }
+
+  @Override
+  public Row kind() {
+    return KIND;
+  }
+
+  @Override
+  public void number(Row[] keys, int count, int[] numbers) {
+    parts.numberAll(keys, count, numbers);
+  }
+
+  @Override
+  public Row key(int number) {
+    return parts.row(number);
   }
 
   /** Unless the column was a sound pack, it counts loose rows. A malformed pack is no count. */

@@ -1,7 +1,6 @@
 package org.peerlog.form;
 
 import java.util.BitSet;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.peerlog.engine.collection.RowSet;
@@ -12,8 +11,8 @@ import org.peerlog.value.Value;
 
 /**
  * Numbers each part and maker that a form meets, from 0. A part is <i>reached</i> if the query's
- * walk gave it, and otherwise is only named in some line. It is <i>listed</i> if it is to be
- * judged.
+ * walk gave it, and otherwise is only named in some line, or as a subgoal of the walk. It is
+ * <i>listed</i> if it is to be judged.
  */
 final class Parts {
   private final RowSet all;
@@ -28,6 +27,10 @@ final class Parts {
 
   int number(Row partAndMaker) {
     return RowSet.numberOf(all.add(0, partAndMaker));
+  }
+
+  void numberAll(Row[] partsAndMakers, int count, int[] numbers) {
+    all.addAll(partsAndMakers, count, numbers);
   }
 
   /** Parts that are numbered together, since in a large audit each is a wait for memory. */
@@ -61,13 +64,8 @@ final class Parts {
     return part;
   }
 
-  /**
-   * A part may travel to the origin by way of its maker. If that fails, its buyer's line counts.
-   */
-  void listAllOf(Predicate<Value> isFailedMaker) {
-    for (int part = listed.nextClearBit(0); part < size(); part = listed.nextClearBit(part + 1)) {
-      listed.set(part, isFailedMaker.test(makerOf(part)));
-    }
+  void list(int part) {
+    listed.set(part);
   }
 
   /** With those that are not listed. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.api.KeyedRows;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.Date;
@@ -68,8 +69,8 @@ final class Portfolio implements Findings {
   }
 
   @Override
-  public void addAll(List<Row> rows) {
-    judgement.addAll(rows);
+  public KeyedRows keyedRows() {
+    return judgement.keyedRows();
   }
 
   @Override

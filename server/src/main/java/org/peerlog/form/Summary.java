@@ -2,6 +2,8 @@ package org.peerlog.form;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.api.KeyedRows;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.value.Row;
 import org.peerlog.value.Value;
@@ -15,6 +17,11 @@ public interface Summary {
 
   default void addAll(List<Row> rows) {
     rows.forEach(this::add);
+  }
+
+  /** Where it takes some rows in place of {@link #add}, or null. */
+  default @Nullable KeyedRows keyedRows() {
+    return null;
   }
 
   /** The rows to send, once the query has ended without these peers. */

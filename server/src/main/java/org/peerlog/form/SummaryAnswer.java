@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.api.KeyedRows;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Verdict;
@@ -27,6 +28,7 @@ import org.peerlog.value.Text;
 public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
   private static final int BATCH_BYTES = 8 << 10;
   private static final int USUAL_ROW_BYTES = 256;
+  private static final int USUAL_KEY_BYTES = 24;
 
   /** Summing up more than this takes longer than some milliseconds. */
   private static final int SMALL_BYTES = 256 << 10;
@@ -79,9 +81,61 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
       }
       summary.addAll(rows);
     } catch (MemoryLimitException e) {
-      isTooLargeAlone = e.isTooLargeAlone();
-      isDropped = true;
+      drop(e);
       throw e;
+    }
+  }
+
+  private void drop(MemoryLimitException lack) {
+    isTooLargeAlone = lack.isTooLargeAlone();
+    isDropped = true;
+  }
+
+  @Override
+  public @Nullable KeyedRows keyedRows() {
+    return summary.keyedRows() instanceof KeyedRows inner ? new WatchedRows(inner) : null;
+  }
+
+  /** Does for the summary's keyed rows what {@link #rows} does for the others. */
+  private final class WatchedRows implements KeyedRows {
+    private final KeyedRows inner;
+
+    WatchedRows(KeyedRows inner) {
+      this.inner = inner;
+    }
+
+    @Override
+    public Row kind() {
+      return inner.kind();
+    }
+
+    @Override
+    public void number(Row[] keys, int count, int[] numbers) {
+      try {
+        inner.number(keys, count, numbers);
+      } catch (MemoryLimitException e) {
+        drop(e);
+        throw e;
+      }
+    }
+
+    @Override
+    public Row key(int number) {
+      return inner.key(number);
+    }
+
+    @Override
+    public void add(int key, Row rest) {
+      if (isDropped) {
+        return;
+      }
+      try {
+        takenBytes += USUAL_KEY_BYTES + rest.length();
+        inner.add(key, rest);
+      } catch (MemoryLimitException e) {
+        drop(e);
+        throw e;
+      }
     }
   }
 
@@ -127,8 +181,7 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
         delivered += count;
       }
     } catch (MemoryLimitException e) {
-      isTooLargeAlone = e.isTooLargeAlone();
-      isDropped = true;
+      drop(e);
     }
     if (isDropped) {
       var reason = isTooLargeAlone ? Missing.Reason.LIMIT : Missing.Reason.BUSY;

@@ -21,6 +21,7 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.api.KeyedRows;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.Row;
@@ -84,6 +85,11 @@ final class WhereUsed implements Findings {
   @Override
   public boolean isOrdered() {
     return true;
+  }
+
+  @Override
+  public KeyedRows keyedRows() {
+    return judgement.keyedRows();
   }
 
   @Override

@@ -51,11 +51,16 @@ public final class RowShortcut {
 
   /** Whether {@link #projection} gives all that comes of this well-formed answer. */
   public boolean covers(Row answer) {
+    return coversByLastColumns(0, answer);
+  }
+
+  /** Whether an answer's columns from that one on suffice to show that it {@link #covers} it. */
+  public boolean coversByLastColumns(int first, Row last) {
     if (exclusions == null) {
       return true;
     }
     for (Exclusion each : exclusions) {
-      if (answer.hasAt(each.column, each.value)) {
+      if (each.column >= first && last.hasAt(each.column - first, each.value)) {
         return true;
       }
     }

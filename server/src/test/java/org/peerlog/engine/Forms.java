@@ -98,6 +98,7 @@ final class Forms {
     var memory = new MemoryBudget(1 << 28).open(new Asker(0, "auditor"));
     Summary summary = requireNonNull(form.summary(Value.of("a"), Dates.TODAY, memory));
     answer.needsEveryOwnRow = !(summary instanceof Findings);
+    answer.keyedRows = summary.keyedRows();
     peers.finish(answer);
     answer.cells.forEach(row -> summary.add(Row.of(row.toArray(Value[]::new))));
     return new Result(

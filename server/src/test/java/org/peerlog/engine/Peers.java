@@ -29,6 +29,7 @@ import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Disclosures;
 import org.peerlog.engine.api.EngineLimits;
+import org.peerlog.engine.api.KeyedRows;
 import org.peerlog.engine.api.LoadListener;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Snapshots;
@@ -106,6 +107,7 @@ final class Peers {
     long query;
     boolean hasBegun;
     boolean needsEveryOwnRow = true;
+    @Nullable KeyedRows keyedRows;
     final List<List<Value>> cells = new ArrayList<>();
 
     /** Each notice as "peer reason", joined by commas. */
@@ -121,6 +123,11 @@ final class Peers {
     @Override
     public boolean needsEveryOwnRow() {
       return needsEveryOwnRow;
+    }
+
+    @Override
+    public @Nullable KeyedRows keyedRows() {
+      return keyedRows;
     }
 
     @Override

@@ -158,6 +158,28 @@ class PulledWalkTest {
     assertThat(answer.missing()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRowThatWasGivenByKeyMustComeAgainUnchangedOnceTheWalkIsGivenUp(boolean changes) {
+    Peers peers = consortium(RULES + ".export status. .export source to a, b.");
+    peers.hold((_, to) -> to / 2 == C);
+    Peers.Answer answer = peers.start(AUDIT, false, false);
+    var keyed = new RejoinedRows(answer);
+    answer.keyedRows = keyed;
+    peers.pass(20);
+    assertThat(keyed.taken).isEqualTo(3);
+
+    peers.changeStory(
+        'd', OPEN + "bom(none, none, d). status(spar, %s).".formatted(changes ? "good" : "bad"));
+    peers.hold((_, _) -> false);
+    peers.release();
+    peers.finish(answer);
+
+    assertThat(answer.verdict().stats().attempts()).isEqualTo(2);
+    assertThat(answer.rows()).containsAll(ROWS).hasSize(ROWS.size() + (changes ? 1 : 0));
+    assertThat(answer.verdict().isComplete()).isEqualTo(!changes);
+  }
+
   @Test
   void aPartHasItsOwnRowThoughItsMakerIsSilent() {
     Peers peers = consortium(OPEN);

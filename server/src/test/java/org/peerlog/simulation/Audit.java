@@ -7,7 +7,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.RejoinedRows;
 import org.peerlog.engine.api.AnswerListener;
+import org.peerlog.engine.api.KeyedRows;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.value.Row;
@@ -36,6 +38,7 @@ final class Audit implements AnswerListener {
   boolean abandoned;
 
   private final Consumer<Audit> onVerdict;
+  private final KeyedRows keyed = new RejoinedRows(this);
 
   Audit(
       long id,
@@ -60,6 +63,14 @@ final class Audit implements AnswerListener {
 
   boolean isOver() {
     return verdict != null || abandoned;
+  }
+
+  /** Half of the queries take their rows as the forms do. */
+  @Override
+  public @Nullable KeyedRows keyedRows() {
+    boolean hasKeys =
+        !question.wantsProof() && question.query().columns().size() >= KeyedRows.KEY_COLUMNS;
+    return hasKeys && id % 2 == 0 ? keyed : null;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package org.peerlog.engine.api;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.value.Row;
 
 /**
@@ -23,6 +24,11 @@ public interface AnswerListener {
    */
   default boolean needsEveryOwnRow() {
     return true;
+  }
+
+  /** Null if all rows are to come to {@link #rows}. It must not change once work has begun. */
+  default @Nullable KeyedRows keyedRows() {
+    return null;
   }
 
   /** The peers that the query now waits for, in place of any earlier list. It may be empty. */

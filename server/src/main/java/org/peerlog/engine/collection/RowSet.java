@@ -220,7 +220,6 @@ public final class RowSet {
     fitSlots(locations.length);
   }
 
-
   private void growLocations() {
     int factor = size < LARGE_TABLE_SLOTS / 4 * 3 ? 4 : 2;
     int rows = Math.max(6, Math.multiplyExact(size, factor));

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.AnswerListener;
+import org.peerlog.engine.api.KeyedRows;
 import org.peerlog.engine.api.LoadListener;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Question;
@@ -485,6 +486,18 @@ final class Attempt {
   }
 
   private final class WalkListener implements PulledWalk.Listener {
+    private final @Nullable KeyedRows keyed = listener.keyedRows();
+
+    @Override
+    public @Nullable KeyedRows keyedRows() {
+      return keyed;
+    }
+
+    @Override
+    public boolean rowByKey(int key, Row rest) {
+      return results.deliverByKey(key, rest, requireNonNull(keyed));
+    }
+
     @Override
     public void rows(List<Row> rows, boolean areDistinct) {
       results.deliverOfWalk(rows, areDistinct, listener);

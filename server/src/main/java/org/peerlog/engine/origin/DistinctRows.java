@@ -1,7 +1,6 @@
 package org.peerlog.engine.origin;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import org.peerlog.engine.collection.RowSet;
 import org.peerlog.engine.collection.SpillingRowSet;
@@ -13,43 +12,36 @@ import org.peerlog.value.Row;
  * them the present attempt has found, or has taken over from an earlier attempt's walk.
  */
 final class DistinctRows {
-  private final MemoryAccount memory;
   private final SpillingRowSet sent;
 
-  // By a row's number.
-  private final BitSet found = new BitSet(0);
-  private final BitSet ofWalk = new BitSet(0);
-
+  private final FoundRows found;
   private final int[] added = new int[SpillingRowSet.GROUP];
-  private long markBytes;
 
   /** An attempt can vouch only that its rows differ from its own. */
   private boolean hasRowsOfThisAttempt;
 
   DistinctRows(MemoryAccount memory) {
-    this.memory = memory;
+    this.found = new FoundRows(memory);
     this.sent = new SpillingRowSet(memory);
   }
 
   void startAttempt() {
-    found.clear();
+    found.startAttempt();
     hasRowsOfThisAttempt = false;
   }
 
-  /** Later attempts will not go on with the walk, and so must find its rows again. */
   void forgetWalk() {
-    ofWalk.clear();
+    found.forgetWalk();
   }
 
   /** Whether the present attempt has found every row that earlier ones did. */
   boolean areAllOfThisAttempt() {
-    found.or(ofWalk);
-    return found.cardinality() == sent.size();
+    return found.count() == sent.size();
   }
 
   /** Adds the rows, and returns those that are new, in views that the caller may keep. */
   List<Row> addAll(List<Row> rows) {
-    return addAll(rows, found, /* areDistinct= */ false);
+    return addAll(rows, /* areOfWalk= */ false, /* areDistinct= */ false);
   }
 
   /**
@@ -59,10 +51,10 @@ final class DistinctRows {
    *     attempt of which that is said
    */
   List<Row> addAllOfWalk(List<Row> rows, boolean areDistinct) {
-    return addAll(rows, ofWalk, areDistinct);
+    return addAll(rows, /* areOfWalk= */ true, areDistinct);
   }
 
-  private List<Row> addAll(List<Row> rows, BitSet marks, boolean areDistinct) {
+  private List<Row> addAll(List<Row> rows, boolean areOfWalk, boolean areDistinct) {
     List<Row> fresh = new ArrayList<>(rows.size());
     for (int from = 0; from < rows.size(); from += added.length) {
       int count = Math.min(added.length, rows.size() - from);
@@ -73,15 +65,12 @@ final class DistinctRows {
         hasRowsOfThisAttempt = true;
       }
       for (int i = 0; i < count; i++) {
-        marks.set(RowSet.numberOf(added[i]));
+        found.add(RowSet.numberOf(added[i]), areOfWalk);
         if (RowSet.isNew(added[i])) {
           fresh.add(sent.lasting(added[i], rows.get(from + i)));
         }
       }
     }
-    long bytes = ((long) found.size() + ofWalk.size()) / Byte.SIZE;
-    memory.resize(markBytes, bytes);
-    markBytes = bytes;
     return fresh;
   }
 }

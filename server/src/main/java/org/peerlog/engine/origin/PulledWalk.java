@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
+import org.peerlog.engine.api.KeyedRows;
 import org.peerlog.engine.collection.SpillingRowSet;
 import org.peerlog.engine.table.WalkStart;
 import org.peerlog.engine.wire.Message;
@@ -61,6 +63,9 @@ final class PulledWalk {
 
     /** Whether an earlier attempt has sent rows. This one must find its own rows again too. */
     boolean followsSentRows();
+
+    /** See {@link org.peerlog.engine.api.AnswerListener#keyedRows}. */
+    @Nullable KeyedRows keyedRows();
   }
 
   PulledWalk(
@@ -75,10 +80,15 @@ final class PulledWalk {
     this.subgoals = subgoals;
     this.directory = directory;
     this.route = route;
-    this.rows = new WalkRows(start, memory, listener);
+    KeyedRows keyed =
+        start.shape().bindingWidth() + 1 == KeyedRows.KEY_COLUMNS ? listener.keyedRows() : null;
+    this.rows = new WalkRows(start, keyed, memory, listener);
     this.listener = listener;
     this.needsEveryOwnRow = listener.needsEveryOwnRow();
     isAbandoned = !subgoals.startAttempt(shape);
+    if (keyed != null && !isAbandoned) {
+      subgoals.numberBy(new KeyedSubgoals(keyed, directory, memory));
+    }
   }
 
   /** Whether the query must start over without a walk, since some call has to go by its caller. */
@@ -172,7 +182,7 @@ final class PulledWalk {
         if (!needsEveryOwnRow && (entry.answers().length() == 0 || listener.followsSentRows())) {
           rows.reached(entry.binding(), peer);
         }
-        if (!rows.answered(entry.binding(), peer, entry.answers())) {
+        if (!rows.answered(number, entry.binding(), peer, entry.answers())) {
           done &= ~WalkEntry.OFFER;
         }
       }

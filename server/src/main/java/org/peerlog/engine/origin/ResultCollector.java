@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.AnswerListener;
+import org.peerlog.engine.api.KeyedRows;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.wire.CriticalPath;
@@ -29,6 +30,7 @@ final class ResultCollector {
 
   private final MemoryAccount memory;
   private final DistinctRows rows;
+  private final DistinctKeyedRows keyedRows;
   private final Doubts doubts;
 
   /** By peer. This kind of map stays fast if a member reports numbers that collide. */
@@ -75,6 +77,7 @@ final class ResultCollector {
     this.doubts = doubts;
     this.memory = memory;
     this.rows = new DistinctRows(memory);
+    this.keyedRows = new DistinctKeyedRows(memory);
   }
 
   /**
@@ -184,6 +187,7 @@ final class ResultCollector {
 
   void startAttempt() {
     rows.startAttempt();
+    keyedRows.found.startAttempt();
   }
 
   /**
@@ -191,21 +195,40 @@ final class ResultCollector {
    * versions, honest peers give every row again.
    */
   boolean lacksEarlierRows() {
-    return !rows.areAllOfThisAttempt();
+    return !rows.areAllOfThisAttempt() || !keyedRows.areAllOfThisAttempt();
   }
 
   /** Gives the listener those rows that it has not had. */
   void deliver(List<Row> found, AnswerListener listener) {
-    give(rows.addAll(found), listener);
+    give(rows.addAll(notGivenByKey(found, /* areOfWalk= */ false, listener)), listener);
   }
 
   /** See {@link DistinctRows#addAllOfWalk}. */
   void deliverOfWalk(List<Row> found, boolean areDistinct, AnswerListener listener) {
-    give(rows.addAllOfWalk(found, areDistinct), listener);
+    give(
+        rows.addAllOfWalk(notGivenByKey(found, /* areOfWalk= */ true, listener), areDistinct),
+        listener);
+  }
+
+  /** Returns false if this row of the walk must go to {@link #deliverOfWalk} instead. */
+  boolean deliverByKey(int key, Row rest, KeyedRows listener) {
+    if (!keyedRows.addFirst(key, rest)) {
+      return false;
+    }
+    rowsDelivered++;
+    listener.add(key, rest);
+    return true;
+  }
+
+  private List<Row> notGivenByKey(List<Row> found, boolean areOfWalk, AnswerListener listener) {
+    return !found.isEmpty() && listener.keyedRows() instanceof KeyedRows keyed
+        ? keyedRows.others(found, areOfWalk, keyed)
+        : found;
   }
 
   void forgetWalk() {
     rows.forgetWalk();
+    keyedRows.found.forgetWalk();
   }
 
   private void give(List<Row> fresh, AnswerListener listener) {

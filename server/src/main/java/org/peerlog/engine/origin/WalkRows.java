@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
+import org.peerlog.engine.api.KeyedRows;
 import org.peerlog.engine.table.WalkStart;
 import org.peerlog.engine.wire.BatchWriter;
 import org.peerlog.memory.MemoryAccount;
@@ -36,6 +37,9 @@ final class WalkRows {
   /** Null unless a row is these constants, and then the binding, the peer and the answer. */
   private final @Nullable Row constants;
 
+  /** Whether a row can be given as its subgoal's number and its answer. */
+  private final boolean isKeyed;
+
   private final ByteWriter joined = new ByteWriter(0);
   private final Row answer = new Row();
   private final Row view = new Row();
@@ -53,10 +57,16 @@ final class WalkRows {
     /** They are valid only during the call. See {@link DistinctRows#addAllOfWalk}. */
     void rows(List<Row> rows, boolean areDistinct);
 
+    /** Returns false if the row must be given whole instead. See {@link KeyedRows#add}. */
+    boolean rowByKey(int key, Row rest);
+
     void batchForTables(byte[] batch);
   }
 
-  WalkRows(WalkStart start, MemoryAccount memory, Sink sink) {
+  /**
+   * @param keyed null unless it numbers the subgoals
+   */
+  WalkRows(WalkStart start, @Nullable KeyedRows keyed, MemoryAccount memory, Sink sink) {
     this.start = start;
     this.memory = memory;
     this.sink = sink;
@@ -67,6 +77,7 @@ final class WalkRows {
         start.joined() instanceof RowShortcut shortcut
             ? shortcut.projection().constantsBeforeWhole(width)
             : null;
+    isKeyed = keyed != null && keyed.kind().equals(constants);
   }
 
   /** Makes the row that the first call's answer has by itself, if it has one. */
@@ -82,7 +93,7 @@ final class WalkRows {
    *
    * @throws MalformedException unless the answers are those of the second call
    */
-  boolean answered(Row binding, Peer peer, Row all) {
+  boolean answered(int subgoal, Row binding, Peer peer, Row all) {
     if (isNegated) {
       return all.length() > 0 || addJoined(binding, peer, Row.EMPTY, /* isOnly= */ true);
     }
@@ -94,7 +105,7 @@ final class WalkRows {
         throw new MalformedException("an answer is too long");
       }
       isOnly &= answers.remaining() == 0;
-      areRows &= addJoined(binding, peer, answer, isOnly);
+      areRows &= giveByKey(subgoal) || addJoined(binding, peer, answer, isOnly);
     }
     return areRows;
   }
@@ -123,6 +134,13 @@ final class WalkRows {
       forTables = null;
       sink.batchForTables(batch.finish());
     }
+  }
+
+  private boolean giveByKey(int subgoal) {
+    return isKeyed
+        && start.joined() instanceof RowShortcut shortcut
+        && shortcut.coversByLastColumns(KeyedRows.KEY_COLUMNS, answer)
+        && sink.rowByKey(subgoal, answer);
   }
 
   private Row join(Row binding, Peer peer, Row second, ByteWriter out) {

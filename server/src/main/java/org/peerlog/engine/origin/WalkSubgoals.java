@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.collection.RowSet;
@@ -33,6 +34,10 @@ final class WalkSubgoals {
 
   private final MemoryAccount memory;
   private final SpillingRowSet subgoals;
+
+  /** If there is one, it numbers the subgoals, and the set above stays empty. */
+  private @Nullable KeyedSubgoals keyed;
+
   private final List<Row> group = new ArrayList<>();
   private byte[] states = {};
   private int untaken;
@@ -51,7 +56,7 @@ final class WalkSubgoals {
 
   /** Returns false if earlier attempts had a walk of another shape. */
   boolean startAttempt(byte[] encodedShape) {
-    for (int number = 0; number < subgoals.size(); number++) {
+    for (int number = 0; number < states.length; number++) {
       int done = (states[number] >> DONE_SHIFT) & BOTH;
       set(number, (states[number] & BOTH) | done << DONE_SHIFT | done << TAKEN_SHIFT);
     }
@@ -61,6 +66,11 @@ final class WalkSubgoals {
     return Arrays.equals(shape, encodedShape);
   }
 
+  /** Every attempt must call this before it numbers a subgoal, or none may. */
+  void numberBy(KeyedSubgoals numbering) {
+    keyed = numbering;
+  }
+
   /**
    * Numbers the subgoals of the next few entries, without moving the cursor, and returns how many.
    *
@@ -68,12 +78,20 @@ final class WalkSubgoals {
    */
   int numberNext(WalkEntry cursor, int[] numbers) {
     int count = cursor.peekSubgoals(group, numbers.length);
-    subgoals.addAll(group, 0, count, numbers);
-    for (int i = 0; i < count; i++) {
-      numbers[i] = RowSet.numberOf(numbers[i]);
+    if (keyed != null) {
+      count = keyed.number(group, count, numbers);
+    } else {
+      subgoals.addAll(group, 0, count, numbers);
+      for (int i = 0; i < count; i++) {
+        numbers[i] = RowSet.numberOf(numbers[i]);
+      }
     }
-    if (subgoals.size() > states.length) {
-      int more = Math.max(256, states.length / 2);
+    int highest = -1;
+    for (int i = 0; i < count; i++) {
+      highest = Math.max(highest, numbers[i]);
+    }
+    if (highest >= states.length) {
+      int more = Math.max(256, highest + highest / 2 - states.length);
       memory.reserve(more);
       states = Arrays.copyOf(states, states.length + more);
     }
@@ -122,24 +140,30 @@ final class WalkSubgoals {
   /** Gives each subgoal with a part that no site has taken, and its number. */
   void forEachUntaken(ObjIntConsumer<Row> action) {
     if (hasUntaken()) {
-      subgoals.forEach(
-          (subgoal, number) -> {
-            if (untakenParts(states[number]) != 0) {
-              action.accept(subgoal, number);
-            }
-          });
+      forEach(number -> untakenParts(states[number]) != 0, action);
     }
   }
 
   /** Gives each subgoal whose second call is wanted and not done. */
   void forEachUnanswered(Consumer<Row> action) {
     if (unanswered > 0) {
-      subgoals.forEach(
-          (subgoal, number) -> {
-            if (isWanted(number, WalkEntry.OFFER) && !isDone(number, WalkEntry.OFFER)) {
-              action.accept(subgoal);
-            }
-          });
+      forEach(
+          number -> isWanted(number, WalkEntry.OFFER) && !isDone(number, WalkEntry.OFFER),
+          (subgoal, _) -> action.accept(subgoal));
+    }
+  }
+
+  private void forEach(IntPredicate isChosen, ObjIntConsumer<Row> action) {
+    subgoals.forEach(
+        (subgoal, number) -> {
+          if (isChosen.test(number)) {
+            action.accept(subgoal, number);
+          }
+        });
+    for (int number = 0; keyed != null && number < states.length; number++) {
+      if (isChosen.test(number)) {
+        action.accept(keyed.subgoal(number), number);
+      }
     }
   }
 

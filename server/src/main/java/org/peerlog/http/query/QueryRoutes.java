@@ -1,6 +1,5 @@
 package org.peerlog.http.query;
 
-import org.peerlog.value.RowBlock;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -21,6 +20,7 @@ import org.peerlog.http.exchange.Json;
 import org.peerlog.http.exchange.Refusal;
 import org.peerlog.plan.compiler.Explanation;
 import org.peerlog.record.RecordSignature;
+import org.peerlog.value.RowBlock;
 import org.peerlog.value.Value;
 
 /** Streams a query's answer, proves a row of it, or explains it. */

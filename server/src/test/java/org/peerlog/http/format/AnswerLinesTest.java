@@ -30,7 +30,7 @@ class AnswerLinesTest {
         lines.row(Row.of(text, Value.of(""), Value.of("between"), text).copy());
 
         ByteBuffer line = lines.take();
-        JsonNode row = json.readTree(line.array(), 0, line.limit()).at("/rows/0");
+        JsonNode row = json.readTree(line.array(), line.arrayOffset(), line.limit()).at("/rows/0");
         assertThat(row.valueStream().map(JsonNode::textValue).toList())
             .isEqualTo(List.of(text.toString(), "", "between", text.toString()));
       }
