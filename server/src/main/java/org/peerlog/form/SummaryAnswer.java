@@ -86,6 +86,11 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
     }
   }
 
+  @Override
+  public void block(RowBlock rows) {
+    rows(rows.toList());
+  }
+
   private void drop(MemoryLimitException lack) {
     isTooLargeAlone = lack.isTooLargeAlone();
     isDropped = true;
