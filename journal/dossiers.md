@@ -60,7 +60,7 @@ Writing dates and CSV without strings, and sharing the portfolio's climbs, were 
 
 **The target of 1.3 times the plain query is missed: it is 2.2 here.** The plain query has become cheaper too, and on three nodes nearly all the cost is for rows. Of the 2 µs between them, 0.7 is taking dossiers apart, which is mostly finding the number of each line's part
 (there are three lines for each part). Judging and encoding take 0.45. The engine drops repeats among two rows for each part, one of them long, and the answer has eight columns for three.
-The next step would be to give the form the walk's entries directly, with the numbers that the origin has already given their parts.
+The next step was to [give the form the walk's entries directly](origin-rows.md).
 
 These 200 products were a poor sample: most have exactly 20,000 parts, and so seem to lie in Keelworks' largest loop. All figures above are from before [paths](path-tickets.md) applied to the standard rules.
 With them, the same audits cost 10.1 to 10.4 µs a part as the plain query and 12.8 to 13.1 as the form, since thousands of links were checked for each. The million parts, which have no loop, were not slower.
