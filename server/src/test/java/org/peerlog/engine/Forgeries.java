@@ -48,14 +48,28 @@ public final class Forgeries {
     }
   }
 
+  /** A call that is to be answered whole. */
+  public record Consult(long site, int number, Row goal, int caller, int callee) {}
+
   public List<Call> callsIn(byte[] batch) {
     List<Call> calls = new ArrayList<>();
+    read(batch, calls::add, _ -> {});
+    return calls;
+  }
+
+  public List<Consult> consultsIn(byte[] batch) {
+    List<Consult> consults = new ArrayList<>();
+    read(batch, _ -> {}, consults::add);
+    return consults;
+  }
+
+  private void read(byte[] batch, Consumer<Call> calls, Consumer<Consult> consults) {
     replay(
         batch,
         new Batch() {
           @Override
           public void call(CallHeader header, int caller, int callee, long tag, Row binding) {
-            calls.add(new Call(header, caller, callee, tag, binding.copy()));
+            calls.accept(new Call(header, caller, callee, tag, binding.copy()));
           }
 
           @Override
@@ -81,12 +95,13 @@ public final class Forgeries {
 
           @Override
           public void consult(
-              long site, int number, Row goal, int caller, int callee, Row binding) {}
+              long site, int number, Row goal, int caller, int callee, Row binding) {
+            consults.accept(new Consult(site, number, goal.copy(), caller, callee));
+          }
 
           @Override
           public void consulted(long site, int number, @Nullable Row answers) {}
         });
-    return calls;
   }
 
   public void replay(byte[] batch, Batch receiver) {

@@ -18,6 +18,7 @@ import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.Forgeries;
 import org.peerlog.engine.Forgeries.Call;
+import org.peerlog.engine.Forgeries.Consult;
 import org.peerlog.engine.WalkEntries;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Verdict;
@@ -39,6 +40,7 @@ import org.peerlog.engine.wire.Terms;
 import org.peerlog.engine.wire.WalkEntry;
 import org.peerlog.engine.wire.WalkShape;
 import org.peerlog.plan.Continuation;
+import org.peerlog.plan.Goal;
 import org.peerlog.simulation.workload.Dice;
 import org.peerlog.store.Pin;
 import org.peerlog.value.ByteReader;
@@ -101,8 +103,14 @@ final class Liar {
      * Gives its own links false successors and paths. That is lying about its own facts, so only
      * the answers that do not rest on its peers can be judged.
      */
-    OWN_LINKS;
+    OWN_LINKS,
+    /** Answers, or declines, a maker's call to its certifier, under that call's true number. */
+    REPLY_TO_CONSULT,
+    /** Asks that certifier something else under the same number, in its own name or the maker's. */
+    CONSULT_FIRST;
 
+    static final List<Lie> ABOUT_CONSULTS = List.of(REPLY_TO_CONSULT, CONSULT_FIRST);
+    static final List<Lie> WITH_PATHS = List.copyOf(EnumSet.range(SPEAK_FOR_A_VISIT, OWN_LINKS));
     static final List<Lie> IN_WALKS = List.copyOf(EnumSet.range(SPEAK_FOR_A_VISIT, BREAK_SITE));
     static final List<Lie> WITHOUT_PATHS = List.copyOf(EnumSet.range(POSE_AS_ORIGIN, BREAK_SITE));
     static final List<Lie> ABOUT_PATHS = List.copyOf(EnumSet.range(HINT, OWN_LINKS));
@@ -161,7 +169,7 @@ final class Liar {
     boolean prefersPaths = choices.contains(Lie.WALK) && dice.chance(0.75);
     lies =
         dice.shuffled(prefersPaths ? Lie.ABOUT_PATHS : choices)
-            .subList(0, dice.pick(1, 1, 1, 2, 4));
+            .subList(0, Math.min(choices.size(), dice.pick(1, 1, 1, 2, 4)));
     eagerness = dice.pick(10, 40, 100) / 100.0;
     liesPerQuery = dice.pick(1, 1, 3, 10);
   }
@@ -314,14 +322,14 @@ final class Liar {
         forge.callsIn(batch).stream()
             .filter(call -> !requireNonNull(directory.peer(call.callee())).livesOn(node))
             .toList();
-    if (tell(lie, heard, calls)) {
+    if (tell(lie, heard, calls, forge.consultsIn(batch))) {
       told.computeIfAbsent(query, _ -> new ArrayList<>()).add(lie);
       scheduler.trace(() -> "LIE %s by n%d, about %x".formatted(lie, node, heard.id));
     }
   }
 
   /** Returns false if this batch gives no chance for that lie. */
-  private boolean tell(Lie lie, Overheard heard, List<Call> calls) {
+  private boolean tell(Lie lie, Overheard heard, List<Call> calls, List<Consult> consults) {
     switch (lie) {
       case SPEAK_FOR_A_VISIT -> {
         return speakForOthers(heard, calls);
@@ -384,6 +392,12 @@ final class Liar {
       }
       case REPLY_TO_CHECK -> {
         return replyToChecks(heard);
+      }
+      case REPLY_TO_CONSULT -> {
+        return !consults.isEmpty() && replyToConsult(heard, dice.pick(consults));
+      }
+      case CONSULT_FIRST -> {
+        return !consults.isEmpty() && consultFirst(heard, dice.pick(consults));
       }
       case WALK, OWN_LINKS -> {
         return false;
@@ -551,6 +565,25 @@ final class Liar {
         heard,
         heard.to,
         it -> it.call(call.header(), ownPeer, call.callee(), call.guessedTag(), call.row()));
+  }
+
+  private boolean replyToConsult(Overheard heard, Consult call) {
+    Row row = madeUp(Goal.readFrom(call.goal().reader()).answerWidth());
+    Row answers = dice.chance(0.5) ? new ByteWriter(16).putRow(row).asRow() : Row.EMPTY;
+    boolean declines = dice.chance(0.2);
+    return send(
+        heard,
+        heard.from,
+        it -> it.consulted(call.site(), call.number(), declines ? null : answers));
+  }
+
+  private boolean consultFirst(Overheard heard, Consult call) {
+    Row other = madeUp(Goal.readFrom(call.goal().reader()).adornment().given());
+    int caller = dice.chance(0.5) ? ownPeer : call.caller();
+    return send(
+        heard,
+        heard.to,
+        it -> it.consult(call.site(), call.number(), call.goal(), caller, call.callee(), other));
   }
 
   private boolean hint(Overheard heard, Call call) {

@@ -53,6 +53,9 @@ final class Simulate implements Callable<Integer> {
   @Option(names = "--walks", description = "Ask only pulled walks; goes with --liar and --outages.")
   boolean walks;
 
+  @Option(names = "--consults", description = "Have one node forge a walk's calls to certifiers.")
+  boolean consults;
+
   @Option(names = "--busy", description = "Have nodes be busy at random; goes with --paths.")
   boolean busy;
 
@@ -105,6 +108,9 @@ final class Simulate implements Callable<Integer> {
   }
 
   private Coverage run(long seed) {
+    if (consults) {
+      return Simulation.runWithForgedConsults(seed, trace);
+    }
     if (walks) {
       return Simulation.runWithWalks(seed, liar, outages, trace);
     }
@@ -140,6 +146,7 @@ final class Simulate implements Callable<Integer> {
         failure,
         (paths ? " --paths" : "")
             + (walks ? " --walks" : "")
+            + (consults ? " --consults" : "")
             + (outages ? " --outages" : "")
             + (busy ? " --busy" : "")
             + (modes ? " --modes" : "")

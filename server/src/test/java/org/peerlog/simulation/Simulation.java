@@ -144,6 +144,13 @@ final class Simulation {
     return liar == null ? coverage : coverage.plus(Coverage.ofLies(run.audits, liar));
   }
 
+  /** Pulled walks, in which one node forges makers' calls to their certifiers, and the replies. */
+  static Coverage runWithForgedConsults(long seed, boolean tracing) {
+    var run = new Simulation(seed, Workload::drawForWalks, /* proving= */ false, tracing);
+    Liar liar = run.addLiar(seed, Liar.Lie.ABOUT_CONSULTS);
+    return run.run().plus(Coverage.ofLies(run.audits, liar));
+  }
+
   /** One node breaks the protocol. */
   static Coverage runWithLiar(long seed, boolean tracing) {
     var run = new Simulation(seed, Workload::draw, /* proving= */ false, tracing);
@@ -162,7 +169,7 @@ final class Simulation {
             ? dice -> new WithModes(dice.split(), Workload.draw(dice))
             : Workload::drawForPaths;
     Simulation run = toLearnPaths(seed, workloads, tracing);
-    Liar liar = hasLiar ? run.addLiar(seed, List.of(Liar.Lie.values())) : null;
+    Liar liar = hasLiar ? run.addLiar(seed, Liar.Lie.WITH_PATHS) : null;
     run.learnAndSpoilPaths(seed);
     Coverage coverage = run.run();
     return liar == null ? coverage : coverage.plus(Coverage.ofLies(run.audits, liar));

@@ -138,6 +138,19 @@ class SimulationTest {
   }
 
   @Test
+  void noOtherNodeCanSpeakForAMakerOrItsCertifier() {
+    Coverage coverage =
+        LongStream.range(0, 120)
+            .parallel()
+            .mapToObj(seed -> Simulation.runWithForgedConsults(seed, false))
+            .reduce(Coverage.NONE, Coverage::plus);
+
+    for (Liar.Lie lie : Liar.Lie.ABOUT_CONSULTS) {
+      assertThat(coverage.counts().get("lies: " + lie)).isGreaterThan(10);
+    }
+  }
+
+  @Test
   void aSeedReplaysToTheLastByteAndNanosecond() {
     Coverage once = run(0, 30);
     assertThat(run(0, 30)).isEqualTo(once);
