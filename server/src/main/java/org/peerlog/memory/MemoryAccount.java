@@ -41,6 +41,9 @@ public final class MemoryAccount implements AutoCloseable {
   /** Tells apart accounts of one size. The budget sets it when bytes are first taken. */
   long serial;
 
+  /** Its place among the budget's unranked accounts, or -1. Guarded by the budget's lock. */
+  int unrankedAt = -1;
+
   /** The id of the query that it is part of, or 0. */
   volatile long query;
 

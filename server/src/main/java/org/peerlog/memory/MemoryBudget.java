@@ -2,6 +2,7 @@ package org.peerlog.memory;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -39,6 +40,13 @@ public final class MemoryBudget {
   private final long capacityBytes;
   private final long limitBytes;
   private final long smallestStepBytes;
+
+  /**
+   * Open accounts that hold something, and are not yet in the five collections below. Those matter
+   * only on a node that is over half full, so most accounts close without ever entering them. Call
+   * {@link #rankAll} before reading any of them.
+   */
+  private final List<MemoryAccount> unranked = new ArrayList<>();
 
   /** The bytes of the accounts that are not revoked. */
   private final Shares shares = new Shares();
@@ -96,9 +104,13 @@ public final class MemoryBudget {
    * other node has caused counts as one member's, in whatever names it has asked.
    */
   public synchronized boolean isCrowded() {
+    long excess = heldBytes - revokedBytes - limitBytes / 3 * 2;
+    if (excess <= 0) {
+      return false;
+    }
+    rankAll();
     long largest =
         shares.largest(_ -> true) instanceof Asker asker ? shares.ofMember(asker.member()) : 0;
-    long excess = heldBytes - revokedBytes - limitBytes / 3 * 2;
     return largest < excess
         && bySender.values().stream().allMatch(bytes -> bytes < excess)
         && byOriginNode.values().stream().allMatch(bytes -> bytes < excess);
@@ -110,6 +122,7 @@ public final class MemoryBudget {
       return false;
     }
     synchronized (this) {
+      rankAll();
       long bytes = shares.of(account.asker);
       return bytes > limitBytes / 4 && bytes - largestOf(account.asker).taken > limitBytes / 4;
     }
@@ -171,6 +184,7 @@ public final class MemoryBudget {
 
   /** Revokes larger accounts as needed. Returns whether this one may keep what it was given. */
   private synchronized boolean makeRoomFor(MemoryAccount account) {
+    rankAll();
     long ceiling = ceilingFor(account);
     while (heldBytes - revokedBytes > limitBytes) {
       MemoryAccount largest = largestOf(requireNonNull(shares.largest(_ -> true)));
@@ -192,6 +206,7 @@ public final class MemoryBudget {
       return;
     }
     if (account.taken > 0) {
+      rankAll();
       unlist(account);
     }
     revokedBytes += account.taken;
@@ -228,14 +243,41 @@ public final class MemoryBudget {
   }
 
   private synchronized void add(MemoryAccount account, long bytes) {
-    if (account.taken > 0) {
-      unlist(account);
-    } else {
+    heldBytes += bytes;
+    if (account.taken == 0) {
       account.serial = serials++;
+      account.unrankedAt = unranked.size();
+      unranked.add(account);
+    }
+    if (account.unrankedAt < 0) {
+      unlist(account);
+      account.taken += bytes;
+      list(account, bytes);
+      return;
     }
     account.taken += bytes;
-    heldBytes += bytes;
-    held.add(account.asker, bytes);
+    if (account.taken == 0) {
+      MemoryAccount last = unranked.getLast();
+      last.unrankedAt = account.unrankedAt;
+      unranked.set(last.unrankedAt, last);
+      unranked.removeLast();
+      account.unrankedAt = -1;
+    }
+  }
+
+  private void rankAll() {
+    for (MemoryAccount account : unranked) {
+      account.unrankedAt = -1;
+      list(account, account.taken);
+    }
+    unranked.clear();
+  }
+
+  /**
+   * @param newBytes those that {@link #held} does not count yet
+   */
+  private void list(MemoryAccount account, long newBytes) {
+    held.add(account.asker, newBytes);
     if (account.taken > 0) {
       addToShares(account, account.taken);
       accounts.computeIfAbsent(account.asker, _ -> new TreeSet<>(LARGEST_FIRST)).add(account);

@@ -42,6 +42,21 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void accountsFromBeforeAndAfterAShortageAreWeighedAlike() {
+    MemoryAccount shrunk = holding(1, "ann", 250);
+    assertThat(budget.isCrowded()).isFalse();
+    shrunk.release(200 * MIB);
+    MemoryAccount closed = holding(2, "bob", 10);
+    MemoryAccount grown = holding(3, "cy", 10);
+    closed.close();
+    grown.reserve(200 * MIB);
+
+    holding(4, "di", 45);
+    assertThat(grown.isRevoked()).isTrue();
+    assertThat(shrunk.isRevoked()).isFalse();
+  }
+
+  @Test
   void theLargestIsRefusedAndRevokesNobody() {
     MemoryAccount other = holding(2, "bob", 100);
     MemoryAccount large = holding(1, "ann", 190);
