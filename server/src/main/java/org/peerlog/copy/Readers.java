@@ -3,11 +3,13 @@ package org.peerlog.copy;
 import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
+import static org.peerlog.value.Invariants.check;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -17,6 +19,7 @@ import java.util.function.LongSupplier;
 import org.peerlog.replication.ReplicationLimits;
 import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Pin;
+import org.peerlog.store.QueryReader;
 
 /**
  * The queries that have reached one of a peer's copies. A query that a fault turns to the other
@@ -30,8 +33,12 @@ import org.peerlog.store.Pin;
  * may still be open is left out or forgotten, {@link ReaderLosses} says so.
  */
 public final class Readers {
-  /** The oldest first, each with the number of times that it has been added. */
-  private final SequencedMap<OpenQuery, Integer> own = new LinkedHashMap<>();
+  private static final int FEWEST_TO_PRUNE = 16;
+
+  /** The oldest first. A query may be here several times, and some have been released. */
+  private final List<QueryReader> own = new ArrayList<>();
+
+  private int pruneAtSize = FEWEST_TO_PRUNE;
 
   /**
    * By {@link #nameOf}. Nothing says when these end, so in each share the one that has gone unnamed
@@ -67,21 +74,29 @@ public final class Readers {
   }
 
   /** The query is about to read this copy for the first time. Returns which version it gets. */
-  public synchronized Pin add(OpenQuery query) {
-    own.merge(query, 1, Integer::sum);
-    Kept kept = versions.get(nameOf(query));
+  public synchronized Pin add(QueryReader reader) {
+    check(!reader.isReleased(), "%s reads again after its release", reader.query());
+    if (own.size() >= pruneAtSize) {
+      prune();
+    }
+    own.add(reader);
+    Kept kept = versions.get(nameOf(reader.query()));
     return kept == null ? new Pin.Latest() : new Pin.Served(kept.version);
   }
 
-  /** Undoes one {@link #add}. */
-  public synchronized void remove(OpenQuery query) {
-    own.computeIfPresent(query, (_, times) -> times == 1 ? null : times - 1);
+  /** Undoes an {@link #add} that has just been made. */
+  public synchronized void remove(QueryReader reader) {
+    own.reversed().remove(reader);
   }
 
-  /** As {@link #remove}, for a query that has read this version and may not be over. */
+  /** To be called before a query is released that has read this version and may not be over. */
   public synchronized void forget(OpenQuery query, long version) {
     losses.readerLost(query.originNode(), version);
-    remove(query);
+  }
+
+  private synchronized void prune() {
+    own.removeIf(QueryReader::isReleased);
+    pruneAtSize = FEWEST_TO_PRUNE + 2 * own.size();
   }
 
   /**
@@ -93,8 +108,10 @@ public final class Readers {
   public List<OpenQuery> list(long version) {
     List<OpenQuery> all;
     synchronized (this) {
-      all = List.copyOf(own.keySet());
+      prune();
+      all = own.stream().map(QueryReader::query).toList();
     }
+    all = List.copyOf(new LinkedHashSet<>(all));
     if (all.size() <= ReplicationLimits.MOST_READERS) {
       return all;
     }

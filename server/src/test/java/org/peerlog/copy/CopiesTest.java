@@ -41,6 +41,7 @@ import org.peerlog.replication.UnavailableException;
 import org.peerlog.store.LossAges;
 import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Pin;
+import org.peerlog.store.QueryReader;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Store;
 import org.peerlog.store.StoreFailedException;
@@ -101,31 +102,35 @@ class CopiesTest {
   @ValueSource(ints = {0, 1})
   void aQueryThatHasReadOneCopyGetsTheSameVersionAtTheOther(int first) {
     save(add(0, 1));
-    assertThat(rack.node(first).addReader(ACME, query(7))).isEqualTo(LATEST);
-    var _ = rack.node(first).addReader(ACME, query(8));
-    rack.node(first).removeReader(ACME, query(8));
+    assertThat(rack.node(first).addReader(ACME, new QueryReader(query(7)))).isEqualTo(LATEST);
+    var ended = new QueryReader(query(8));
+    var _ = rack.node(first).addReader(ACME, ended);
+    ended.release();
     save(add(1, 2));
     save(add(2, 3));
     rack.stop(first);
 
     Copies other = rack.node(1 - first);
-    assertThat(facts(rack.copy(1 - first, ACME), other.addReader(ACME, query(7))))
+    assertThat(facts(rack.copy(1 - first, ACME), other.addReader(ACME, new QueryReader(query(7)))))
         .containsExactly(0L);
-    assertThat(other.addReader(ACME, query(8))).isEqualTo(LATEST);
+    assertThat(other.addReader(ACME, new QueryReader(query(8)))).isEqualTo(LATEST);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void aQueryKeepsItsVersionThoughTheCopiesRestartInTurnAfterAWrite(int first) {
     save(add(0, 1));
-    var _ = rack.node(first).addReader(ACME, query(7));
+    var _ = rack.node(first).addReader(ACME, new QueryReader(query(7)));
     save(add(1, 2));
 
     for (int node : List.of(1 - first, first, 1 - first)) {
       rack.stop(node);
       rack.start(node, folder.resolve("n" + node));
       rack.awaitPaired();
-      assertThat(facts(rack.copy(node, ACME), rack.node(node).addReader(ACME, query(7))))
+      assertThat(
+              facts(
+                  rack.copy(node, ACME),
+                  rack.node(node).addReader(ACME, new QueryReader(query(7)))))
           .containsExactly(0L);
     }
   }
@@ -134,7 +139,7 @@ class CopiesTest {
   @ValueSource(ints = {0, 1})
   void aQueryKeepsItsVersionThoughBothCopiesAreDownAtOnceAfterAWrite(int first) {
     save(add(0, 1));
-    var _ = rack.node(first).addReader(ACME, query(7));
+    var _ = rack.node(first).addReader(ACME, new QueryReader(query(7)));
 
     for (int round = 1; round <= 2; round++) {
       save(add(round, round + 1));
@@ -146,7 +151,10 @@ class CopiesTest {
     }
 
     for (int node = 0; node < 2; node++) {
-      assertThat(facts(rack.copy(node, ACME), rack.node(node).addReader(ACME, query(7))))
+      assertThat(
+              facts(
+                  rack.copy(node, ACME),
+                  rack.node(node).addReader(ACME, new QueryReader(query(7)))))
           .containsExactly(0L);
     }
   }
@@ -155,7 +163,7 @@ class CopiesTest {
   @CsvSource({"0, 0", "0, 1", "1, 0", "1, 1"})
   void andThoughOneOfThemComesBackOnAnEmptyDisk(int first, int wiped) {
     save(add(0, 1));
-    var _ = rack.node(first).addReader(ACME, query(7));
+    var _ = rack.node(first).addReader(ACME, new QueryReader(query(7)));
     save(add(1, 2));
     rack.stop(0);
     rack.stop(1);
@@ -163,7 +171,10 @@ class CopiesTest {
     rack.start(1 - wiped, folder.resolve("n" + (1 - wiped)));
     rack.awaitPaired();
 
-    assertThat(facts(rack.copy(wiped, ACME), rack.node(wiped).addReader(ACME, query(7))))
+    assertThat(
+            facts(
+                rack.copy(wiped, ACME),
+                rack.node(wiped).addReader(ACME, new QueryReader(query(7)))))
         .containsExactly(0L);
   }
 
@@ -188,9 +199,11 @@ class CopiesTest {
   @ValueSource(ints = {0, 1})
   void aReaderThatOneCopyForgetsIsKnownToBothAfterTheyRestart(int first) {
     save(add(0, 1));
-    var _ = rack.node(first).addReader(ACME, query(7));
+    var reader = new QueryReader(query(7));
+    var _ = rack.node(first).addReader(ACME, reader);
     long began = System.nanoTime();
     rack.node(first).forgetReader(ACME, query(7), 2);
+    reader.release();
     save(add(1, 2));
     rack.stop(0);
     rack.stop(1);

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.peerlog.store.LossAges;
 import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Pin;
+import org.peerlog.store.QueryReader;
 
 class ReadersTest {
   private long nowMillis;
@@ -27,18 +28,35 @@ class ReadersTest {
       readers.keep(List.of(query(0), query(version)), version);
     }
 
-    assertThat(readers.add(query(0))).isEqualTo(new Pin.Served(1));
-    assertThat(readers.add(query(1))).isEqualTo(new Pin.Latest());
+    assertThat(readers.add(new QueryReader(query(0)))).isEqualTo(new Pin.Served(1));
+    assertThat(readers.add(new QueryReader(query(1)))).isEqualTo(new Pin.Latest());
   }
 
   @Test
   void aMemberThatUsesAQuerysIdCannotTakeItOffTheList() {
-    var _ = readers.add(query(7));
-    var _ = readers.add(query(7));
-    readers.remove(query(7));
-    readers.remove(query(8));
+    var _ = readers.add(new QueryReader(query(7)));
+    var impostor = new QueryReader(query(7));
+    var _ = readers.add(impostor);
+    assertThat(readers.list(1)).containsExactly(query(7));
+    readers.remove(impostor);
+    readers.remove(impostor);
+    impostor.release();
+    readers.remove(new QueryReader(query(8)));
 
     assertThat(readers.list(1)).containsExactly(query(7));
+  }
+
+  @Test
+  void openQueriesAreListedOldestFirstHoweverManyHaveBeenReleased() {
+    for (long id = 0; id < 1000; id++) {
+      var reader = new QueryReader(query(id));
+      var _ = readers.add(reader);
+      if (id % 400 != 0) {
+        reader.release();
+      }
+    }
+
+    assertThat(readers.list(1)).containsExactly(query(0), query(400), query(800));
   }
 
   @ParameterizedTest(name = "origin {0}, sender {1}")
@@ -51,7 +69,7 @@ class ReadersTest {
       changes.dropped().forEach(disk::remove);
     }
 
-    assertThat(readers.add(new OpenQuery(0, 0, 5))).isEqualTo(new Pin.Served(1));
+    assertThat(readers.add(new QueryReader(new OpenQuery(0, 0, 5)))).isEqualTo(new Pin.Served(1));
     assertThat(disk).isEqualTo(readers.versions()).hasSizeLessThanOrEqualTo(MOST_KEPT_VERSIONS);
   }
 

@@ -16,6 +16,7 @@ import org.peerlog.engine.wire.Terms;
 import org.peerlog.replication.ReplicationLimits;
 import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Pin;
+import org.peerlog.store.QueryReader;
 
 /**
  * A query reads a peer as it was when the query first reached it. Here b is on nodes 2 and 3, and
@@ -444,7 +445,7 @@ class FirstVersionTest {
   @Test
   void aRetryThatWasBeyondItsOriginsShareOfReadersIsIncomplete() {
     for (int query = 0; query < ReplicationLimits.MOST_READERS; query++) {
-      peers.readers(2).add(new OpenQuery(query, 0, 0));
+      peers.readers(2).add(new QueryReader(new OpenQuery(query, 0, 0)));
     }
     Peers.Answer answer = askUnheard();
     peers.write();
@@ -459,7 +460,7 @@ class FirstVersionTest {
   void aMembersLeftoverQueriesDoNotKeepAVersionFromTheOtherCopy(int origin) {
     for (int query = 0; query < ReplicationLimits.MOST_READERS; query++) {
       // As an attempt does that ends with a day left to retry in.
-      peers.readers(2).add(new OpenQuery(query, origin, 4));
+      peers.readers(2).add(new QueryReader(new OpenQuery(query, origin, 4)));
     }
     Peers.Answer answer = askUnheard();
     peers.write();

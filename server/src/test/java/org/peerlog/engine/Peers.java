@@ -55,6 +55,7 @@ import org.peerlog.store.LossAges;
 import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Page;
 import org.peerlog.store.Pin;
+import org.peerlog.store.QueryReader;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.UnreadableException;
@@ -584,13 +585,13 @@ final class Peers {
     }
 
     @Override
-    public Pin addReader(Peer peer, OpenQuery query) {
-      return readers(node).add(query);
+    public Pin addReader(Peer peer, QueryReader reader) {
+      return readers(node).add(reader);
     }
 
     @Override
-    public void removeReader(Peer peer, OpenQuery query) {
-      readers(node).remove(query);
+    public void removeReader(Peer peer, QueryReader reader) {
+      readers(node).remove(reader);
     }
 
     @Override

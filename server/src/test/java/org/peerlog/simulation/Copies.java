@@ -8,6 +8,7 @@ import org.peerlog.engine.api.Snapshots;
 import org.peerlog.store.LossAges;
 import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Pin;
+import org.peerlog.store.QueryReader;
 import org.peerlog.store.Reading;
 
 /** The copies on one node. Replication has a simulation of its own; here they only stop serving. */
@@ -57,17 +58,17 @@ final class Copies implements Snapshots {
   }
 
   @Override
-  public Pin addReader(Peer peer, OpenQuery query) {
+  public Pin addReader(Peer peer, QueryReader reader) {
     if (isInTurn && isServing(peer)) {
       History history = consortium.history(peer);
-      history.firstReceipts.putIfAbsent(query.id(), history.latest());
+      history.firstReceipts.putIfAbsent(reader.query().id(), history.latest());
     }
-    return readersOf(peer).add(query);
+    return readersOf(peer).add(reader);
   }
 
   @Override
-  public void removeReader(Peer peer, OpenQuery query) {
-    readersOf(peer).remove(query);
+  public void removeReader(Peer peer, QueryReader reader) {
+    readersOf(peer).remove(reader);
   }
 
   @Override

@@ -13,6 +13,7 @@ import org.peerlog.engine.api.Snapshots;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Pin;
+import org.peerlog.store.QueryReader;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Snapshot;
 
@@ -28,7 +29,7 @@ public final class FirstVersions {
   private static final int VERSION_BYTES = 64;
 
   private final Snapshots snapshots;
-  private final OpenQuery query;
+  private final QueryReader reader;
   private final Int2ObjectMap<First> byPeer = new Int2ObjectOpenHashMap<>(4);
 
   /** Those that were not serving when they were held, and that have the query as a reader. */
@@ -41,7 +42,7 @@ public final class FirstVersions {
 
   public FirstVersions(Snapshots snapshots, OpenQuery query) {
     this.snapshots = snapshots;
-    this.query = query;
+    this.reader = new QueryReader(query);
   }
 
   /** See {@link Snapshots#confirmLatest}. */
@@ -79,14 +80,14 @@ public final class FirstVersions {
    */
   public void hold(Peer peer, MemoryAccount memory) {
     if (open(peer, memory) instanceof Reading.Unavailable && awaited.add(peer)) {
-      var _ = snapshots.addReader(peer, query);
+      var _ = snapshots.addReader(peer, reader);
       memory.reserve(VERSION_BYTES);
     }
   }
 
   private Reading openFirst(Peer peer, MemoryAccount memory) {
     try {
-      Reading reading = snapshots.open(peer, snapshots.addReader(peer, query));
+      Reading reading = snapshots.open(peer, snapshots.addReader(peer, reader));
       if (reading instanceof Reading.Ready(Snapshot snapshot)) {
         byPeer.put(peer.id(), new First(peer, snapshot.version(), snapshot.epoch()));
         memory.reserve(VERSION_BYTES);
@@ -94,7 +95,7 @@ public final class FirstVersions {
       return reading;
     } finally {
       if (!byPeer.containsKey(peer.id())) {
-        snapshots.removeReader(peer, query);
+        snapshots.removeReader(peer, reader);
       }
     }
   }
@@ -106,16 +107,17 @@ public final class FirstVersions {
 
   /** No site will use these again. */
   public void release() {
-    byPeer.values().forEach(first -> snapshots.removeReader(first.peer, query));
+    reader.release();
     byPeer.clear();
-    awaited.forEach(peer -> snapshots.removeReader(peer, query));
     awaited.clear();
   }
 
   /** The node has no memory for these, though the query may go on. */
   public void forget() {
-    byPeer.values().forEach(first -> snapshots.forgetReader(first.peer, query, first.version));
-    byPeer.clear();
+    byPeer
+        .values()
+        .forEach(first -> snapshots.forgetReader(first.peer, reader.query(), first.version));
+    release();
   }
 
   /** Zero if no copy has been read or held. */
