@@ -299,6 +299,10 @@ public final class Outbox {
   }
 
   private Collection<Draft> takeDrafts() {
+    deepestUnsent = 0;
+    if (drafts.isEmpty() && fullDrafts.isEmpty()) {
+      return List.of();
+    }
     Int2ObjectMap<Draft> taken = new Int2ObjectLinkedOpenHashMap<>(drafts);
     drafts.clear();
     if (!fullDrafts.isEmpty()) {
@@ -311,7 +315,6 @@ public final class Outbox {
       }
     }
     taken.values().forEach(draft -> memory.release(PEER_BYTES * (draft.peers.size() - 1L)));
-    deepestUnsent = 0;
     fullDrafts.forEach(this::noteUnsent);
     drafts.values().forEach(this::noteUnsent);
     return taken.values();

@@ -199,9 +199,7 @@ public final class Reporter {
             progress.criticalPath,
             done,
             produced,
-            Arrays.stream(waits.levelsFor(sequence))
-                .filter(level -> !inquiries.isOpen(level))
-                .toArray(),
+            waitingLevels(sequence, inquiries),
             progress.peers,
             contents.failures(),
             progress.messages,
@@ -211,6 +209,13 @@ public final class Reporter {
             progress.paths,
             contents.visited(),
             contents.rows()));
+  }
+
+  private int[] waitingLevels(int sequence, Inquiries inquiries) {
+    int[] levels = waits.levelsFor(sequence);
+    return levels.length == 0
+        ? levels
+        : Arrays.stream(levels).filter(level -> !inquiries.isOpen(level)).toArray();
   }
 
   private Message.Work work(long id, int to, Progress progress, byte[] batch) {

@@ -192,7 +192,11 @@ public final class Codec {
     for (long id : report.consumed()) {
       out.putLong(id);
     }
-    out.putVarint(report.produced().stream().mapToInt(Message.Produced::peerCount).sum());
+    int entries = 0;
+    for (Message.Produced sent : report.produced()) {
+      entries += sent.peerCount();
+    }
+    out.putVarint(entries);
     for (Message.Produced sent : report.produced()) {
       for (int i = 0; i < sent.peerCount(); i++) {
         out.putVarint(sent.id() - report.site())

@@ -40,7 +40,12 @@ final class WorkClock {
     return nanos;
   }
 
+  /** This runs too seldom to be compiled, and a stream would then cost four times as much. */
   private static long pausedMillis() {
-    return PAUSING.stream().mapToLong(GarbageCollectorMXBean::getCollectionTime).sum();
+    long millis = 0;
+    for (GarbageCollectorMXBean collector : PAUSING) {
+      millis += collector.getCollectionTime();
+    }
+    return millis;
   }
 }
