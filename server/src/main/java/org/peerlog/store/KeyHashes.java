@@ -34,8 +34,12 @@ public final class KeyHashes {
   public static int ofKey(int relationHash, int column, int valueHash) {
     // The low bits leave the relation out, so that one cache line of the change feed serves all the
     // lookups of one value.
-    int ofValue = (HashCommon.mix(column + 1) + valueHash) & (-1 >>> GROUP_BITS);
+    int ofValue = withoutGroup(HashCommon.mix(column + 1) + valueHash);
     return (relationHash & ~(-1 >>> GROUP_BITS)) | ofValue;
+  }
+
+  public static int withoutGroup(int keyHash) {
+    return keyHash & (-1 >>> GROUP_BITS);
   }
 
   public static int groupOf(int keyHash) {

@@ -1,5 +1,6 @@
 package org.peerlog.store.rocks.read;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
@@ -41,8 +42,8 @@ public final class ChangeFeed {
    *
    * @param floors by {@link KeyHashes#groupOf}; none is below the base
    * @param newest by group too: neither its floor nor any of its slots has a later version
-   * @param filter has a bit set for each key hash in the slots. It is a sixteenth of their size,
-   *     and so is more often in the processor's cache.
+   * @param filter has three bits of one word set for each key hash in the slots. It is a sixteenth
+   *     of their size, and so is more often in the processor's cache.
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Table(long base, long[] floors, long[] newest, long[] slots, long[] filter) {
@@ -66,15 +67,17 @@ public final class ChangeFeed {
     }
 
     boolean mayHave(int keyHash) {
-      return ((long) SLOTS.getOpaque(filter, wordOf(keyHash)) & bitOf(keyHash)) != 0;
+      return (~(long) SLOTS.getOpaque(filter, wordOf(keyHash)) & bitsOf(keyHash)) == 0;
     }
 
     private int wordOf(int keyHash) {
       return (keyHash >>> 6) & (filter.length - 1);
     }
 
-    private static long bitOf(int keyHash) {
-      return 1L << (keyHash & (Long.SIZE - 1));
+    /** The same in every group, so that a value's lookups share one chance of a false alarm. */
+    private static long bitsOf(int keyHash) {
+      long mixed = HashCommon.mix((long) KeyHashes.withoutGroup(keyHash));
+      return 1L << keyHash | 1L << (mixed >>> 58) | 1L << (mixed >>> 52);
     }
 
     long get(int at) {
@@ -98,7 +101,7 @@ public final class ChangeFeed {
       }
       int group = KeyHashes.groupOf(keyHash);
       SLOTS.setOpaque(newest, group, Math.max(newest[group], version));
-      SLOTS.setOpaque(filter, wordOf(keyHash), filter[wordOf(keyHash)] | bitOf(keyHash));
+      SLOTS.setOpaque(filter, wordOf(keyHash), filter[wordOf(keyHash)] | bitsOf(keyHash));
       SLOTS.setOpaque(slots, at, (long) keyHash << Integer.SIZE | (version - base));
       return old == 0;
     }
