@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.peerlog.engine.api.EngineLimits;
@@ -23,6 +24,7 @@ class WalkLimitsTest {
   private static final EngineLimits AMPLE_FUEL =
       new EngineLimits(4096, 65_536, 1 << 20, 8 << 10, 0, 1 << 24, 400);
 
+  private static final String AUDIT = "?- source@b(root, P, M), status@M(P, S).";
   private static final String SOURCE =
       """
       .export source, status.
@@ -105,6 +107,22 @@ class WalkLimitsTest {
     assertThat(reported[WalkEntry.ANSWERED]).isLessThan(1000);
   }
 
+  /** The certifier is on the same node, so the parts wait for it one at a time. */
+  @Test
+  void aPartThatHasHeardFromItsCertifierHoldsNoMoreMemory() {
+    String maker =
+        SOURCE
+            + NUMBERS
+            + "component(0, P, c) :- n(P). "
+            + "status(P, ok) :- n(P), approved@d(lot, U), U != none.";
+    String certifier = ".export approved. approved(lot, %s).".formatted("x".repeat(900));
+    Peers.Answer answer =
+        new Peers(2 << 20, "", BUYER, maker, certifier).onSharedNodes().asOwner(AUDIT);
+
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.cells).hasSize(1000);
+  }
+
   @ParameterizedTest
   @CsvSource({"20, 1", "400, 0"})
   void aChainOfSuccessorsIsFollowedToItsEndHoweverLong(int length, int answered) {
@@ -147,7 +165,7 @@ class WalkLimitsTest {
     Peers together = new Peers(limits, "", BUYER, maker, certifier).onSharedNodes();
     apart.tamper(this::counted);
     for (Peers peers : List.of(apart, apart, together, together)) {
-      Peers.Answer answer = peers.asOwner("?- source@b(root, P, M), status@M(P, S).");
+      Peers.Answer answer = peers.asOwner(AUDIT);
       peers.tamper(message -> message);
 
       assertThat(answer.missing()).isEmpty();

@@ -23,7 +23,7 @@ import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Value;
 
 /** Encodes the effects of one {@link Expansion} as the interpreter finds them. */
-final class ExpansionBuilder implements Output {
+final class ExpansionBuilder extends Output {
   /** What a rule keeps while it waits for a call: any number of variables, and their proofs. */
   private static final int MOST_KEPT_BYTES = 2 * SizeLimits.PROOF_BYTES;
 

@@ -18,7 +18,7 @@ import org.peerlog.value.Value;
  * and can't report an error, so in either case it is abandoned, and its caller makes an ordinary
  * call instead.
  */
-class InlineCall implements Output {
+class InlineCall extends Output {
   /** So few answers are compared one by one, with no set. */
   private static final int FEW_ANSWERS = 12;
 

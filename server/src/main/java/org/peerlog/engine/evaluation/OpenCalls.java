@@ -21,7 +21,7 @@ import org.peerlog.value.Value;
  * Collects what one subgoal of a walk expands to, as long as that is only open calls: tail calls to
  * the same goal, each of whose arguments are also an answer.
  */
-final class OpenCalls implements Output {
+final class OpenCalls extends Output {
   private final Solver solver;
   private final Plan plan;
   private final List<Value[]> answers = new ArrayList<>();

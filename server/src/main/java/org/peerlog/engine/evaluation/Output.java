@@ -9,23 +9,23 @@ import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Value;
 
 /** Where the interpreter puts what comes of one plan: an expansion, or an inline call's answers. */
-interface Output {
-  Plan plan();
+abstract class Output {
+  abstract Plan plan();
 
   /** The work must stop once the interpreter has spent this much in all. */
-  int fuelLimit();
+  abstract int fuelLimit();
 
-  void answer(Operands columns, Value[] frame);
+  abstract void answer(Operands columns, Value[] frame);
 
   /** A call that can't be answered inline. */
-  void call(Branch branch, Target target, Value[] frame);
+  abstract void call(Branch branch, Target target, Value[] frame);
 
-  void pause(Paused rest);
+  abstract void pause(Paused rest);
 
-  void fail(EvaluationException error);
+  abstract void fail(EvaluationException error);
 
   /** Whether the first so many values may be one row or binding. If not, the rule has failed. */
-  default boolean admits(Value[] values, int count) {
+  final boolean admits(Value[] values, int count) {
     boolean fits = SizeLimits.textBytes(values, count) <= SizeLimits.ROW_TEXT_BYTES;
     if (!fits) {
       fail(new EvaluationException(SizeLimits.LONG_ROW));

@@ -99,11 +99,10 @@ public final class RecordFinder {
     return null;
   }
 
-  /** If the cache lacks that record: see {@link Snapshot#prefetch}. */
-  public void prefetchFacts(Row binding, long hash, boolean isSecondStep) {
+  /** If the cache lacks that record, notes its facts for {@link Workspace#prefetchFacts}. */
+  public void expectFacts(Row binding, long hash) {
     if (binding.length() > 0 && !workspace.cache.has(hash)) {
-      int valueHash = KeyHashes.ofValue(binding.reader().getValue());
-      workspace.prefetched += peer.snapshot.prefetch(valueHash, isSecondStep);
+      workspace.expectFacts(peer.snapshot, KeyHashes.ofValue(binding.reader().getValue()));
     }
   }
 

@@ -1,6 +1,9 @@
 package org.peerlog.engine.evaluation;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.store.Snapshot;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Row;
@@ -32,12 +35,14 @@ public final class Workspace {
   private final byte[] joinedBytes = new byte[512];
   private final Row joined = new Row();
   private final long[] expected = new long[PREFETCH_GROUP];
+  private final List<Snapshot> expectedSnapshots = new ArrayList<>(PREFETCH_GROUP);
+  private final int[] expectedValues = new int[PREFETCH_GROUP];
   private int expectedCount;
   private int hits;
   private ByteWriter effects = new ByteWriter(256);
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads that prefetch.
-  long prefetched;
+  private long prefetched;
 
   public Workspace(ExpansionCache cache) {
     this.cache = cache;
@@ -75,6 +80,21 @@ public final class Workspace {
   /** What {@link #expectRecord} was given. */
   public long expectedRecord(int place) {
     return expected[place];
+  }
+
+  void expectFacts(Snapshot snapshot, int valueHash) {
+    expectedValues[expectedSnapshots.size()] = valueHash;
+    expectedSnapshots.add(snapshot);
+  }
+
+  /** See {@link Snapshot#prefetch}. Nothing comes between the loads, so their waits overlap. */
+  public void prefetchFacts() {
+    for (int step = 0; step < 2; step++) {
+      for (int i = 0; i < expectedSnapshots.size(); i++) {
+        prefetched += expectedSnapshots.get(i).prefetch(expectedValues[i], step == 1);
+      }
+    }
+    expectedSnapshots.clear();
   }
 
   /** Counts fuel against the expansion being made, so that it pauses. False if there is none. */

@@ -45,7 +45,8 @@ final class Consults {
   private static final int LEVEL = 1;
 
   private static final int MOST_ANSWER_BYTES = 1024;
-  private static final int WAITER_BYTES = 160;
+  private static final int ASKED_BYTES = 80;
+  private static final int ANSWERER_BYTES = 320;
 
   private final SiteParts parts;
   private final LocalPeers peers;
@@ -103,9 +104,9 @@ final class Consults {
 
   /**
    * @param call a {@link RemoteCall}
+   * @param waiter whose memory the caller has reserved
    */
   void ask(PeerContext from, Row call, Waiter waiter) {
-    memory.reserve(WAITER_BYTES);
     int number = RowSet.numberOf(calls.add(from.id(), call));
     if (number == asked.size()) {
       send(from, number);
@@ -124,6 +125,7 @@ final class Consults {
         parts.directory().peer(call.peer()) instanceof Peer callee
             ? parts.route().nodeOf(callee)
             : Route.NOWHERE;
+    memory.reserve(ASKED_BYTES);
     asked.add(new Asked(node));
     if (node == Route.NOWHERE
         || (!declined.isEmpty() && declined.contains(new Service(0, call.peer(), call.goal())))) {
@@ -212,7 +214,7 @@ final class Consults {
     Agenda.Share before = agenda.workFor(callee);
     Optional<Answerer> known = answerers.get(new Service(caller, callee, goal));
     if (known == null) {
-      memory.reserve(2L * WAITER_BYTES + goal.length());
+      memory.reserve(ANSWERER_BYTES + goal.length());
       known = answerer(at.peer(), Goal.readFrom(goal.reader()), caller);
       answerers.put(new Service(caller, callee, goal.copy()), known);
     }

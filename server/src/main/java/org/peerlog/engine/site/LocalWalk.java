@@ -42,6 +42,7 @@ final class LocalWalk {
   private static final int FLAG_BITS = 2;
   private static final int MISSES_BEFORE_PREFETCH = 1;
   private static final int STOP_BYTES = 256;
+  private static final int CONSULT_BYTES = 96;
 
   /** A subgoal that needs more calls to other peers, one after another, is left to the tables. */
   private static final int MOST_CONSULTS = 4;
@@ -120,8 +121,13 @@ final class LocalWalk {
     boolean isDeclined;
 
     Consult(Account account, int subgoal) {
+      memory.reserve(CONSULT_BYTES);
       this.account = account;
       this.subgoal = subgoal;
+    }
+
+    void releaseMemory() {
+      memory.release(CONSULT_BYTES + 2L * told.size());
     }
 
     @Override
@@ -218,8 +224,7 @@ final class LocalWalk {
     misses = 0;
     do {
       if (misses == MISSES_BEFORE_PREFETCH) {
-        prefetchFacts(done, count, /* isSecondStep= */ false);
-        prefetchFacts(done, count, /* isSecondStep= */ true);
+        prefetchFacts(done, count);
         misses++;
       }
       long entry = queue[head++];
@@ -244,14 +249,15 @@ final class LocalWalk {
   }
 
   /** For the rest of a group, whose first so many have been run. */
-  private void prefetchFacts(int done, int count, boolean isSecondStep) {
-    for (int i = done; i < count; i++) {
-      long entry = queue[head + i - done];
-      Row binding = subgoals.row((int) entry >>> FLAG_BITS, view);
-      accountOf(entry)
-          .stop
-          .records
-          .prefetchFacts(binding, workspace.expectedRecord(i), isSecondStep);
+  private void prefetchFacts(int done, int count) {
+    try {
+      for (int i = done; i < count; i++) {
+        long entry = queue[head + i - done];
+        Row binding = subgoals.row((int) entry >>> FLAG_BITS, view);
+        accountOf(entry).stop.records.expectFacts(binding, workspace.expectedRecord(i));
+      }
+    } finally { // A malformed binding must leave nothing behind for the worker's other queries.
+      workspace.prefetchFacts();
     }
   }
 
@@ -290,6 +296,9 @@ final class LocalWalk {
     if (record.answers() instanceof Row answers) {
       countAnswers(stop, record.answerCount());
       reply.answered(done, stop.peer.id(), binding, answers);
+      if (earlier != null) {
+        earlier.releaseMemory();
+      }
     } else if ((flags & WalkEntry.OFFER) == 0) {
       reply.add(done, stop.peer.id(), binding);
     } else {
@@ -350,6 +359,7 @@ final class LocalWalk {
   }
 
   private void offerToTables(Consult consult) {
+    consult.releaseMemory();
     Row row = subgoals.row(consult.subgoal).concat(Row.of(consult.account.stop.peer.name()));
     toTables(site.tables().headers().offer(header), consult.account, row);
   }
