@@ -3,7 +3,6 @@ package org.peerlog.engine.evaluation;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.engine.wire.RecentShapes;
 import org.peerlog.store.Snapshot;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
@@ -19,8 +18,6 @@ public final class Workspace {
   // The first byte of a cache entry.
   static final int EXPANSION = 0;
   static final int RECORD = 1;
-
-  public final RecentShapes shapes = new RecentShapes();
 
   final ExpansionCache cache;
 

@@ -174,7 +174,7 @@ final class Visits {
     if (lastHeader == null
         || lastHeader.address().inbox() != visit.inbox()
         || !Arrays.equals(lastShape, visit.shape())) {
-      WalkShape shape = site.query.workspace().shapes.decode(visit.shape());
+      WalkShape shape = WalkShape.decode(visit.shape());
       ReturnAddress address = shape.address(site.parts.route(), visit.inbox());
       lastHeader = tables.headers().of(CallHeader.Kind.OFFER_AND_FORWARD, shape.goal(), address);
       lastShape = visit.shape();
