@@ -7,10 +7,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,8 +27,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * For each peer on this node, who asked for what and how much left. A worker only adds each entry
- * to one list; one background thread packs and writes them, four times a second.
+ * For each peer on this node, who asked for what and how much left. A worker only packs a few bytes
+ * into memory; one background thread writes them, four times a second.
  *
  * <p>Invariant: while the process lives, an entry is either written or counted in a {@link
  * Disclosed.Gap}. Memory is bounded, so a disk that stays full costs entries, but never silently. A
@@ -40,9 +38,6 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DisclosureLog.class);
   private static final long FLUSH_MILLIS = 250;
   private static final int MAX_UNWRITTEN_BYTES = 8 << 20;
-
-  /** A worker that finds so many entries waiting packs them itself, since the disk may hang. */
-  private static final int MOST_UNPACKED = 4096;
 
   /**
    * This file exists only between an orderly stop and the next start. It marks the stop and not the
@@ -64,14 +59,6 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
 
   private boolean hasRunBefore;
 
-  /** Held while entries go into their books, which keeps them in order. Never waits for a disk. */
-  private final Object packing = new Object();
-
-  /** Of all peers, oldest first. Guarded by its own lock. */
-  private final List<Timed> unpacked = new ArrayList<>();
-
-  private record Timed(Disclosure disclosure, long millis) {}
-
   /**
    * @param budgetBytes of disk, for each peer
    */
@@ -82,7 +69,10 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
     this.lost = metrics.counter("peerlog.disclosures.lost");
     var _ =
         writer.scheduleWithFixedDelay(
-            Failures.guarded(this::flush), FLUSH_MILLIS, FLUSH_MILLIS, TimeUnit.MILLISECONDS);
+            Failures.guarded(() -> books.values().forEach(Book::flush)),
+            FLUSH_MILLIS,
+            FLUSH_MILLIS,
+            TimeUnit.MILLISECONDS);
   }
 
   /** For a node that has held copies before. If its logs are gone, {@link #begin} adds a gap. */
@@ -126,7 +116,6 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
 
   /** For a peer that has been on other nodes, which keep what they logged. A new log says so. */
   public void noteEarlierLogs(Text peer) {
-    pack();
     if (!books.containsKey(peer) && !Files.exists(folder.resolve(peer.toString()))) {
       books.computeIfAbsent(peer, Book::new).addGap(clock.millis());
     }
@@ -134,33 +123,7 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
 
   @Override
   public void record(Disclosure disclosure) {
-    var entry = new Timed(disclosure, clock.millis());
-    synchronized (unpacked) {
-      unpacked.add(entry);
-      if (unpacked.size() < MOST_UNPACKED) {
-        return;
-      }
-    }
-    pack();
-  }
-
-  /** Many together cost less, since each book is then fetched from main memory only once. */
-  private void pack() {
-    synchronized (packing) {
-      List<Timed> entries;
-      synchronized (unpacked) {
-        entries = new ArrayList<>(unpacked);
-        unpacked.clear();
-      }
-      for (Timed entry : entries) {
-        book(entry.disclosure.peer()).add(entry.disclosure, entry.millis);
-      }
-    }
-  }
-
-  private void flush() {
-    pack();
-    books.values().forEach(Book::flush);
+    book(disclosure.peer()).add(disclosure, clock.millis());
   }
 
   /**
@@ -169,7 +132,6 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
    * @param before a page's {@code next}, or {@link Long#MAX_VALUE} for the newest
    */
   public Disclosed.Page read(Peer peer, long before, int limit) throws IOException {
-    pack();
     Book book = book(peer);
     synchronized (book.files) {
       book.flush();
@@ -185,7 +147,6 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
   @Override
   public void close() throws IOException {
     writer.close();
-    pack();
     boolean isWhole = hasBegun;
     for (Book book : books.values()) {
       synchronized (book.files) {
