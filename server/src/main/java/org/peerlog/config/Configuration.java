@@ -23,7 +23,14 @@ public final class Configuration {
   private static final int COMMENT_WIDTH = 98;
 
   /** Settings of earlier releases, which must not keep an upgraded node from starting. */
-  private static final Set<String> RETIRED = Set.of("paths.walks", "paths.opt-in");
+  private static final Set<String> RETIRED =
+      Set.of(
+          "links.native",
+          "links.predial",
+          "links.threads",
+          "paths.opt-in",
+          "paths.walks",
+          "store.fact-cache");
 
   private final Path file;
   private final Config values;

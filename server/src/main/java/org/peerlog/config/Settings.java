@@ -2,7 +2,6 @@ package org.peerlog.config;
 
 import static org.peerlog.config.Setting.bytes;
 import static org.peerlog.config.Setting.duration;
-import static org.peerlog.config.Setting.flag;
 import static org.peerlog.config.Setting.longDuration;
 import static org.peerlog.config.Setting.number;
 import static org.peerlog.config.Setting.text;
@@ -43,23 +42,6 @@ public final class Settings {
               "The port for other nodes, if a proxy stands in front. 0: the one in the"
                   + " directory."));
 
-  public static final Setting<Integer> LINKS_THREADS =
-      add(
-          number(
-              "links.threads",
-              0,
-              0,
-              64,
-              "Threads for links. 0: one for every four cores, up to four."));
-
-  public static final Setting<Boolean> LINKS_PREDIAL =
-      add(
-          flag(
-              "links.predial",
-              true,
-              "Whether to connect to every other node in the background after starting, so that"
-                  + " first queries do not wait for handshakes."));
-
   public static final Setting<Duration> LINKS_PATIENCE =
       add(
           duration(
@@ -85,14 +67,6 @@ public final class Settings {
               "Memory for the frames that wait to be sent, read or handled, for all other nodes"
                   + " together. One node may take half of what is free, and then loses its link. 0:"
                   + " a fifth of the heap, and at least 96 MiB."));
-
-  public static final Setting<Boolean> LINKS_NATIVE =
-      add(
-          flag(
-              "links.native",
-              true,
-              "Whether to use BoringSSL where it loads. Otherwise the JDK's own TLS is used; the"
-                  + " two kinds of node work together."));
 
   public static final Setting<Integer> HTTP_THREADS =
       add(number("http.threads", 0, 0, 64, "Threads for clients. 0: one for every four cores."));
@@ -198,9 +172,8 @@ public final class Settings {
 
   // It keeps a peer's place in long chains out of other nodes' memory. That gain was not measured.
   // It is off because paths show a member nothing that it could not ask for, and without them a
-  // long
-  // loop takes a hop for each link. Turn it on, at both of the peer's nodes, if a former place in a
-  // chain must not show. See journal/path-tickets.md.
+  // long loop takes a hop for each link. Turn it on, at both of the peer's nodes, if a former place
+  // in a chain must not show. See journal/path-tickets.md.
   public static final Setting<List<String>> PATHS_OPT_OUT =
       add(
           new Setting<>(
@@ -220,13 +193,6 @@ public final class Settings {
               1 << 20,
               "Memory for the stores' caches and write buffers. 0: two thirds of the heap's size,"
                   + " up to 1 GiB. An eighth of it is on the heap."));
-
-  public static final Setting<Boolean> STORE_FACT_CACHE =
-      add(
-          flag(
-              "store.fact-cache",
-              true,
-              "Whether to copy busy indexes into hash index files, and to cache facts."));
 
   public static final Setting<Duration> STORE_RETENTION =
       add(

@@ -55,7 +55,7 @@ final class Budget {
   StoreSettings stores() {
     return new StoreSettings(
         bytes(Settings.STORE_MEMORY, Math.min(heapBytes / 3 * 2, MOST_FOR_STORES_BYTES)),
-        folder.get(Settings.STORE_FACT_CACHE),
+        /* factCache= */ true,
         folder.get(Settings.STORE_RETENTION),
         folder.get(Settings.STORE_LOG));
   }

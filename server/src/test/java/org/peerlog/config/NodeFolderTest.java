@@ -69,7 +69,7 @@ class NodeFolderTest {
           store.log = 2048      | :2: store.log must be a size with its unit
           request.memory = 512  | :2: request.memory must be 0, or a size with its unit
           links.backlog = 64B   | :2: links.backlog must be 0, or a size with its unit
-          links.threads = 1.5   | :2: links.threads must be a whole number from 0 to 64
+          http.threads = 1.5    | :2: http.threads must be a whole number from 0 to 64
           links.port = 70000    | :2: links.port must be a whole number from 0 to 65535
           links = 3             | :2: there is no setting links.
           listen = "0.0.0.0"    | would expose plain HTTP
@@ -84,7 +84,12 @@ class NodeFolderTest {
   void aRetiredSettingDoesNotStopTheStart() throws IOException {
     Path file = home.resolve(NodeFolder.CONFIGURATION);
     Files.write(
-        file, List.of("paths.walks = 0", "paths.opt-in = [acme]", "paths.opt-out = [acme]"));
+        file,
+        List.of(
+            "paths.walks = 0",
+            "links.native = false",
+            "paths.opt-in = [acme]",
+            "paths.opt-out = [acme]"));
     assertThat(Configuration.read(file).get(Settings.PATHS_OPT_OUT)).containsExactly("acme");
   }
 

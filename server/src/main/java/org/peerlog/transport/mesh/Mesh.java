@@ -35,12 +35,11 @@ import org.slf4j.LoggerFactory;
  * runs, it also keeps the node's directory and certificate up to date.
  */
 public final class Mesh implements Jobs, AutoCloseable {
-  private static final int CORES_FOR_EACH_THREAD = 4;
-  private static final int MOST_THREADS = 4;
   private static final Duration EXPIRY_NOTICE = Duration.ofDays(30);
   private static final Logger LOG = LoggerFactory.getLogger(Mesh.class);
 
   private final NodeFolder folder;
+  private final MeshTuning tuning;
   private final ScheduledExecutorService housekeeper =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("peerlog-directory").daemon().factory());
@@ -50,19 +49,25 @@ public final class Mesh implements Jobs, AutoCloseable {
   private final AtomicInteger jobs = new AtomicInteger();
 
   public Mesh(NodeFolder folder, MeterRegistry registry) {
-    this(folder, registry, Release.CURRENT);
+    this(folder, registry, Release.CURRENT, MeshTuning.forThisMachine());
   }
 
-  Mesh(NodeFolder folder, MeterRegistry registry, Release release) {
+  Mesh(NodeFolder folder, MeterRegistry registry, Release release, MeshTuning tuning) {
     this.folder = folder;
+    this.tuning = tuning;
     flushers =
-        IntStream.range(0, threads(folder))
+        IntStream.range(0, tuning.threads())
             .mapToObj(i -> new Flusher(new IoThread("peerlog-links-" + i)))
             .toList();
     LinkMetrics metrics = LinkMetrics.register(registry, folder);
     handshaker =
         new Handshaker(
-            folder, release, new Gossip(folder, housekeeper), metrics.handshakes(), this::admit);
+            folder,
+            release,
+            tuning.prefersNativeTls(),
+            new Gossip(folder, housekeeper),
+            metrics.handshakes(),
+            this::admit);
     metrics.watchReleases(folder, handshaker.releases());
     var quota = new FrameQuota(backlogBytes(folder));
     for (Lane lane : Lane.values()) {
@@ -117,7 +122,7 @@ public final class Mesh implements Jobs, AutoCloseable {
     housekeeper.scheduleWithFixedDelay(Failures.guarded(this::reviewLinks), 10, 10, MINUTES);
     housekeeper.scheduleWithFixedDelay(Failures.guarded(this::warnOfExpiry), 0, 1, DAYS);
     flushers.forEach(Flusher::start);
-    if (folder.get(Settings.LINKS_PREDIAL)) {
+    if (tuning.predials()) {
       predialler.beginRound();
     }
   }
@@ -165,11 +170,5 @@ public final class Mesh implements Jobs, AutoCloseable {
     long chosen = folder.get(Settings.LINKS_BACKLOG);
     long least = 3L * Lane.REPLICATION.mostFrameBytes();
     return chosen != 0 ? chosen : Math.max(least, Runtime.getRuntime().maxMemory() / 5);
-  }
-
-  private static int threads(NodeFolder folder) {
-    int chosen = folder.get(Settings.LINKS_THREADS);
-    int cores = Runtime.getRuntime().availableProcessors();
-    return chosen != 0 ? chosen : Math.clamp(cores / CORES_FOR_EACH_THREAD, 1, MOST_THREADS);
   }
 }

@@ -33,8 +33,8 @@ class DeliveryTest {
   @CsvSource({"true, true", "true, false", "false, true"})
   void framesOfEverySizeArriveWholeAndInOrder(boolean from, boolean to) throws Exception {
     try (var cluster = new TestMesh(folder, 2)) {
-      Running a = cluster.start(0, "links.native = " + from);
-      Running b = cluster.start(1, "links.native = " + to);
+      Running a = cluster.start(0, TestMesh.nativeTls(from));
+      Running b = cluster.start(1, TestMesh.nativeTls(to));
       var random = new Random(1);
       var sent = new ArrayList<byte[]>();
       int largest = from && to ? Lane.QUERY.mostFrameBytes() : 1 << 20;
@@ -130,7 +130,7 @@ class DeliveryTest {
     try (var cluster = new TestMesh(folder, 4)) {
       var nodes = new ArrayList<Running>();
       for (int node : new int[] {2, 0, 3, 1}) {
-        nodes.add(cluster.start(node, "links.predial = true"));
+        nodes.add(cluster.start(node, TestMesh.predialling(true)));
       }
       for (Running node : nodes) {
         TestMesh.await("three links", () -> node.count("up") == 3);
@@ -150,10 +150,10 @@ class DeliveryTest {
       int port = NodeFolder.open(cluster.home(1)).linkPort();
       Running dialler;
       try (var impostor = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-        dialler = cluster.start(0, "links.predial = true");
+        dialler = cluster.start(0, TestMesh.predialling(true));
         impostor.accept().close();
       }
-      cluster.start(1, "links.predial = false");
+      cluster.start(1, TestMesh.predialling(false));
       TestMesh.await("the link", () -> dialler.count("up") == 1);
       assertThat(dialler.events).isEmpty();
     }

@@ -36,7 +36,11 @@ public final class DetectionTrial {
 
   /** Says when it listens, starts spinning at the first byte of input, and ends with the input. */
   private static void beTheSubject(Path home) throws IOException {
-    new Running(home, Release.CURRENT).mesh.start();
+    new Running(
+            home,
+            Release.CURRENT,
+            new MeshTuning(1, /* predials= */ true, /* prefersNativeTls= */ true))
+        .mesh.start();
     System.out.println("listening");
     for (int i = System.in.read() < 0 ? SPINNING_THREADS : 0; i < SPINNING_THREADS; i++) {
       Thread.ofPlatform().daemon().start(DetectionTrial::spin);
@@ -49,9 +53,11 @@ public final class DetectionTrial {
   }
 
   private void run(TestMesh cluster, int nodes, String core) throws Exception {
-    cluster.configure(0, "links.predial = true", "links.threads = 1", "links.patience = 1s");
+    cluster.configure(0, "links.patience = 1s");
     for (int node = 1; node < nodes; node++) {
-      watchers.add(cluster.start(node, "links.threads = 1", "links.patience = 1s"));
+      watchers.add(
+          cluster.start(
+              node, TestMesh.oneThread(/* prefersNativeTls= */ true), "links.patience = 1s"));
     }
     Process subject = launch(cluster.home(0), core);
     var prober = Executors.newSingleThreadScheduledExecutor();

@@ -29,7 +29,7 @@ import org.peerlog.transport.mesh.socket.IoThread;
 import org.peerlog.value.Invariants;
 
 class JobsTest {
-  private static final String ONE_THREAD = "links.threads = 1";
+  private static final MeshTuning ONE_THREAD = TestMesh.oneThread(/* prefersNativeTls= */ true);
 
   private TestMesh nodes;
 
@@ -47,7 +47,7 @@ class JobsTest {
   @ValueSource(booleans = {true, false})
   void aBlockedJobStopsNeitherTheLinksNorOtherJobs(boolean isNative) throws Exception {
     Running asker = nodes.start(0, "links.patience = 2s");
-    Running blocked = nodes.start(1, ONE_THREAD, "links.native = " + isNative);
+    Running blocked = nodes.start(1, TestMesh.oneThread(isNative));
     asker.send(1, (byte) 1);
     assertThat(blocked.nextFrame()).containsExactly(1);
     var disk = new Semaphore(0);

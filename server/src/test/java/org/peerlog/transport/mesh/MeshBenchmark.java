@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.peerlog.config.NodeFolder;
+import org.peerlog.release.Release;
 import org.peerlog.transport.Lane;
 import org.peerlog.transport.Links;
 
@@ -42,8 +43,12 @@ public final class MeshBenchmark implements Links.Listener {
 
   private void run(TestMesh cluster, String tls) {
     for (int node = 0; node < NODES; node++) {
-      cluster.configure(node, "links.threads = 1", "links.native = " + !tls.equals("JDK"));
-      var mesh = new Mesh(NodeFolder.open(cluster.home(node)), new SimpleMeterRegistry());
+      var mesh =
+          new Mesh(
+              NodeFolder.open(cluster.home(node)),
+              new SimpleMeterRegistry(),
+              Release.CURRENT,
+              TestMesh.oneThread(!tls.equals("JDK")));
       mesh.listen(Lane.QUERY, this);
       mesh.start();
       links.add(mesh.links(Lane.QUERY));

@@ -69,7 +69,7 @@ class RefusalTest {
   @ParameterizedTest(name = "native {0}")
   @ValueSource(booleans = {true, false})
   void aMissingForeignOrExpiredCertificateIsRefused(boolean nativeTls) throws Exception {
-    Running victim = cluster.start(0, "links.native = " + nativeTls);
+    Running victim = cluster.start(0, TestMesh.nativeTls(nativeTls));
     Instant now = Instant.now();
     // It bears our authority's name, or the intruder's own TLS would not even show it.
     var forger = new Authority(Keys.generate(), authority.certificate());

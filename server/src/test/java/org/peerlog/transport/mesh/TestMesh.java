@@ -11,7 +11,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -50,9 +52,9 @@ public final class TestMesh implements AutoCloseable {
     final Set<Integer> suspects = ConcurrentHashMap.newKeySet();
     final Mesh mesh;
 
-    Running(Path home, Release release) {
+    Running(Path home, Release release, MeshTuning tuning) {
       folder = NodeFolder.open(home);
-      mesh = new Mesh(folder, meters, release);
+      mesh = new Mesh(folder, meters, release, tuning);
     }
 
     Links links() {
@@ -110,6 +112,7 @@ public final class TestMesh implements AutoCloseable {
 
   private final Path folder;
   private final List<Running> running = new ArrayList<>();
+  private final Map<Path, MeshTuning> tunings = new HashMap<>();
 
   public TestMesh(Path folder, int nodes) {
     this.folder = folder;
@@ -117,8 +120,21 @@ public final class TestMesh implements AutoCloseable {
     new ClusterInit(folder, peers, ClusterInit.loopback(nodes), freePorts(2 * nodes)).run();
     // Unless a test says otherwise: no dials of the mesh's own, and patience for any machine.
     for (int node = 0; node < nodes; node++) {
-      configure(node, "links.predial = false", "links.threads = 2", "links.patience = 20s");
+      tunings.put(home(node), predialling(false));
+      configure(node, "links.patience = 20s");
     }
+  }
+
+  static MeshTuning predialling(boolean predials) {
+    return new MeshTuning(2, predials, /* prefersNativeTls= */ true);
+  }
+
+  static MeshTuning nativeTls(boolean prefersNativeTls) {
+    return new MeshTuning(2, /* predials= */ false, prefersNativeTls);
+  }
+
+  static MeshTuning oneThread(boolean prefersNativeTls) {
+    return new MeshTuning(1, /* predials= */ false, prefersNativeTls);
   }
 
   public Path home(int node) {
@@ -143,12 +159,17 @@ public final class TestMesh implements AutoCloseable {
     return start(home(node));
   }
 
+  Running start(int node, MeshTuning tuning, String... settings) {
+    tunings.put(home(node), tuning);
+    return start(node, settings);
+  }
+
   Running start(Path home) {
     return start(home, Release.CURRENT);
   }
 
   Running start(Path home, Release release) {
-    var node = new Running(home, release);
+    var node = new Running(home, release, tunings.getOrDefault(home, MeshTuning.forThisMachine()));
     running.add(node);
     for (Lane lane : Lane.values()) {
       node.mesh.listen(lane, node);

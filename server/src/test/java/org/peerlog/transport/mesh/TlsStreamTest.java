@@ -47,7 +47,7 @@ class TlsStreamTest {
   @ParameterizedTest(name = "native {0}")
   @ValueSource(booleans = {true, false})
   void recordsMayComeAByteAtATime(boolean isNative) throws Exception {
-    Running node = cluster.start(0, "links.native = " + isNative);
+    Running node = cluster.start(0, TestMesh.nativeTls(isNative));
     var payload = new byte[40_000];
     new Random(1).nextBytes(payload);
     try (var path = tamper(node, (_, value) -> value);
@@ -61,7 +61,7 @@ class TlsStreamTest {
   @ParameterizedTest(name = "native {0}")
   @ValueSource(booleans = {true, false})
   void aDamagedRecordLosesTheLinkAndDeliversNothing(boolean isNative) throws Exception {
-    Running node = cluster.start(0, "links.native = " + isNative);
+    Running node = cluster.start(0, TestMesh.nativeTls(isNative));
     try (var path = tamper(node, (offset, value) -> offset == 8000 ? value ^ 1 : value);
         var sender = new Intruder(node.folder, member, path.getLocalPort())) {
       assertThat(sender.tryToLink(Lane.QUERY, 1)).isEqualTo("accepted");
@@ -74,7 +74,7 @@ class TlsStreamTest {
   @ValueSource(booleans = {true, false})
   void recordsOfAnyKindAndLengthFromAStrangerEndOnlyTheirOwnConnection(boolean isNative)
       throws Exception {
-    Running node = cluster.start(0, "links.native = " + isNative, "links.patience = 100s");
+    Running node = cluster.start(0, TestMesh.nativeTls(isNative), "links.patience = 100s");
     var random = new Random(2);
     for (int kind = 19; kind <= 25; kind++) {
       for (int length : new int[] {0, 1, 2, 500, 16_384, 17_000, 20_475, 20_476, 33_000, 65_535}) {
@@ -99,7 +99,7 @@ class TlsStreamTest {
   @ParameterizedTest(name = "native {0}")
   @ValueSource(booleans = {true, false})
   void aFailedHandshakeEndsWithAnAlertThatSaysWhy(boolean isNative) throws Exception {
-    Running node = cluster.start(0, "links.native = " + isNative);
+    Running node = cluster.start(0, TestMesh.nativeTls(isNative));
     try (var stranger = new Intruder(node.folder, null)) {
       assertThatThrownBy(stranger::read)
           .isInstanceOf(SSLException.class)
@@ -111,7 +111,7 @@ class TlsStreamTest {
   @ParameterizedTest(name = "native {0}")
   @ValueSource(booleans = {true, false})
   void aLinkOutlivesChangesOfItsTlsKeys(boolean isNative) throws Exception {
-    Running node = cluster.start(0, "links.native = " + isNative);
+    Running node = cluster.start(0, TestMesh.nativeTls(isNative));
     try (var other = new Intruder(node.folder, member)) {
       assertThat(other.tryToLink(Lane.QUERY, 1)).isEqualTo("accepted");
       assertThat(other.read().kind()).isEqualTo(Frame.Kind.SEAL_KEY);

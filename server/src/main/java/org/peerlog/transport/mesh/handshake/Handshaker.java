@@ -51,6 +51,7 @@ public final class Handshaker {
 
   private final NodeFolder folder;
   private final Release release;
+  private final boolean prefersNativeTls;
   private final Map<Integer, Release> othersReleases = new ConcurrentHashMap<>();
   private final IoThread thread;
   private final Gossip gossip;
@@ -67,18 +68,20 @@ public final class Handshaker {
   public Handshaker(
       NodeFolder folder,
       Release release,
+      boolean prefersNativeTls,
       Gossip gossip,
       Meters metrics,
       Consumer<Candidate> admitted) {
     this.folder = folder;
     this.release = release;
+    this.prefersNativeTls = prefersNativeTls;
     this.thread = new IoThread("peerlog-handshakes");
     this.gossip = gossip;
     this.metrics = metrics;
     this.admitted = admitted;
     this.patienceNanos = folder.get(Settings.LINKS_PATIENCE).toNanos();
     this.suspicionNanos = folder.get(Settings.LINKS_SUSPICION).toNanos();
-    this.tls = Tls.of(folder.credentials(), folder.get(Settings.LINKS_NATIVE));
+    this.tls = Tls.of(folder.credentials(), prefersNativeTls);
   }
 
   public void open() {
@@ -100,7 +103,7 @@ public final class Handshaker {
 
   /** Connections that exist keep the certificate that they were made with. */
   public void renewCredentials() {
-    tls = Tls.of(folder.credentials(), folder.get(Settings.LINKS_NATIVE));
+    tls = Tls.of(folder.credentials(), prefersNativeTls);
   }
 
   /** From any thread. The dialler later hears either of a candidate or that the dial failed. */
