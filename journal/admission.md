@@ -214,7 +214,7 @@ Seeds 211 to 218 all held at 15%. On the final code, the small origin fails on s
 
 **`LoadMatrixTest` on new seeds.** A seed has 51 runs: 12, 40 and 400 nodes, on each network. Seeds 311 to 320 ran once on the final code, and 506 of 510 runs met their bounds.
 In the 180 overloads, 10 of 1,126,204 admitted audits missed, none was late, and goodput was at least 91% of the peak.
-Seeds 301 to 310 ran before the last two changes, with a share of 15%, and 507 of 510 met their bounds. [Both sets](../docs/results/load-matrix.jsonl) are kept, and this is every miss.
+Seeds 301 to 310 ran before the last two changes, with a share of 15%, and 507 of 510 met their bounds. [Both sets](results/load-matrix.jsonl) are kept, and this is every miss.
 
 | seed | nodes and network | row | what missed |
 |---|---|---|---|
@@ -232,7 +232,7 @@ When we printed them, before these changes, a flood's own refusals came up to 17
 ## Earlier seeds
 
 The sections from here to the known limits are from before `Pace`. These two tables, and the figures on real processes, are also from before the [later changes](#refusals-at-half-load).
-These are from the [load simulation](../docs/simulation.md#under-load), with deadlines of 10 s and overloads that begin in one step and last 30 s. For an overload, a cell gives the misses, and then goodput as a share
+These are from the [load simulation](../server/src/test/java/org/peerlog/simulation/package-info.java), with deadlines of 10 s and overloads that begin in one step and last 30 s. For an overload, a cell gives the misses, and then goodput as a share
 of the peak. The peak is the nominal capacity, or the goodput at 1.5× if that is more. Bold cells break the bound of 0.1% missed or 90% of the peak. Other cells count the audits that were refused or late.
 
 Seeds 111 to 120 were first run after the last change to a constant. **The row does not hold on every seed:** with 40 nodes, three break it at 10× with loss, one at 10× without, and one is on the edge at 3×.
@@ -303,7 +303,7 @@ The last four rows are from the control that overlooked 2 s. The JVMs were still
 | 200 audits beside another token's 32 costly queries, at one origin | none refused; p99 117 ms, and 13 ms alone |
 | 900 costly queries at once, with deadlines of 3 s | the last reply came after 2.2 s |
 
-[On 100 machines](../docs/results/scale/100-machines-2e2f53d.md#overload) it missed none at three times the peak, and 0.13% to 0.15% at ten times, where the goal is 0.1%.
+[On 100 machines](results/scale/100-machines-2e2f53d.md#overload) it missed none at three times the peak, and 0.13% to 0.15% at ten times, where the goal is 0.1%.
 
 ## What failed on the way
 
@@ -424,7 +424,7 @@ At b9e5fb8 the control was 266 lines of code, without comments, where the four g
 
 #### Its rivals
 
-All three ran in a new [simulation](../docs/simulation.md#under-load) with the real engine. Constants were tuned on seeds 1 and 7, and this
+All three ran in a new [simulation](../server/src/test/java/org/peerlog/simulation/package-info.java) with the real engine. Constants were tuned on seeds 1 and 7, and this
 is seed 3. There are 400 nodes with a capacity of 400 audits a second, 40 ms round trips, jitter and 0.5% loss, unless the row says otherwise.
 Deadlines are 10 s, and overloads last 30 s. *Missed* is withdrawn or late, among those that started. *Slow* refusals took over a second.
 
@@ -493,7 +493,7 @@ load is taken to be lasting, and newcomers wait only 100 ms. Auditors take turns
 #### What went wrong
 
 All of these are single runs of `tools/bench run --deadline 10` with 400 peers, 20 million facts and 12 nodes on 16 cores of a busy machine.
-[the runs on one machine](one-machine-runs.md) and [docs/scale.md](../docs/scale.md) have the figures that count.
+[the runs on one machine](one-machine-runs.md) and [journal/results/scale.md](results/scale.md) have the figures that count.
 
 **The guarantee swallowed the window.** So that one auditor's long queries could not starve the rest, anyone could run two queries while
 all was calm. With 400 auditors that is 800 queries before any feedback. Warm nodes survived it, and cold ones did not:

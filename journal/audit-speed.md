@@ -3,7 +3,7 @@
 The first working engine with forwarding moved the right amount of data, and was still slower than PostgreSQL. This is the
 trail of bottlenecks. The setting is 400 peers, 20 million facts and 12 nodes, with `tools/bench run`, and async-profiler on one node. An average audit has
 about 4,000 rows and needs 12,000 facts. **The machine was shared and its load varied from 20 to 65**, so the shares of a profile are better evidence here
-than the times, and each is one run. Clean figures are in [the results for the first engine](../docs/results/one-machine/first-engine.md).
+than the times, and each is one run. Clean figures are in [the results for the first engine](results/one-machine/first-engine.md).
 
 ## The wrong guess
 

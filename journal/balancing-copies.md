@@ -74,6 +74,6 @@ another process takes in mid-work. The wait for a core after a sleep counts as s
 
 ## On 100 machines
 
-With this and the other savings of frames, [the highest rate](../docs/hundred-machines.md#against-f03994f) was 1.4 to 1.6 times that of f03994f. We did not run it without the rule for busy nodes, so only the model shows that rule's gain.
+With this and the other savings of frames, [the highest rate](results/hundred-machines.md#against-f03994f) was 1.4 to 1.6 times that of f03994f. We did not run it without the rule for busy nodes, so only the model shows that rule's gain.
 On 20 real nodes of one machine it showed none, but there the slow node was probably not full.
 In one run each, p99 at 60, 90 and 120 audits a second was 206, 420 and 682 ms with it, and 203, 415 and 440 ms without. So the gain is known only from the model.

@@ -87,6 +87,6 @@ The first SQL for `tainted` and `clean` ran past 30 s: the planner expected 21 m
 Passing them through an array brought it to 2 s. An audit is now about 2.3 index lookups for each row, and nothing is scanned.
 Looking each source up in `part`, as Peerlog's rules must, was a third lookup; a foreign key makes it needless, so it was dropped.
 Writes clear the visibility map: at 1,000 a second, half of one audit's certificate lookups went on to the heap, despite an eager autovacuum.
-The pool's size (four connections a core) was chosen by reasoning, and [later measured](../docs/results/one-machine/first-engine.md). Huge pages were not used.
+The pool's size (four connections a core) was chosen by reasoning, and [later measured](results/one-machine/first-engine.md). Huge pages were not used.
 
 The driver digests 17 million rows a second on one core.

@@ -20,7 +20,7 @@ buyer's word reached the origin directly. Such a maker could as easily invent a 
 
 ## What it costs
 
-The bounds are twice the facts needed, and 1.5 times the main job's CPU. These are scaled-down runs of [the benchmark](../docs/benchmark.md#the-audit-under-the-standard-rules): 400 peers and 4 million facts, on two nodes
+The bounds are twice the facts needed, and 1.5 times the main job's CPU. These are scaled-down runs of [the benchmark](../bench/README.md#the-audit-under-the-standard-rules): 400 peers and 4 million facts, on two nodes
 that share two cores of a busy machine, at 60 audits and 100 writes a second. The two systems ran in turn for 12 s each, and the first turn is left out. Every audit was complete and right.
 
 | code | seed | main job, CPU ms an audit | the form | ratio | facts read, over those needed |

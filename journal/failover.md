@@ -95,7 +95,7 @@ lists everything. That cost 0.3% more attempts, on a network that reorders on pu
 
 ## Probing before the query stalls
 
-On [100 machines](../docs/results/scale/100-machines-2e2f53d.md#a-killed-or-paused-node) a pause raised p99 from 0.85 s to 2.0. Each origin learns of it alone, so about one audit in twenty pays, and p99 is among those.
+On [100 machines](results/scale/100-machines-2e2f53d.md#a-killed-or-paused-node) a pause raised p99 from 0.85 s to 2.0. Each origin learns of it alone, so about one audit in twenty pays, and p99 is among those.
 `LoadScenarios.failover` stops the busiest of 100 nodes at 40 ms. It showed that an origin probed only once its *whole* ledger stood still, and a wide audit's other branches go on for most of its life.
 Now an attempt looks every 100 ms, or a quarter of its age, and probes the nodes that owed a report at two looks in a row. Each cell gives seeds 201, 202 and 203; we tuned on seed 1.
 

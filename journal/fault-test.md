@@ -1,7 +1,7 @@
 # The fault test
 
 The simulations run the engine and the replication protocol without threads, sockets or disks. This test covers what they leave
-out: real processes, seen only through HTTP. It was written from the [list of promises](../docs/promises.md), not from the code.
+out: real processes, seen only through HTTP. It was written from the [list of promises](../acceptance/promises.md), not from the code.
 
 ## Fixed before the first run
 
@@ -112,7 +112,7 @@ By someone who wrote neither the system nor the test above.
 
 ### The promises, listed afresh
 
-Every test that [the list](../docs/promises.md) named exists. It lacked the promises that are not about faults, overload among them, and
+Every test that [the list](../acceptance/promises.md) named exists. It lacked the promises that are not about faults, overload among them, and
 three that are. They are there now, three of them marked "no test". Two had never met a real fault, and got a long test each:
 
 | test | what it does | first run | planted bug, caught by one run |
@@ -213,7 +213,7 @@ All pass with what was restored (3cdc459).
 
 ### Repeated on the final code
 
-Each cell is one run; seeds were chosen beforehand. The records are in [docs/results/faults](../docs/results/faults).
+Each cell is one run; seeds were chosen beforehand. The records are in [journal/results/faults](results/faults).
 
 | | b6ff368 | f6e15fd | 4259f35 |
 |---|---|---|---|
@@ -223,7 +223,7 @@ Each cell is one run; seeds were chosen beforehand. The records are in [docs/res
 | the rest of `mvn verify -Pfull`; all of it took 15 min on 22 cores | passed | | |
 | `tools/faults random --seed 68113`; with `--wide`, 52361, 70429 and 91807 | passed | | |
 | `tools/faults timed`, on an idle machine | passed | | passed |
-| [power loss on real machines](../docs/scale.md#power-loss-and-partitions) | passed twice | passed | |
+| [power loss on real machines](results/scale.md#power-loss-and-partitions) | passed twice | passed | |
 
 Both failures were the system's, and no test was changed.
 
@@ -240,8 +240,8 @@ On real machines, nodes that shared a core could not be reached by new connectio
 three eighths of the stream did the same. With a core each it was milder, and passed as the nodes warmed. `watch` does not judge that, and it is [not mended](../docs/limits.md#speed-and-size).
 The same runs had 8 blames of `deadline`, with deadlines of 10 s.
 
-After the last fix, another reader repeated the rest at 1a6d55f, once each: [power loss on 8 machines](../docs/results/scale/power-loss-6.txt),
-and random faults with [seed 33417](../docs/results/faults/random-33417.txt) and, wide, [84263](../docs/results/faults/wide-84263.txt). All passed.
+After the last fix, another reader repeated the rest at 1a6d55f, once each: [power loss on 8 machines](results/scale/power-loss-6.txt),
+and random faults with [seed 33417](results/faults/random-33417.txt) and, wide, [84263](results/faults/wide-84263.txt). All passed.
 
 ## After the expansion cache and the new engine
 
@@ -256,7 +256,7 @@ Someone who had written none of it repeated the runs. The fault test itself was 
 | `UploadFaultsIT`, `EntryFaultsIT`, `BadDiskIT`, `GarbageIT`, `RollingRestartIT`, `BackupIT` | passed | passed | |
 | `tools/faults random --seed S` | 27183: 12,979; 57721: 9,203 | 14142: 14,232 | |
 | the same with `--wide` | 31416: 4,953 | 16180: 4,959 | |
-| [power loss and partitions on real machines](../docs/scale.md#power-loss-and-partitions) | 1,471 | 1,550 | |
+| [power loss and partitions on real machines](results/scale.md#power-loss-and-partitions) | 1,471 | 1,550 | |
 
 The timed form needs an idle machine, and was **not** repeated. In the crowd of `WideFaultsIT` at 960c7d0, verdicts named a peer with `deadline` 37 times among 44,029 queries.
 
@@ -368,7 +368,7 @@ A checker who wrote none of that code found that the fault test hardly reached i
 - **The simulation had never run delegation together with paths.** 3,000 seeds from 7100000 passed, once its watch on keys allowed both copies of the origin to see the keys in the query's own text.
 
 Each run was made once, on 8 to 12 cores. "By a partner" counts only the queries that were completed during a fault or its recovery. **No run found a wrong answer or a lost write.**
-The [raw results](../docs/results/faults) are kept for a9fca4c, which has the last fixes.
+The [raw results](results/faults) are kept for a9fca4c, which has the last fixes.
 
 | server's commit | run | faults | complete | by a partner | incomplete | 429 | acknowledged writes | outcome |
 |---|---|---|---|---|---|---|---|---|

@@ -2,10 +2,10 @@
 
 **The problem.** On 100 one-core machines an audit was 820 frames and 420 ms of CPU, most of it in the kernel and the network's tunnel, which charge by
 the packet. Of the packets that links sent, 38% carried no data. Our benchmark of 12 large nodes showed none of this. So the headline is now
-[`tools/audit-cost`](../docs/benchmark.md#the-headline-the-cost-of-an-audit-on-40-nodes): 40 nodes that each believe they have one core, with two peers each.
+[`tools/audit-cost`](../bench/README.md#the-headline-the-cost-of-an-audit-on-40-nodes): 40 nodes that each believe they have one core, with two peers each.
 
 All figures here are from those 40 nodes on 8 cores of a busy machine, with seed 1, 40 audits and 100 writes a second. The same build's CPU time varied by a quarter
-from run to run, and its counts by about 1%. [The raw lines](../docs/results/one-machine/frame-cost.jsonl) have the runs behind the tables of CPU and of packets.
+from run to run, and its counts by about 1%. [The raw lines](results/one-machine/frame-cost.jsonl) have the runs behind the tables of CPU and of packets.
 
 ## Where the link thread's time went
 

@@ -1,6 +1,6 @@
 # Going to 400 machines
 
-The results, the machines and the commands are in [docs/scale.md](../docs/scale.md). This is what each step taught. Every run was short
+The results, the machines and the commands are in [journal/results/scale.md](results/scale.md). This is what each step taught. Every run was short
 and most were made once, on virtual machines whose network is a tunnel on their own cores.
 
 ## 40 machines: the cost is packets

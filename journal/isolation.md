@@ -2,7 +2,7 @@
 
 ## The problem
 
-Beside one token's costly requests, another token should get no 429, and its p99 should stay within 300 ms of its own when alone. In 30 minutes of [the fuzzer](../docs/fuzzing.md#large-and-costly-requests),
+Beside one token's costly requests, another token should get no 429, and its p99 should stay within 300 ms of its own when alone. In 30 minutes of [the fuzzer](results/fuzzing.md#large-and-costly-requests),
 33 of 18,000 audits were refused, and p99 rose from 29 to 752 ms. The collector paused the nodes for up to a fifth of the time, so we blamed it. We also suspected that `LinkDelay` took those pauses for congestion.
 
 ## How we found the causes
@@ -107,8 +107,8 @@ A node also sends itself one request and parses one query before it listens, so 
 **A verdict behind unsent rows.** The engine's verdict was in time, but an attacker's answer of 569 MB then took seconds to send. Now, 0.7 s after the deadline, the rows that are left are dropped, and the verdict
 is incomplete and says so. A complete answer is excused the time for which its own client kept the node waiting, so a slow reader still gets all of it.
 
-Two runs of `tools/faults loops --crowd 600 --faults 10`, on new seeds, then kept `VERDICT_TIME`. The latest reply came 0.35 s after its deadline on [seed 93001](../docs/results/faults/loops-crowd-93001.txt), of 152,971,
-and 0.28 s after it on [seed 93002](../docs/results/faults/loops-crowd-93002.txt), of 147,513. The timer in `AnswerStream` stays, since a worker may be in a long turn at the deadline.
+Two runs of `tools/faults loops --crowd 600 --faults 10`, on new seeds, then kept `VERDICT_TIME`. The latest reply came 0.35 s after its deadline on [seed 93001](results/faults/loops-crowd-93001.txt), of 152,971,
+and 0.28 s after it on [seed 93002](results/faults/loops-crowd-93002.txt), of 147,513. The timer in `AnswerStream` stays, since a worker may be in a long turn at the deadline.
 **One gap is left.** In the fuzzer, 31 queries with an old `as_of` were answered 3.2 s late. The likely cause is that `QueryChecker` parses an old version's program in one turn, which no deadline ends.
 On seed 7302, one 429 came 3.9 s late and one 400 came 1.3 s late. We did not trace those.
 

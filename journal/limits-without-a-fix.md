@@ -1,6 +1,6 @@
 # Limits for which we know no fix
 
-Each falls short of a [promise](../docs/promise-list.md) as it is worded. These are arguments, and not proofs.
+Each falls short of a [promise](../acceptance/promises.md) as it is worded. These are arguments, and not proofs.
 
 ## A member can lie about its own facts (P15)
 

@@ -110,7 +110,7 @@ is dearer; that was not measured.
 ## Against f03994f, on 40 nodes
 
 Each build was started afresh, and warmed for 100 s at 80 audits a second. Each cell is one turn of 20 s, at 80 and then at 40 audits a second, and every answer was right.
-[The raw lines](../docs/results/one-machine/node-cost.jsonl) are kept.
+[The raw lines](results/one-machine/node-cost.jsonl) are kept.
 
 | for each audit | frames | packets | CPU, ms | without the compilers | p99, ms |
 |---|---|---|---|---|---|

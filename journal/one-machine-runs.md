@@ -4,7 +4,7 @@
 
 On 12 cores, Peerlog holds p99 ≤ 1 s at about 560 audits a second. That is 3.6 times the rate of one central PostgreSQL, and under two thirds of the rate of an embedded Neo4j.
 **That was at cd15d9d. [Later fixes](#what-the-fixes-since-534a749-cost) have nearly halved that rate,** and the comparison has not been repeated.
-No run gave a wrong answer. [The benchmark](../docs/benchmark.md) explains the tool and its fields. The ratios are of the medians of three turns.
+No run gave a wrong answer. [The benchmark](../bench/README.md) explains the tool and its fields. The ratios are of the medians of three turns.
 
 | goal | result | |
 |---|---|---|
@@ -43,7 +43,7 @@ tools/compare DIR --cpus 0-11 --seed 6151 --rivals neo4j
 | p50 at 100 audits a second, ms | 8.3 / 7.3 / 6.7 | 15.3 / 14.2 / 15.1 | 5.2 / 4.7 / 5.0 | 9.6 / 7.8 / 8.3 | 5.3 / 5.1 / 5.1 |
 | p99 at 100 audits a second, ms | 63 / 60 / 51 | 744 / 487 / 415 | 203 / 169 / 109 | 86 / 90 / 81 | 169 / 206 / 215 |
 
-At saturation, 14 of Peerlog's audits and one of PostgreSQL's were not complete, and we did not keep the reasons. [The raw lines](../docs/results/one-machine/compare-cd15d9d.txt) have every trial of the peak.
+At saturation, 14 of Peerlog's audits and one of PostgreSQL's were not complete, and we did not keep the reasons. [The raw lines](results/one-machine/compare-cd15d9d.txt) have every trial of the peak.
 
 A subject that was never asked before still shares parts with earlier ones, and at this scale a node can remember nearly all of its parts. That flatters the cache of expansions,
 so the last two columns come from a run with a cache that misses about a quarter of its probes, as a model of full size does. A row then costs 1.4 times as much.
@@ -60,8 +60,8 @@ The same commit, machine and data. In each of three turns a system was started a
 taskset -c 0-19 tools/bench guards --in DIR/SYSTEM --warm-up 90 --warm-up-rate 120 --passes 3 --stream TURN
 ```
 
-Peerlog and 49bacc8 took turns ([raw lines](../docs/results/one-machine/guards-cd15d9d.txt)). PostgreSQL's figures are from just before, on another such machine with the same seed,
-where it took turns with a8c792b and 49bacc8 ([raw lines](../docs/results/one-machine/guards-a8c792b.txt)). The third passes of 49bacc8 agreed within a fifth on the two machines, by their medians.
+Peerlog and 49bacc8 took turns ([raw lines](results/one-machine/guards-cd15d9d.txt)). PostgreSQL's figures are from just before, on another such machine with the same seed,
+where it took turns with a8c792b and 49bacc8 ([raw lines](results/one-machine/guards-a8c792b.txt)). The third passes of 49bacc8 agreed within a fifth on the two machines, by their medians.
 Each figure is the median of five questions, in ms, and every answer was complete. Later passes repeat the questions of the first.
 
 **The third pass:**
@@ -158,6 +158,6 @@ At 0083514, on one machine of eight cores: `tools/bench up --seed 31 --peers 200
 | resident memory of all six nodes, MiB | 15,447 | 15,558 | 15,698 | 15,841 | 15,943 | 15,937 | 15,940 |
 
 **Resident memory rose by about 4 MiB a minute for each node for 21 minutes, and was flat for the last nine.** The heaps were touched beforehand, so this says nothing of the live heap.
-All 395,525 audits were complete and right, with a p50 of 8 ms and a p99 of 134 ms, and no write failed ([figures](../docs/results/one-machine/soak-0083514.txt)).
+All 395,525 audits were complete and right, with a p50 of 8 ms and a p99 of 134 ms, and no write failed ([figures](results/one-machine/soak-0083514.txt)).
 
-[The first engine's figures](../docs/results/one-machine/first-engine.md) include bursts, overload, 1,000 peers and 400 processes, which have not been repeated on one machine.
+[The first engine's figures](results/one-machine/first-engine.md) include bursts, overload, 1,000 peers and 400 processes, which have not been repeated on one machine.

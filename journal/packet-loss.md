@@ -6,7 +6,7 @@ lone packet has to wait for the retransmission timer, which on Linux is a round 
 
 ## The network for these trials
 
-Our kernel has no `netem`, and a relay of TCP streams can't drop packets, so the benchmark [has its own](../docs/benchmark.md#delay-and-loss-on-one-machine):
+Our kernel has no `netem`, and a relay of TCP streams can't drop packets, so the benchmark [has its own](../bench/README.md#delay-and-loss-on-one-machine):
 one network namespace, in which routing rules send the packets of the link ports through a TUN device and a small Java process. We first meant to
 give each node a namespace and an address. Choosing packets by port is less code, and leaves the cluster's folder as it is, so old versions run in it too.
 

@@ -64,7 +64,7 @@ Four runs were begun at 957bd36b, and stopped within 40 s because the code had c
 
 ## What the check does not reach
 
-These are promised by the brief or the documents, and no scenario tries them. [The promises](../docs/promises.md) names their other tests.
+These are promised by the brief or the documents, and no scenario tries them. [The promises](../acceptance/promises.md) names their other tests.
 
 - **Large walks (P27, P29).** The whole graph has 560 parts. The million rows of `large` are a join at one peer, and no walk.
   So no walk spills, fills a bundle or has a long queue at a site. The first wrong rows of [pulled walks](pulled-walks.md#what-went-wrong) appeared only above such a size.

@@ -128,7 +128,7 @@ Two changes to the checks were looser than the promises. Both were tightened bef
 
 ## What the check does not reach
 
-These are promised by the brief, the interface or the documents, and these runs say nothing about them. [The promises](../docs/promises.md) names their other tests.
+These are promised by the brief, the interface or the documents, and these runs say nothing about them. [The promises](../acceptance/promises.md) names their other tests.
 
 - **Loading (P9, P99, P107).** The check uploads only with `POST /facts/{relation}`. It does not run `sync`, `load`, `import`, `PUT /facts`, a write to several relations by upload, a mapping file or a loader's token.
 - **Forgetting and old exports (P109, P110).** It never calls `forget`, and never asks for a version at which a relation was private.

@@ -137,7 +137,7 @@ a warm-up, where it was 78 ms, so we suspect the driver's first connections. We 
 
 ## The creep in resident memory
 
-[The 30-minute soak](../docs/results/one-machine/first-engine.md#thirty-minutes) had a flat heap, while resident memory rose for 19 minutes and then went on rising slowly. We repeated it at a6d5fe6 with six
+[The 30-minute soak](results/one-machine/first-engine.md#thirty-minutes) had a flat heap, while resident memory rose for 19 minutes and then went on rising slowly. We repeated it at a6d5fe6 with six
 times its writes for each node (`--peers 100 --facts 5e6 --nodes 3`, `--rate 20 --writes 1500`), and had each node log RocksDB's own counts and glibc's `mallinfo2`. One node, in MiB:
 
 | second | 34 | 94 | 184 | 334 | 605 | 905 |

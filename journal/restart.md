@@ -1,6 +1,6 @@
 # A restart of every node
 
-**The problem.** From 15 s after restarted nodes serve, they should take 200 audits a second and refuse none. On [100 machines](../docs/results/scale/100-machines-2e2f53d.md) they refused audits for
+**The problem.** From 15 s after restarted nodes serve, they should take 200 audits a second and refuse none. On [100 machines](results/scale/100-machines-2e2f53d.md) they refused audits for
 half a minute, at 120 a second. [Earlier trials](jvm.md#starting-cold) had found that only Java's ahead-of-time cache helps, and a user who did not know of `peerlog train` had none.
 
 **The goal is still missed on slow machines.** With the cache, 100 machines whose warm capacity was about 220 audits a second were asked 200 (0d5c2ee, one run). They refused 78% in the first 10 s,
@@ -9,7 +9,7 @@ half from 20 to 40 s, and none from 65 s. No query ended with `deadline`, and 21
 ## Where the time goes
 
 Five nodes with 60 peers and 3 million facts were restarted, each on a core of its own, with `query.sort-above = 0` so that they relay as a large consortium does. About 4 s after they served came
-`tools/bench run --warm-up 0 --writes 50 --deadline 10 --timeline 5`. The machine was shared, and each row is one run of the same audits. [The raw lines](../docs/results/one-machine/restart.jsonl) have every run.
+`tools/bench run --warm-up 0 --writes 50 --deadline 10 --timeline 5`. The machine was shared, and each row is one run of the same audits. [The raw lines](results/one-machine/restart.jsonl) have every run.
 
 | 240 audits a second, which take 40% of a warm node | serving after, s | refused in each 5 s, of about 1,200 |
 |---|---|---|

@@ -64,7 +64,7 @@ We did not find out which of those changes mattered. We also tried passing nothi
 ## On real processes
 
 `tools/bench small-origin` sends one origin 20 audits a second, and one of 267,000 rows every 5 s. The origin and its partner had a core each, and 62 other nodes shared one JVM on three cores, with 128 peers and 20 million facts.
-The machine was shared. Runs last 30 s, and the cells give streams 1, 2 and 3. No audit was refused or wrong in them. [The raw lines](../docs/results/one-machine/small-origin.jsonl) include the warm-ups, and runs on 12 nodes.
+The machine was shared. Runs last 30 s, and the cells give streams 1, 2 and 3. No audit was refused or wrong in them. [The raw lines](results/one-machine/small-origin.jsonl) include the warm-ups, and runs on 12 nodes.
 
 | | `query.delegate = false` | sharing |
 |---|---|---|

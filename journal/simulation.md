@@ -2,7 +2,7 @@
 
 A wrong or silently partial answer is the worst thing that Peerlog can give, and the ways to one are races: a release that overtakes a subquery, a
 node that restarts between two hops. Real processes meet few of these and never the same one twice. So the engine runs in one thread on a seeded
-network, and every verdict is judged. [docs/simulation.md](../docs/simulation.md) says what is drawn and what is asserted.
+network, and every verdict is judged. [docs/simulation.md](../server/src/test/java/org/peerlog/simulation/package-info.java) says what is drawn and what is asserted.
 
 ## Judging an answer that has no single truth
 

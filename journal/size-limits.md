@@ -98,7 +98,7 @@ Each line is one run of 100 to 150 s, and such runs differ by a factor of about 
 | the flood of sites, lists of tokens, and pacing by usage | 1, 2 | 0, 0 | 652, 948 |
 | the HTTP loops, and pacing by memory held | 1, 2 | 0, 1 | 512, 578 |
 
-The long runs are in [the document on fuzzing](../docs/fuzzing.md#large-and-costly-requests).
+The long runs are in [the document on fuzzing](results/fuzzing.md#large-and-costly-requests).
 
 ### What failed
 

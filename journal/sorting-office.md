@@ -47,7 +47,7 @@ message from its sender to its addressee, so termination, negation and blame did
 
 100 machines, six of them with 4 cores; 400 peers, 60 million facts, seed 7, 1,000 writes a second; 0655027, with its constants made
 changeable while it ran. Each row is 16 or 20 s of one `tools/bench run --timeline`. Raw lines are in
-[docs/results/scale](../docs/results/scale/100-machines-tuning.jsonl).
+[journal/results/scale](results/scale/100-machines-tuning.jsonl).
 
 | a round leaves when | frames an audit | 100 audits/s: p50, p99, ms | frames | 200 audits/s: p50, refused |
 |---|---|---|---|---|

@@ -30,7 +30,7 @@ Writing `source` straight over `bom` was no clear gain over going through `compo
 
 ## The result
 
-Measured at cb5fbb6, on a seed that we had not tuned on, with [these commands](../docs/benchmark.md#the-audit-under-the-standard-rules) but shorter warm-ups after the first. It is a scaled-down run:
+Measured at cb5fbb6, on a seed that we had not tuned on, with [these commands](../bench/README.md#the-audit-under-the-standard-rules) but shorter warm-ups after the first. It is a scaled-down run:
 400 peers in two processes on two cores, on a machine whose other cores were busy. Each turn had about 900 audits of 3,000 rows on average. No answer was wrong.
 
 | | main job | standard rules |

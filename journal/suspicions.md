@@ -85,5 +85,5 @@ The rest of that report's notes are in [an entry of their own](language-review.m
 | Resident memory rises without end | Refuted as far as it was watched: it was level over [1.2 and 2.1 million writes](read-path.md#the-creep-in-resident-memory). Nobody has watched a node for days. |
 | A one-core machine was lost at ten times overload | **Unexplained.** We do not know whether it ran out of memory or its host took it back, and that run has not been repeated. |
 | `WideFaultsIT` once failed with "can't connect" | **Unexplained.** It was not a node that had yet to listen, since the test first asks every copy for its status over HTTP. † [The fault test's entry](fault-test.md) has what is left. |
-| Seed 76013312 of the simulation fails | No fault of the engine: its mappings [ended just after the simulation's bound](../docs/simulation.md). With `--busy --paths` it passes now. That may only be because the engine has changed, and the seed now takes another course. |
+| Seed 76013312 of the simulation fails | No fault of the engine: its mappings [ended just after the simulation's bound](../server/src/test/java/org/peerlog/simulation/package-info.java). With `--busy --paths` it passes now. That may only be because the engine has changed, and the seed now takes another course. |
 | A node writes `pid` and opens its links before its client port | True, and no bug. A client that has had an answer must find `pid`, and nothing takes that file or a link for a sign that the node is ready. † The guide to operations had the order wrong. |

@@ -76,7 +76,7 @@ On real processes at 40 ms (one machine, 5 nodes, 100 peers, 2 million facts, se
 | the `upstream` form under the standard rules | 59 | 176 / 387 | 174 / 320 |
 | thousands of loops, which writes break and mend | 143 | 282 / 666 | 284 / 646 |
 
-On [100 machines](../docs/results/scale/100-machines-2e2f53d.md) the model held for the main job, with a p99 of 0.85 s, and 1.06 s with loss. **It did not hold for thousands of loops:** p99 was 1.5 s, and p90 0.8 s. Before the last change below they were
+On [100 machines](results/scale/100-machines-2e2f53d.md) the model held for the main job, with a p99 of 0.85 s, and 1.06 s with loss. **It did not hold for thousands of loops:** p99 was 1.5 s, and p90 0.8 s. Before the last change below they were
 1.7 s and 1.0 s, on another seed. Stopping the writes then changed nothing, and a quarter of the load gave 1.4 s.
 
 [The simulation](simulation.md#after-verified-paths) covers stale, false and hostile hints.
@@ -260,7 +260,7 @@ tools/test-java -Xmx3g -Dseed=808 -Dfacts=20000000 -DmanyLoops=true -Dstream=2 o
 The pacing is a trade. Where no node is overloaded it learns about 0.1% fewer links, and we did not find why. On seed 808, undoing one change at a time gave 851 ms with more walks into wide trees, 902 with a shorter wait between mappings,
 and 943 with walks that map again. We kept it, because the real machines were overloaded.
 
-**On 100 machines the pacing paid** ([figures](../docs/hundred-machines.md#the-wait-across-the-internet); other machines and another seed than before). Learning sent 4 million frames where it had sent 22 million, and then 3% of all frames where it had sent 10%.
+**On 100 machines the pacing paid** ([figures](results/hundred-machines.md#the-wait-across-the-internet); other machines and another seed than before). Learning sent 4 million frames where it had sent 22 million, and then 3% of all frames where it had sent 10%.
 Refusals from cold ended after 45 s. With loss, p99 fell from 1,835 to 1,388 ms, which meets the goal. Without loss it is 1.05 s at 100 audits a second and 1.2 s or more at 180, which still misses.
 The main job, whose answers are as large, is itself at 0.97 s. So we guess that the rest is mostly in the largest answers, and not in the loops.
 
@@ -300,7 +300,7 @@ tools/bench down DIR
 
 The **aged** folder is one that has had two turns. The last eight runs below are third turns, each on a fresh copy of a folder. **Paths off** means `paths.memory = 1`, `paths.walks = 0` and no `data/paths`.
 Waits are the third pass's medians of five. Visits are counted from the start to the end of the guards. The CPU is that of the `links-` threads of all nodes during the guards; workers take most of their turns on those. The size of `data/paths` is that of all nodes after the turn.
-No answer was wrong. [The raw lines](../docs/results/one-machine/aged-a9fca4c.txt) have every guard.
+No answer was wrong. [The raw lines](results/one-machine/aged-a9fca4c.txt) have every guard.
 
 | folder | where-used, ms | its MB | tainted, ms | visits, millions | CPU, s | `data/paths`, MiB | main job, µs a row |
 |---|---|---|---|---|---|---|---|

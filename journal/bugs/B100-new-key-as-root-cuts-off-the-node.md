@@ -6,7 +6,7 @@
 
 ## How it showed
 
-Every command exited with 0. The node took the new directory but could not read its key, so its peer took no writes. This breaks P93 of [the promises](../../docs/promise-list.md).
+Every command exited with 0. The node took the new directory but could not read its key, so its peer took no writes. This breaks P93 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-The next review closed all the links that had begun under the old certificate, and 3 writes got 503. This breaks P93 of [the promises](../../docs/promise-list.md).
+The next review closed all the links that had begun under the old certificate, and 3 writes got 503. This breaks P93 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

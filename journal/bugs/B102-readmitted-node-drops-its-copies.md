@@ -6,7 +6,7 @@
 
 ## How it showed
 
-After a removal and a new admission, both nodes answered 404 until they were restarted, and nothing said why. This breaks P93 of [the promises](../../docs/promise-list.md).
+After a removal and a new admission, both nodes answered 404 until they were restarted, and nothing said why. This breaks P93 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A fact of 40 KiB was installed in a program. A rule of 200 calls always ended with `limit`, over two facts. U+2028 before `?-` in a form's value gave 400. This breaks P50, P67, P68 of [the promises](../../docs/promise-list.md).
+A fact of 40 KiB was installed in a program. A rule of 200 calls always ended with `limit`, over two facts. U+2028 before `?-` in a form's value gave 400. This breaks P50, P67, P68 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

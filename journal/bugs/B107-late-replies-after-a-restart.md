@@ -9,7 +9,7 @@
 
 ## How it showed
 
-With 2,000 audits in a second and deadlines of 1 s, replies took up to 4.4 s. With 600 clients, about 2% came late, by up to 5.8 s. This breaks P35 of [the promises](../../docs/promise-list.md).
+With 2,000 audits in a second and deadlines of 1 s, replies took up to 4.4 s. With 600 clients, about 2% came late, by up to 5.8 s. This breaks P35 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -9,7 +9,7 @@
 
 ## How it showed
 
-On warm nodes with no fault, 2,361 queries got a late 429 and 3,393 completed. This breaks P49 of [the promises](../../docs/promise-list.md).
+On warm nodes with no fault, 2,361 queries got a late 429 and 3,393 completed. This breaks P49 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -9,7 +9,7 @@
 
 ## How it showed
 
-In a burst that could not fit, 48% of the admitted queries got a late 429. This breaks P49 of [the promises](../../docs/promise-list.md).
+In a burst that could not fit, 48% of the admitted queries got a late 429. This breaks P49 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

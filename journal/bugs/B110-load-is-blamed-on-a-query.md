@@ -9,7 +9,7 @@
 
 ## How it showed
 
-A query that needed 4 s of 10 ended with `deadline`, while 1,000 later audits were served, 6 times of 6. This breaks P50 of [the promises](../../docs/promise-list.md).
+A query that needed 4 s of 10 ended with `deadline`, while 1,000 later audits were served, 6 times of 6. This breaks P50 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 
@@ -26,7 +26,7 @@ It is mended for a query that has sent nothing, except in the two ways below, an
 
 What remains is a query that has sent rows, and then loses its memory or more time than that share makes up for. It still ends with `limit` or `deadline`.
 A few small queries in a crowd at restarted nodes have ended with `deadline` too.
-[The promise check](../../docs/results/promise-check/at-9be183f.md) points to two more causes, for queries that have sent nothing. Both were found by reading its records and the code, and no fix was tried.
+[The promise check](../results/promise-check/at-9be183f.md) points to two more causes, for queries that have sent nothing. Both were found by reading its records and the code, and no fix was tried.
 Admission does not count as load the time between admitting a query and its worker's taking it up, which is seconds on a new JVM. And it lets the rows of a query go just before its deadline even if that query has lost its memory to others, so it ends with `limit`.
 Counting both would turn these verdicts into late refusals.
 A 200 can't be taken back, and a first row can't foresee later load, so there are two ways to mend that. Holding every answer until its verdict gives up P56 and P46, and only turns the wrong verdict into a late 429, which breaks P49 instead: see [the argument](../admission.md#what-no-design-can-promise).

@@ -9,7 +9,7 @@
 
 ## How it showed
 
-At 10 small queries a second, 104 of 200 were refused after a route became slower. This breaks P52 of [the promises](../../docs/promise-list.md).
+At 10 small queries a second, 104 of 200 were refused after a route became slower. This breaks P52 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -9,7 +9,7 @@
 
 ## How it showed
 
-22% to 57% of the other member's queries were refused, in about two floods of five. The fuzzer got 10 of 18,000 refused, and some of its own replies were up to 4 s late. This breaks P35, P54 of [the promises](../../docs/promise-list.md).
+22% to 57% of the other member's queries were refused, in about two floods of five. The fuzzer got 10 of 18,000 refused, and some of its own replies were up to 4 s late. This breaks P35, P54 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-50 of 50 local queries were refused. This breaks P52 of [the promises](../../docs/promise-list.md).
+50 of 50 local queries were refused. This breaks P52 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

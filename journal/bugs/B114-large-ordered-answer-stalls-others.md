@@ -6,7 +6,7 @@
 
 ## How it showed
 
-While a million sorted rows were put out, another token's five-row ordered queries got 429 after their deadlines. This breaks P50, P53 of [the promises](../../docs/promise-list.md).
+While a million sorted rows were put out, another token's five-row ordered queries got 429 after their deadlines. This breaks P50, P53 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-10 of 10 were still there 20 s after the origin was back. A runaway query on that idle node then got 429, and not `deadline`. This breaks P53, P55 of [the promises](../../docs/promise-list.md).
+10 of 10 were still there 20 s after the origin was back. A runaway query on that idle node then got 429, and not `deadline`. This breaks P53, P55 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

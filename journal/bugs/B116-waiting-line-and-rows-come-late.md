@@ -9,7 +9,7 @@
 
 ## How it showed
 
-That was on an idle cluster, with both copies of a supplier silent. This breaks P46, P56 of [the promises](../../docs/promise-list.md).
+That was on an idle cluster, with both copies of a supplier silent. This breaks P46, P56 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

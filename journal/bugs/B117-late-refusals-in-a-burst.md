@@ -6,7 +6,7 @@
 
 ## How it showed
 
-In a simulated burst that can't fit, 49 replies came over a second after their deadline, the last after 14.6 s. The simulation has no HTTP timer, so this is evidence about `AdmissionQueue` alone. This breaks P35 of [the promises](../../docs/promise-list.md).
+In a simulated burst that can't fit, 49 replies came over a second after their deadline, the last after 14.6 s. The simulation has no HTTP timer, so this is evidence about `AdmissionQueue` alone. This breaks P35 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -9,7 +9,7 @@
 
 ## How it showed
 
-On seed 112, a member that lies gets 16 of 1,500 audits refused. On seed 214, 6 of 385 admitted audits miss at a small origin. On seed 9016, 6 of 817 miss beside a flood. Bursts, surges and new JVMs miss on most seeds, and 4 of 510 runs of `LoadMatrixTest` missed. This breaks P49, P52, P54 of [the promises](../../docs/promise-list.md).
+On seed 112, a member that lies gets 16 of 1,500 audits refused. On seed 214, 6 of 385 admitted audits miss at a small origin. On seed 9016, 6 of 817 miss beside a flood. Bursts, surges and new JVMs miss on most seeds, and 4 of 510 runs of `LoadMatrixTest` missed. This breaks P49, P52, P54 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -9,7 +9,7 @@
 
 ## How it showed
 
-That was one run of the promise check's `overload` scenario, which demands half. This breaks P52 of [the promises](../../docs/promise-list.md).
+That was one run of the promise check's `overload` scenario, which demands half. This breaks P52 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -9,7 +9,7 @@
 
 ## How it showed
 
-On 7 cores, 3,178 of 9,821 queries took over 3 s, and the slowest took 6.95 s. On an idle machine of 32 cores the same test has passed, so it may be only capacity. This breaks P48 of [the promises](../../docs/promise-list.md).
+On 7 cores, 3,178 of 9,821 queries took over 3 s, and the slowest took 6.95 s. On an idle machine of 32 cores the same test has passed, so it may be only capacity. This breaks P48 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -10,9 +10,9 @@
 ## How it showed
 
 The promise check killed all ten nodes of 534a749 at once, under its light load, on five cores of a machine that was busy with other work. Four nodes served again only after 20.3 to 21.6 s
-(`crash`, seed 6101). Beside a second run on the same cores, it took up to 29 s (`power`, seed 6107). This breaks P48 of [the promises](../../docs/promise-list.md).
-The check's [first runs](../../docs/results/promise-check/at-534a749.md) did not show it, so it may be only capacity.
-The fixes of the other bugs have [probably made it worse](../../docs/results/promise-check/after-the-fixes.md#what-got-worse).
+(`crash`, seed 6101). Beside a second run on the same cores, it took up to 29 s (`power`, seed 6107). This breaks P48 of [the promises](../../acceptance/promises.md).
+The check's [first runs](../results/promise-check/at-534a749.md) did not show it, so it may be only capacity.
+The fixes of the other bugs have [probably made it worse](../results/promise-check/after-the-fixes.md#what-got-worse).
 
 ## Cause
 

@@ -7,7 +7,7 @@
 ## How it showed
 
 In the promise check's `network`, with seed 7109 at 57df504, two clients hung up on queries with deadlines of 600 s while links were cut. Thirty seconds after the last request, with every link up,
-two nodes still held 12,352 bytes of request memory each. This breaks P55 of [the promises](../../docs/promise-list.md).
+two nodes still held 12,352 bytes of request memory each. This breaks P55 of [the promises](../../acceptance/promises.md).
 At 534a749 such queries left sites that held no memory ([B115](B115-sites-outlive-a-dead-origin.md)), so [B22](B22-retry-reads-a-later-version.md)'s fix has made that worse.
 
 ## Cause

@@ -7,7 +7,7 @@
 ## How it showed
 
 A reviewer of [B31](B31-expiring-misses-a-part.md)'s fix gave an honest maker a rule that recalls a part from next week. `expiring` for 90 days did not list the part, and `upstream` failed it a week later.
-534a749 does the same. The form says that it lists what will cease to be certified, so this breaks P74 of [the promises](../../docs/promise-list.md).
+534a749 does the same. The form says that it lists what will cease to be certified, so this breaks P74 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-`AbuseIT` failed in 2 of 11 runs, because an audit by the well-behaved client got 429 during `member-sites`. This breaks P54 of [the promises](../../docs/promise-list.md).
+`AbuseIT` failed in 2 of 11 runs, because an audit by the well-behaved client got 429 during `member-sites`. This breaks P54 of [the promises](../../acceptance/promises.md).
 `tools/abuse --seconds 3 --alone 2 --only member-sites,recursion,query-text,download,aggregate,bindings FOLDER` shows it sooner. In runs of 3 to 50 seconds, on 8 cores each, it came in 3 of 18 at 534a749, and in 9 of 18 at f90c84c.
 It is one cause of the fuzzer's refusals in [B112](B112-flood-gets-another-member-refused.md), which stays open.
 

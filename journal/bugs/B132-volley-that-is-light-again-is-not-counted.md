@@ -7,7 +7,7 @@
 ## How it showed
 
 A reviewer's unit test of the fix for [B131](B131-heavy-flood-counts-as-backlog.md) got a forecast of 0 ms where the real wait was 3,400 ms. It passes without that fix. It has not been seen on a cluster.
-A node could so admit a query that it should refuse at once, against P52 of [the promises](../../docs/promise-list.md).
+A node could so admit a query that it should refuse at once, against P52 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-It was found by reading, while B68 was mended. Under `shown(classified) :- risk@b(10, R), R != recalled.`, an origin read `classified`, although that call has no such answer. This breaks P78 of [the promises](../../docs/promise-list.md).
+It was found by reading, while B68 was mended. Under `shown(classified) :- risk@b(10, R), R != recalled.`, an origin read `classified`, although that call has no such answer. This breaks P78 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-The review of the language noted it without a case. A query with 130 variables that start with `_` was answered, but its row had no proof. This breaks P30 of [the promises](../../docs/promise-list.md).
+The review of the language noted it without a case. A query with 130 variables that start with `_` was answered, but its row had no proof. This breaks P30 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

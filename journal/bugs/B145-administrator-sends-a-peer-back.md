@@ -8,7 +8,7 @@
 
 A reviewer played a hostile administrator against four real nodes. The owner had moved the primary and then the replica, changed the rules, and revoked an owner's token. The administrator signed a directory with the owner's first placement, under a new number for the peer.
 The former replica's host helped, by emptying its node. All four nodes took that directory. The two present ones dropped their copies. The honest former primary gave a complete answer from the old rules, and took a write, both with the revoked token.
-This breaks P88 of [the promises](../../docs/promise-list.md). When the replica had moved first, the former primary refused the directory.
+This breaks P88 of [the promises](../../acceptance/promises.md). When the replica had moved first, the former primary refused the directory.
 
 ## Cause
 

@@ -7,7 +7,7 @@
 ## How it showed
 
 A reviewer of [B73](B73-former-primary-makes-an-owners-token.md) gave a new primary a list that the last one had signed before a revocation. The revoked token was live there, though the last primary was running and knew better.
-This breaks P81 and P89 of [the promises](../../docs/promise-list.md).
+This breaks P81 and P89 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

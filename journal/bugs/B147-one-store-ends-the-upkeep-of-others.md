@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A reviewer installed a checkpoint with a mark of one byte. It was accepted, and that store's next sweep threw an exception. This breaks P90 of [the promises](../../docs/promise-list.md).
+A reviewer installed a checkpoint with a mark of one byte. It was accepted, and that store's next sweep threw an exception. This breaks P90 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

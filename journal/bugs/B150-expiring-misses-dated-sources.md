@@ -7,7 +7,7 @@
 ## How it showed
 
 A reviewer of [B130](B130-expiring-misses-a-dated-rule.md)'s fix found three kinds of rules under which `expiring` was complete and listed nothing, though the audit of a day within the period would differ.
-Only `source` depended on the day; or a part went on calling itself raw while `component` gave it lines; or `finding` said `certified` until some day. This breaks P74 of [the promises](../../docs/promise-list.md).
+Only `source` depended on the day; or a part went on calling itself raw while `component` gave it lines; or `finding` said `certified` until some day. This breaks P74 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

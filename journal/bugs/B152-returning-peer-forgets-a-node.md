@@ -7,7 +7,7 @@
 ## How it showed
 
 A reviewer of [B13](B13-moved-copy-answers-from-the-past.md)'s fix saw the authority accept these steps. A placement from a restored folder leaves a former node out. The peer is removed, and comes back on two new nodes.
-By the code, no copy then waits for the forgotten node, which may be cut off and still answering. This breaks P14 of [the promises](../../docs/promise-list.md). The stale answer itself was not reproduced on real nodes.
+By the code, no copy then waits for the forgotten node, which may be cut off and still answering. This breaks P14 of [the promises](../../acceptance/promises.md). The stale answer itself was not reproduced on real nodes.
 
 ## Cause
 

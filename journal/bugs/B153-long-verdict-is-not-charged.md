@@ -7,7 +7,7 @@
 ## How it showed
 
 A reviewer of the fixes for verdicts found it, in the harness for HTTP. A verdict that named 100,000 peers was held for a client that did not read, and no account paid for it. It was not tried on real nodes.
-Enough such clients would fill the heap, which breaks P90 of [the promises](../../docs/promise-list.md).
+Enough such clients would fill the heap, which breaks P90 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester of the clients found it on real nodes. `peerlog rules install` and `peerlog load` ran at about the same time at a new peer, and both exited with 0. The owner's rules were then gone, and the standard ones stood in their place. With no fault that happened in 1 of 12 starts. This breaks P1 of [the promises](../../docs/promise-list.md).
+A tester of the clients found it on real nodes. `peerlog rules install` and `peerlog load` ran at about the same time at a new peer, and both exited with 0. The owner's rules were then gone, and the standard ones stood in their place. With no fault that happened in 1 of 12 starts. This breaks P1 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

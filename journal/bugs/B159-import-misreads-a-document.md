@@ -7,7 +7,7 @@
 ## How it showed
 
 A tester of the clients found it on real nodes. A field of CycloneDX 1.7, or a vendor's, hid the components, dependencies or compositions after it. In XML, an extension replaced the element of the same name, and `<provides>` hid the dependencies before it.
-A misspelt `dependsOn` made an assembly raw. The command exited with 0 each time, and a complete audit left out an expired part. This breaks P71, P99 of [the promises](../../docs/promise-list.md).
+A misspelt `dependsOn` made an assembly raw. The command exited with 0 each time, and a complete audit left out an expired part. This breaks P71, P99 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

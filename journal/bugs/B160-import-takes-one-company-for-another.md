@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester of the clients found it on real nodes. After a member's own document, that member's parts in the later files became the importer's, and an expired part inside them left the audit. And the non-member "東京 Steel" became the member `steel`, whose certificate then covered its part. This breaks P71, P99 of [the promises](../../docs/promise-list.md).
+A tester of the clients found it on real nodes. After a member's own document, that member's parts in the later files became the importer's, and an expired part inside them left the audit. And the non-member "東京 Steel" became the member `steel`, whose certificate then covered its part. This breaks P71, P99 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -7,7 +7,7 @@
 ## How it showed
 
 A tester of the core found it on real nodes. A write got 503 during a cut, and the primary was backed up and then lost its disk. The peer went on from the replica, as it should.
-Every later backup to that file was refused as another history, and restoring it at one copy stopped both in `conflict`. No acknowledged write was lost. This breaks P7, P42, P43 of [the promises](../../docs/promise-list.md).
+Every later backup to that file was refused as another history, and restoring it at one copy stopped both in `conflict`. No acknowledged write was lost. This breaks P7, P42, P43 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

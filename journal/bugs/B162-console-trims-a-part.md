@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester of the clients found it on real nodes. A link to the uncertified part `W `, with a space, showed the green audit of `W`. This breaks P71, P102 of [the promises](../../docs/promise-list.md).
+A tester of the clients found it on real nodes. A link to the uncertified part `W `, with a space, showed the green audit of `W`. This breaks P71, P102 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

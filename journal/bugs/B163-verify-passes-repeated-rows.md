@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester of the clients found it on real nodes. The one row of `quantities` was doubled, and the digest computed again. `verify` exited with 0, and said that the peers give exactly those two rows. This breaks P98 of [the promises](../../docs/promise-list.md).
+A tester of the clients found it on real nodes. The one row of `quantities` was doubled, and the digest computed again. `verify` exited with 0, and said that the peers give exactly those two rows. This breaks P98 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

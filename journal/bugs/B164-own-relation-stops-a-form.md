@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester of the clients found it on real nodes. At a peer with a private relation called `line`, `quantities` got 400. This breaks P75 of [the promises](../../docs/promise-list.md).
+A tester of the clients found it on real nodes. At a peer with a private relation called `line`, `quantities` got 400. This breaks P75 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -7,7 +7,7 @@
 ## How it showed
 
 A reviewer ran `AbuseIT` with everything on two cores. Honest audits hung for 30 s, and then ended with `deadline` or 429. Its workload failed in the same way twice in two more runs.
-This breaks P54 of [the promises](../../docs/promise-list.md).
+This breaks P54 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 
@@ -19,7 +19,7 @@ A site's `Outbox` keeps the same records, for peers that a query's calls name. A
 
 ## Fix
 
-`Missing`, `Missing.Cause`, `Message.Failure` and `Asker` are comparable, as [the rule for such tables](../../docs/engine-bounds.md) asks.
+`Missing`, `Missing.Cause`, `Message.Failure` and `Asker` are comparable, as [the rule for such tables](../../server/src/main/java/org/peerlog/engine/package-info.java) asks.
 
 ## Test
 

@@ -7,7 +7,7 @@
 ## How it showed
 
 A tester of the fix for [B98](B98-changed-peer-is-misreported.md) found it on real nodes. While a query waited for another peer, one that had answered was removed, admitted again, and written to.
-The answer was complete, with a row of each version, and gave only the later version. This breaks P12, P13 of [the promises](../../docs/promise-list.md).
+The answer was complete, with a row of each version, and gave only the later version. This breaks P12, P13 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

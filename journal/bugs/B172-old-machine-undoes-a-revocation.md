@@ -6,7 +6,7 @@
 
 ## How it showed
 
-The author of the fix for [B154](B154-move-beside-an-old-disk.md) saw that it leaves this case. A token is revoked, the replica is moved, and the primary's whole folder goes back in time before the new replica has its list. The token then works again. This breaks P81 of [the promises](../../docs/promise-list.md).
+The author of the fix for [B154](B154-move-beside-an-old-disk.md) saw that it leaves this case. A token is revoked, the replica is moved, and the primary's whole folder goes back in time before the new replica has its list. The token then works again. This breaks P81 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

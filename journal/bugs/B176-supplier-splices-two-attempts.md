@@ -6,8 +6,8 @@
 
 ## How it showed
 
-A tester who played [a dishonest supplier](../../docs/results/dishonest-supplier.md) found it on real nodes, with forged frames. It showed an honest maker's part in the first attempt, held back some of that maker's answers, and left the part out of the second attempt.
-`expiring`, `quantities` and `where-used` were then complete and wrong, though every line of the supplier's own bill was shown. This breaks P74, P75, P76 of [the promises](../../docs/promise-list.md).
+A tester who played [a dishonest supplier](../results/dishonest-supplier.md) found it on real nodes, with forged frames. It showed an honest maker's part in the first attempt, held back some of that maker's answers, and left the part out of the second attempt.
+`expiring`, `quantities` and `where-used` were then complete and wrong, though every line of the supplier's own bill was shown. This breaks P74, P75, P76 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -7,7 +7,7 @@
 ## How it showed
 
 A tester of the fix for [B173](B173-old-machine-during-a-second-move.md) found it on real nodes. The owner signed for a machine that was never admitted. The replica later moved to another, and the primary restarted before it had filled the new copy.
-All nodes ran, and queries and writes got 503. Nothing was lost. This breaks P38, P47 of [the promises](../../docs/promise-list.md).
+All nodes ran, and queries and writes got 503. Nothing was lost. This breaks P38, P47 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

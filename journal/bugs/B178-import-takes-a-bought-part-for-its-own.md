@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester of the clients found it on real nodes. A distributor supplied both the product and its bolt, or the bolt's supplier had an address and no name. The bolt was saved as the importer's own, and passed the audit on the certificate of the importer's bolt of that number. This breaks P72, P99 of [the promises](../../docs/promise-list.md).
+A tester of the clients found it on real nodes. A distributor supplied both the product and its bolt, or the bolt's supplier had an address and no name. The bolt was saved as the importer's own, and passed the audit on the certificate of the importer's bolt of that number. This breaks P72, P99 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

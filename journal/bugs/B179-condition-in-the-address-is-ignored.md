@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester of the clients found it on real nodes. `POST /facts?if_version=0` got 200 at version 2, and so did a CSV upload with `?dry_run=true`. This breaks P8, P94 of [the promises](../../docs/promise-list.md).
+A tester of the clients found it on real nodes. `POST /facts?if_version=0` got 200 at version 2, and so did a CSV upload with `?dry_run=true`. This breaks P8, P94 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

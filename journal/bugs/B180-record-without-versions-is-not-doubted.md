@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester of the clients found it on real nodes. A record was dated 300 days before its certificate was written, and its `versions` were emptied. `verify` gave no warning. This breaks P98 of [the promises](../../docs/promise-list.md).
+A tester of the clients found it on real nodes. A record was dated 300 days before its certificate was written, and its `versions` were emptied. `verify` gave no warning. This breaks P98 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

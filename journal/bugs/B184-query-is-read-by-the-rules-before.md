@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester of the clients found it on real nodes. While rules were installed that bring a relation called `contains`, 59 of 446 complete answers differed from what `as_of` gave at their versions. This breaks P12, P20 of [the promises](../../docs/promise-list.md).
+A tester of the clients found it on real nodes. While rules were installed that bring a relation called `contains`, 59 of 446 complete answers differed from what `as_of` gave at their versions. This breaks P12, P20 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester of the clients found it on real nodes. One command imported a pump that buys a power supply from the non-member Alpha, and Alpha's own document of that supply. Alpha's seal then passed the audit on the importer's certificate for the same number. This breaks P72, P99 of [the promises](../../docs/promise-list.md).
+A tester of the clients found it on real nodes. One command imported a pump that buys a power supply from the non-member Alpha, and Alpha's own document of that supply. Alpha's seal then passed the audit on the importer's certificate for the same number. This breaks P72, P99 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester of the clients found it on real nodes. With the replica down and the primary paused for 7 s, `query` failed after 3 s of its 30. With the primary's address alone it completed. This breaks P34, P97 of [the promises](../../docs/promise-list.md).
+A tester of the clients found it on real nodes. With the replica down and the primary paused for 7 s, `query` failed after 3 s of its 30. With the primary's address alone it completed. This breaks P34, P97 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

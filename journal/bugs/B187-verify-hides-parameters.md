@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester of the clients saw it by reading. A record of `?- status($part, S).` was shown and verified without the value of `$part`, and whatever followed the record in its file was not read. This breaks P98 of [the promises](../../docs/promise-list.md).
+A tester of the clients saw it by reading. A record of `?- status($part, S).` was shown and verified without the value of `$part`, and whatever followed the record in its file was not read. This breaks P98 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A reviewer suspected it from the code. An upload with the header `a,b` was still accepted after new rules had declared the relation as `b,a`, so each value went into the other column. It was shown with a real store, and not on real nodes. This breaks P9, P94 of [the promises](../../docs/promise-list.md).
+A reviewer suspected it from the code. An upload with the header `a,b` was still accepted after new rules had declared the relation as `b,a`, so each value went into the other column. It was shown with a real store, and not on real nodes. This breaks P9, P94 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

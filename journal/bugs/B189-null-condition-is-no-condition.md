@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A reviewer suspected it from the code. A script that has failed to read the version sends `null`, and its write was then applied on top of any version, as often as it was sent. This breaks P8, P94 of [the promises](../../docs/promise-list.md).
+A reviewer suspected it from the code. A script that has failed to read the version sends `null`, and its write was then applied on top of any version, as often as it was sent. This breaks P8, P94 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

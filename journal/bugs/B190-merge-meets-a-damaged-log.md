@@ -6,7 +6,7 @@
 
 ## How it showed
 
-[B9](B9-damaged-manifest-of-the-only-copy.md) left this case. A copy whose partner has its facts was set aside and rebuilt. But beside a partner with an empty disk, both copies stopped in `conflict`, though every table of facts was sound. This breaks P1, P39 of [the promises](../../docs/promise-list.md).
+[B9](B9-damaged-manifest-of-the-only-copy.md) left this case. A copy whose partner has its facts was set aside and rebuilt. But beside a partner with an empty disk, both copies stopped in `conflict`, though every table of facts was sound. This breaks P1, P39 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

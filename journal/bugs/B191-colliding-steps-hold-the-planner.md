@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A reviewer suspected it from the code. A legal program of 12,870 rules, each with the same sum in another order, had been planned for eight minutes when we stopped it. With 924 rules, which are 60 kB, it took 2.2 s. This breaks P53, P54 of [the promises](../../docs/promise-list.md).
+A reviewer suspected it from the code. A legal program of 12,870 rules, each with the same sum in another order, had been planned for eight minutes when we stopped it. With 924 rules, which are 60 kB, it took 2.2 s. This breaks P53, P54 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

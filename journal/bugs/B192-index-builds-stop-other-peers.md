@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A reviewer suspected it from the code. While sixteen copies were each in a long append, a write to a seventeenth had no reply in 30 s. This breaks P54 of [the promises](../../docs/promise-list.md).
+A reviewer suspected it from the code. While sixteen copies were each in a long append, a write to a seventeenth had no reply in 30 s. This breaks P54 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

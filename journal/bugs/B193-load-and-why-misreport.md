@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A reviewer suspected it from the code. When an upload got 429, or 401 because its token had ended, `load` exited with 2 and said to fix the file. The client waited 60 s for `why` and `explain`, whatever their deadline. This breaks P35, P95 of [the promises](../../docs/promise-list.md).
+A reviewer suspected it from the code. When an upload got 429, or 401 because its token had ended, `load` exited with 2 and said to fix the file. The client waited 60 s for `why` and `explain`, whatever their deadline. This breaks P35, P95 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -10,7 +10,7 @@
 ## How it showed
 
 It was first seen beside [B170](B170-colliding-names-hold-a-worker.md), where audits took 9 to 13 s. We then ran two nodes and the flooders on two cores, without TLS. At about 2,900 connections a second the kernel's queue of 4,096 was full, and a query on a new connection took 1.4 s at the median.
-One took 103 s, long after the flood had ended, which fits TCP's doubling waits. No query failed. This breaks P55 of [the promises](../../docs/promise-list.md).
+One took 103 s, long after the flood had ended, which fits TCP's doubling waits. No query failed. This breaks P55 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

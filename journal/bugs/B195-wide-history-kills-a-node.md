@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester who played a hostile partner found it on real nodes. A checkpoint had one fact of 512 KiB that came and went in each of the last 256 versions. Four queries of it ended the replica's host with `OutOfMemoryError`. This breaks P90 of [the promises](../../docs/promise-list.md).
+A tester who played a hostile partner found it on real nodes. A checkpoint had one fact of 512 KiB that came and went in each of the last 256 versions. Four queries of it ended the replica's host with `OutOfMemoryError`. This breaks P90 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

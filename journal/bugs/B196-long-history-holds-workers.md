@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester who played a hostile partner found it on real nodes. One fact came and went in 20 million versions. While four clients asked for it, all 11 queries of another peer on that node got 429. An honest fact that changes eight times a second gets such a history in a month. This breaks P54, P90 of [the promises](../../docs/promise-list.md).
+A tester who played a hostile partner found it on real nodes. One fact came and went in 20 million versions. While four clients asked for it, all 11 queries of another peer on that node got 429. An honest fact that changes eight times a second gets such a history in a month. This breaks P54, P90 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

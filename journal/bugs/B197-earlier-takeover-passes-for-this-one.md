@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester of the operator's tools found it on real nodes. The primary moves away, an owner's token is revoked, and the primary comes back. The revoked token then wrote, and a token that was made meanwhile got 401. This breaks P81 of [the promises](../../docs/promise-list.md).
+A tester of the operator's tools found it on real nodes. The primary moves away, an owner's token is revoked, and the primary comes back. The revoked token then wrote, and a token that was made meanwhile got 401. This breaks P81 of [the promises](../../acceptance/promises.md).
 It showed if the owner and the administrator still ran 534a749, or if the peer was placed back, removed and admitted again. A unit test showed the same after a term that was signed by a clock that was ahead of a new owner's.
 
 ## Cause

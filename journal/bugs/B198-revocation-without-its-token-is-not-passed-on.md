@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester of the operator's tools found it. The primary moves, a token is revoked, both copies lose `data/` and are restored, and the primary moves back. The revoked token wrote again, though both copies had its hash in `tokens/PEER.json.revoked`. This breaks P81 of [the promises](../../docs/promise-list.md).
+A tester of the operator's tools found it. The primary moves, a token is revoked, both copies lose `data/` and are restored, and the primary moves back. The revoked token wrote again, though both copies had its hash in `tokens/PEER.json.revoked`. This breaks P81 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

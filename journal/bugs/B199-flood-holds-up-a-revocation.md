@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester who played a hostile partner found it. A member gave its replica a list of 20,000 tokens, and then asked 20,000 times which were revoked. Another peer's owner revoked a token at that node, got no reply, and the token still worked after 90 s. This breaks P81 and P90 of [the promises](../../docs/promise-list.md).
+A tester who played a hostile partner found it. A member gave its replica a list of 20,000 tokens, and then asked 20,000 times which were revoked. Another peer's owner revoked a token at that node, got no reply, and the token still worked after 90 s. This breaks P81 and P90 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester who attacked the fixes of `import` and `verify` found it on real nodes. An import into a relation `draft` added `raw(GEAR)`, and the audit of another product, which has GEAR in `bom`, then passed. This breaks P72, P99 of [the promises](../../docs/promise-list.md).
+A tester who attacked the fixes of `import` and `verify` found it on real nodes. An import into a relation `draft` added `raw(GEAR)`, and the audit of another product, which has GEAR in `bom`, then passed. This breaks P72, P99 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

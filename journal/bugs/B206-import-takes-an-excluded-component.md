@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester who attacked the fixes of `import` and `verify` found it on real nodes. A product whose only component was an excluded test jig passed `upstream`, and `quantities` counted the jig. This breaks P72, P75, P99 of [the promises](../../docs/promise-list.md).
+A tester who attacked the fixes of `import` and `verify` found it on real nodes. A product whose only component was an excluded test jig passed `upstream`, and `quantities` counted the jig. This breaks P72, P75, P99 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

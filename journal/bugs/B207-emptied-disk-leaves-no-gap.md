@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester who attacked the fix of B83 found it on real nodes. After two answers, a kill and an emptied data folder, neither copy's log had an entry or a gap. This breaks P92 of [the promises](../../docs/promise-list.md).
+A tester who attacked the fix of B83 found it on real nodes. After two answers, a kill and an emptied data folder, neither copy's log had an entry or a gap. This breaks P92 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester of the operator's tools found it on real nodes. With a retention of 40 s and an earlier outage of 55 s, a version that was replaced under 20 s before was gone. This breaks P21 of [the promises](../../docs/promise-list.md).
+A tester of the operator's tools found it on real nodes. With a retention of 40 s and an earlier outage of 55 s, a version that was replaced under 20 s before was gone. This breaks P21 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester who played a hostile partner found it on real nodes. Sixteen replicas were each sent 10,000 changes of rules that replace an index. Another peer's write got no reply, which is [B192](B192-index-builds-stop-other-peers.md), and SIGTERM ended in a halt after 14 s. This breaks P44, P90 of [the promises](../../docs/promise-list.md).
+A tester who played a hostile partner found it on real nodes. Sixteen replicas were each sent 10,000 changes of rules that replace an index. Another peer's write got no reply, which is [B192](B192-index-builds-stop-other-peers.md), and SIGTERM ended in a halt after 14 s. This breaks P44, P90 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -9,7 +9,7 @@
 
 ## How it showed
 
-A tester who attacked the fix of B131 found it on real nodes. A member asked 300 costly queries a second at its own one-core node. Another member's audits there, at an eighth of the capacity, got a prompt 429 in 40 of 45, 40 of 46 and 43 of 46 cases. With 1 or 10 tokens, none did. This breaks P54 of [the promises](../../docs/promise-list.md).
+A tester who attacked the fix of B131 found it on real nodes. A member asked 300 costly queries a second at its own one-core node. Another member's audits there, at an eighth of the capacity, got a prompt 429 in 40 of 45, 40 of 46 and 43 of 46 cases. With 1 or 10 tokens, none did. This breaks P54 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

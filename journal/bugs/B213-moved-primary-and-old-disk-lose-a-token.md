@@ -6,7 +6,7 @@
 
 ## How it showed
 
-The author of the second fix for [B172](B172-old-machine-undoes-a-revocation.md) found it by reading, and then on real nodes. A token is made, the primary moves, and the replica's `data/` goes back to before the token. The former primary runs and has the token, but it gets 401. This breaks P81 of [the promises](../../docs/promise-list.md).
+The author of the second fix for [B172](B172-old-machine-undoes-a-revocation.md) found it by reading, and then on real nodes. A token is made, the primary moves, and the replica's `data/` goes back to before the token. The former primary runs and has the token, but it gets 401. This breaks P81 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-It is [B213](B213-moved-primary-and-old-disk-lose-a-token.md) with a primary whose key leaves the directory. The tokens that were made since the replica's disk was copied get 401. Revocations are kept. This breaks P81 of [the promises](../../docs/promise-list.md).
+It is [B213](B213-moved-primary-and-old-disk-lose-a-token.md) with a primary whose key leaves the directory. The tokens that were made since the replica's disk was copied get 401. Revocations are kept. This breaks P81 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

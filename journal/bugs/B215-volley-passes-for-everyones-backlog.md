@@ -6,7 +6,7 @@
 
 ## How it showed
 
-`AbuseIT` failed in CI once it had six cores again, and in two of four runs on three. Each time, one honest audit got a prompt 429 during a hostile member's frames. This breaks P54 of [the promises](../../docs/promise-list.md).
+`AbuseIT` failed in CI once it had six cores again, and in two of four runs on three. Each time, one honest audit got a prompt 429 during a hostile member's frames. This breaks P54 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

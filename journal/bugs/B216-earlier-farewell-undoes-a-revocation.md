@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester who attacked the latest repair of B174 found it on real nodes, in three of three runs. A primary was replaced, came back with the same key, and was replaced again while it was paused. The replica's `data/` went back to before a revocation. The revoked token then made an owner's token. This breaks P81 of [the promises](../../docs/promise-list.md).
+A tester who attacked the latest repair of B174 found it on real nodes, in three of three runs. A primary was replaced, came back with the same key, and was replaced again while it was paused. The replica's `data/` went back to before a revocation. The revoked token then made an owner's token. This breaks P81 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester who attacked the fixes of B174 and B211 found it on real nodes, with no fault. A peer that had once moved, or whose node had changed its key, was removed and admitted again. It answered 503 for as long as the tester waited. Nothing is lost. This breaks P38, P47 of [the promises](../../docs/promise-list.md).
+A tester who attacked the fixes of B174 and B211 found it on real nodes, with no fault. A peer that had once moved, or whose node had changed its key, was removed and admitted again. It answered 503 for as long as the tester waited. Nothing is lost. This breaks P38, P47 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

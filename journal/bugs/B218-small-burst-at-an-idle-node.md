@@ -9,7 +9,7 @@
 
 ## How it showed
 
-A tester who attacked the admission that [fails closed](../admission.md#failing-closed) found it on real nodes. Of 20 joins that needed 2 s together and allowed 60 s, 12 got a prompt 429. 534a749 served them all, so that change caused it. This breaks P52 of [the promises](../../docs/promise-list.md).
+A tester who attacked the admission that [fails closed](../admission.md#failing-closed) found it on real nodes. Of 20 joins that needed 2 s together and allowed 60 s, 12 got a prompt 429. 534a749 served them all, so that change caused it. This breaks P52 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

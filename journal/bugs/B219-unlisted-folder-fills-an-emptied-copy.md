@@ -7,7 +7,7 @@
 ## How it showed
 
 It is [B181](B181-signed-off-folder-fills-an-emptied-copy.md) in two more forms, both seen on real nodes. A machine that was off when its peer left it comes back, the other copy loses its data, and the owner signs `--former-is-off`.
-In one form a new owner's folder had signed in between. In the other, which a tester found, the machine had a new key and took the place of its old partner. The old folder answered `complete` without an acknowledged write. This breaks P4, P7 of [the promises](../../docs/promise-list.md).
+In one form a new owner's folder had signed in between. In the other, which a tester found, the machine had a new key and took the place of its old partner. The old folder answered `complete` without an acknowledged write. This breaks P4, P7 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

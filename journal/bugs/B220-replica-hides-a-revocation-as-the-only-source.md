@@ -9,7 +9,7 @@
 
 ## How it showed
 
-It is what the fix of [B146](B146-replica-hides-a-revocation-from-a-new-primary.md) leaves. A token is revoked at both copies, and the primary is then lost and signed off, or its key leaves the directory. The replica's host gives the new primary an earlier list, and the token is live there. This breaks P81, P89 of [the promises](../../docs/promise-list.md).
+It is what the fix of [B146](B146-replica-hides-a-revocation-from-a-new-primary.md) leaves. A token is revoked at both copies, and the primary is then lost and signed off, or its key leaves the directory. The replica's host gives the new primary an earlier list, and the token is live there. This breaks P81, P89 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

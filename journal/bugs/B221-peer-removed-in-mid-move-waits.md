@@ -9,7 +9,7 @@
 
 ## How it showed
 
-The author of the fix for [B217](B217-returning-peer-waits-for-an-old-key.md) saw it in the code, and it shows on real nodes. The replica is moved, and the peer is removed before its copies have heard of that. The former replica's node is removed with it. When the peer comes back it answers 503, though every machine runs. Once the owner signs `--former-is-off` it serves, and nothing is lost. This breaks P38, P47 of [the promises](../../docs/promise-list.md).
+The author of the fix for [B217](B217-returning-peer-waits-for-an-old-key.md) saw it in the code, and it shows on real nodes. The replica is moved, and the peer is removed before its copies have heard of that. The former replica's node is removed with it. When the peer comes back it answers 503, though every machine runs. Once the owner signs `--former-is-off` it serves, and nothing is lost. This breaks P38, P47 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

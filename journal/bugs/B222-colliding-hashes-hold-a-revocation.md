@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester of the fix for [B199](B199-flood-holds-up-a-revocation.md) gave a replica 40,000 revoked hashes with one Java hash code. After that node's next restart, another peer's revoked token worked for 5 to 11 s. This breaks P81, P90 of [the promises](../../docs/promise-list.md).
+A tester of the fix for [B199](B199-flood-holds-up-a-revocation.md) gave a replica 40,000 revoked hashes with one Java hash code. After that node's next restart, another peer's revoked token worked for 5 to 11 s. This breaks P81, P90 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -9,7 +9,7 @@
 
 ## How it showed
 
-A tester of the fix for [B217](B217-returning-peer-waits-for-an-old-key.md) found it on real nodes, with no fault. The peer answered 503 for as long as the tester waited. Nothing was lost. This breaks P38, P47, P93 of [the promises](../../docs/promise-list.md).
+A tester of the fix for [B217](B217-returning-peer-waits-for-an-old-key.md) found it on real nodes, with no fault. The peer answered 503 for as long as the tester waited. Nothing was lost. This breaks P38, P47, P93 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -9,7 +9,7 @@
 
 ## How it showed
 
-It is what the fix of [B214](B214-replaced-primary-and-old-disk-lose-a-token.md) leaves. The replica's own folder goes back together with its data, and the tokens that were made since then get 401. Revocations are kept. This breaks P81 of [the promises](../../docs/promise-list.md).
+It is what the fix of [B214](B214-replaced-primary-and-old-disk-lose-a-token.md) leaves. The replica's own folder goes back together with its data, and the tokens that were made since then get 401. Revocations are kept. This breaks P81 of [the promises](../../acceptance/promises.md).
 
 A tester found three more forms, in which the replica's own folder has the current list and it is not used: `data/` is lost and restored from a backup; only `data/tokens/PEER.json.signed` is missing; or `data/` goes back to before the primary's last change of key. The token gets 401 each time.
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester found three forms on real nodes. A removed peer came back on a machine that was rebuilt from a backup, and answered `complete` without a write that a running former copy had. Two emptied nodes passed for a new peer. And a copy that had once started without its volume stayed in `conflict` when that was back. This breaks P4, P7, P38, P41, P43 of [the promises](../../docs/promise-list.md).
+A tester found three forms on real nodes. A removed peer came back on a machine that was rebuilt from a backup, and answered `complete` without a write that a running former copy had. Two emptied nodes passed for a new peer. And a copy that had once started without its volume stayed in `conflict` when that was back. This breaks P4, P7, P38, P41, P43 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

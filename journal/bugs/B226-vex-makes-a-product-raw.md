@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester of the clients found it on real nodes, in plain use. A VEX with no components and `"dependencies": [{"ref": "PUMP"}]` was imported with exit code 0, and the audit lost an uncertified seal. This breaks P72, P99 of [the promises](../../docs/promise-list.md).
+A tester of the clients found it on real nodes, in plain use. A VEX with no components and `"dependencies": [{"ref": "PUMP"}]` was imported with exit code 0, and the audit lost an uncertified seal. This breaks P72, P99 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester of the clients found it on real nodes, in plain use. RIG's new document dropped PUMP and gave their shared KIT another bill. PUMP was never named, and its audit lost its finding. This breaks P72, P99 of [the promises](../../docs/promise-list.md).
+A tester of the clients found it on real nodes, in plain use. RIG's new document dropped PUMP and gave their shared KIT another bill. PUMP was never named, and its audit lost its finding. This breaks P72, P99 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

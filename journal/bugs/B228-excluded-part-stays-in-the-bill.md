@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester of the clients found it on real nodes, in plain use. It has two ways round the fix of B206. A component with `isExternal` was taken for a part. And a corrected document that excluded an assembly's only component left the stored line, with no note. This breaks P72, P75, P99 of [the promises](../../docs/promise-list.md).
+A tester of the clients found it on real nodes, in plain use. It has two ways round the fix of B206. A component with `isExternal` was taken for a part. And a corrected document that excluded an assembly's only component left the stored line, with no note. This breaks P72, P75, P99 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester of the clients suspected it from reading, and it then showed on real nodes. A bought PUMP took the place of the peer's own PUMP's bill, with exit code 0, if `--parts` named another relation or if the peer's PUMP was not in `part`. This breaks P72, P99 of [the promises](../../docs/promise-list.md).
+A tester of the clients suspected it from reading, and it then showed on real nodes. A bought PUMP took the place of the peer's own PUMP's bill, with exit code 0, if `--parts` named another relation or if the peer's PUMP was not in `part`. This breaks P72, P99 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

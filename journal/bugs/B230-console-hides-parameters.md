@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester of the clients found it in a real browser. Records of one query for two parts were shown under the same question. A form's values had no names, so a record with part and maker swapped read as the right one. This breaks P98, P102 of [the promises](../../docs/promise-list.md).
+A tester of the clients found it in a real browser. Records of one query for two parts were shown under the same question. A form's values had no names, so a record with part and maker swapped read as the right one. This breaks P98, P102 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

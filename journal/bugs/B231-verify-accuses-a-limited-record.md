@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester of the clients found it on real nodes, in plain use. A query with `order by X limit 1` was recorded while a peer was down. Once that was back, `verify` exited with 5. This breaks P98 of [the promises](../../docs/promise-list.md).
+A tester of the clients found it on real nodes, in plain use. A query with `order by X limit 1` was recorded while a peer was down. Once that was back, `verify` exited with 5. This breaks P98 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

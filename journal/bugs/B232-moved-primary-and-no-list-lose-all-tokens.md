@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester of the fix for [B213](B213-moved-primary-and-old-disk-lose-a-token.md) found it on real nodes. The primary moved, and the replica restarted with its signed list cut short, or on a restored backup. Every token got 401, though the former primary ran and had them all. This breaks P39, P47, P81 of [the promises](../../docs/promise-list.md).
+A tester of the fix for [B213](B213-moved-primary-and-old-disk-lose-a-token.md) found it on real nodes. The primary moved, and the replica restarted with its signed list cut short, or on a restored backup. Every token got 401, though the former primary ran and had them all. This breaks P39, P47, P81 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

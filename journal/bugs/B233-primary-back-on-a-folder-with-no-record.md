@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester moved a primary away under 534a749, upgraded all nodes, and moved it back to its old folder. Writes got 503. Nothing was lost. This breaks P38, P47 of [the promises](../../docs/promise-list.md).
+A tester moved a primary away under 534a749, upgraded all nodes, and moved it back to its old folder. Writes got 503. Nothing was lost. This breaks P38, P47 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

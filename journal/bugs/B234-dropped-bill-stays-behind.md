@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester who attacked the fix of B229 found it on real nodes. A product dropped a non-member's VALVE while another bought a member's VALVE, and the bill stayed. The peer's own VALVE then took it over, and passed its audit. Since B229's fix, buying it again with other contents was also refused. This breaks P72, P99 of [the promises](../../docs/promise-list.md).
+A tester who attacked the fix of B229 found it on real nodes. A product dropped a non-member's VALVE while another bought a member's VALVE, and the bill stayed. The peer's own VALVE then took it over, and passed its audit. Since B229's fix, buying it again with other contents was also refused. This breaks P72, P99 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

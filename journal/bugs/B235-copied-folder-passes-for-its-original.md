@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester found it on real nodes. The replica's folder was put on a new machine without `data/`, and asked with `--new-key`. The primary was restored from a backup. The original replica had the last write, and was not signed off. The pair answered `complete` without that write, and gave its version out again. This breaks P4, P7 of [the promises](../../docs/promise-list.md).
+A tester found it on real nodes. The replica's folder was put on a new machine without `data/`, and asked with `--new-key`. The primary was restored from a backup. The original replica had the last write, and was not signed off. The pair answered `complete` without that write, and gave its version out again. This breaks P4, P7 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

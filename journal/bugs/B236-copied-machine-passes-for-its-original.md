@@ -6,7 +6,7 @@
 
 ## How it showed
 
-It is what the fix of [B235](B235-copied-folder-passes-for-its-original.md) leaves, and was seen on real nodes. The replica's folder is copied with its data, and the original takes a later write. The copy comes with a new key, beside a primary that is restored from a backup. The pair answers `complete` without that write. This breaks P4, P7 of [the promises](../../docs/promise-list.md).
+It is what the fix of [B235](B235-copied-folder-passes-for-its-original.md) leaves, and was seen on real nodes. The replica's folder is copied with its data, and the original takes a later write. The copy comes with a new key, beside a primary that is restored from a backup. The pair answers `complete` without that write. This breaks P4, P7 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester of the fix for [B219](B219-unlisted-folder-fills-an-emptied-copy.md) found it on real nodes. A machine with a left-over folder was placed back. Before it had started, the peer was removed and came back on the same two nodes, and the other copy lost its data. The old folder answered `complete` without an acknowledged write, whose version was given out again. This breaks P4, P7 of [the promises](../../docs/promise-list.md).
+A tester of the fix for [B219](B219-unlisted-folder-fills-an-emptied-copy.md) found it on real nodes. A machine with a left-over folder was placed back. Before it had started, the peer was removed and came back on the same two nodes, and the other copy lost its data. The old folder answered `complete` without an acknowledged write, whose version was given out again. This breaks P4, P7 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

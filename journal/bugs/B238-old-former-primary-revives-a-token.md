@@ -6,7 +6,7 @@
 
 ## How it showed
 
-The fix of [B232](B232-moved-primary-and-no-list-lose-all-tokens.md) caused it, and its tester found it on real nodes. The primary moved, its former machine went back to before a revocation, and the replica's data was restored from a backup. The revoked token got 200, though the replica's own folder had the revocation. This breaks P81 of [the promises](../../docs/promise-list.md).
+The fix of [B232](B232-moved-primary-and-no-list-lose-all-tokens.md) caused it, and its tester found it on real nodes. The primary moved, its former machine went back to before a revocation, and the replica's data was restored from a backup. The revoked token got 200, though the replica's own folder had the revocation. This breaks P81 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-The fixes of [B214](B214-replaced-primary-and-old-disk-lose-a-token.md) and B232 caused it, and their tester found it on real nodes. The primary was signed off, the list in the replica's `data/` was damaged, and the one in its own folder was from before a revocation. The revoked token got 200, though the replica's other files had the revocation. This breaks P81 of [the promises](../../docs/promise-list.md).
+The fixes of [B214](B214-replaced-primary-and-old-disk-lose-a-token.md) and B232 caused it, and their tester found it on real nodes. The primary was signed off, the list in the replica's `data/` was damaged, and the one in its own folder was from before a revocation. The revoked token got 200, though the replica's other files had the revocation. This breaks P81 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester who attacked the fix of B234 found it on real nodes. The peer made a HINGE and bought one too. The bought one's bill was left out, but that of a PIN inside it was saved. The peer's own PIN later passed its audit on that bill. Since the repair of B229, the same document was also refused the second time. This breaks P72, P99 of [the promises](../../docs/promise-list.md).
+A tester who attacked the fix of B234 found it on real nodes. The peer made a HINGE and bought one too. The bought one's bill was left out, but that of a PIN inside it was saved. The peer's own PIN later passed its audit on that bill. Since the repair of B229, the same document was also refused the second time. This breaks P72, P99 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

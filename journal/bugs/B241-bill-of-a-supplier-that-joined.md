@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester who attacked the fix of B234 found it on real nodes. A supplier was both a member and listed in `outside`. Its part's bill stayed when the last line that bought it went, and an own part passed on it. Since B234's fix, that bill could also be removed while such a line remained. This breaks P72, P99 of [the promises](../../docs/promise-list.md).
+A tester who attacked the fix of B234 found it on real nodes. A supplier was both a member and listed in `outside`. Its part's bill stayed when the last line that bought it went, and an own part passed on it. Since B234's fix, that bill could also be removed while such a line remained. This breaks P72, P99 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

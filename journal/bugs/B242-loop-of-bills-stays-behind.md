@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester who attacked the fix of B234 found it on real nodes. BILLET and SCRAP held each other. The product dropped them, and both bills stayed. No wrong audit was seen. This breaks P99 of [the promises](../../docs/promise-list.md).
+A tester who attacked the fix of B234 found it on real nodes. BILLET and SCRAP held each other. The product dropped them, and both bills stayed. No wrong audit was seen. This breaks P99 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

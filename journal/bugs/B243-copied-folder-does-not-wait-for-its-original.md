@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester of the fix for [B235](B235-copied-folder-passes-for-its-original.md) found it twice on real nodes. The replica's folder was copied without `data/` and given a new key. The primary lost `data/` and `copies/`, and was restored from a backup. The original replica had the last write, and was paused and not signed off. The pair answered `complete` without that write, and gave its version out again. With an empty folder on the new machine it waited. This breaks P4, P7 of [the promises](../../docs/promise-list.md).
+A tester of the fix for [B235](B235-copied-folder-passes-for-its-original.md) found it twice on real nodes. The replica's folder was copied without `data/` and given a new key. The primary lost `data/` and `copies/`, and was restored from a backup. The original replica had the last write, and was paused and not signed off. The pair answered `complete` without that write, and gave its version out again. With an empty folder on the new machine it waited. This breaks P4, P7 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

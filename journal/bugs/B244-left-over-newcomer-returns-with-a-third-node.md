@@ -6,7 +6,7 @@
 
 ## How it showed
 
-It is a remainder of [B237](B237-removal-forgets-a-left-over-newcomer.md), which a tester saw twice on real nodes. A machine with a left-over folder was placed back. Before it had started, the other copy stopped, and the peer was removed. It came back on that machine and a new node, with `--former-is-off` and without `--survivor-is-complete`. The old folder answered `complete` without an acknowledged write, whose version was given out again. With no removal the authority refused the move. This breaks P4, P7 of [the promises](../../docs/promise-list.md).
+It is a remainder of [B237](B237-removal-forgets-a-left-over-newcomer.md), which a tester saw twice on real nodes. A machine with a left-over folder was placed back. Before it had started, the other copy stopped, and the peer was removed. It came back on that machine and a new node, with `--former-is-off` and without `--survivor-is-complete`. The old folder answered `complete` without an acknowledged write, whose version was given out again. With no removal the authority refused the move. This breaks P4, P7 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

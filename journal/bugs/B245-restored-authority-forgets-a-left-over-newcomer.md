@@ -6,7 +6,7 @@
 
 ## How it showed
 
-It is a remainder of [B237](B237-removal-forgets-a-left-over-newcomer.md), which a tester saw twice on real nodes. The steps were that bug's, but before the peer came back the authority's folder was restored to just before the removal, and given the latest directory as the documents say. The old folder answered `complete` without an acknowledged write. Without the restore it answered 503, in `conflict`. This breaks P4 of [the promises](../../docs/promise-list.md).
+It is a remainder of [B237](B237-removal-forgets-a-left-over-newcomer.md), which a tester saw twice on real nodes. The steps were that bug's, but before the peer came back the authority's folder was restored to just before the removal, and given the latest directory as the documents say. The old folder answered `complete` without an acknowledged write. Without the restore it answered 503, in `conflict`. This breaks P4 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

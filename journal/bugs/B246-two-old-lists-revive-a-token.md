@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester of the fix for [B239](B239-old-second-list-revives-a-token.md) found it twice on real nodes. The primary was lost and signed off. Both of the replica's `.signed` lists were put back to before a revocation, and its other files had the revocation. The revoked token got 200 at the new primary. With a current list in the replica's own folder it got 401. In a third run the former primary's machine went back instead, and the token got 200 at the new primary and 401 at the replica. This breaks P81 of [the promises](../../docs/promise-list.md).
+A tester of the fix for [B239](B239-old-second-list-revives-a-token.md) found it twice on real nodes. The primary was lost and signed off. Both of the replica's `.signed` lists were put back to before a revocation, and its other files had the revocation. The revoked token got 200 at the new primary. With a current list in the replica's own folder it got 401. In a third run the former primary's machine went back instead, and the token got 200 at the new primary and 401 at the replica. This breaks P81 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A model of moves found it, and real nodes then showed it. The replica was down and was being moved, and the primary filled the newcomer. The newcomer was then cut off, the primary's whole folder went back to before the move, and the former replica started. Those two took a write, and the newcomer answered `complete` without it. This breaks P4, P14 of [the promises](../../docs/promise-list.md).
+A model of moves found it, and real nodes then showed it. The replica was down and was being moved, and the primary filled the newcomer. The newcomer was then cut off, the primary's whole folder went back to before the move, and the former replica started. Those two took a write, and the newcomer answered `complete` without it. This breaks P4, P14 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

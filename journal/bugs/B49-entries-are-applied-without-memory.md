@@ -6,7 +6,7 @@
 
 ## How it showed
 
-Twelve peers each took one write of 4 MB. With an empty disk and a heap of 512 MiB, their other node ended with OutOfMemoryError at 10 starts of 10. One write from a primary with a larger heap did the same. This broke P38, P54 of [the promises](../../docs/promise-list.md).
+Twelve peers each took one write of 4 MB. With an empty disk and a heap of 512 MiB, their other node ended with OutOfMemoryError at 10 starts of 10. One write from a primary with a larger heap did the same. This broke P38, P54 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A node with 512 MiB died after about 100 false directories, in 7 s. This broke P84, P90 of [the promises](../../docs/promise-list.md).
+A node with 512 MiB died after about 100 false directories, in 7 s. This broke P84, P90 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

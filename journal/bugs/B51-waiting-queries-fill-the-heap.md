@@ -6,7 +6,7 @@
 
 ## How it showed
 
-One token asked queries that each called a dead member and 1,000 unknown names. A node with 512 MiB died after about 1,080 of them, with no 429. This breaks P49, P54 of [the promises](../../docs/promise-list.md).
+One token asked queries that each called a dead member and 1,000 unknown names. A node with 512 MiB died after about 1,080 of them, with no 429. This breaks P49, P54 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A primary sent seven lists of tokens, and its replica's node ended with OutOfMemoryError. This broke P90 of [the promises](../../docs/promise-list.md).
+A primary sent seven lists of tokens, and its replica's node ended with OutOfMemoryError. This broke P90 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

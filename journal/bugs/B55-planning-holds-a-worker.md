@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A rule of 94 KB was planned for 95 s, and could not be cancelled. Meanwhile 25 of 63 trivial queries of another peer ended with `deadline`. This breaks P50, P54 of [the promises](../../docs/promise-list.md).
+A rule of 94 KB was planned for 95 s, and could not be cancelled. Meanwhile 25 of 63 trivial queries of another peer ended with `deadline`. This breaks P50, P54 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

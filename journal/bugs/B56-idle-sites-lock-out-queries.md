@@ -6,7 +6,7 @@
 
 ## How it showed
 
-An idle node gave 429 to 8 of 8 queries, 45 s after the sender of nine frames had hung up. By the code, that lasts 24 days, or until a restart. This breaks P90 of [the promises](../../docs/promise-list.md).
+An idle node gave 429 to 8 of 8 queries, 45 s after the sender of nine frames had hung up. By the code, that lasts 24 days, or until a restart. This breaks P90 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-48 changes of rules, each followed by a long query, left 180 MB live in a heap of 256 MiB, of which 29 MB were paid for. The node was paused for 69 of 110 s. This broke P54 of [the promises](../../docs/promise-list.md).
+48 changes of rules, each followed by a long query, left 180 MB live in a heap of 256 MiB, of which 29 MB were paid for. The node was paused for 69 of 110 s. This broke P54 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

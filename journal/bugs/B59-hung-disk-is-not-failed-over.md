@@ -6,7 +6,7 @@
 
 ## How it showed
 
-Every query that was routed to the node ended with `deadline`, although the other copy was sound. The node went on saying `serving`. This breaks P34, P44 of [the promises](../../docs/promise-list.md).
+Every query that was routed to the node ended with `deadline`, although the other copy was sound. The node went on saying `serving`. This breaks P34, P44 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-Threads could not be started for a few seconds. After that, queries got 429 and writes hung for good, the status said `serving`, and SIGTERM did not end the process. This breaks P34, P38, P44 of [the promises](../../docs/promise-list.md).
+Threads could not be started for a few seconds. After that, queries got 429 and writes hung for good, the status said `serving`, and SIGTERM did not end the process. This breaks P34, P38, P44 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 
@@ -41,4 +41,4 @@ A reviewer who did not write the fix looked for an `Error` that input can cause,
 - `AnswerLines` turned Jackson's complaint about a half-written line into an `AssertionError`, so a bug in one answer could have halted the node. No input is known to get there. It is now an exception, as in `JsonInput`, and `JsonTest` failed before that.
 
 SIGTERM was sent at four points in and after the restart of B102, once with a request held open. The node closed within 5.3 s each time, removed its `pid`, and served its fact after the next start. A restart that has begun is finished first.
-The review's case passed. The project's passed three times with both nodes on one core, and twice with two busy processes there too. Its changes only add demands. [The fuzzer's run](../../docs/fuzzing.md) is another attempt.
+The review's case passed. The project's passed three times with both nodes on one core, and twice with two busy processes there too. Its changes only add demands. [The fuzzer's run](../results/fuzzing.md) is another attempt.

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A replica was still `stopped`, and blamed its disk, 30 s after its descriptors were back. The peer took no writes. This breaks P38, P55 of [the promises](../../docs/promise-list.md).
+A replica was still `stopped`, and blamed its disk, 30 s after its descriptors were back. The peer took no writes. This breaks P38, P55 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-One connection went silent just as ACCEPT was sent. About 70 good connections were then dropped as duplicates, and a query of 30 s called a live peer `unreachable`. This breaks P34, P38 of [the promises](../../docs/promise-list.md).
+One connection went silent just as ACCEPT was sent. About 70 good connections were then dropped as duplicates, and a query of 30 s called a live peer `unreachable`. This breaks P34, P38 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

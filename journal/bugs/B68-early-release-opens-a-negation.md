@@ -6,7 +6,7 @@
 
 ## How it showed
 
-Under `drawing(P, D) :- design(P, D), not embargoed(P).`, a member that sent an early `Release` got both embargoed drawings, although `embargoed` was local and private. This breaks P78 of [the promises](../../docs/promise-list.md).
+Under `drawing(P, D) :- design(P, D), not embargoed(P).`, a member that sent an early `Release` got both embargoed drawings, although `embargoed` was local and private. This breaks P78 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

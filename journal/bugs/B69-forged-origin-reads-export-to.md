@@ -6,7 +6,7 @@
 
 ## How it showed
 
-One frame that names a listed origin did it, every time. This breaks P79 of [the promises](../../docs/promise-list.md).
+One frame that names a listed origin did it, every time. This breaks P79 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

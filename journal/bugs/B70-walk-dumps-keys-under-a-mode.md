@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A peer sent about 1,330 of its 2,000 private keys, in spite of a mode. It needs a rule that passes the key to that member. This breaks P65, P78 of [the promises](../../docs/promise-list.md).
+A peer sent about 1,330 of its 2,000 private keys, in spite of a mode. It needs a rule that passes the key to that member. This breaks P65, P78 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-Ids that a member had kept gave it a later fact, about a part that it could neither name nor reach. This breaks P65 of [the promises](../../docs/promise-list.md).
+Ids that a member had kept gave it a later fact, about a part that it could neither name nor reach. This breaks P65 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

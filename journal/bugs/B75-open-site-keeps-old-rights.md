@@ -6,7 +6,7 @@
 
 ## How it showed
 
-New calls were answered 45 s after the export had been withdrawn. This breaks P78, P85 of [the promises](../../docs/promise-list.md).
+New calls were answered 45 s after the export had been withdrawn. This breaks P78, P85 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A member took 10,000 rows. The log showed none after 45 s, and none and no gap after SIGTERM and a restart. This breaks P92 of [the promises](../../docs/promise-list.md).
+A member took 10,000 rows. The log showed none after 45 s, and none and no gap after SIGTERM and a restart. This breaks P92 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

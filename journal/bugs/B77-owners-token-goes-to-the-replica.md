@@ -6,7 +6,7 @@
 
 ## How it showed
 
-With the replica first in `--url`, its host got the token, and replaced the rules with it. This breaks P89 of [the promises](../../docs/promise-list.md).
+With the replica first in `--url`, its host got the token, and replaced the rules with it. This breaks P89 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A node named `acme-db` passed for `https://acme-db`, and was sent an owner's token. The host's name must have no dot, and the node must divert the traffic. This breaks P83 of [the promises](../../docs/promise-list.md).
+A node named `acme-db` passed for `https://acme-db`, and was sent an owner's token. The host's name must have no dot, and the node must divert the traffic. This breaks P83 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A query gave its rows 17 s after its JWT had expired. This breaks P81, P82 of [the promises](../../docs/promise-list.md).
+A query gave its rows 17 s after its JWT had expired. This breaks P81, P82 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-After four answers, each followed by a kill, the log had no entry and no gap. This breaks P92 of [the promises](../../docs/promise-list.md).
+After four answers, each followed by a kill, the log had no entry and no gap. This breaks P92 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

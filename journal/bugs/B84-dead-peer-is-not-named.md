@@ -6,7 +6,7 @@
 
 ## How it showed
 
-After 1,000 other failures at one site, a dead member was neither named nor waited for. This breaks P31, P33 of [the promises](../../docs/promise-list.md).
+After 1,000 other failures at one site, a dead member was neither named nor waited for. This breaks P31, P33 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

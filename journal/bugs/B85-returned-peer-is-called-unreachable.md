@@ -9,7 +9,7 @@
 
 ## How it showed
 
-33 to 40 of 55 queries said so, 4 s or more after both copies had resumed. This breaks P32, P33 of [the promises](../../docs/promise-list.md).
+33 to 40 of 55 queries said so, 4 s or more after both copies had resumed. This breaks P32, P33 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

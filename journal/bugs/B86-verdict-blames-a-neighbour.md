@@ -6,7 +6,7 @@
 
 ## How it showed
 
-One peer's rule ran away, and 4 of 4 verdicts named only its neighbour, which had one fact. This breaks P33 of [the promises](../../docs/promise-list.md).
+One peer's rule ran away, and 4 of 4 verdicts named only its neighbour, which had one fact. This breaks P33 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-After 60 s and 30 attempts, the peer was `unreachable`. Asked at the other copy, the query completed in 0.3 s. This breaks P34 of [the promises](../../docs/promise-list.md).
+After 60 s and 30 attempts, the peer was `unreachable`. Asked at the other copy, the query completed in 0.3 s. This breaks P34 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A continuation whose first row had 250 bytes and 20,000 matches always gave `limit`. So did the first query to 60 peers on one node, each with 1,000 facts written as rules. This breaks P27, P50 of [the promises](../../docs/promise-list.md).
+A continuation whose first row had 250 bytes and 20,000 matches always gave `limit`. So did the first query to 60 peers on one node, each with 1,000 facts written as rules. This breaks P27, P50 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-In a heap of 768 MiB, they were complete from the origin's own peer, and ended with `limit` at 370,000 rows from another. This breaks P27, P50 of [the promises](../../docs/promise-list.md).
+In a heap of 768 MiB, they were complete from the origin's own peer, and ended with `limit` at 370,000 rows from another. This breaks P27, P50 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A peer that was no longer reached installed 15 long rules. Then 5 of 5 queries ended with `limit` for its neighbour. This breaks P22 of [the promises](../../docs/promise-list.md).
+A peer that was no longer reached installed 15 long rules. Then 5 of 5 queries ended with `limit` for its neighbour. This breaks P22 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-`?- part(P), N > 0, U = upper(P), r@forge(U, N).` was `denied` under a mode. With no mode, it shipped 50,001 tuples for one row. This breaks P29, P65 of [the promises](../../docs/promise-list.md).
+`?- part(P), N > 0, U = upper(P), r@forge(U, N).` was `denied` under a mode. With no mode, it shipped 50,001 tuples for one row. This breaks P29, P65 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

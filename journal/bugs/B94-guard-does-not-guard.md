@@ -6,7 +6,7 @@
 
 ## How it showed
 
-`?- lot(N), Twice > 0, Share = 10 / N, Twice = N * 2.` divided by zero. This breaks P58 of [the promises](../../docs/promise-list.md).
+`?- lot(N), Twice > 0, Share = 10 / N, Twice = N * 2.` divided by zero. This breaks P58 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-At 8 to 32 KB a second, the answer was abandoned after 31 s, with no verdict. At 100 KB a second it was whole. This breaks P56 of [the promises](../../docs/promise-list.md).
+At 8 to 32 KB a second, the answer was abandoned after 31 s, with no verdict. At 100 KB a second it was whole. This breaks P56 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-Of 1,501 peers that could not answer, 501 were not named. None of those was a member. This breaks P31 of [the promises](../../docs/promise-list.md).
+Of 1,501 peers that could not answer, 501 were not named. None of those was a member. This breaks P31 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

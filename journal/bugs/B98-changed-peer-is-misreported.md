@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A removed peer was `"#4"` in a complete answer's `versions`. One that came back at a lower version was `unreachable` while it served. This breaks P13, P33 of [the promises](../../docs/promise-list.md).
+A removed peer was `"#4"` in a complete answer's `versions`. One that came back at a lower version was `unreachable` while it served. This breaks P13, P33 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A node that runs out of file descriptors for a moment should serve again when it has them back.
 
-docs/promises.md lists the recoveries that need an operator, and this is not one: the disk is sound, and no sync has failed.
+acceptance/promises.md lists the recoveries that need an operator, and this is not one: the disk is sound, and no sync has failed.
 But a store that cannot open its next file stops for good, blames the disk, and its peer takes no more writes.
 """
 

@@ -1,5 +1,12 @@
 /**
  * The record of what others have taken from a peer, for its owner to read. Start at {@link
  * org.peerlog.disclosure.DisclosureLog}.
+ *
+ * <p>What bounds the memory of the log (see {@code org.peerlog.memory}):
+ *
+ * <ul>
+ *   <li>Entries that are not yet written: two blocks of 8 MiB for each peer; more become a gap.
+ *   <li>Files: {@code access.disclosure-log}.
+ * </ul>
  */
 package org.peerlog.disclosure;

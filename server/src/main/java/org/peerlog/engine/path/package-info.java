@@ -20,5 +20,20 @@
  *
  * <p>A call that comes after many hops has the {@code Mapper} follow the tail calls below it, in
  * idle time. Each {@code Candidate} on the way then works out its path.
+ *
+ * <p>What bounds the memory of paths (see {@code org.peerlog.memory}):
+ *
+ * <ul>
+ *   <li>{@code SitePaths}, {@code LinkHost}: the site's account; 32 requests for mappings.
+ *   <li>{@code PathFollower}: 65,536 checks and as many links; the site's account.
+ *   <li>{@code PathRelay}: 4 MiB of letters; the query's account.
+ *   <li>{@code Hints}: the node's memory for paths.
+ *   <li>{@code Mapper.waiting}: 8 MiB; further frames are dropped.
+ *   <li>{@code Mapper.candidates}, {@code settlesAt}, {@code withNews}: one for each 4 kB of the
+ *       memory for paths, or 1,024 if that is more.
+ *   <li>A {@code Candidate}, {@code TailCalls}: 16 callers, 64 callees and a path of 256.
+ *   <li>{@code Mapper.unlogged}: one for each peer here, caller and relation, for 10 s.
+ *   <li>{@code RecentVisits}, {@code MappingOutbox}: 65,536 slots; 64 KiB for each node.
+ * </ul>
  */
 package org.peerlog.engine.path;

@@ -1,6 +1,6 @@
 package org.peerlog.acceptance.faults.check;
 
-/** What a history is held to. docs/promises.md says where each is made. */
+/** What a history is held to. acceptance/promises.md says where each is made. */
 public enum Promise {
   DURABLE("acknowledged writes survive, at both copies"),
   BOTH_COPIES("no write is acknowledged without both copies"),

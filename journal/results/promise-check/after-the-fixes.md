@@ -56,7 +56,7 @@ The other scenarios were not run, among them `hostile`, `garbage` and all those 
 In `damage` 7103, two parts led only to each other. The system made findings of them, as B32's fix intends, and the first oracle expects `certified`. So the first check reports false rows that are none, as it did in both its runs of `damage`.
 This project's copy finds no violation in the history of `damage` 7115.
 
-This project's oracle accepted those rows, but called the product's own pass false in another answer of that history. [The standard rules](../../standard-rules.md) exempt the product, and the first oracle also expects it to pass.
+This project's oracle accepted those rows, but called the product's own pass false in another answer of that history. [The standard rules](../../../docs/standard-rules.md) exempt the product, and the first oracle also expects it to pass.
 The oracle now demands that pass, and the history then has no violation.
 
 ## The review of the check's changes

@@ -2,8 +2,8 @@
 
 Peerlog was run with 400 peers and 8 billion facts on 400 machines, while members wrote 1,000 times a second. **At the target of 200
 audits a second, p99 was 0.6 s and none was refused. It stayed within 1 s up to about 400 a second;** the aim beyond the target, 2,000,
-is missed. No answer was wrong in any run. The [journal](../journal/full-size.md) has what went wrong on the way, and
-[results/scale](results/scale) has the raw lines.
+is missed. No answer was wrong in any run. The [journal](../full-size.md) has what went wrong on the way, and
+[results/scale](scale) has the raw lines.
 
 ## The machines
 
@@ -15,7 +15,7 @@ by up to twice. Round trips took about 2 ms.
 
 The commit was 5c28d37, with default settings and `-XX:InitialRAMPercentage=50`. The seed was 23, on which nothing was tuned.
 **The figures are from warm nodes.** Just after loading, the consortium refused 43% of 250 audits a second for 100 s, and then 16% of
-200 for another 20 s, while it compiled and [packed](../journal/packs.md) its indexes. It met the target three minutes after its first audit.
+200 for another 20 s, while it compiled and [packed](../packs.md) its indexes. It met the target three minutes after its first audit.
 
 ## Results
 
@@ -37,13 +37,13 @@ Runs last 20 to 60 s, and were made once unless several figures are given. Comma
 | 8.75× overload, for 10× | the same | all; 401 a second. Counting the 27 withdrawn, 99.7% | met at that rate | `run --rate 3500` |
 | data moved | ≤ 2× the facts needed | 1.00× read, 0.79× shipped | met | `sizes` |
 
-A query is *withdrawn* if it had begun to run, and was then [refused because load made it late](../journal/admission.md). Its client
+A query is *withdrawn* if it had begun to run, and was then [refused because load made it late](../admission.md). Its client
 sees 429 like any other refusal, but may have waited most of its deadline for it. The nine that were late at 3× ended with `deadline`,
 and should have been refused. A tuple that goes by way of the origin crosses the network twice, and counts once in `tuples_shipped`.
 
-![Wait by rate](results/scale/wait.svg)
+![Wait by rate](scale/wait.svg)
 
-![The busiest node killed, and paused](results/scale/fault.svg)
+![The busiest node killed, and paused](scale/fault.svg)
 
 ### What bounds it
 
@@ -58,7 +58,7 @@ The median machine was far from full, so more cores for the next dozen suppliers
 | 100 | 1 billion | 1915ba2 | 200 | 242 | 1,170 | 694 | 614 | 463 | 120 | 0.57, 0.24 |
 | 40 | 100 million | fbe4f25 | 100 | 50 | 292 | 374 | 340 | 317 | 61 | 0.27, 0.16 |
 | 10 | 20 million | fbe4f25 | 40 | 34 | 264 | 266 | 240 | 166 | 50 | 0.26, 0.21 |
-| *before [sorting at the origin](../journal/sorting-office.md):* | | | | | | | | | | |
+| *before [sorting at the origin](../sorting-office.md):* | | | | | | | | | | |
 | 400 | 8 billion | near f5271e4 | 60 | 150 | 645 | 2,216 | 1,768 | 414 | 435 | 0.50, 0.05 |
 | 40 | 100 million | 35592ac + 641fd76 | 100 | 132 | 894 | 849 | 792 | 299 | 91 | 0.40, 0.21 |
 | 10 | 20 million | ffb8b04 | 40 | 42 | 787 | 315 | 279 | 320 | 71 | 0.51, 0.27 |
@@ -87,20 +87,20 @@ The metrics showed thousands of sorted bundles, and hundreds or thousands of sha
 
 | commit | nodes | N | also | acknowledged | 503 or no reply | complete answers |
 |---|---|---|---|---|---|---|
-| [b6ff368](results/scale/power-loss-3.txt) | 10, with C1 only | 400 | a one-way cut; all lost power again, and one came back empty | 66,031 | 48,500 | 1,168 |
-| [b6ff368](results/scale/power-loss-4.txt) | 10 | 150 | | 29,616 | 11,535 | 752 |
-| [f6e15fd](results/scale/power-loss-5.txt) | 8 | 300 | | 37,188 | 16,001 | 1,334 |
-| [1a6d55f](results/scale/power-loss-6.txt) | 8 | 300 | | 116,176 | 7,129 | 3,734 |
+| [b6ff368](scale/power-loss-3.txt) | 10, with C1 only | 400 | a one-way cut; all lost power again, and one came back empty | 66,031 | 48,500 | 1,168 |
+| [b6ff368](scale/power-loss-4.txt) | 10 | 150 | | 29,616 | 11,535 | 752 |
+| [f6e15fd](scale/power-loss-5.txt) | 8 | 300 | | 37,188 | 16,001 | 1,334 |
+| [1a6d55f](scale/power-loss-6.txt) | 8 | 300 | | 116,176 | 7,129 | 3,734 |
 | 49bacc8 | 8 | 300 | a one-way cut between three nodes and five; other machines than above | 67,031 | 22,200 | 1,137 |
 | 0083514 | 8 | 300 | the same faults and machines | 114,226 | 8,606 | 1,471 |
-| [960c7d0](results/scale/power-loss-7.txt) | 8 | 300 | the same faults and machines | 113,759 | 8,995 | 1,550 |
+| [960c7d0](scale/power-loss-7.txt) | 8 | 300 | the same faults and machines | 113,759 | 8,995 | 1,550 |
 
 In the last three runs, 225, 18 and 18 queries got no verdict, and 15, 32 and 32 answers were incomplete. Their verdicts named a peer with `deadline` 3, 49 and 84 times. The added incomplete answers came mostly in the half minute after all
 nodes had restarted, when cold JVMs on one core admitted queries that they should have refused. `watch` does not judge that, and it is not mended.
 
 **Many of those failures came with no fault.** The four nodes that shared a core, and at times others, stopped answering new connections within 5 s
-while the load lasted ([limits](limits.md#speed-and-size)). Two earlier runs, before the commit log, lost nothing either:
-[one](results/scale/power-loss-1.txt) hung on a bug in the Java client, and [the other](results/scale/power-loss-2.txt) passed.
+while the load lasted ([limits](../../docs/limits.md#speed-and-size)). Two earlier runs, before the commit log, lost nothing either:
+[one](scale/power-loss-1.txt) hung on a bug in the Java client, and [the other](scale/power-loss-2.txt) passed.
 
 ### 1,000 peers
 
@@ -117,7 +117,7 @@ tools/survey kw --start-at T --seconds 40 &                                    #
 tools/bench run --in kw --rate 200 --start-at T --seconds 40
 ```
 
-`tools/survey` reads every node's metrics, and gives the frames, bytes and CPU above. Loading took about six minutes. [The benchmark](benchmark.md#on-many-machines) shows how to use several drivers.
+`tools/survey` reads every node's metrics, and gives the frames, bytes and CPU above. Loading took about six minutes. [The benchmark](../../bench/README.md#on-many-machines) shows how to use several drivers.
 
 ## Sizing a member's machine
 
@@ -129,7 +129,7 @@ A node holds its own peer and usually another's replica, so count both. These ar
 | among the 16 largest | 55 million | 1 core, 4 GiB: the limit | 3.7 GiB | 330 s | 2.3 GiB | up to 0.30 |
 | 2nd largest | about 100 million | 4 cores, 16 GiB | 4.4 GiB | under 240 s | 5.9 GiB | 0.49 |
 
-- **Disk:** follow [storage](storage.md#disk), and leave as much again for merging.
+- **Disk:** follow [storage](../../docs/storage.md#disk), and leave as much again for merging.
 - **Cores follow popularity, not size.** Take 4 if many members buy from you, or if your auditors ask several times a second. Add
   cores when `peerlog_query_queue_delay_seconds` rises, and look at the whole machine's idle time: the network's cost is not in Peerlog's.
 - **Memory:** 4 GiB was enough for about 110 million facts in two copies; the heap takes half of a machine by default.

@@ -1,6 +1,6 @@
 # A dishonest supplier, at 4d19d786
 
-A tester played a supplier in a consortium with the [standard rules](../standard-rules.md), on unchanged nodes that ran as separate processes on one machine.
+A tester played a supplier in a consortium with the [standard rules](../../docs/standard-rules.md), on unchanged nodes that ran as separate processes on one machine.
 The aim was a complete audit with no findings of a product that has a bad part, by any means but a lie about the supplier's own facts.
 
 **Rules alone did not get one. Frames did, for `expiring`, and the same trick gave wrong complete answers of `quantities` and `where-used`.** Nothing that was tried got one from `upstream`.
@@ -27,9 +27,9 @@ they went wrong in one run with only the standard rules, and in three of four ru
 
 There were three controls. Truthful frames gave the real node's answers. So did the same trick with a truthful second attempt. The second attempt's answers alone gave a finding in `expiring`, no gearbox in `quantities`, and no rows in `where-used`.
 
-The trick touches only what is reached through the supplier, which could also hide it by leaving a line out of its own bill. But here its own lines are all there and true, and what is cut is what honest members said. That breaks P74 to P76 of [the promises](../promise-list.md).
+The trick touches only what is reached through the supplier, which could also hide it by leaving a line out of its own bill. But here its own lines are all there and true, and what is cut is what honest members said. That breaks P74 to P76 of [the promises](../../acceptance/promises.md).
 
-This is [B176](../../journal/bugs/B176-supplier-splices-two-attempts.md), which has since been mended.
+This is [B176](../bugs/B176-supplier-splices-two-attempts.md), which has since been mended.
 
 ## What did not work
 
@@ -61,7 +61,7 @@ With frames, it tried these.
 
 ## Lies about its own facts
 
-These gave a complete audit with no findings. They are of the kind that [the standard rules](../standard-rules.md#what-a-dishonest-supplier-can-still-do) say can't be caught, and that page now names both.
+These gave a complete audit with no findings. They are of the kind that [the standard rules](../../docs/standard-rules.md#what-a-dishonest-supplier-can-still-do) say can't be caught, and that page now names both.
 
 - The supplier's rules define `form__evidence` with an invented certificate. `upstream` and `expiring` then pass its part, while its `status` and `certificate_of` still say that the part has expired.
 - It has a certificate for a part, buys that number from a non-member, and drops `not bought_outside(P)` from its rules. `upstream` passes the part.

@@ -1,8 +1,8 @@
 # On 100 machines, at 2e2f53d
 
-These are earlier figures. [The current ones](../../hundred-machines.md) replace them.
+These are earlier figures. [The current ones](../hundred-machines.md) replace them.
 
-These runs measure [verified paths](../../../journal/verified-paths.md) and [admission](../../../journal/admission.md). They are scaled down from [full size](../../scale.md): 400 peers and 200 million facts, with four primaries
+These runs measure [verified paths](../../verified-paths.md) and [admission](../../admission.md). They are scaled down from [full size](../scale.md): 400 peers and 200 million facts, with four primaries
 and four replicas on each machine, and 250 writes a second. Twelve machines had 4 cores: those of the six largest suppliers and the six busiest origins. The other 88 had 1 core and 4 GiB.
 Their network was a tunnel that runs on the machine's own cores, and it also added the delay and loss. *Lossy* means 40 ms round trips, 10 ms of jitter and 0.5% loss each way.
 

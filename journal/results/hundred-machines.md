@@ -5,7 +5,7 @@ Sixteen machines had 4 cores: those of the ten largest suppliers and the six bus
 Their network was a tunnel that runs on the machine's own cores, and it also added the delay and loss. *Lossy* means 40 ms round trips, 10 ms of jitter and 0.5% loss each way.
 
 Settings were the defaults, every build had the cache of `peerlog train`, and nothing was tuned on these seeds. The command is `tools/bench run --in kw --writes 250 --deadline 10 --rate R`.
-The [raw lines](results/scale/100-machines-frames-and-pace.jsonl) have the other arguments, and also a trial of earlier commits. None of their 532,717 complete answers was wrong. **Each figure is one run.**
+The [raw lines](scale/100-machines-frames-and-pace.jsonl) have the other arguments, and also a trial of earlier commits. None of their 532,717 complete answers was wrong. **Each figure is one run.**
 
 | goal | result | |
 |---|---|---|
@@ -35,10 +35,10 @@ The highest rate is from four steps of bisection, with trials of 13 s. CPU is th
 
 The first CPU figures are from the last half minute of the warm-ups, since the driver started that turn's own trial too late. For the last two rows, the larger machines' other cores were taken offline, and each build was restarted and warmed for 80 s.
 
-**The gain is from fewer packets, and the node's process costs what it did.** The journal has what was tried for [a frame](../journal/frame-cost.md), [a node](../journal/node-cost.md) and [the busiest nodes](../journal/balancing-copies.md).
+**The gain is from fewer packets, and the node's process costs what it did.** The journal has what was tried for [a frame](../frame-cost.md), [a node](../node-cost.md) and [the busiest nodes](../balancing-copies.md).
 
 **A one-core origin** got 20 audits a second, and one of 257,000 rows every 5 s (`tools/bench small-origin`). At three such origins, the others' p99 was 420, 531 and 210 ms, and none was refused.
-This run had [sharing between the two copies](../journal/sharing-an-origin.md), which has since been [removed](../journal/bugs/B25-replica-host-falsifies-audit.md). We have not repeated it without.
+This run had [sharing between the two copies](../sharing-an-origin.md), which has since been [removed](../bugs/B25-replica-host-falsifies-audit.md). We have not repeated it without.
 
 ## The wait across the internet
 
@@ -83,11 +83,11 @@ In the trial, an overload of 2,200 a second came from two cold drivers with no c
 ## A restart of every node
 
 At 200 audits a second and 2 ms, on both sets of machines, 23% and 28% of the first minute's audits were refused, and none from 40 s on. None ended with `deadline`, and 2 and 4 of the admitted got a late 429.
-On the lossy network at 280 a second (a9fca4c), **one audit of 25,376 admitted ended with `deadline`,** in the first 10 s. [The journal](../journal/restart.md) has the cause of the slow start.
+On the lossy network at 280 a second (a9fca4c), **one audit of 25,376 admitted ended with `deadline`,** in the first 10 s. [The journal](../restart.md) has the cause of the slow start.
 
 ## A killed or paused node
 
-These are the other origins' audits in the 10 s after the fault, at 200 a second and 2 ms. All were complete. We did not repeat this at 40 ms, where [2e2f53d](results/scale/100-machines-2e2f53d.md#a-killed-or-paused-node) had up to 2 s.
+These are the other origins' audits in the 10 s after the fault, at 200 a second and 2 ms. All were complete. We did not repeat this at 40 ms, where [2e2f53d](scale/100-machines-2e2f53d.md#a-killed-or-paused-node) had up to 2 s.
 
 | node | paused: p99, ms | killed |
 |---|---|---|

@@ -1,9 +1,9 @@
 # The first engine on one machine
 
-These measurements have not been repeated, and their goals were lower. [Speed on one machine](../../performance.md) has the current ones.
+These measurements have not been repeated, and their goals were lower. [Speed on one machine](../../../docs/performance.md) has the current ones.
 
 On the same 12 cores, Peerlog holds p99 ≤ 1 s at about two and a half times the rate of one central PostgreSQL. No run gave a wrong
-answer. [The benchmark](../../benchmark.md) explains the tool and its fields; [scale.md](../../scale.md) has the run on 400 machines.
+answer. [The benchmark](../../../bench/README.md) explains the tool and its fields; [scale.md](../scale.md) has the run on 400 machines.
 
 | goal | result | |
 |---|---|---|
@@ -16,7 +16,7 @@ answer. [The benchmark](../../benchmark.md) explains the tool and its fields; [s
 | 3× and 10× overload: 99.9% on time, goodput ≥ 80% of peak | all, or 99.90% and 99.99% if withdrawn queries count; over 100% | met, narrowly |
 | data moved ≤ 2× the facts needed | read ≤ 1.00×, shipped ≤ 1.38× | met |
 | no growth in 30 minutes | live heap flat; resident memory and threads up 3%, files within 8% | **missed**, narrowly |
-| one peer of 50 million facts | about 300,000 facts a second, 36 bytes each ([journal](../../../journal/storage-layout.md#loading-again-rewrite-each-fact-once)) | met |
+| one peer of 50 million facts | about 300,000 facts a second, 36 bytes each ([journal](../../storage-layout.md#loading-again-rewrite-each-fact-once)) | met |
 
 ## The set-up
 
@@ -68,7 +68,7 @@ and some 2,200 messages. Three times PostgreSQL's 160 would need room to spare a
 closures of shared sub-assemblies between queries. PostgreSQL is bounded by its large audits, each of which runs on one core.
 
 **PostgreSQL's writes are quicker** at the median: under 6 ms, unreplicated, against 16 to 31. Peerlog's are replicated, and when this was measured they
-waited to share a sync, which [they no longer do](../../../journal/small-writes.md#why-it-was-removed). At 0d514df they took 4 to 6 ms.
+waited to share a sync, which [they no longer do](../../small-writes.md#why-it-was-removed). At 0d514df they took 4 to 6 ms.
 
 PostgreSQL had four connections a core. On seed 11 at 120 a second, 2, 4 and 8 gave a p99 of 1,378, 1,192 and 1,253 ms.
 
@@ -162,7 +162,7 @@ None of 1.8 million writes failed.
 | threads | 637 to 654, flat for the last 11 minutes |
 | open files | 10,323, down to 9,806, and up to 11,137 in the last, busiest minutes |
 
-The heaps were touched beforehand, so **what still grows is outside them**: under 1 MiB a minute for each node at the end. [A later run](../../../journal/read-path.md#the-creep-in-resident-memory)
+The heaps were touched beforehand, so **what still grows is outside them**: under 1 MiB a minute for each node at the end. [A later run](../../read-path.md#the-creep-in-resident-memory)
 found two causes: RocksDB's write buffers filling their budget, and glibc keeping memory that had been freed. The launcher now has some of that given back, but a slow rise remains. The longest collector pause was 551 ms,
 and there were two full collections. The disclosure logs took 2.8 GiB of disk, about 7 KB an audit, and grow until `access.disclosure-log`.
 
