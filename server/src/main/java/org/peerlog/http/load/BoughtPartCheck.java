@@ -2,8 +2,12 @@ package org.peerlog.http.load;
 
 import static org.peerlog.http.load.StandardTables.BOM;
 import static org.peerlog.http.load.StandardTables.PART;
+import static org.peerlog.http.load.StandardTables.PRODUCT;
 
 import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.client.Check;
 import org.peerlog.store.load.Comparison;
@@ -14,8 +18,8 @@ import org.peerlog.value.Value;
 
 /**
  * Refuses lines inside a part that is bought from a member. Audits ask that member what is in the
- * part, so they would pass without those lines. Either the lines or the purchase may be what is
- * new.
+ * part, so they would pass without those lines. Nothing need be new: stored lines are judged
+ * whenever a load gives the bill or the purchase again, since the supplier may have joined since.
  *
  * <p>Two members may use one number. The bill is taken for the peer's own part of that number if
  * another of its bills uses that part, if it is in {@code product}, or if it is listed and contains
@@ -25,9 +29,13 @@ import org.peerlog.value.Value;
 final class BoughtPartCheck implements LoadCheck {
   private static final int FILTER_BITS = 1 << 25;
 
-  /** What a sorted tuple says of its number: (number, role, supplier). */
+  /** A load that concerns more numbers than this reads all the bills instead. */
+  private static final int MOST_LOOKUPS = 2_000;
+
+  /** What a sorted tuple says of its number: (number, role, supplier or column). */
   private static final Value HAS_LINE = Value.of("has a line");
 
+  private static final Value GIVEN = Value.of("in a line of this load");
   private static final Value BOUGHT = Value.of("bought");
   private static final Value RESOLD = Value.of("resold");
   private static final Value USED = Value.of("used, and ours");
@@ -40,7 +48,7 @@ final class BoughtPartCheck implements LoadCheck {
   @Override
   public void check(LoadRequest request, Comparison staged, LoadNotes notes) {
     var tables = new StandardTables(staged.before());
-    if (!request.skips(name()) && tables.areStandard() && staged.relations().contains(BOM)) {
+    if (!request.skips(name()) && tables.areStandard()) {
       new Run(request, staged, tables, notes).checkAll();
     }
   }
@@ -55,6 +63,7 @@ final class BoughtPartCheck implements LoadCheck {
     @Nullable Value member;
     @Nullable Origin newLine;
     @Nullable Origin newPurchase;
+    @Nullable Origin givenLine;
 
     Uses(Value number, byte[] key) {
       this.number = number;
@@ -79,40 +88,64 @@ final class BoughtPartCheck implements LoadCheck {
         }
         Origin cause = uses.newLine != null ? uses.newLine : uses.newPurchase;
         boolean isOurs = uses.isUsed || !products.take(uses.key).isEmpty();
-        if (cause == null || !uses.hasBill || uses.member == null || isOurs) {
+        if (!uses.hasBill || uses.member == null || isOurs) {
           continue;
         }
         if (!uses.isResold || parts.take(uses.key).isEmpty()) {
-          notes.problem(cause, neverRead(uses, request.self()));
+          notes.problem(cause != null ? cause : uses.givenLine, neverRead(uses, request.self()));
         }
       }
     }
 
     /** A Bloom filter of the numbers that this load may leave both bought and with a bill. */
     private BitSet suspects() {
-      boolean hasStored = tables.has(BOM);
+      Set<Value> concerned = concernedNumbers();
+      boolean readsAll = concerned.size() > MOST_LOOKUPS;
       var bought = new BitSet();
-      var suspects = new BitSet();
-      for (RowCursor lines = staged.added(BOM); lines.next(); ) {
+      var billed = new BitSet();
+      for (RowCursor lines = readsAll ? staged.after(BOM) : staged.given(BOM); lines.next(); ) {
         Value[] line = lines.row();
+        billed.set(bitOf(line[0]));
         if (isFromAMember(line)) {
           bought.set(bitOf(line[1]));
-          if (hasStored && tables.has(BOM, line[1])) {
-            suspects.set(bitOf(line[1]));
+        }
+      }
+      for (Value number : readsAll ? Set.<Value>of() : concerned) {
+        int bit = bitOf(number);
+        billed.set(bit, billed.get(bit) || tables.has(BOM, number));
+        if (billed.get(bit) && tables.mayHaveLineFor(number, this::isFromAMember)) {
+          bought.set(bit);
+        }
+      }
+      bought.and(billed);
+      return bought;
+    }
+
+    /**
+     * The numbers whose bill or purchase the load gives, or of which it removes a sign that they
+     * are the peer's own. It stops once they are too many to look up.
+     */
+    private Set<Value> concernedNumbers() {
+      Set<Value> numbers = new HashSet<>();
+      for (RowCursor lines = staged.given(BOM); numbers.size() <= MOST_LOOKUPS && lines.next(); ) {
+        Value[] line = lines.row();
+        numbers.add(line[0]);
+        if (isFromAMember(line)) {
+          numbers.add(line[1]);
+        }
+      }
+      for (String relation : List.of(BOM, PART, PRODUCT)) {
+        if (staged.relations().contains(relation)) {
+          RowCursor rows = staged.removed(relation);
+          while (numbers.size() <= MOST_LOOKUPS && rows.next()) {
+            numbers.add(rows.row()[relation.equals(BOM) ? 1 : 0]);
           }
         }
       }
-      for (var bills = new KeyGroups(staged.added(BOM)); bills.hasNext(); ) {
-        Value assembly = bills.take(bills.key()).getFirst().row()[0];
-        if (bought.get(bitOf(assembly))
-            || (hasStored && tables.mayHaveLineFor(assembly, this::isFromAMember))) {
-          suspects.set(bitOf(assembly));
-        }
-      }
-      return suspects;
+      return numbers;
     }
 
-    /** A tuple has an origin only if its line is new in more than its quantity. */
+    /** A tuple has an origin only if it is GIVEN, or its line is new in more than its quantity. */
     private RowCursor rolesOf(BitSet suspects) {
       RowSorter roles = staged.newSorter();
       for (RowCursor lines = staged.after(BOM); lines.next(); ) {
@@ -136,6 +169,14 @@ final class BoughtPartCheck implements LoadCheck {
           roles.add(new Value[] {line[1], USED, line[2]}, null);
         }
       }
+      for (RowCursor lines = staged.given(BOM); lines.next(); ) {
+        Value[] line = lines.row();
+        for (int column = 0; column < 2; column++) {
+          if (suspects.get(bitOf(line[column]))) {
+            roles.add(new Value[] {line[column], GIVEN, Value.of(column)}, lines.origin());
+          }
+        }
+      }
       return roles.sorted();
     }
 
@@ -149,6 +190,8 @@ final class BoughtPartCheck implements LoadCheck {
       } else if (role.equals(BOUGHT)) {
         uses.member = tuple.row()[2];
         uses.newPurchase = uses.newPurchase == null ? tuple.origin() : uses.newPurchase;
+      } else if (role.equals(GIVEN) && uses.givenLine == null) {
+        uses.givenLine = tuple.origin(); // Lines of the bill are sorted before purchases.
       }
     }
 

@@ -253,6 +253,41 @@ class LoadChecksTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {0, 3_000})
+  void anUnchangedSyncRefusesAStoredLineInsideAMembersPart(int otherLines) throws IOException {
+    var bills = new StringBuilder(DOOR + "LATCH,PIN,rivet-co,1\n");
+    for (int n = 0; n < otherLines; n++) {
+      bills.append("DOOR,RIVET-").append(n).append(",rivet-co,1\n");
+    }
+    acme.file("bom.csv", bills.toString()).run("sync", "--skip-check", "assemblies").expect(0);
+    assertThat(acme.file("bom.csv", bills.toString()).refusal("sync"))
+        .contains("bom.csv:5: assembly \"LATCH\" is bought from");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"LATCH,PIN,rivet-co,1", "DOOR,LATCH,rivet-co,1"})
+  void loadingEitherHalfOfAStoredLineInsideAMembersPartIsRefused(String line) throws IOException {
+    acme.file("bom.csv", BOM + "LATCH,PIN,rivet-co,1\n");
+    acme.run("load", "--skip-check", "assemblies").expect(0);
+    assertThat(acme.file("bom.csv", BOM + line).refusal("load"))
+        .contains("bom.csv:2: assembly \"LATCH\" is bought from");
+    acme.file("bom.csv", DOOR).run("sync").expect(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"used", "product"})
+  void removingTheSignThatABillIsForTheBuyersOwnPartIsRefused(String sign) throws IOException {
+    String bills = DOOR + "LATCH,00417,acme,1\n";
+    boolean isUsed = sign.equals("used");
+    acme.file("product.csv", isUsed ? "id\nDOOR\nHINGE\n" : "id\nDOOR\nHINGE\nLATCH\n");
+    acme.file("bom.csv", isUsed ? bills + "HINGE,LATCH,acme,1\n" : bills);
+    acme.file("part.csv", PARTS + "LATCH\n").run("sync").expect(0);
+
+    acme.file(isUsed ? "bom.csv" : "product.csv", isUsed ? bills : "id\nDOOR\nHINGE\n");
+    assertThat(acme.refusal("sync")).contains("assembly \"LATCH\" is bought from");
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "HINGES, acme, no part \"HINGES\"",
     "TAPES, Alder, no part \"TAPES\"",
