@@ -27,10 +27,11 @@ These are single runs by the clock, on four cores of a busy machine.
 
 Taking it to agree with any unit would keep more totals, but 500 g and a bare 1 would be 501 again.
 
-A peer with earlier rules is not refused a file with units, since its nightly feed, with its certificates, would stop. It is warned, and refused only if a part with a unit has stored lines that the command does not give.
+A peer with earlier rules is refused any file with units, and no option lets it pass. At first it was only warned, since a refusal stops its nightly feed, certificates included.
+But two such buyers then added 500 g to 1 kg, and a warning in a nightly job's log reaches nobody who asks for totals. One command ends the refusal.
 
 ## What is left
 
-- Lines with no stored unit are added to each other, whatever their files said. That is so for two buyers that both keep earlier rules, or have not loaded their bills since upgrading.
+- Lines with no stored unit are added to each other, whatever their files said. That is so only for lines loaded before units were stored, until their bills are loaded again.
 - No maker states the unit that its own bill is for. If every buyer gives grams of a part whose bill is for a kilogram, the totals inside that part are a thousand times too high.
 - The answer has no column for the unit, since programs read its three.

@@ -37,8 +37,20 @@ final class ImportedUnits {
     request.products().forEach(each -> each.parts().forEach(part -> stated.putAll(part.units())));
   }
 
-  /** Objects to a part whose unit is not that of its other lines, given or staying. */
+  /**
+   * Objects to a part whose unit is not that of its other lines, given or staying.
+   *
+   * @throws ImportRefusedException if a line has a unit that the rules can't store
+   */
   void check(Set<Line> removed, Remarks remarks) {
+    if (!areStored && !stated.isEmpty()) {
+      throw new ImportRefusedException(
+          ("This peer's rules can't store the units of: %s. Totals would count them as pieces. Run"
+                  + " `peerlog rules upgrade` with the owner's token, and import again.")
+              .formatted(
+                  Remarks.list(
+                      stated.keySet().stream().map(Line::part).sorted().distinct().toList())));
+    }
     Map<List<String>, Line> firsts = new HashMap<>();
     Set<String> mixed = new TreeSet<>();
     for (Line line : given.lines().toList()) {
@@ -53,16 +65,9 @@ final class ImportedUnits {
     }
     remarks.object(
         Check.QUANTITIES,
-        "These would have no total: %s. Give each part one unit. If a stored line lacks its unit, "
-            + (areStored ? "" : "run `peerlog rules upgrade` and ")
-            + "give its document again with these.",
+        "These would have no total: %s. Give each part one unit. If a stored line lacks its unit,"
+            + " give its document again with these.",
         mixed);
-    if (!areStored) {
-      remarks.note(
-          "These rules can't store the units of: %s. Run `peerlog rules upgrade`, and import"
-              + " again.",
-          stated.keySet().stream().map(Line::part).sorted().distinct().toList());
-    }
   }
 
   /** The part's other stored lines, unless neither it nor any of them has a unit. */

@@ -23,7 +23,7 @@ public final class StandardRelease {
             .equals("[assembly: text, part: text, supplier: text, unit: text]");
   }
 
-  static boolean underlies(Program program) {
+  public static boolean underlies(Program program) {
     return Stream.of("bom", "certificate", "outside", "component", "evidence")
         .allMatch(name -> program.relation(name) != null);
   }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.client.Check;
 import org.peerlog.feed.SectionOptions;
 import org.peerlog.feed.UnitNames;
+import org.peerlog.language.Program;
 import org.peerlog.language.StandardRelease;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.load.Comparison;
@@ -26,7 +27,8 @@ import org.peerlog.value.Value;
 
 /**
  * Stores the unit that each line's section names, and refuses a load that gives a part a second
- * unit. A line with no unit counts pieces. Whatever replaces lines replaces their units too.
+ * unit, or a unit that the rules can't store. A line with no unit counts pieces. Whatever replaces
+ * lines replaces their units too.
  */
 final class UnitCheck implements LoadCheck {
   /** An assembly, a part and a supplier, with which both a line and its unit begin. */
@@ -122,26 +124,29 @@ final class UnitCheck implements LoadCheck {
 
   @Override
   public void check(LoadRequest request, Comparison staged, LoadNotes notes) {
-    if (!new StandardTables(staged.before()).areStandard()
+    Program rules = staged.before().program();
+    boolean areStandard = new StandardTables(staged.before()).areStandard();
+    if (!(areStandard || StandardRelease.underlies(rules))
         || !(staged.relations().contains(BOM) || staged.relations().contains(UNITS))) {
       return;
     }
-    var run =
-        new Run(
-            request,
-            staged,
-            StandardRelease.storesUnits(staged.before().program()),
-            givenUnits(request, () -> staged.given(BOM), staged.newSorter()),
-            notes);
-    RowCursor first = run.given.sorted();
-    if (!run.isStored && first.next()) {
-      notes.warning(
-          first,
-          "these rules can't store a unit, so totals take this quantity for a count; run `peerlog"
-              + " rules upgrade`, and then give the file again");
+    RowSorter given = givenUnits(request, () -> staged.given(BOM), staged.newSorter());
+    if (!StandardRelease.storesUnits(rules)) {
+      refuseAny(given.sorted(), notes);
+    } else if (areStandard && !request.skips(name())) {
+      new Run(request, staged, given, notes).checkAll();
     }
-    if (!request.skips(name())) {
-      run.checkAll();
+  }
+
+  /** No option lets this pass: once a unit is lost, no total can tell that it is wrong. */
+  private static void refuseAny(RowCursor units, LoadNotes notes) {
+    if (units.next()) {
+      notes.begin(null);
+      notes.problem(
+          units,
+          ("%s has %s, which this peer's rules can't store, so totals would count it as pieces;"
+                  + " run `peerlog rules upgrade` with the owner's token, and give the file again")
+              .formatted(units.row()[1], UnitNames.describe(units.row()[KEY].toString())));
     }
   }
 
@@ -166,8 +171,7 @@ final class UnitCheck implements LoadCheck {
   /**
    * @param given the units that the load's sections name, with the origins of their lines
    */
-  private record Run(
-      LoadRequest request, Comparison staged, boolean isStored, RowSorter given, LoadNotes notes) {
+  private record Run(LoadRequest request, Comparison staged, RowSorter given, LoadNotes notes) {
     void checkAll() {
       BitSet suspects = suspects();
       if (suspects.isEmpty()) {
@@ -194,33 +198,25 @@ final class UnitCheck implements LoadCheck {
       notes.problem(
           use.origin,
           ("%s has %s, but %s, so it would have no total; give it one unit, convert with bom.units"
-                  + " in the mapping file, or %s`peerlog sync` all your bills with their units")
-              .formatted(
-                  use.part,
-                  use.describe(),
-                  other.describe(),
-                  isStored ? "" : "run `peerlog rules upgrade` and "));
-    }
-
-    private RowCursor unitsAfter() {
-      return isStored ? staged.after(UNITS) : given.sorted();
+                  + " in the mapping file, or `peerlog sync` all your bills with their units")
+              .formatted(use.part, use.describe(), other.describe()));
     }
 
     /** A Bloom filter of the numbers that have a unit, and get a new line or a new unit. */
     private BitSet suspects() {
-      BitSet suspects = partsIn(unitsAfter());
+      BitSet suspects = partsIn(staged.after(UNITS));
       if (!suspects.isEmpty()) {
         suspects.and(partsIn(staged.added(BOM)));
-        suspects.or(isStored ? partsIn(staged.added(UNITS)) : new BitSet());
+        suspects.or(partsIn(staged.added(UNITS)));
       }
       return suspects;
     }
 
     private RowCursor usesOf(BitSet suspects) {
       Set<Value> members = request.members();
-      var units = new KeyGroups(unitsAfter(), KEY);
+      var units = new KeyGroups(staged.after(UNITS), KEY);
       var places = new KeyGroups(given.sorted(), KEY);
-      var rows = new KeyGroups(isStored ? staged.given(UNITS) : given.sorted(), KEY);
+      var rows = new KeyGroups(staged.given(UNITS), KEY);
       RowSorter uses = staged.newSorter();
       for (var bills = new KeyGroups(staged.after(BOM), KEY); bills.hasNext(); ) {
         byte[] key = bills.key();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.peerlog.client.StandardRules;
 
 /** An import stores its lines' units, and compares them with those that are stored. */
 class ImportedUnitsTest extends ImportFixture {
@@ -44,6 +45,16 @@ class ImportedUnitsTest extends ImportFixture {
         .contains("the unit \"g\" in A");
     cluster.run("acme", "sync", "--into", "bom", write(bill + "g")).expect(0);
     assertThat(rows("bom_unit")).containsOnly("A RIVET rivet-co g", "B RIVET rivet-co g");
+  }
+
+  @Test
+  void earlierRulesRefuseAnImportWithUnitsUntilTheyAreUpgraded() throws IOException {
+    cluster.owner("fresh").installRules(StandardRules.releases().get(1));
+    Path bill = write(product("A", rivets(500, "g")));
+    assertThat(cluster.run("fresh", "import", "--skip-check", "quantities", bill).expect(2).err())
+        .contains("RIVET", "peerlog rules upgrade");
+    cluster.run("fresh", "rules", "upgrade").expect(0);
+    cluster.run("fresh", "import", bill).expect(0);
   }
 
   private static Json rivets(int quantity, String unit) {

@@ -90,15 +90,18 @@ class StoredUnitsTest {
   }
 
   @Test
-  void earlierRulesTakeUnitsUntilTheyAreAmbiguousAndStoreThemOnceUpgraded() throws IOException {
+  void earlierRulesRefuseUnitsAndStoreThemOnceUpgraded() throws IOException {
     String peer = "earlier-rules";
     acme.file("old.dl", StandardRules.releases().get(1)).runAt(peer, "rules", "install").expect(0);
     String first = BOM + "DOOR,PIN,rivet-co,500,g";
     String second = BOM + "HINGE,PIN,rivet-co,1,g";
-    assertThat(acme.file("bom.csv", first).runAt(peer, "load").expect(0).err())
-        .contains("peerlog rules upgrade");
-    assertThat(acme.file("bom.csv", second).runAt(peer, "load").expect(2).err())
-        .contains("no unit in DOOR", "peerlog rules upgrade");
+    for (String command : List.of("load", "sync", "load --skip-check quantities")) {
+      Object[] words = command.split(" ", -1);
+      assertThat(acme.file("bom.csv", first).runAt(peer, words).expect(2).err())
+          .contains("bom.csv:2: PIN has the unit \"g\"", "peerlog rules upgrade")
+          .doesNotContain("skip-check");
+    }
+    acme.file("bom.csv", BOM + "DOOR,LATCH,rivet-co,2,EA").runAt(peer, "load").expect(0);
 
     acme.runAt(peer, "rules", "upgrade").expect(0);
     acme.file("bom.csv", first).runAt(peer, "load").expect(0);
