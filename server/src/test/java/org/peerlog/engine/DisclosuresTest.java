@@ -61,6 +61,23 @@ class DisclosuresTest {
   }
 
   @Test
+  void aPartThatAWalkReachesTwiceIsLoggedAgainstTheOriginOnce() {
+    String rules =
+        """
+        .export source, status. status(rib, good).
+        source(P, C, S) :- bom(P, C, S).
+        source(P, X, M) :- bom(P, C, S), source@S(C, X, M).
+        """;
+    String buyer = "bom(top, left, b). bom(top, right, b). bom(left, rib, c). bom(right, rib, c).";
+    var walk = new Peers("", rules + buyer, rules + "bom(rib, ore, c).").onSharedNodes();
+
+    assertThat(walk.asAuditor("?- source@b(top, P, M), status@M(P, S).").missing()).isEmpty();
+    walk.pass(5000);
+
+    assertThat(walk.disclosedByCaller()).contains("a: c source 1 1");
+  }
+
+  @Test
   void whatTheOwnerReadsThereIsNoDisclosure() {
     assertThat(peers.asOwner("?- stored(X). ").missing()).isEmpty();
     assertThat(peers.asOwner("?- mixed(X), chain(X, Y).").missing()).isEmpty();

@@ -178,9 +178,12 @@ final class LocalWalk {
       accounts.add(account);
       stop.byCaller.put(caller, account);
     }
-    enqueue(flags, account, binding);
+    int fresh = enqueue(flags, account, binding);
     if ((flags & WalkEntry.CALL) != 0) {
-      account.taken.addBinding();
+      // The origin calls a subgoal once, so a repeat that is made in its name is not its call.
+      if ((fresh & WalkEntry.CALL) != 0 || caller != origin) {
+        account.taken.addBinding();
+      }
       site.fallback().giveHint(header, callee, tag, binding);
     }
     return true;
@@ -369,7 +372,8 @@ final class LocalWalk {
     site.fallback().addCounted(call, caller, account.stop.peer.id(), tag, row);
   }
 
-  private void enqueue(int flags, Account account, Row binding) {
+  /** Returns those of the flags that had not been queued before. */
+  private int enqueue(int flags, Account account, Row binding) {
     int subgoal = RowSet.numberOf(subgoals.add(account.stop.peer.id(), binding));
     if (subgoal == queued.length) {
       memory.reserve(subgoal + Long.SIZE);
@@ -388,6 +392,7 @@ final class LocalWalk {
         list();
       }
     }
+    return fresh;
   }
 
   private void addWorkFor(Stop stop) {
