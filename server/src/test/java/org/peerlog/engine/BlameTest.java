@@ -91,6 +91,22 @@ class BlameTest {
     assertThat(atDeadline(peers, answer)).containsExactly("c unreachable");
   }
 
+  /** No later attempt uses both links again, so only their reporters can say that they work. */
+  @Test
+  void aPeerWhoseLinksFromItsCallerHaveHealedIsLateAndNotUnreachable() {
+    var peers = new Peers("", CALLS_C, ONE);
+    peers.cut((one, other) -> one / 2 == 1 && other / 2 == 2);
+    var answer = peers.start("?- p@b(X).", false, false);
+    peers.pass(500);
+
+    peers.cut((_, _) -> false);
+    IntStream.of(2, 3).forEach(node -> IntStream.of(4, 5).forEach(peers.node(node)::restored));
+    peers.hold((_, to) -> to / 2 == 2);
+    peers.pass(2000);
+
+    assertThat(atDeadline(peers, answer)).containsExactly("c deadline");
+  }
+
   @Test
   void everyPeerThatAMessageWasForIsNamed() {
     var peers = new Peers("", ".export p. p(X) :- p@a(X).", ONE, ONE, ONE).onSharedNodes();

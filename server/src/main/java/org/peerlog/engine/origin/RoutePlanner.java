@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,9 @@ import org.peerlog.engine.wire.Route;
 /** What one query's attempts have run into, and so which copies its next attempt should use. */
 final class RoutePlanner {
   private static final int FAILURES_TO_GIVE_UP = 4;
+
+  /** In place of a time, for a link that works but whose other end has refused the query. */
+  private static final long REFUSED = Long.MIN_VALUE;
 
   private final int originNode;
   private final int originPeer;
@@ -33,8 +37,8 @@ final class RoutePlanner {
   private final Map<Cut, Integer> cuts = new LinkedHashMap<>();
 
   /**
-   * The links that have failed or refused the query, and have carried nothing for it since. Each
-   * has the time from which it counts as cut, since a short silence may be a false alarm.
+   * The links that have failed or refused the query, and are not known to work again. Each has the
+   * time from which it counts as cut, since a short silence may be a false alarm.
    */
   private final Map<Cut, Long> unhealed = new LinkedHashMap<>(0);
 
@@ -57,7 +61,7 @@ final class RoutePlanner {
   boolean lacksOrigin(int node, int reporter) {
     boolean isNews = !lacksOriginAt(node);
     lackOrigin.put(node, reporter);
-    cutOff(reporter, node, Long.MIN_VALUE);
+    cutOff(reporter, node, REFUSED);
     return isNews;
   }
 
@@ -97,9 +101,25 @@ final class RoutePlanner {
     }
   }
 
+  /** A node that is down calls nobody, and can't say that its link has healed. */
   boolean isCutOff(int node, long now) {
     return unhealed.entrySet().stream()
-        .anyMatch(cut -> cut.getKey().silent == node && cut.getValue() <= now);
+        .filter(cut -> cut.getKey().silent == node && cut.getValue() <= now)
+        .anyMatch(cut -> !health.isDown(cut.getKey().reporter, now));
+  }
+
+  /** Gives the two ends of each failed link whose reporter can be asked about it. */
+  void forEachReportedCut(long now, BiConsumer<Integer, Integer> action) {
+    unhealed.forEach(
+        (cut, from) -> {
+          if (from != REFUSED && cut.reporter != originNode && !health.isDown(cut.reporter, now)) {
+            action.accept(cut.reporter, cut.silent);
+          }
+        });
+  }
+
+  void linkWorks(int reporter, int other) {
+    unhealed.computeIfPresent(new Cut(reporter, other), (_, from) -> from == REFUSED ? from : null);
   }
 
   /** The node has taken these messages, so the links that they came by work. */

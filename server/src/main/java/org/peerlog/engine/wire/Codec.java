@@ -43,6 +43,8 @@ public final class Codec {
   private static final int VISIT = 22;
   private static final int RECALL = 30;
   private static final int RECALLED = 31;
+  private static final int LINK_POLL = 28;
+  private static final int LINK_WORKS = 29;
 
   private static final List<Missing.Reason> REASONS = List.of(Missing.Reason.values());
 
@@ -111,6 +113,8 @@ public final class Codec {
       }
       case Message.Poll poll -> out.putByte(POLL).putVarint(poll.peer());
       case Message.Serving _ -> out.putByte(SERVING);
+      case Message.LinkPoll _ -> out.putByte(LINK_POLL);
+      case Message.LinkWorks _ -> out.putByte(LINK_WORKS);
     }
     return out.toArray();
   }
@@ -180,6 +184,8 @@ public final class Codec {
               in.getVarint(),
               in.getVarint());
       case POLL -> new Message.Poll(query, attempt, in.getInt());
+      case LINK_POLL -> new Message.LinkPoll(query, attempt);
+      case LINK_WORKS -> new Message.LinkWorks(query, attempt);
       case SERVING -> new Message.Serving(query, attempt);
       default -> throw new MalformedException("unknown kind of message");
     };

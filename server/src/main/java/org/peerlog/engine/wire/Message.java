@@ -279,6 +279,17 @@ public sealed interface Message {
   record Serving(long query, long attempt) implements Message {}
 
   /**
+   * From the origin, to a node that has reported a failed link: does it work again? Silence means
+   * no.
+   *
+   * @param attempt here the node at the link's other end
+   */
+  record LinkPoll(long query, long attempt) implements Message {}
+
+  /** To the origin, in reply to a {@link LinkPoll}: it does. */
+  record LinkWorks(long query, long attempt) implements Message {}
+
+  /**
    * A message that a site has sent. Work left over counts as one to itself.
    *
    * @param level the deepest that the message works at
