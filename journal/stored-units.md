@@ -30,8 +30,18 @@ Taking it to agree with any unit would keep more totals, but 500 g and a bare 1 
 A peer with earlier rules is refused any file with units, and no option lets it pass. At first it was only warned, since a refusal stops its nightly feed, certificates included.
 But two such buyers then added 500 g to 1 kg, and a warning in a nightly job's log reaches nobody who asks for totals. One command ends the refusal.
 
+## The unit that a bill is for
+
+If every buyer gave grams of a part whose bill was for a kilogram, the totals inside it were a thousand times too high.
+
+| option | why not, or why |
+|---|---|
+| No total inside any part that is bought in a unit | Sound, but nobody could ever get those totals. |
+| A second column in `part` | It breaks stored rules, as above. |
+| Convert between units that Peerlog knows | `t`, `oz` and `gal` each mean several things. |
+| **`bill_unit(part, unit)`, where no row means one piece** | Taken. It rides in the pack of units, at one more lookup for each part. The part keeps its own total; those inside have none unless the two units agree. |
+
 ## What is left
 
 - Lines with no stored unit are added to each other, whatever their files said. That is so only for lines loaded before units were stored, until their bills are loaded again.
-- No maker states the unit that its own bill is for. If every buyer gives grams of a part whose bill is for a kilogram, the totals inside that part are a thousand times too high.
 - The answer has no column for the unit, since programs read its three.

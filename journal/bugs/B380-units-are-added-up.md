@@ -16,4 +16,4 @@ The column of units was ignored.
 
 A load or an import compares the units of each part in its files, and refuses two. The mapping file can convert.
 Converting to SI units unasked was rejected: the stored number would no longer be the file's.
-That left two commands, and two buyers of one member's part, uncompared. So units are now [stored](../stored-units.md), which also says what is left.
+That left two commands, and two buyers of one member's part, uncompared. So units are now [stored](../stored-units.md), and so is the unit that a bill is for. That page says what is left.

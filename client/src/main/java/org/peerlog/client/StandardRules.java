@@ -17,6 +17,7 @@ public final class StandardRules {
           "part",
           "bom",
           "bom_unit",
+          "bill_unit",
           "raw",
           "certificate",
           "revoked",

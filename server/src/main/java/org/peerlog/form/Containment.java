@@ -1,5 +1,6 @@
 package org.peerlog.form;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.collection.Chains;
@@ -19,6 +20,7 @@ final class Containment {
   private static final long SET_BYTES = 48;
 
   private final Bills bills;
+  private final Holders holders;
   private final int[] places;
   private final MemoryAccount memory;
   private final @Nullable BitSet[] kept;
@@ -33,8 +35,9 @@ final class Containment {
   /**
    * @param places by part, its place among the products, or -1
    */
-  Containment(Bills bills, int[] places, MemoryAccount memory) {
+  Containment(Bills bills, Holders holders, int[] places, MemoryAccount memory) {
     this.bills = bills;
+    this.holders = holders;
     this.places = places;
     this.memory = memory;
     memory.reserve(4L * Integer.BYTES * places.length);
@@ -64,11 +67,11 @@ final class Containment {
         products.set(places[part]);
       }
       for (int use = bills.newestUse(part); use != Chains.END; use = bills.olderUse(use)) {
-        int assembly = bills.assemblyOf(use);
-        if (met[assembly] != climbs) {
-          met[assembly] = climbs;
-          waiting[count++] = assembly;
-        }
+        count = meet(bills.assemblyOf(use), count);
+      }
+      IntList above = holders.of(part);
+      for (int i = 0; i < above.size(); i++) {
+        count = meet(above.getInt(i), count);
       }
     }
     long bytes = SET_BYTES + products.size() / Byte.SIZE;
@@ -78,5 +81,15 @@ final class Containment {
       kept[start] = products;
     }
     return products;
+  }
+
+  /** Returns how many parts this climb has met now. */
+  private int meet(int assembly, int count) {
+    if (met[assembly] == climbs) {
+      return count;
+    }
+    met[assembly] = climbs;
+    waiting[count] = assembly;
+    return count + 1;
   }
 }

@@ -29,6 +29,7 @@ final class Dossiers implements KeyedRows {
   final Parts parts;
   final EvidenceRows evidence;
   final Bills bills;
+  final Holders holders;
   final Standards standards;
   final Outlook outlook;
   final Waivers waivers;
@@ -46,6 +47,7 @@ final class Dossiers implements KeyedRows {
     parts = new Parts(memory);
     evidence = new EvidenceRows(memory);
     bills = new Bills(parts, memory);
+    holders = new Holders(memory);
     standards = new Standards(parts, memory);
     outlook = new Outlook(memory);
     waivers = new Waivers(memory);
@@ -151,6 +153,8 @@ final class Dossiers implements KeyedRows {
       case EvidenceQuery.WAIVER -> waivers.add(row.columns(1, Waivers.COLUMNS));
       case EvidenceQuery.WAIVER_COUNT -> waivers.setCount(row.columns(3, 1));
       case EvidenceQuery.ROOT -> roots.add(partIn(row), row.columns(3, 1));
+      case EvidenceQuery.ADDED_SOURCE ->
+          holders.add(parts.number(row.columns(1, 2)), parts.number(row.columns(3, 2)));
       default -> partIn(row);
     }
   }

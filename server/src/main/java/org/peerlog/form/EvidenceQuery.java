@@ -138,14 +138,15 @@ record EvidenceQuery(
    * @param isRecall whether the form is where-used
    */
   String text(boolean hasWaivers, String rootTerm, boolean isRecall) {
+    boolean climbsBills = roots != null || isRecall;
     String rows =
         ACCEPTED_RULE
             + (hasWaivers ? WAIVER_RULES : "")
             + (followsBills() ? LINE_RULES : "")
             + (withinDays == null ? "" : STANDARD_RULES + LATER_RULES)
             + (withinDays == null || !followsBills() ? "" : LATER_LINE_RULES)
-            + (isRecall ? ADDED_SOURCE_RULES : "");
-    String usual = isRecall ? "form__recall" : "form__dossier";
+            + (climbsBills ? ADDED_SOURCE_RULES : "");
+    String usual = climbsBills ? "form__recall" : "form__dossier";
     String dossier = withinDays == null ? usual : "form__outlook";
     return rules
         + walk(dossier, rows)

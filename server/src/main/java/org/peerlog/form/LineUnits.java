@@ -3,9 +3,11 @@ package org.peerlog.form;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -15,13 +17,19 @@ import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.Row;
 import org.peerlog.value.Value;
 
-/** The units of the lines that a total adds up. A line with none counts pieces. */
+/**
+ * The units of the lines that a total adds up, and those that the bills are for. With none, it is
+ * pieces.
+ */
 final class LineUnits {
   /** After its assembly, a unit comes as a part, a supplier and the unit. */
   static final int COLUMNS = 3;
 
   private static final int ENTRY_BYTES = 256;
   private static final List<String> PIECES = List.of("");
+
+  /** In place of a part and a supplier: the unit is that of which the bill makes one. */
+  private static final Value WHOLE_BILL = Value.of(0);
 
   private record Key(int assembly, Value part, Value supplier) implements Comparable<Key> {
     /** Suppliers choose the names, and so could make their hashes collide. */
@@ -62,8 +70,8 @@ final class LineUnits {
     suppliers.put(line, supplier);
   }
 
-  /** Names two of these lines for a part whose units differ. Null if they all agree. */
-  @Nullable String conflict(int part, IntStream lines, IntUnaryOperator assemblyOf) {
+  /** The units of these lines for a part, each with the first assembly that has it. */
+  NavigableMap<String, Integer> of(int part, IntStream lines, IntUnaryOperator assemblyOf) {
     Value name = parts.nameOf(part);
     Value maker = parts.makerOf(part);
     var assemblies = new TreeMap<String, Integer>();
@@ -77,12 +85,35 @@ final class LineUnits {
                 assemblies.merge(unit, key.assembly, (a, b) -> parts.compare(a, b) < 0 ? a : b);
               }
             });
-    if (assemblies.size() < 2) {
+    return assemblies;
+  }
+
+  /** Names two lines for the part whose units differ. Null if they all agree. */
+  @Nullable String conflict(int part, NavigableMap<String, Integer> given) {
+    return given.size() < 2 ? null : contrast(part, given, describe(given.lastEntry()));
+  }
+
+  /** Null if the part's bill is for the one unit that its lines have. */
+  @Nullable String conflictWithBill(int part, NavigableMap<String, Integer> given) {
+    if (given.isEmpty()) {
       return null;
     }
+    var key = new Key(part, WHOLE_BILL, WHOLE_BILL);
+    String piece = units.containsKey(key) ? "piece" : "piece, as bill_unit has no row for it";
+    return units.getOrDefault(key, PIECES).stream()
+        .filter(unit -> !given.containsKey(unit))
+        .min(Comparator.naturalOrder())
+        .map(
+            unit ->
+                "%.200s's bill for it is for one %.40s"
+                    .formatted(parts.makerOf(part), unit.isEmpty() ? piece : unit))
+        .map(bill -> contrast(part, given, bill))
+        .orElse(null);
+  }
+
+  private String contrast(int part, NavigableMap<String, Integer> given, String other) {
     String conflict =
-        "%.200s has %s, but %s"
-            .formatted(name, describe(assemblies.firstEntry()), describe(assemblies.lastEntry()));
+        "%.200s has %s, but %s".formatted(parts.nameOf(part), describe(given.firstEntry()), other);
     memory.reserve(2L * conflict.length());
     return conflict;
   }

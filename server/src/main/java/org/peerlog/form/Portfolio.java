@@ -2,6 +2,7 @@ package org.peerlog.form;
 
 import static org.peerlog.form.Evidence.BLANK;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -31,6 +32,7 @@ import org.peerlog.value.Value;
  */
 final class Portfolio implements Findings {
   static final Text PRODUCT = Value.of("product");
+  private static final Bills.Supply BY_NO_LINE = new Bills.Supply(null, IntList.of());
 
   private final Judgement judgement;
   private final Parts parts;
@@ -110,7 +112,12 @@ final class Portfolio implements Findings {
 
   private Products conclude(List<Missing> missing) {
     judgement.conclude(missing);
-    return new Products(parts, judgement.bills(), part -> judgement.isRoot(part, PRODUCT), memory);
+    return new Products(
+        parts,
+        judgement.bills(),
+        judgement.holders(),
+        part -> judgement.isRoot(part, PRODUCT),
+        memory);
   }
 
   /** What is wrong with the part, and the places of the products that each thing affects. */
@@ -124,8 +131,7 @@ final class Portfolio implements Findings {
     boolean isExempt = place >= 0 && own.status().equals(Value.of(BillFaults.LOOP));
     Map<Outcome, BitSet> found = new LinkedHashMap<>();
     for (Bills.Supply supply : judgement.supplies(part)) {
-      Outcome outcome = own.result() == Result.PASS ? own : judgement.judge(part, own, supply);
-      BitSet affected = found.computeIfAbsent(outcome, _ -> new BitSet());
+      BitSet affected = found.computeIfAbsent(outcome(part, own, supply), _ -> new BitSet());
       products.addAbove(supply.uses(), affected);
       if (isExempt) {
         affected.clear(place);
@@ -133,12 +139,24 @@ final class Portfolio implements Findings {
         affected.set(place);
       }
     }
+    BitSet withNoLine = products.aboveHoldersOf(part);
+    found.values().forEach(withNoLine::andNot);
+    if (isExempt) {
+      withNoLine.clear(place);
+    }
+    if (!withNoLine.isEmpty()) {
+      found.computeIfAbsent(outcome(part, own, BY_NO_LINE), _ -> new BitSet()).or(withNoLine);
+    }
     found.values().removeIf(affected -> isExempt && affected.isEmpty());
     if (isExempt && withinDays != null) {
       found.computeIfAbsent(Outcome.pass(own.basis(), own.lastDay()), _ -> new BitSet()).set(place);
     }
     found.keySet().removeIf(outcome -> !isListed(outcome));
     return found;
+  }
+
+  private Outcome outcome(int part, Outcome own, Bills.Supply supply) {
+    return own.result() == Result.PASS ? own : judgement.judge(part, own, supply);
   }
 
   private boolean isListed(Outcome outcome) {

@@ -27,10 +27,13 @@ final class Products {
   private final int[] places;
 
   private final Bills bills;
+  private final Holders holders;
   private final Containment containment;
 
-  Products(Parts parts, Bills bills, IntPredicate isProduct, MemoryAccount memory) {
+  Products(
+      Parts parts, Bills bills, Holders holders, IntPredicate isProduct, MemoryAccount memory) {
     this.bills = bills;
+    this.holders = holders;
     memory.reserve((long) Integer.BYTES * parts.size());
     int[] sorted = parts.listed().filter(isProduct).toArray();
     IntArrays.mergeSort(sorted, parts::compare);
@@ -42,7 +45,7 @@ final class Products {
       names[place] = listed(parts.nameOf(sorted[place]));
       memory.reserve((long) PRODUCT_BYTES + names[place].length);
     }
-    containment = new Containment(bills, places, memory);
+    containment = new Containment(bills, holders, places, memory);
   }
 
   /** In quotes if it could otherwise be taken for two, and shortened if it then fits no text. */
@@ -67,6 +70,13 @@ final class Products {
   /** Adds the products that have one of these uses, at any depth. */
   void addAbove(IntList uses, BitSet found) {
     uses.forEach((int use) -> containment.addProductsWith(bills.assemblyOf(use), found));
+  }
+
+  /** The products that contain one of the part's {@link Holders}. */
+  BitSet aboveHoldersOf(int part) {
+    var found = new BitSet(0);
+    holders.of(part).forEach((int holder) -> containment.addProductsWith(holder, found));
+    return found;
   }
 
   /** Their names with commas between, in as few texts as hold them, and at least one. */

@@ -39,7 +39,8 @@ import org.peerlog.value.Value;
  * that two branches share counts for both. A part on a loop, or inside one that is, is never
  * finished: it has no total, and its row says so.
  *
- * <p>A part whose lines differ in their units has no total, and nor has any part inside it.
+ * <p>A part whose lines differ in their units has no total, and nor has any part inside it. Those
+ * inside have none either if the part's bill is for another unit than its lines have.
  *
  * <p>Every part must be raw, or be bought only from non-members, or have a bill that leads to such
  * a part. Any other could contain anything, and so then no part has a total.
@@ -85,6 +86,9 @@ final class QuantityTotals implements Summary {
 
   /** By part: two lines, for it or for a part above it, whose units differ. */
   private final Int2ObjectMap<String> unitConflicts = new Int2ObjectOpenHashMap<>();
+
+  /** By part: the conflict of units that leaves all inside it without a total. */
+  private final Int2ObjectMap<String> conflictsInside = new Int2ObjectOpenHashMap<>();
 
   private final RowSet distinctQuantities;
   private final List<Value> quantities = new ArrayList<>();
@@ -275,14 +279,21 @@ final class QuantityTotals implements Summary {
             .filter(line -> inside.get(assemblies.get(line)))
             .filter(line -> !quantities.get(quantityNumbers.get(line)).equals(Value.of(0)))
             .toArray();
-    Optional.ofNullable(units.conflict(part, IntStream.of(counted), assemblies::get))
-        .or(
-            () ->
-                IntStream.of(counted)
-                    .mapToObj(line -> unitConflicts.get(assemblies.get(line)))
-                    .filter(Objects::nonNull)
-                    .min(Comparator.naturalOrder()))
-        .ifPresent(conflict -> unitConflicts.put(part, conflict));
+    var given = units.of(part, IntStream.of(counted), assemblies::get);
+    Optional<String> conflict =
+        Optional.ofNullable(units.conflict(part, given))
+            .or(
+                () ->
+                    IntStream.of(counted)
+                        .mapToObj(line -> conflictsInside.get(assemblies.get(line)))
+                        .filter(Objects::nonNull)
+                        .min(Comparator.naturalOrder()));
+    conflict.ifPresent(why -> unitConflicts.put(part, why));
+    if (hasBill(part)) {
+      conflict
+          .or(() -> Optional.ofNullable(units.conflictWithBill(part, given)))
+          .ifPresent(why -> conflictsInside.put(part, why));
+    }
   }
 
   /** A part that leads to nothing raw or bought, or NONE: for choice, one with no bill. */

@@ -7,8 +7,6 @@ import static org.peerlog.form.Evidence.BLANK;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
@@ -50,14 +48,12 @@ final class WhereUsed implements Findings {
   private final Judgement judgement;
   private final Parts parts;
   private final Bills bills;
+  private final Holders holders;
   private final Value part;
   private final Value maker;
   private final MemoryAccount memory;
   private final SortedSet<String> covered = new TreeSet<>();
   private final BitSet contains = new BitSet();
-
-  /** By part: those into which a maker's own rule for {@code source} puts it, with no line. */
-  private final Int2ObjectMap<IntList> holders = new Int2ObjectOpenHashMap<>();
 
   /** For a holder that is in doubt, the part that it holds and that is the reason. */
   private final Int2IntMap doubtfulSources = new Int2IntOpenHashMap();
@@ -72,6 +68,7 @@ final class WhereUsed implements Findings {
     this.judgement = judgement;
     this.parts = judgement.parts();
     this.bills = judgement.bills();
+    this.holders = judgement.holders();
     this.part = part;
     this.maker = maker;
     this.memory = memory;
@@ -99,13 +96,7 @@ final class WhereUsed implements Findings {
 
   @Override
   public void add(Row row) {
-    int kind = row.leadingSmallNumber();
-    if (kind == EvidenceQuery.ADDED_SOURCE) {
-      memory.reserve(2L * PART_BYTES);
-      holders
-          .computeIfAbsent(parts.number(row.columns(3, 2)), _ -> new IntArrayList(1))
-          .add(parts.number(row.columns(1, 2)));
-    } else if (kind == EvidenceQuery.COVERED) {
+    if (row.leadingSmallNumber() == EvidenceQuery.COVERED) {
       memory.reserve(MEMBER_BYTES + 2L * row.length());
       covered.add(row.columns(2, 1).reader().getValue().toString());
     } else {
@@ -180,15 +171,14 @@ final class WhereUsed implements Findings {
     IntList level =
         IntArrayList.toList(
             holders
-                .keySet()
-                .intStream()
+                .heldParts()
                 .filter(
                     held -> causes[held] != NONE || !parts.isListed(held) || mayBeSought(held)));
     while (!level.isEmpty()) {
       level.sort(parts::compare);
       var next = new IntArrayList();
       for (int held : level.toIntArray()) {
-        for (int holder : holders.getOrDefault(held, IntList.of()).toIntArray()) {
+        for (int holder : holders.of(held).toIntArray()) {
           if (causes[holder] == NONE) {
             causes[holder] = holder;
             doubtfulSources.put(holder, held);

@@ -35,12 +35,15 @@ final class DossierRules {
   static final String DOSSIER = "form__dossier";
 
   /**
-   * For where-used, which climbs the lines. The usual dossier answers for it, or the sparse one if
-   * the peer has rules of its own for {@code source}, which no line shows.
+   * For where-used and the portfolio, which climb the lines. The usual dossier answers for it, or
+   * the sparse one if the peer has rules of its own for {@code source}, which no line shows.
    */
   static final String RECALL = "form__recall";
 
-  /** For a form that looks ahead. A peer whose rules are dated gives the sparse one. */
+  /**
+   * For a form that looks ahead. A peer gives the sparse one if its rules are dated, or as for
+   * {@link #RECALL}.
+   */
   static final String OUTLOOK = "form__outlook";
 
   /**
@@ -49,7 +52,10 @@ final class DossierRules {
    */
   private static final String BILL = "form__bill";
 
-  /** The units of a part's lines, for an origin that asks for the lines by itself. */
+  /**
+   * The units of a part's lines. The row with 0 for its part and supplier has the unit that the
+   * bill is for.
+   */
   private static final String UNIT = "form__unit";
 
   /** What a peer's own rules for {@code source} put into a part, beside its lines. */
@@ -116,6 +122,7 @@ final class DossierRules {
               L = max { C, M, Q, S : form__line(P, C, M, Q, S) },
               N = max { Part, Supplier, U : form__unit(P, Part, Supplier, U) }.
           form__unit(P, C, S, U) :- bom_unit(P, C, S, U), component(P, C, _, _, S).
+          form__unit(P, 0, 0, U) :- bill_unit(P, U).
           form__line(P, C, M, Q, S) :- component(P, C, M, Q, S), S = M.
           form__line(P, C, M, Q, S) :- component(P, C, M, Q, S), S != M, not makes(C).
           form__line(P, C, Other, Q, S) :-
@@ -145,6 +152,7 @@ final class DossierRules {
           .mode form__packed_lines(+, ?, ?).
           .decl source(a: text, p: text, m: text).
           .decl bom_unit(a: text, p: text, s: text, u: text).
+          .decl bill_unit(p: text, u: text).
           .decl makes(p: text).
           .decl evidence(p: text, s: text, b: text, n: int, c: text, f: date, u: date).
           .decl component(a: text, p: text, m: text, q: decimal, s: text).
@@ -207,8 +215,8 @@ final class DossierRules {
   }
 
   private static List<Rule> rulesOf(Relation derived, Program program) {
-    if (derived.name().equals(UNIT) && !StandardRelease.storesUnits(program)) {
-      return List.of();
+    if (derived.name().equals(UNIT) && !StandardRelease.storesUnitsOfBills(program)) {
+      return derived.rules().subList(0, StandardRelease.storesUnits(program) ? 1 : 0);
     }
     if (derived.name().equals(ADDED_SOURCE)
         && standard("source", program) instanceof Relation source

@@ -133,7 +133,9 @@ public final class FormRelations {
             .filter(name -> DossierRules.isOpen(name, written))
             .filter(name -> !name.equals(DossierRules.OUTLOOK) || dated.datedness() == 0)
             .filter(
-                name -> !name.equals(DossierRules.RECALL) || dated.hasOnlyStandardRules("source"))
+                name ->
+                    !(name.equals(DossierRules.RECALL) || name.equals(DossierRules.OUTLOOK))
+                        || dated.hasOnlyStandardRules("source"))
             .collect(Collectors.toSet());
     Stream<Relation> derived =
         Stream.concat(DossierRules.of(written, open).stream(), dated.isDatedRelation().stream());

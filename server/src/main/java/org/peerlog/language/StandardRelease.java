@@ -15,12 +15,17 @@ public final class StandardRelease {
 
   /** A member may have a relation of that name for something else. */
   public static boolean storesUnits(Program program) {
-    return program.relation(UNITS) instanceof Relation units
-        && units.declaration() instanceof Declaration declaration
-        && declaration
-            .columns()
-            .toString()
-            .equals("[assembly: text, part: text, supplier: text, unit: text]");
+    return declares(program, UNITS, "[assembly: text, part: text, supplier: text, unit: text]");
+  }
+
+  static boolean storesUnitsOfBills(Program program) {
+    return storesUnits(program) && declares(program, "bill_unit", "[part: text, unit: text]");
+  }
+
+  private static boolean declares(Program program, String name, String columns) {
+    return program.relation(name) instanceof Relation relation
+        && relation.declaration() instanceof Declaration declaration
+        && declaration.columns().toString().equals(columns);
   }
 
   public static boolean underlies(Program program) {

@@ -6,6 +6,7 @@ import static org.peerlog.engine.Forms.assembly;
 import static org.peerlog.engine.Forms.made;
 import static org.peerlog.engine.Forms.raw;
 
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,6 +111,28 @@ class DossierTest {
     String plater = RULES + raw("plating") + "source(plating, bath, c).";
     assertThat(usersOfShim(BUYER, maker, plater)).singleElement().asString().startsWith("wing|may");
     assertThat(usersOfShim(BUYER, maker, plater + raw("bath"))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"portfolio", "portfolio-expiring days 9"})
+  void aPortfolioNamesTheProductsAboveAMakersOwnRuleForSource(String request) {
+    String buyer = BUYER + assembly("tail", "zinc", "c").replace(RULES, "") + raw("fin");
+    String maker =
+        RULES
+            + raw("gearbox")
+            + """
+            coat(gearbox, plating, c).
+            source(A, P, M) :- coat(A, P, M).
+            source(A, P, M) :- coat(A, C, S), source@S(C, P, M).
+            """;
+    String plater = RULES + "bom(plating, zinc, c, 1). source(zinc, bath, c).";
+    String[] words = request.split(" ", -1);
+    Forms.Result portfolio =
+        new Forms(buyer, maker, plater).ask(words[0], Arrays.copyOfRange(words, 1, words.length));
+
+    assertThat(portfolio.missing()).isEmpty();
+    assertThat(portfolio.columns(0, 6))
+        .containsExactlyInAnyOrder("plating|wing", "zinc|tail, wing", "bath|tail, wing");
   }
 
   @Test

@@ -16,6 +16,7 @@ class UnitTotalsTest {
   private static final String IN_KG = GEARBOX + "bom_unit(gearbox, glue, c, kg).";
   private static final String NARROW = IN_KG.replace("source, component,", "source,");
   private static final String GLUE = assembly("glue", "resin", "c") + raw("resin");
+  private static final String IN_GRAMS = GEARBOX + "bom_unit(gearbox, glue, c, g).";
   private static final String MIXED =
       "no total: glue has the unit \"g\" in wing from a, but the unit \"kg\" in gearbox from b";
 
@@ -38,6 +39,39 @@ class UnitTotalsTest {
           .containsExactly(
               "no total: glue has no unit in gearbox from b, but the unit \"g\" in wing from a");
     }
+  }
+
+  @Test
+  void partsInsideHaveNoTotalUnlessTheBillIsForTheUnitThatIsBought() {
+    String noTotal =
+        "no total: glue has the unit \"g\" in gearbox from b, but c's bill for it is for one ";
+    String deep = GLUE + "bom(resin, sap, c, 2)." + raw("sap");
+    assertThat(totals(IN_GRAMS, deep + "bill_unit(glue, kg).").columns(0, 2))
+        .containsExactly(
+            "gearbox|1", "glue|501", "resin|" + noTotal + "kg", "sap|" + noTotal + "kg");
+    for (String release : StandardRules.releases()) {
+      assertThat(totals(IN_GRAMS, GLUE.replace(RULES, release)).of("resin"))
+          .containsExactly(noTotal + "piece, as bill_unit has no row for it");
+    }
+    assertThat(totals(IN_GRAMS, GLUE + "bill_unit(glue, g). bill_unit(glue, kg).").of("resin"))
+        .containsExactly(noTotal + "kg");
+  }
+
+  @Test
+  void partsInsideAreAddedUpIfTheBillIsForTheUnitThatIsBought() {
+    String glue = GLUE + "bill_unit(glue, \"G\").";
+    String narrow = glue.replace("source, component,", "source,") + ".export component to a.";
+    assertThat(totals(IN_GRAMS, glue).of("resin")).containsExactly("501");
+    assertThat(totals(IN_GRAMS, narrow).of("resin")).containsExactly("501");
+  }
+
+  @Test
+  void piecesOfAPartWhoseBillIsForAKilogramGiveNoTotalInsideIt() {
+    var forms = new Forms(assembly("wing", "glue", "c"), RULES, GLUE + "bill_unit(glue, kg).");
+    assertThat(forms.ask("quantities", "part", "wing").columns(0, 2))
+        .containsExactly(
+            "glue|1",
+            "resin|no total: glue has no unit in wing from a, but c's bill for it is for one kg");
   }
 
   @Test
@@ -89,7 +123,11 @@ class UnitTotalsTest {
   }
 
   private static Forms.Result totals(String gearbox) {
-    Forms.Result totals = new Forms(WING, gearbox, GLUE).ask("quantities", "part", "wing");
+    return totals(gearbox, GLUE);
+  }
+
+  private static Forms.Result totals(String gearbox, String glue) {
+    Forms.Result totals = new Forms(WING, gearbox, glue).ask("quantities", "part", "wing");
     assertThat(totals.missing()).isEmpty();
     return totals;
   }

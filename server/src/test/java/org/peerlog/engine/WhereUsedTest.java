@@ -7,6 +7,8 @@ import static org.peerlog.engine.Forms.made;
 import static org.peerlog.engine.Forms.raw;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A recall lists each of the asker's assemblies that has the part or might, and is never a pass.
@@ -78,6 +80,31 @@ class WhereUsedTest {
     Forms.Result left = bolt(new Forms(BUYER.replace("gearbox, b", "gearbox, gone"), RULES, BOLTS));
     assertThat(left.missing()).containsExactly("gone unknown_peer");
     assertThat(left.of("jet").getFirst()).startsWith("may contain");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "bom(gearbox, shaft, d, 1).",
+        "raw(gearbox). source(gearbox, shaft, d).",
+        "bom(gearbox, hub, b, 1). raw(hub). source(hub, shaft, d)."
+      })
+  void anAssemblyAboveAFailedMakerMayContainThePart(String contents) {
+    String gearbox = RULES + made("gearbox") + contents;
+    String shafts = RULES + raw("shaft");
+    assertThat(bolt(new Forms(BUYER, gearbox, BOLTS, shafts)).columns(0))
+        .containsExactly("bolt", "trolley");
+
+    var lost = new Forms(BUYER, gearbox, BOLTS, shafts);
+    lost.peers.cut((from, to) -> (from >= 6) != (to >= 6));
+    var silent = new Forms(BUYER, gearbox, BOLTS, shafts);
+    silent.peers.hold((_, to) -> to >= 6);
+    for (Forms forms : new Forms[] {lost, silent}) {
+      Forms.Result used = bolt(forms);
+      assertThat(used.missing()).singleElement().asString().startsWith("d ");
+      assertThat(used.of("trolley")).startsWith("contains the part");
+      assertThat(used.of("jet").getFirst()).startsWith("may contain");
+    }
   }
 
   @Test

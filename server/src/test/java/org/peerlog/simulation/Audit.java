@@ -18,6 +18,8 @@ import org.peerlog.value.Value;
 
 /** The record of one query, as its client sees it. */
 final class Audit implements AnswerListener {
+  private static final String WITH_OWN_ROWS = "row(X, M, none) :-";
+
   final long id;
   final String text;
   final Question question;
@@ -71,6 +73,21 @@ final class Audit implements AnswerListener {
     boolean hasKeys =
         !question.wantsProof() && question.query().columns().size() >= KeyedRows.KEY_COLUMNS;
     return hasKeys && id % 2 == 0 ? keyed : null;
+  }
+
+  /** Half of the queries let own rows be left out, as the forms do. */
+  @Override
+  public boolean needsEveryOwnRow() {
+    return question.wantsProof() || !text.startsWith(WITH_OWN_ROWS) || (id & 2) == 0;
+  }
+
+  /** With the own rows that may have been left out, since the second call has made a row. */
+  Set<List<Value>> rowsAndImpliedOwnRows() {
+    Set<List<Value>> all = new LinkedHashSet<>(rows);
+    if (!needsEveryOwnRow()) {
+      rows.forEach(row -> all.add(List.of(row.get(0), row.get(1), Value.of("none"))));
+    }
+    return all;
   }
 
   @Override

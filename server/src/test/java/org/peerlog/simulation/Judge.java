@@ -216,7 +216,7 @@ record Judge(
             question.today())) {
       audit.require(truth.containsAll(audit.rows), "rows are not true", less(audit.rows, truth));
       audit.require(
-          !verdict.isComplete() || audit.rows.containsAll(truth),
+          !verdict.isComplete() || audit.rowsAndImpliedOwnRows().containsAll(truth),
           "a complete answer lacks rows",
           less(truth, audit.rows));
     }

@@ -90,6 +90,20 @@ class StoredUnitsTest {
   }
 
   @Test
+  void aFileGivesTheUnitThatABillIsFor() throws IOException {
+    String bills = BOM + "DOOR,GLUE,acme,0.5,kg\nGLUE,RESIN,Alder,600,g";
+    acme.file("bom.csv", bills).run("load").expect(0);
+    assertThat(acme.run("query", "--form", "quantities", "DOOR").expect(3).out())
+        .contains("bill_unit has no row");
+    try {
+      acme.file("bill_unit.csv", "part,unit\nGLUE,KG").run("load").expect(0);
+      assertThat(acme.totals("DOOR")).containsEntry("RESIN", "300");
+    } finally {
+      acme.file("bill_unit.csv", "part,unit").run("sync").expect(0);
+    }
+  }
+
+  @Test
   void earlierRulesRefuseUnitsAndStoreThemOnceUpgraded() throws IOException {
     String peer = "earlier-rules";
     acme.file("old.dl", StandardRules.releases().get(1)).runAt(peer, "rules", "install").expect(0);
