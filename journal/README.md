@@ -11,5 +11,6 @@ figure belongs to the commit that it names, and losing designs can be run from t
 | the edge | [HTTP and CSV](http-edge.md), [budgets](budgets.md), [limits on sizes](size-limits.md), [fairness](fairness.md), [tokens and the disclosure log](access.md), [safe defaults](safe-defaults.md), [old versions and forgetting](forgetting.md), [an owner's key](owners-key.md), [the authority's key and revocation](authority.md), [the client and command line](client-and-command-line.md), [the console](console.md), [signed records](signed-records.md), [the monitor, the portfolio page and Python](monitor.md), [what looks like a pass](only-a-pass-is-green.md), [one token beside another's attack](isolation.md) |
 | operating it | [rolling upgrades](rolling-upgrades.md), [joining, packages and status](joining-and-packages.md), [starting a command](command-start.md) |
 | what was wrong | [each bug, by its number](bugs), [limits for which we know no fix](limits-without-a-fix.md), [what the review of the language left without a case](language-review.md), [suspicions about tokens and operations](membership-suspicions.md), [what became of every suspicion](suspicions.md), [the final review](final-review.md), [the review of walks and tickets](review-of-walks-and-tickets.md) |
-| reading the code | [names](names.md) |
+| reading the code | [names](names.md), [where we left the first design](first-design.md), [the manual](manual.md) |
+| the past | [raw runs](results), among them [400 machines](results/scale.md), [100 machines](results/hundred-machines.md), [the fuzzers](results/fuzzing.md) and [single features](results/features.md); [the changes on the way to 0.1.0](changes-before-0.1.0.md) |
 | knowing that it works | [the workload](workload.md), [the baseline](baseline.md), [what the safe defaults cost](cost-of-safe-defaults.md), [Neo4j as a rival](rivals.md), [the simulation](simulation.md), [the fault test](fault-test.md), [the promise check after the roll call](promise-check-after-the-roll-call.md) and [after pulled walks](promise-check-after-pulled-walks.md), [the gate](gate.md), [trying to break it](attacks.md), [trying to lose a write](trying-to-lose-a-write.md), [leaks and false passes](member-trial.md), [a new user's trial](a-new-users-trial.md), [400 machines](full-size.md) |

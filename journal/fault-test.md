@@ -237,7 +237,7 @@ recovery took at most 3.6 s. At b6ff368 they took 1.5 and 1.4 s, but that kill p
 0.15 s before it. The clients had probably stalled.
 
 On real machines, nodes that shared a core could not be reached by new connections for most of each run. We first blamed the C1 compiler and the rate, and a run with full compilation and
-three eighths of the stream did the same. With a core each it was milder, and passed as the nodes warmed. `watch` does not judge that, and it is [not mended](../docs/limits.md#speed-and-size).
+three eighths of the stream did the same. With a core each it was milder, and passed as the nodes warmed. `watch` does not judge that, and it is [not mended](../docs/limits.md#speed).
 The same runs had 8 blames of `deadline`, with deadlines of 10 s.
 
 After the last fix, another reader repeated the rest at 1a6d55f, once each: [power loss on 8 machines](results/scale/power-loss-6.txt),

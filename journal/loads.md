@@ -54,7 +54,7 @@ An upload's turn was first taken at its start, as before. On a small node a memb
 
 ## Figures
 
-[Storage](../docs/storage.md#uploads) has the table, from 57d4052b: 34 to 48 s for a night of 20 million rows, against a target of 60 and a stretch of 20. An earlier run, at 3d506ae1, took 138 s for the first sync and 37 s for the one night that it reached.
+[Storage](results/features.md#uploads) has the table, from 57d4052b: 34 to 48 s for a night of 20 million rows, against a target of 60 and a stretch of 20. An earlier run, at 3d506ae1, took 138 s for the first sync and 37 s for the one night that it reached.
 Of a night's 34 s, 2 are the command's start, 18 are receiving and sorting, 8 comparing, 5.5 the checks and 0.4 saving. The primary's core is busy throughout, and the command uses 12 s of its own.
 The slowest night spent 23 s comparing, and the primary's resident memory rose by 550 MiB. We did not find out why; a hash index may have been built meanwhile.
 The tables grew by 2 MiB a night, of 772.

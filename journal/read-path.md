@@ -105,7 +105,7 @@ That is one disk read for a part, so a worker gets through an audit of a thousan
 
 ### Whole nodes with a tenth of the memory
 
-That test had one thread and no real limit. So we ran the main job on three machines, each with 10.2 GiB of data and 1,000 MiB of memory. [The storage guide](../docs/storage.md#data-ten-times-the-memory)
+That test had one thread and no real limit. So we ran the main job on three machines, each with 10.2 GiB of data and 1,000 MiB of memory. [The storage guide](results/features.md#data-ten-times-the-memory)
 has the set-up and the figures. We found four costs.
 
 **1. Read-ahead.** A fault in a mapped file reads the disk's whole read-ahead around it, and these disks were set to 8 MiB. We tried `madvise(MADV_RANDOM)` on the mapping

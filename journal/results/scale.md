@@ -99,7 +99,7 @@ In the last three runs, 225, 18 and 18 queries got no verdict, and 15, 32 and 32
 nodes had restarted, when cold JVMs on one core admitted queries that they should have refused. `watch` does not judge that, and it is not mended.
 
 **Many of those failures came with no fault.** The four nodes that shared a core, and at times others, stopped answering new connections within 5 s
-while the load lasted ([limits](../../docs/limits.md#speed-and-size)). Two earlier runs, before the commit log, lost nothing either:
+while the load lasted ([limits](../../docs/limits.md#speed)). Two earlier runs, before the commit log, lost nothing either:
 [one](scale/power-loss-1.txt) hung on a bug in the Java client, and [the other](scale/power-loss-2.txt) passed.
 
 ### 1,000 peers
@@ -129,7 +129,7 @@ A node holds its own peer and usually another's replica, so count both. These ar
 | among the 16 largest | 55 million | 1 core, 4 GiB: the limit | 3.7 GiB | 330 s | 2.3 GiB | up to 0.30 |
 | 2nd largest | about 100 million | 4 cores, 16 GiB | 4.4 GiB | under 240 s | 5.9 GiB | 0.49 |
 
-- **Disk:** follow [storage](../../docs/storage.md#disk), and leave as much again for merging.
+- **Disk:** follow [storage](../../docs/operations.md#sizing), and leave as much again for merging.
 - **Cores follow popularity, not size.** Take 4 if many members buy from you, or if your auditors ask several times a second. Add
   cores when `peerlog_query_queue_delay_seconds` rises, and look at the whole machine's idle time: the network's cost is not in Peerlog's.
 - **Memory:** 4 GiB was enough for about 110 million facts in two copies; the heap takes half of a machine by default.

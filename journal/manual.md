@@ -1,0 +1,35 @@
+# Cutting the documents down to a manual
+
+## The problem
+
+At dec09cb1 the README, ARCHITECTURE, SECURITY, CHANGELOG and the pages in docs/ had about 84,000 words by `wc -w`, and docs/results had 17,000 more. Each fix had added a sentence, so a rare case stood beside the usual one with the same weight.
+Promises and limits were told in five places. The page on membership had no example of an ordinary move, but four paragraphs on restored folders. There was no glossary, and nothing checked the links.
+
+## What was done
+
+Each fact was sorted by who needs it, and when.
+
+| the fact is | it went to |
+|---|---|
+| needed before acting, to avoid a wrong audit, a loss or a leak | the manual, once |
+| told by the product at the moment that it matters: a refusal's cause, an option, a metric's meaning, a JSON field | the message, `--help`, `/metrics` or openapi.json, which mostly had it already |
+| needed to change the code: bounds of collections, the simulation's properties, the importer's rare cases | that package's `package-info.java` |
+| a promise and its tests | one row of acceptance/promises.md. Two further tables that restated them in other words were dropped |
+| a past run, or a change within an unreleased version | journal/results, and changes-before-0.1.0.md |
+
+That leaves about 30,000 words. The two catalogues for developers, bench/README.md and acceptance/promises.md, are not in that count.
+
+## Options
+
+- **Sixteen long pages,** as the review of the codebase proposed, with the console and the standard rules as one page, and settings within operations. Rejected: messages and units already name pages, and one topic a page is easier to look up. Only storage.md was merged away.
+- **Generate the settings and the routes.** Not done. A test already holds the table of settings to the code, and the page's shorter wording reads better than the comments in node.conf.
+- **Rewrite the tutorial and the four guides.** Left nearly as they were, since tests run them and they were already plain.
+
+## Settings
+
+The review named ten to drop. `paths.walks` and `paths.opt-in` had gone. `links.native`, `links.predial`, `links.threads` and `store.fact-cache` were used only by tests, which now pass them in code.
+Four stay. `paths.opt-out` and `query.sort-above` are choices about privacy, and the training run and the black-box checks need the second on real processes. `paths.memory` and `http.threads` are the remedies when loops are not learnt, or handshakes queue.
+
+## What the link test found
+
+`DocumentLinksTest` follows every link and heading in every page, the journal's too. It found no dead link in the old documents, which we had guessed it would, and seven that this rewrite made.
