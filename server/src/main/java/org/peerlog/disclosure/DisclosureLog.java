@@ -66,7 +66,10 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
     this.folder = folder;
     this.budgetBytes = budgetBytes;
     this.clock = clock;
-    this.lost = metrics.counter("peerlog.disclosures.lost");
+    this.lost =
+        Counter.builder("peerlog.disclosures.lost")
+            .description("Entries of the disclosure log that could not be written")
+            .register(metrics);
     var _ =
         writer.scheduleWithFixedDelay(
             Failures.guarded(() -> books.values().forEach(Book::flush)),

@@ -56,8 +56,13 @@ public final class Connections {
 
   public Connections(HttpLimits limits, MeterRegistry metrics) {
     this.limits = limits;
-    this.dropped = metrics.counter("peerlog.http.connections.dropped");
-    Gauge.builder("peerlog.http.connections", open, Map::size).register(metrics);
+    this.dropped =
+        Counter.builder("peerlog.http.connections.dropped")
+            .description("Connections that were dropped, as in a flood")
+            .register(metrics);
+    Gauge.builder("peerlog.http.connections", open, Map::size)
+        .description("Open connections from clients")
+        .register(metrics);
   }
 
   /** Call it as soon as the connection is accepted, before any TLS handshake. */

@@ -1,6 +1,7 @@
 package org.peerlog.http.query;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.vertx.core.Future;
@@ -46,7 +47,9 @@ public final class QueryRoutes {
             limits.patience(),
             answers(metrics, "complete"),
             answers(metrics, "incomplete"),
-            metrics.counter("peerlog.http.answers.cancelled"));
+            Counter.builder("peerlog.http.answers.cancelled")
+                .description("Answers whose client hung up, or stopped reading")
+                .register(metrics));
   }
 
   public Future<?> query(Call call) {
