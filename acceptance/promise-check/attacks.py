@@ -21,6 +21,7 @@ from storage import wait_until
 
 ATTACK_SECONDS = 12
 SILENCE = 10  # seconds after an attack, for which a node that answers nothing counts as stopped
+LONGEST_PINS = 16_000  # bytes. A node refuses much longer terms unread, so an attack tries both
 HEADERS = b"Host: a\r\n" + b"a:b\r\n" * 3000
 
 
@@ -54,7 +55,7 @@ def strangers(rig, seconds):
 
 
 def hostile(rig, seconds):
-    """A member uses its node's key to send mangled frames, false directories, and work that never ends."""
+    """A member uses its node's key to send mangled calls and visits, false directories, and work that never ends."""
     rig.populate()
     rig.start_load()
     time.sleep(3)
@@ -62,7 +63,7 @@ def hostile(rig, seconds):
     held = rig.copies(node)
     fault = rig.log("fault", node=None, how="hostile", peers=[peer for peer, _ in held], t0=rig.now())
     rig.strike([node], "kill")
-    for how, step in [("mangled", 3), ("directories", 5), ("idle_sites", 7)]:
+    for how, step in [("mangled", 3), ("directories", 5), ("idle_sites", 7), ("mangled_visits", 9)]:
         victim = rig.neighbour(node, step)
         attack(rig, how, "P90", victim, home=str(rig.machines.home(node)), name=node, peer=held[0][0], callee=rig.copies(victim)[0][0])
     rig.restore([node])
@@ -107,6 +108,7 @@ def stranger(how, plan):
 def traitor(how, plan):
     sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "cases" / "security"))
     import member  # which speaks the wire format, and follows its changes
+    import walks
 
     def gone(name):
         raise OSError(f"{name} has been stopped already")
@@ -128,10 +130,14 @@ def traitor(how, plan):
                 mal.send(victim, member.long(1000), member.SERIAL)
                 mal.send(victim, text, member.DIRECTORY)
                 sent += 1
-    elif how == "mangled":
+    elif how in ("mangled", "mangled_visits"):
         for _ in repeatedly(0.2):
             for _ in range(20 * bool(connect())):
-                frame = bytearray(sound := mal.attempt().work(mal.call(plan["callee"], member.goal("source", "bff"), ("a0",)), millis=2000))
+                if how == "mangled":
+                    sound = mal.attempt().work(mal.call(plan["callee"], member.goal("source", "bff"), ("a0",)), millis=2000)
+                else:
+                    sound = walks.visit(mal.attempt(), walks.shape("source", "bff", "status", "bf"), mal.peer_ids[plan["callee"]], ["a0", "a1"], 2000)
+                frame = bytearray(sound)
                 for _ in range(rng.randrange(3)):
                     frame[rng.randrange(len(frame))] = rng.choice([0, 0x7F, 0x80, 0xFF, rng.randrange(256)])
                 mal.send(victim, bytes(frame), spoilt_from=sound)
@@ -141,9 +147,10 @@ def traitor(how, plan):
         for _ in repeatedly(0.8):
             if connect():
                 words = rng.choice(honest)
-                attempt = mal.attempt(origin=(int(words[3]), int(words[1])), pins=b"\0" + bytes(2_300_000))
-                mal.send(victim, attempt.frame(member.PINS, member.blob(attempt.terms) + member.varint(2 ** 31 - 1) + b"\0"))
-                sent += 1
+                for origin, size in [((int(words[3]), int(words[1])), 2_300_000)] + [(None, LONGEST_PINS)] * 100:
+                    attempt = mal.attempt(origin=origin, pins=member.padded_pins(size))
+                    mal.send(victim, attempt.frame(member.PINS, member.blob(attempt.terms) + member.varint(2 ** 31 - 1) + b"\0"))
+                    sent += 1
     time.sleep(0.5)
     mal.hang_up()
     member.require_understood()

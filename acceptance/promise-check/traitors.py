@@ -6,6 +6,7 @@ import base64
 import contextlib
 import itertools
 import json
+import queue
 import random
 import ssl
 import subprocess
@@ -16,6 +17,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import world
+from attacks import LONGEST_PINS
 from machines import pinned
 from rig import COPIES, COUNTERS, DEADLINE, json_object, verdict_of
 from scenarios import down
@@ -124,21 +126,45 @@ def spy(rig, seconds):
 
 
 def saboteur(rig, seconds):
-    """A member sends single frames that take long to handle, false directories, and sites that stay idle for weeks."""
+    """A member sends single frames that take long to handle, false directories, and sites that stay idle for weeks. It forges visits, and replies to them."""
     def keep_asking(peer, answers):
         while not over.wait(0.2):
             rig.spawn(lambda: answers.append(rig.ask({"kind": "ledger", "peer": peer}, copy="primary")))
 
+    def keep_auditing():
+        for kind in itertools.cycle(["audit", "upstream", "uncertified", "upstream", "audit"]):
+            if over.wait(0.1):
+                return
+            spec = {"kind": kind, "peer": buyer, "part": "a0"}
+            reply = rig.exchange(buyer, "POST", "/query", json.dumps(world.request(spec, DEADLINE)).encode(), "primary", "auditor")
+            audits.append(rig.log("lied_to", spec=spec, deadline=DEADLINE, **reply))
+
     machines, node = rig.machines, rig.rng.choice(rig.nodes)
+    own, buyer, maker = rig.reserve([depot_of(rig, rig.neighbour(node, step)) for step in (0, 2, 4)])
     rig.populate()
+    rig.change(buyer, {"bom": [["a0", "s0", own, 1]]})
+    rig.change(own, {"bom": [["s0", "m0", maker, 1]]})
+    rig.change(maker, {"bom": [["s0", "m0", maker, 1], ["m0", "m1", maker, 1]], "part": [["m2"]], "raw": [["m2"]], "certificate": [["m2", "AS9100", "2030-01-01"]]})
     rig.start_load()
     time.sleep(3)
     with turned(rig, node) as order:
-        for how, step in [("collisions", 2), ("fan_out", 4), ("directories", 6), ("idle_sites", 8)]:
+        over, audits = threading.Event(), []
+        auditing = rig.spawn(keep_auditing)
+        told = order("false_replies", *([rig.peers[peer]["primary"], peer] for peer in (buyer, maker)), rig.versions[own], 20).get("told", {})
+        over.set()
+        auditing.join()
+        for audit in audits:
+            audit["lie"] = told.get(verdict_of(audit).get("query_id"))
+        for how, step in [("collisions", 2), ("fan_out", 4), ("directories", 6), ("idle_sites", 8), ("false_visits", 4)]:
             victim, answers, over, t0 = rig.neighbour(node, step), [], threading.Event(), rig.now()
             depot = depot_of(rig, victim)
             rig.spawn(keep_asking, depot, answers)
-            sent = order(how, victim, depot).get("sent", 0)
+            if how == "false_visits":
+                reply = order(how, victim, rig.copies(victim, world.PEERS)[0][0], HIDDEN, "p01", [rig.peers["p01"][copy] for copy in COPIES])
+                rig.log("snoop", promise="P78 visit", how=how, node=victim, got=reply.get("got", []), hidden=HIDDEN, t0=t0, t1=rig.now())
+            else:
+                reply = order(how, victim, depot)
+            sent = reply.get("sent", 0)
             stopped = machines.await_exit(victim, 6)
             over.set()
             if not stopped:
@@ -163,12 +189,14 @@ class Traitor:
 
         cluster = SimpleNamespace(peers={plan["peer"]: {"primary": plan["name"]}}, node_folder=lambda name: Path(plan["home"]), pid=gone)
         self.mal, self.rng, self.mine = member.Member(cluster, plan["peer"]), random.Random(plan["seed"]), set()
-        self.mal.on_frame = self.on_frame
+        self.mal.on_frame, self.visits = self.on_frame, queue.Queue()
 
     def on_frame(self, node, frame):
         """Honest queries' calls to this member's peers get no reply."""
         if int.from_bytes(frame[:8]) in self.mine or frame[23] == member.WALK:
             self.mal.inbox.put(member.Message(node, frame))
+        elif frame[23] == member.VISIT:
+            self.visits.put((node, frame))
 
     def link(self, name):
         if (node := self.mal.node_ids[name]) not in self.mal.links:
@@ -251,11 +279,13 @@ class Traitor:
         mal, varint, blob = self.mal, member.varint, member.blob
         batch = b"".join(varint(8 * n) + bytes([member.FORWARD]) + blob(member.goal("lot", "b")) + blob(varint(2000 + n) + varint(mal.peer) + bytes(10))
                          + varint(mal.peer) + varint(mal.peer_ids[depot]) + member.tag(0) + blob(member.row(0)) for n in range(60_000))
-        return self.strike(victim, depot, [mal.attempt(query=query, pins=b"\0" + bytes(2_500_000)).work(batch) for query in range(4, 12)])
+        return self.strike(victim, depot, [mal.attempt(query=query, pins=member.padded_pins(2_500_000 if query < 12 else LONGEST_PINS)).work(batch)
+                                           for query in range(4, 20)])
 
     def idle_sites(self, victim, depot):
         members = [line.split() for line in (self.mal.folder / "directory.txt").read_text().splitlines() if line.startswith("peer ")]
-        attempts = [self.mal.attempt(origin=(int(words[3]), int(words[1])), pins=b"\0" + bytes(2_300_000)) for words in self.rng.sample(members, 15)]
+        attempts = [self.mal.attempt(origin=(int(words[3]), int(words[1])), pins=member.padded_pins(2_300_000)) for words in self.rng.sample(members, 15)]
+        attempts += [self.mal.attempt(pins=member.padded_pins(LONGEST_PINS)) for _ in range(5)]
         return self.strike(victim, depot, [attempt.frame(member.PINS, member.blob(attempt.terms) + member.varint(FOR_EVER) + b"\0") for attempt in attempts], 0.5)
 
     def directories(self, victim, depot):
@@ -282,10 +312,11 @@ class Traitor:
 if __name__ == "__main__":
     sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "cases" / "security"))
     import member  # which speaks the wire format, and follows its changes
+    from forger import Forger
 
     traitor = Traitor(json.loads(sys.argv[1]))
     for name, *arguments in map(json.loads, sys.stdin):
-        reply = getattr(traitor, name)(*arguments)
+        reply = getattr(traitor if hasattr(traitor, name) else Forger(traitor), name)(*arguments)
         member.require_understood()
         print(json.dumps(reply), flush=True)
     traitor.mal.hang_up()

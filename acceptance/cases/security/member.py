@@ -29,7 +29,7 @@ RENEW, LEASE_DUE = 20, 10  # An origin's reply to a fault with that cause.
 # What each frame that an attack sends is called in Java: Frame.Kind, and the classes of Message.
 KINDS = {DIRECTORY: "DIRECTORY", SERIAL: "SERIAL", DATA: "DATA"}
 MESSAGES = {WORK: "Work", RELEASE: "Release", REPORT: "Report", FAULT: "Fault", CHECK: "Check", FINISH: "Finish", FINISH_ATTEMPT: "Finish", POLL: "Poll",
-            SERVING: "Serving", BUNDLE: "Bundle", PINS: "VersionPins", WALK: "Mapping", RENEW: "Renew"}
+            SERVING: "Serving", BUNDLE: "Bundle", PINS: "VersionPins", WALK: "Mapping", RENEW: "Renew", VISIT: "Visit"}
 CALL, FORWARD, OFFER_AND_FORWARD = 0, 1, 3
 BOUND, IGNORED = 0xFF, 0xFD
 MASK = (1 << 64) - 1
@@ -120,6 +120,12 @@ def today():
 
 def tag(n):
     return varint((n & 0xFFFFFFFF) + 1) + struct.pack(">I", n >> 32 & 0xFFFFFFFF)
+
+
+def padded_pins(size):
+    """So many bytes of pins, all for the first peer. The last one, which counts, asks for its latest version."""
+    longest = b"\0\3" + 2 * varint(1 << 62)
+    return varint(size // len(longest) + 1) + longest * (size // len(longest)) + bytes(2)
 
 
 def goal(relation, pattern, evidence=0):

@@ -1,0 +1,82 @@
+"""Not a case: the bytes of a pulled walk's visits and of the replies to them (engine/wire/WalkEntry.java)."""
+
+import hashlib
+import random
+import time
+from dataclasses import dataclass
+
+from member import REPORT, VISIT, Attempt, Message, Reader, blob, goal, long, row, varint
+
+CALL, OFFER, CALLED, ANSWERED, KEPT, REFUSED = (1 << bit for bit in range(6))
+
+
+@dataclass(frozen=True)
+class Entry:
+    flags: int
+    peer: int
+    part: str
+    answers: bytes = b""
+
+    def encode(self) -> bytes:
+        subgoal = bytes([self.flags]) + varint(self.peer) + blob(row(self.part))
+        return subgoal + (blob(self.answers) if self.flags & ANSWERED else b"")
+
+
+def shape(relation: str, pattern: str, second: str, second_pattern: str) -> bytes:
+    """Of `relation(Start, Part, Maker), second@Maker(…)`. The second call is given the part, if anything."""
+    continuation = goal(second, second_pattern)[:-1] + b"\0" + varint(2) + varint(1) + bytes(second_pattern.count("b"))
+    return goal(relation, pattern) + continuation
+
+
+def visit(attempt: Attempt, its_shape: bytes, peer: int, parts: list[str], millis: int = 30_000) -> bytes:
+    calls = b"".join(Entry(CALL | OFFER, peer, part).encode() for part in parts)
+    head = long(random.getrandbits(48)) + blob(attempt.terms) + bytes(3) + varint(millis) + b"\0"
+    return attempt.frame(VISIT, head + blob(its_shape) + long(0) + long(0) + blob(calls))
+
+
+def visited(frame: bytes) -> list[Entry]:
+    """The entries of a report, and none for any other frame."""
+    message, found = Message(0, frame), []
+    if message.kind != REPORT:
+        return []
+    r = message.rest
+    r.list(lambda: (r.varint(), r.long(), r.blob()))
+    for _ in range(2):
+        r.list(lambda: (r.varint(), r.blob()))
+    r.list(lambda: (r.varint(), r.varint(), r.varint()))
+    r.list(r.varint)
+    for _, _, entries in r.list(lambda: (r.long(), r.long(), Reader(r.blob()))):
+        while entries.more():
+            flags = entries.raw(1)[0]
+            found.append(Entry(flags, entries.varint(), entries.row()[0], entries.blob() if flags & ANSWERED else b""))
+    return found
+
+
+class Visit:
+    """One that has come from an origin."""
+
+    def __init__(self, node: int, frame: bytes) -> None:
+        r = Reader(frame)
+        query, attempt, _ = r.long(), r.long(), r.raw(8)
+        self.node, self.id, self.attempt = node, r.long(), Attempt(query, attempt, r.blob())
+        for _ in range(5):
+            r.varint()
+        self.shape, self.inbox, self.tag = r.blob(), r.long(), r.long()
+        route = Reader(self.attempt.terms[8:])
+        # Only an attempt's first frame to a node has its terms.
+        self.origin = (route.varint(), route.varint()) if route.more() else None
+
+    def reply(self, peer: int, version: int, entries: list[Entry], tag_error: int = 0) -> bytes:
+        """A site's first and only report, which consumes this visit."""
+        assert self.origin
+        r = Reader(self.shape)
+        walk = blob(r.blob()) + blob(r.blob()) + r.raw(1)
+        address = b"".join(map(varint, self.origin)) + long(self.inbox) + b"\0\x0c" + self.shape[r.at :] + walk
+        said = hashlib.sha256(address).digest()[:8] + long(self.tag ^ tag_error)
+        said += blob(b"".join(entry.encode() for entry in entries))
+        consumed = varint(1) + long(self.node << 48 | self.id & (1 << 48) - 1)
+        work = varint(1) + varint(peer) + varint(version) + bytes(4)
+        body = long(random.getrandbits(40)) + bytes(4) + consumed + bytes(2) + work + bytes(9) + varint(1) + said
+        # With a clock that stood still, its frames would seem ever later, and the origin would answer 429.
+        note = bytes(4) + (int(1000 * time.monotonic()) & 0xFFFF).to_bytes(2) + b"\0"
+        return self.attempt.frame(REPORT, body, note)
