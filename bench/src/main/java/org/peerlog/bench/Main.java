@@ -5,6 +5,7 @@ import org.peerlog.bench.command.Burst;
 import org.peerlog.bench.command.Compare;
 import org.peerlog.bench.command.Guards;
 import org.peerlog.bench.command.Merge;
+import org.peerlog.bench.command.Night;
 import org.peerlog.bench.command.Overload;
 import org.peerlog.bench.command.Peak;
 import org.peerlog.bench.command.Restart;
@@ -27,6 +28,7 @@ import picocli.CommandLine.ScopeType;
       Peak.class,
       Sizes.class,
       Burst.class,
+      Night.class,
       Overload.class,
       Guards.class,
       Restart.class,

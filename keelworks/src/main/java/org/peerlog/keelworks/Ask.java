@@ -33,7 +33,9 @@ public record Ask(Form form, int origin, long subject, long other) {
         """
         ?- component@MAKER(SUBJECT, Sub, Supplier),
            N = count { X, M : source@Supplier(Sub, X, M), status@M(X, uncertified) }.\
-        """);
+        """),
+    /** All the origin's {@link Portfolios products}. It is only ever asked as a form. */
+    PORTFOLIO("portfolio");
 
     private final String template;
 
@@ -55,6 +57,10 @@ public record Ask(Form form, int origin, long subject, long other) {
     return new Ask(Form.AUDIT, origin, subject, Parts.NONE);
   }
 
+  public static Ask portfolio(int origin) {
+    return new Ask(Form.PORTFOLIO, origin, Parts.NONE, Parts.NONE);
+  }
+
   /** Under the standard rules, the main job is asked as auditors ask it: with this form. */
   public boolean isUpstreamForm(Keelworks world) {
     return form == Form.AUDIT && world.hasStandardRules();
@@ -71,7 +77,7 @@ public record Ask(Form form, int origin, long subject, long other) {
   }
 
   public String text(Keelworks world) {
-    return form.needsOwner()
+    return subject == Parts.NONE
         ? form.template
         : form.template
             .replace("MAKER", world.peers().get(Parts.maker(subject)))

@@ -66,6 +66,11 @@ public final class Audits {
     return Ask.audit(origin(pick(originShares, draws.unit(n, 2))), subject);
   }
 
+  /** The tier of the subject for a draw from 0 to 1. */
+  static int tier(double unit) {
+    return LOWEST_TIER + pick(TIER_SHARES, unit);
+  }
+
   /** The origin with this rank by share of the audits, from 0. */
   public int origin(int rank) {
     return origins.apply(rank, layout.below(origins.size(), -1, 0));

@@ -62,7 +62,9 @@ public final class Facts {
     switch (relation) {
       case PART -> graph.parts(peer, programme, part -> part(part).end());
       case PRODUCT -> {
-        if (peer == SupplyGraph.PRODUCT_MAKER && programme == 0) {
+        if (world.hasStandardRules() && programme == 0) {
+          Portfolios.productsOf(world, peer).forEach((long part) -> part(part).end());
+        } else if (peer == SupplyGraph.PRODUCT_MAKER && programme == 0) {
           graph.products(part -> part(part).end());
         }
       }

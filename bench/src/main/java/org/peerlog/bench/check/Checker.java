@@ -13,6 +13,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.peerlog.keelworks.Ask;
 import org.peerlog.keelworks.Keelworks;
+import org.peerlog.keelworks.Portfolios;
 import org.peerlog.keelworks.Writes;
 import org.peerlog.keelworks.graph.Parts;
 
@@ -128,6 +129,7 @@ public final class Checker {
             case COMMON -> compare(ask, true);
             case ONLY_IN_ONE -> compare(ask, false);
             case COUNTS -> counts(ask.subject());
+            case PORTFOLIO -> portfolio(ask.origin());
           };
       boolean local = ask.subject() == Parts.NONE || Parts.maker(ask.subject()) == ask.origin();
       return new Expected(digest.build(), reach.facts(), reach.hops() + (local ? 0 : 1), witnesses);
@@ -161,6 +163,25 @@ public final class Checker {
             witnesses.set(Parts.maker(part));
           });
       return reach;
+    }
+
+    /** A row for each finding of each product's own audit. */
+    private Reach portfolio(int origin) {
+      LongSet products = Portfolios.productsOf(world, origin);
+      for (long product : products.toLongArray()) {
+        LongSet parts = upstream(LongSet.of(product)).parts();
+        parts.add(product);
+        parts.forEach(
+            part -> {
+              witnesses.set(Parts.maker(part));
+              if (!consortium.passes(part, origin)) {
+                partAndMaker(part);
+                consortium.judgement(part, origin).subList(0, 3).forEach(digest::text);
+                part(product).text("finding").endRow();
+              }
+            });
+      }
+      return upstream(products);
     }
 
     Digest.Builder formRow(long part, int origin, Consortium state, long findingsInside) {

@@ -14,7 +14,7 @@ import org.peerlog.bench.report.Json;
  * Digests an answer as it streams in. Batches of plain texts and dates, which are nearly all of the
  * bytes, are hashed where they lie; any other line goes through a JSON parser.
  */
-final class AnswerReader implements Connections.Body {
+class AnswerReader implements Connections.Body {
   private static final byte[] BATCH = "{\"rows\":[".getBytes(US_ASCII);
 
   private static final byte[] DATE = "{\"date\":".getBytes(US_ASCII);
@@ -62,13 +62,14 @@ final class AnswerReader implements Connections.Body {
       if (json.has("status")) {
         verdict = json;
       } else {
-        json.path("rows").forEach(this::readRow);
+        json.path("rows").forEach(row -> readRow(row, digest));
       }
     }
     length = 0;
   }
 
-  private void readRow(JsonNode row) {
+  /** Digests a row that needed the parser, as any with a number does. */
+  void readRow(JsonNode row, Digest.Builder digest) {
     for (JsonNode value : row) {
       if (value.isIntegralNumber()) {
         digest.integer(value.asLong());

@@ -17,6 +17,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.bench.drive.Parallel;
@@ -35,13 +37,16 @@ import org.peerlog.keelworks.graph.Parts;
 
 /**
  * A loaded cluster. A question goes to its origin's primary; if that gives no verdict, to the
- * replica, with the time that is left. A refusal is a miss, and is never tried again.
+ * replica, with the time that is left. A refusal is a miss. Only a portfolio, for which nobody
+ * waits, is then asked again.
  */
 public final class PeerlogTarget implements Target {
   /** The interface allows a verdict one second after the deadline; this adds room for the wire. */
   private static final Duration GRACE = Duration.ofSeconds(2);
 
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final Duration MOST_PAUSE = Duration.ofSeconds(10);
 
   private final Keelworks world;
   private final Cluster cluster;
@@ -74,6 +79,19 @@ public final class PeerlogTarget implements Target {
 
   @Override
   public Reply ask(Ask ask, Duration deadline) {
+    long end = System.nanoTime() + deadline.toNanos();
+    Reply reply = askEitherCopy(ask, deadline);
+    while (ask.form() == Ask.Form.PORTFOLIO
+        && reply instanceof Reply.Miss miss
+        && miss.outcome() == Outcome.BUSY
+        && end - System.nanoTime() > 2 * MOST_PAUSE.toNanos()) {
+      LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(MOST_PAUSE.toNanos()));
+      reply = askEitherCopy(ask, Duration.ofNanos(end - System.nanoTime()));
+    }
+    return reply;
+  }
+
+  private Reply askEitherCopy(Ask ask, Duration deadline) {
     Cluster.Peer origin = peers.get(ask.askedAt(world));
     long end = System.nanoTime() + deadline.toNanos();
     Reply reply = askAt(origin.primary(), ask, deadline);
@@ -162,11 +180,13 @@ public final class PeerlogTarget implements Target {
       body.remove("query");
       body.put("form", "upstream");
       body.put("parameters", Map.of("part", Parts.name(ask.subject())));
+    } else if (ask.form() == Ask.Form.PORTFOLIO) {
+      body.put("form", body.remove("query"));
     }
     if (world.hasStandardRules()) {
       body.put("today", Paperwork.iso(Practice.TODAY));
     }
-    var answer = new AnswerReader();
+    var answer = ask.form() == Ask.Form.PORTFOLIO ? new PortfolioReader() : new AnswerReader();
     try {
       int status =
           connections.send(post(node, origin, "/query", token, body), deadline.plus(GRACE), answer);

@@ -45,6 +45,7 @@ final class Sql {
               "SELECT s.part, s.maker, t.status FROM sources(?, ?) s, status(s.part, s.maker) t",
               3,
               List.of(part, maker));
+      case PORTFOLIO -> throw new IllegalArgumentException("only Peerlog has the portfolio");
       case WHERE_USED ->
           new Question(
               """
