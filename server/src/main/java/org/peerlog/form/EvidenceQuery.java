@@ -1,5 +1,7 @@
 package org.peerlog.form;
 
+import static java.util.Objects.requireNonNull;
+
 import org.jspecify.annotations.Nullable;
 import org.peerlog.value.Value;
 
@@ -126,6 +128,20 @@ record EvidenceQuery(
       form_row(12, P, M, C, S, "", "", "", "", D) :- SPARSE,
           form__is_dated@M(K), K = 3, form_day(D), form__on_day__source@M(P, C, S, D).
       """;
+
+  /** The same query, with only some of its many roots. */
+  EvidenceQuery within(ProductRange range) {
+    String some = "form_some_" + roots;
+    return new EvidenceQuery(
+        rules + "%s(P, M, Kind) :- %s(P, M, Kind)%s.\n".formatted(some, roots, range.testsOf("P")),
+        Form.prefixed("form_some_", requireNonNull(roots)::equals, body),
+        part,
+        maker,
+        root,
+        some,
+        covered,
+        withinDays);
+  }
 
   /** Whether each part's bill is fetched and checked. */
   boolean followsBills() {

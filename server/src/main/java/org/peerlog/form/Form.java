@@ -1,5 +1,6 @@
 package org.peerlog.form;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -104,6 +105,16 @@ public final class Form {
         text(hasWaivers(program), this::constantOf), taken -> program.relation(taken) != null);
   }
 
+  /** As {@link #queryFor}, for some of the products of a form that {@link #isPortfolio}. */
+  public String sliceFor(Program program, ProductRange range) {
+    String text = requireNonNull(evidence).within(range).text(hasWaivers(program), "", false);
+    return withFreeNames(text, taken -> program.relation(taken) != null);
+  }
+
+  public boolean isPortfolio() {
+    return evidence != null && evidence.roots() != null && !has("recall");
+  }
+
   /** As {@link #queryFor}, but the same for every subject, and before {@link #withFreeNames}. */
   public String shapeFor(Program program) {
     return text(
@@ -145,12 +156,17 @@ public final class Form {
       }
       beginsClause = found.group().equals(".") || (beginsClause && found.group().startsWith("%"));
     }
+    return prefixed("form__own_", clashing::contains, query);
+  }
+
+  /** Puts the prefix before the names of some local relations. */
+  static String prefixed(String prefix, Predicate<String> isChosen, String text) {
     return TOKEN
-        .matcher(query)
+        .matcher(text)
         .replaceAll(
             found ->
-                clashing.contains(found.group(1))
-                    ? "form__own_$0"
+                isChosen.test(found.group(1))
+                    ? prefix + "$0"
                     : Matcher.quoteReplacement(found.group()));
   }
 

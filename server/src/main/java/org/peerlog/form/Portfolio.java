@@ -33,6 +33,9 @@ import org.peerlog.value.Value;
 final class Portfolio implements Findings {
   static final Text PRODUCT = Value.of("product");
   private static final Bills.Supply BY_NO_LINE = new Bills.Supply(null, IntList.of());
+  private static final int AFFECTED = 5;
+  private static final int PRODUCTS = 6;
+  private static final int NOTE = 8;
 
   private final Judgement judgement;
   private final Parts parts;
@@ -80,7 +83,7 @@ final class Portfolio implements Findings {
     Products products = conclude(missing);
     if (products.isEmpty() && missing.isEmpty()) {
       var nothing = Outcome.finding("there is no product to audit", Evidence.NONE, BLANK);
-      return Stream.<Value[]>of(row(BLANK, judgement.origin(), nothing, 0, BLANK, ""));
+      return rowsOf(finding(BLANK, judgement.origin(), nothing), List.of(), false).stream();
     }
     return parts
         .listed()
@@ -108,6 +111,18 @@ final class Portfolio implements Findings {
         .findFirst()
         .map(each -> judgement.grounds(part, each.getKey(), products.placeOf(part) < 0))
         .orElse(null);
+  }
+
+  /** In place of {@link #rows}, for one slice of the products. */
+  void addTo(MergedFindings merged, List<Missing> missing) {
+    Products products = conclude(missing);
+    merged.beginSlice(products.names());
+    parts
+        .listed()
+        .forEach(
+            part ->
+                findings(part, products)
+                    .forEach((outcome, affected) -> merged.add(finding(part, outcome), affected)));
   }
 
   private Products conclude(List<Missing> missing) {
@@ -169,29 +184,34 @@ final class Portfolio implements Findings {
   }
 
   private List<Value[]> rowsOf(int part, Outcome outcome, BitSet affected, Products products) {
-    List<Text> lists = products.lists(affected);
+    return rowsOf(finding(part, outcome), products.namesOf(affected), !products.isEmpty());
+  }
+
+  /** Fills in the columns of a finding that list the products that it affects. */
+  static List<Value[]> rowsOf(Value[] finding, List<byte[]> affected, boolean hasProducts) {
+    List<Text> lists = Products.lists(affected);
     List<Value[]> rows = new ArrayList<>(lists.size());
     for (Text list : lists) {
       String remark = "";
       if (lists.size() > 1) {
         remark = "list " + (rows.size() + 1) + " of " + lists.size() + " of its products";
-      } else if (affected.isEmpty() && !products.isEmpty()) {
+      } else if (affected.isEmpty() && hasProducts) {
         remark = "no bill that could be read says which products have it";
       }
-      rows.add(
-          row(
-              parts.nameOf(part),
-              parts.makerOf(part),
-              outcome,
-              affected.cardinality(),
-              list,
-              remark));
+      Value[] row = finding.clone();
+      row[AFFECTED] = Value.of(affected.size());
+      row[PRODUCTS] = list;
+      row[NOTE] = Value.of(Outcome.sentences(Stream.of(row[NOTE].toString(), remark)));
+      rows.add(row);
     }
     return rows;
   }
 
-  private Value[] row(
-      Value part, Value maker, Outcome outcome, int affected, Text list, String remark) {
+  private Value[] finding(int part, Outcome outcome) {
+    return finding(parts.nameOf(part), parts.makerOf(part), outcome);
+  }
+
+  private Value[] finding(Value part, Value maker, Outcome outcome) {
     Value daysLeft =
         outcome.lastDay() instanceof Date last
             ? Value.of(last.epochDay() - judgement.today())
@@ -202,10 +222,10 @@ final class Portfolio implements Findings {
       outcome.status(),
       withinDays == null ? outcome.certificate().standard() : outcome.lastDay(),
       withinDays == null ? outcome.certificate().until() : daysLeft,
-      Value.of(affected),
-      list,
+      BLANK,
+      BLANK,
       outcome.result().text(),
-      Value.of(Outcome.sentences(Stream.of(outcome.note(), remark)))
+      Value.of(Outcome.sentences(Stream.of(outcome.note())))
     };
   }
 }

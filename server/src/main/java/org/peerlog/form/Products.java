@@ -79,13 +79,21 @@ final class Products {
     return found;
   }
 
-  /** Their names with commas between, in as few texts as hold them, and at least one. */
-  List<Text> lists(BitSet some) {
+  /** By place. */
+  List<byte[]> names() {
+    return Arrays.asList(names);
+  }
+
+  List<byte[]> namesOf(BitSet some) {
+    return some.stream().mapToObj(place -> names[place]).toList();
+  }
+
+  /** The names with commas between, in as few texts as hold them, and at least one. */
+  static List<Text> lists(List<byte[]> some) {
     List<Text> lists = new ArrayList<>(1);
     var list = new ByteWriter(64);
     boolean isFirst = true;
-    for (int place = some.nextSetBit(0); place >= 0; place = some.nextSetBit(place + 1)) {
-      byte[] name = names[place];
+    for (byte[] name : some) {
       if (!isFirst && list.size() + SEPARATOR.length + name.length > SizeLimits.TEXT_BYTES) {
         lists.add(new Text(list.toArray()));
         list.clear();

@@ -142,7 +142,7 @@ public final class MemoryBudget {
     if (deficit <= 0) {
       return; // Another thread has covered it.
     }
-    if (deficit > limitBytes - account.taken) {
+    if (deficit > account.mostBytes - account.taken) {
       account.isTooLarge = true;
       throw account.loss();
     }

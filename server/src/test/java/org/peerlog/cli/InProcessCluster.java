@@ -35,13 +35,17 @@ public final class InProcessCluster implements AutoCloseable {
 
   /** Returns when every copy is serving. */
   public InProcessCluster(Path folder, List<String> peers) throws Exception {
+    this(folder, peers, "");
+  }
+
+  public InProcessCluster(Path folder, List<String> peers, String settings) throws Exception {
     this.folder = folder;
     new ClusterInit(folder, peers, ClusterInit.loopback(2), TestMesh.freePorts(8)).run();
     this.cluster = Cluster.read(folder);
     for (Cluster.Node node : cluster.nodes()) {
       Files.writeString(
           node.folder().resolve(NodeFolder.CONFIGURATION),
-          "query.threads = 1\nhttp.threads = 1\nlinks.patience = 20s\n");
+          "query.threads = 1\nhttp.threads = 1\nlinks.patience = 20s\n" + settings);
       nodes.add(Node.start(node.folder(), null));
     }
     for (String peer : peers) {

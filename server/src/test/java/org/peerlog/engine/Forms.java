@@ -35,7 +35,7 @@ final class Forms {
 
   final Peers peers;
   private final Directory members;
-  private final Program originsRules;
+  final Program originsRules;
 
   record Result(List<List<String>> rows, List<String> missing) {
     /** The rest of the part's one row, after its name and maker. */
@@ -88,12 +88,20 @@ final class Forms {
     return ask(saved, "quantities", "part", part);
   }
 
-  private Result ask(JsonNode saved, String name, String... parameters) {
+  Form form(String name, String... parameters) {
+    return form(SAVED, name, parameters);
+  }
+
+  private Form form(JsonNode saved, String name, String... parameters) {
     Map<String, Value> values = new HashMap<>();
     for (int i = 0; i < parameters.length; i += 2) {
       values.put(parameters[i], Value.of(parameters[i + 1]));
     }
-    var form = new Form(saved, name, values, members);
+    return new Form(saved, name, values, members);
+  }
+
+  private Result ask(JsonNode saved, String name, String... parameters) {
+    Form form = form(saved, name, parameters);
     Peers.Answer answer = peers.start(form.queryFor(originsRules), false, false);
     var memory = new MemoryBudget(1 << 28).open(new Asker(0, "auditor"));
     Summary summary = requireNonNull(form.summary(Value.of("a"), Dates.TODAY, memory));

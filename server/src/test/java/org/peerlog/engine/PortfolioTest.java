@@ -150,7 +150,7 @@ class PortfolioTest {
     assertThat(forms.ask("portfolio-expiring", "days", "9").rows()).isEmpty();
   }
 
-  private static String drawMember(String member, SplittableRandom random) {
+  static String drawMember(String member, SplittableRandom random) {
     var text = new StringBuilder(RULES + "outside(alder). outside(zenith).");
     if (random.nextInt(8) == 0) {
       text.append(member.equals("b") ? "outside(c)." : "outside(b).");

@@ -3,6 +3,8 @@ package org.peerlog.engine.api;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,10 @@ public record Verdict(
     Map<String, Work> work,
     boolean isOrdered,
     @Nullable Judged judged) {
+  /** Of no work at all. */
+  public static final Verdict EMPTY =
+      new Verdict(List.of(), Map.of(), new Stats(0, 0, 0, 0, 0, 0, 0, 0, 0, 0), Map.of());
+
   public Verdict(
       List<Missing> missing, Map<String, Long> versions, Stats stats, Map<String, Work> work) {
     this(missing, versions, stats, work, false, null);
@@ -27,6 +33,35 @@ public record Verdict(
 
   public boolean isComplete() {
     return missing.isEmpty();
+  }
+
+  public Verdict withMissing(List<Missing> others) {
+    return new Verdict(others, versions, stats, work, isOrdered, judged);
+  }
+
+  /** Of an answer that rests on this query and a later one, which gives all its rows. */
+  public Verdict followedBy(Verdict next) {
+    var allVersions = new TreeMap<>(versions);
+    allVersions.putAll(next.versions);
+    var allWork = new TreeMap<>(work);
+    next.work.forEach((peer, more) -> allWork.merge(peer, more, Work::plus));
+    return new Verdict(
+        Stream.concat(missing.stream(), next.missing.stream()).distinct().toList(),
+        allVersions,
+        new Stats(
+            next.stats.rows,
+            Math.max(next.stats.peers, allVersions.size()),
+            stats.messages + next.stats.messages,
+            stats.bytes + next.stats.bytes,
+            stats.factsRead + next.stats.factsRead,
+            stats.tuplesShipped + next.stats.tuplesShipped,
+            stats.hops + next.stats.hops,
+            Math.max(stats.attempts, next.stats.attempts),
+            stats.queuedMillis + next.stats.queuedMillis,
+            stats.elapsedMillis + next.stats.elapsedMillis),
+        allWork,
+        next.isOrdered,
+        next.judged);
   }
 
   /** This verdict, for an answer whose origin had sent only so many of its rows by the deadline. */
@@ -89,5 +124,9 @@ public record Verdict(
    */
   public record Judged(long findings, List<String> covers) {}
 
-  public record Work(long factsRead, long tuplesShipped) {}
+  public record Work(long factsRead, long tuplesShipped) {
+    Work plus(Work other) {
+      return new Work(factsRead + other.factsRead, tuplesShipped + other.tuplesShipped);
+    }
+  }
 }

@@ -10,8 +10,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Verdict;
+import org.peerlog.form.Form;
+import org.peerlog.form.SlicedPortfolio;
 import org.peerlog.form.Summary;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.DeadlineException;
@@ -97,12 +100,22 @@ public final class QueryRoutes {
                   case Queries.Admitted admitted -> {
                     call.exchange().memory().partOf(admitted.queryId());
                     var sorted = checked.sorted(call, checked.query(), admitted);
-                    var query = checked.summed(call, summary, sorted);
+                    var query = summed(call, checked, summary, sorted);
                     new AnswerStream(call, checked.request(), columns, query, streams).start();
                     yield Future.succeededFuture();
                   }
                   case Queries.Busy(Duration retryAfter) -> throw Refusal.busy(retryAfter);
                 });
+  }
+
+  private Queries.Admitted summed(
+      Call call, CheckedQuery.Sound checked, @Nullable Summary summary, Queries.Admitted query) {
+    if (checked.request().form() instanceof Form form && form.isPortfolio()) {
+      var request = new PortfolioRequest(queries, call, checked, form);
+      return new SlicedPortfolio(
+          query, request, call.peer().name().toString(), call.exchange().memory());
+    }
+    return checked.summed(call, summary, query);
   }
 
   private Future<?> prove(Call call, CheckedQuery.Sound checked) {
