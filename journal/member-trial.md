@@ -56,3 +56,14 @@ Each complete answer was compared with a plain model, at the versions in its ver
 | the same, after most of the mends | 733 | 15,360 | the same |
 
 The guess that the forms' joins would be the weak place was wrong. Every false pass came from what a file or a table was taken to mean.
+
+## Why guessing has no fix
+
+These were weighed on paper, and none was built.
+
+| option | why not |
+|---|---|
+| A daily budget of calls about numbers that the maker does not have | Serial numbers have no gaps, so a sweep of them never misses. And a supplier could spend its customers' budgets at any maker, by listing made-up parts in a bill. |
+| A budget of calls, right or wrong | One honest portfolio asks a large maker about more parts than a sweep needs. |
+| Answer only a call that comes through a buyer's bill | The guesser writes the guesses into a bill of its own. |
+| Answer only for members to whom the part was sold | It works, but the audit is then not open to every member, and a maker must know its customers' customers. An owner who wants that can narrow the export. |
