@@ -40,7 +40,7 @@ Two copies run the same code, with one partner in place of two.
 A tester lost 66 writes in silence: one replica was off, the primary went back to an old folder, and the other replica's `data/` was emptied. The writes are then gone, but the peer should not serve as if they had never been.
 Each of three nodes now notes its last place in its own folder, and a restarted primary's roll call waits if no store has it. Waiting whenever a replica is empty would need no file, but one lost disk and a restart would then stop the peer.
 
-Two copies lose writes in the same way, and were left so. There a disk that meets an empty partner is promised to serve (P40), which is how an operator settles two histories. The same note would work if that promise gave way to a signature.
+Two copies can lose writes in the same way: see [two bad disks](two-bad-disks.md).
 
 ## Evidence
 

@@ -93,6 +93,9 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'peerlog_replica_lag_seconds{peer="acme"}', values: 0x10 0+60x20}
+      - {series: peerlog_copies_lacking_writes, values: 0x10 1x20}
     promql_expr_test:
+      - {expr: &PeerlogWritesLost 'count(ALERTS{alertname="PeerlogWritesLost", alertstate="firing"})', eval_time: 10m}
+      - {expr: *PeerlogWritesLost, eval_time: 30m, exp_samples: [{value: 1}]}
       - {expr: &PeerlogReplicaBehind 'count(ALERTS{alertname="PeerlogReplicaBehind", alertstate="firing"})', eval_time: 10m}
       - {expr: *PeerlogReplicaBehind, eval_time: 30m, exp_samples: [{value: 1}]}

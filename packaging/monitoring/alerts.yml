@@ -30,6 +30,12 @@ groups:
         annotations:
           summary: A copy is out of step. A peer with two copies takes no writes meanwhile.
           description: Bring the other copy back. Run peerlog status for the reason.
+      - alert: PeerlogWritesLost
+        expr: peerlog_copies_lacking_writes > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A peer went on from an old disk or a backup, and answers without acknowledged writes.
+          description: Run peerlog status for the versions, and what to do.
       - alert: PeerlogReplicaBehind
         expr: peerlog_replica_lag_seconds > 300
         labels: {severity: warning}

@@ -115,6 +115,7 @@ public final class HostileCatchUp {
     String key = directory.keyOf(peer.primary());
     return new ReplicationMessage.Hello(
         LogSummary.UNKNOWN,
-        new ReplicationMessage.Introduction(directory.moves(peer).placedAtMillis(), key, 0));
+        new ReplicationMessage.Introduction(
+            directory.moves(peer).placedAtMillis(), key, 0, Reached.NOTHING));
   }
 }

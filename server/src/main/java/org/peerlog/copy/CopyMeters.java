@@ -55,6 +55,12 @@ final class CopyMeters {
     Gauge.builder("peerlog.copies.unpaired", () -> count(copies, status -> !status.paired()))
         .description("Copies that are out of step with their partner, so the peer takes no writes")
         .register(registry);
+    Gauge.builder(
+            "peerlog.copies.lacking.writes",
+            () -> count(copies, status -> !status.lostWrites().isEmpty()))
+        .description(
+            "Copies that went on from an old disk or a backup, until the owner acknowledges it")
+        .register(registry);
   }
 
   /** Metrics need no token, so there is no gauge of the version: it tells how busy a member is. */

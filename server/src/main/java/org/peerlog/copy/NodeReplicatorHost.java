@@ -6,7 +6,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.replication.Assignment;
 import org.peerlog.replication.CopyRecord;
-import org.peerlog.replication.Position;
+import org.peerlog.replication.Reached;
 import org.peerlog.replication.Replicator;
 import org.peerlog.replication.ReplicatorHost;
 import org.peerlog.replication.SendWindow;
@@ -68,12 +68,12 @@ final class NodeReplicatorHost implements ReplicatorHost {
   }
 
   @Override
-  public void noteReached(Position place) {
-    reached.write(place);
+  public void noteReached(Reached next, boolean isSynced) {
+    reached.write(next, isSynced);
   }
 
   @Override
-  public Position reached() {
+  public Reached reached() {
     return reached.read();
   }
 

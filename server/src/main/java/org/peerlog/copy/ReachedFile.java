@@ -2,47 +2,82 @@ package org.peerlog.copy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.zip.CRC32C;
 import org.peerlog.replication.Position;
+import org.peerlog.replication.Reached;
 import org.peerlog.store.StoreFailedException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * The last place that one of three copies secured, in the node's own folder. It is overwritten in
- * place and never synced, so a power cut may set it back. It can only cause a wait, so it needs no
- * checksum.
+ * What a node has {@link Reached} of one peer, in the node's own folder: nine longs and their
+ * checksum. It is overwritten in place, and synced only for a new loss, so a power cut may set it
+ * back.
  */
 record ReachedFile(Path file) {
-  private static final int BYTES = 2 * Long.BYTES;
+  private static final Logger LOG = LoggerFactory.getLogger(ReachedFile.class);
+  private static final int BODY_BYTES = 9 * Long.BYTES;
+  private static final int BYTES = BODY_BYTES + Integer.BYTES;
 
-  /** {@link Position#START} if there is none, or it holds no place. */
-  Position read() {
+  /** {@link Reached#NOTHING} if there is none, or it can't be read. */
+  Reached read() {
     try {
       var in = ByteBuffer.wrap(Files.readAllBytes(file));
-      boolean isPlace =
-          in.remaining() == BYTES && (in.getLong(0) | in.getLong(Long.BYTES)) >>> 62 == 0;
-      return isPlace ? new Position(in.getLong(), in.getLong()) : Position.START;
+      if (in.remaining() >= BYTES && in.getInt(BODY_BYTES) == checksum(in)) {
+        return new Reached(
+            position(in), position(in), in.getLong(), new Reached.Loss(position(in), position(in)));
+      }
+      LOG.warn("{} is damaged, and is ignored", file);
     } catch (NoSuchFileException _) {
-      return Position.START;
+      return Reached.NOTHING;
     } catch (IOException e) {
-      throw new StoreFailedException("cannot read " + file + ": " + e.getMessage(), e);
+      LOG.warn("{} can't be read, and is ignored: {}", file, e.getMessage());
     }
+    return Reached.NOTHING;
   }
 
-  void write(Position place) {
-    byte[] bytes =
-        ByteBuffer.allocate(BYTES).putLong(place.version()).putLong(place.epoch()).array();
-    try {
-      try {
-        Files.write(file, bytes, StandardOpenOption.WRITE);
-      } catch (NoSuchFileException _) {
-        Files.createDirectories(file.getParent());
-        Files.write(file, bytes);
+  private static Position position(ByteBuffer in) {
+    return new Position(in.getLong(), in.getLong());
+  }
+
+  private static int checksum(ByteBuffer bytes) {
+    var checksum = new CRC32C();
+    checksum.update(bytes.slice(0, BODY_BYTES));
+    return (int) checksum.getValue();
+  }
+
+  void write(Reached reached, boolean isSynced) {
+    var out = ByteBuffer.allocate(BYTES);
+    put(put(out, reached.place()), reached.rival()).putLong(reached.placedAtMillis());
+    put(put(out, reached.loss().wentOnFrom()), reached.loss().last());
+    out.putInt(checksum(out)).flip();
+    try (FileChannel channel = open()) {
+      while (out.hasRemaining()) {
+        channel.write(out);
+      }
+      if (isSynced) {
+        channel.force(false);
       }
     } catch (IOException e) {
       throw new StoreFailedException("cannot write " + file + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static ByteBuffer put(ByteBuffer out, Position place) {
+    return out.putLong(place.version()).putLong(place.epoch());
+  }
+
+  private FileChannel open() throws IOException {
+    try {
+      return FileChannel.open(file, StandardOpenOption.WRITE);
+    } catch (NoSuchFileException _) {
+      Files.createDirectories(file.getParent());
+      return FileChannel.open(file, StandardOpenOption.WRITE, StandardOpenOption.CREATE);
     }
   }
 }

@@ -13,6 +13,9 @@ final class StatusLog {
   private StatusLog() {}
 
   static void changed(String peer, Status previous, Status next, Assignment assignment) {
+    if (!next.lostWrites().isEmpty() && !next.lostWrites().equals(previous.lostWrites())) {
+      LOG.error("{}: {}", peer, next.lostWrites());
+    }
     if (next.paired() && !previous.paired()) {
       LOG.info("{}: in step with the other copy, at version {}", peer, next.version());
     } else if (next.state() == CopyState.STOPPED && previous.state() != CopyState.STOPPED) {

@@ -86,6 +86,11 @@ record LogSummary(
         && Math.max(adopted, other.adopted) > Math.max(end.version(), other.end.version());
   }
 
+  /** Of two logs in conflict: whether they are two histories, and neither has lost entries. */
+  boolean isRivalOf(LogSummary other) {
+    return !isDamaged() && !other.isDamaged() && end.version() > 0 && other.end.version() > 0;
+  }
+
   /** Whether both are empty, though the peer is not known to be new. */
   boolean isEmptiedTogetherWith(LogSummary other) {
     if (isWhole || other.isWhole || end.version() > 0 || other.end.version() > 0) {

@@ -285,7 +285,10 @@ final class Primary extends Replicator {
       LogSummary mine = summary();
       boolean needsNoLogs =
           isVouchedFor || partnersLogs().stream().allMatch(mine::isEmptiedTogetherWith);
-      stamping.advanceMatching(partnersLogs(), any(each -> each.showsLostPlacement), needsNoLogs);
+      var remembered = new ArrayList<>(List.of(reached()));
+      reconciliations(_ -> true).forEach(each -> remembered.add(each.partnerReached));
+      stamping.advanceMatching(
+          partnersLogs(), remembered, any(each -> each.showsLostPlacement), needsNoLogs);
     } else {
       stamping.stop();
     }

@@ -1,6 +1,7 @@
 package org.peerlog.replication;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * How far a copy may have taken its peer.
@@ -8,13 +9,13 @@ import java.util.List;
  * <p>Invariant: a log that {@link Epochs#covers} each mark has every write that the copy
  * acknowledged or showed. That is the rule by which a partner's log is judged, too.
  *
- * @param marks the highest first
+ * @param marks the store's known place last
  */
 public record Reach(List<Mark> marks) {
   public static final Reach NONE = new Reach(List.of());
 
-  /** The known place, and the end of the log. */
-  static final int MOST_MARKS = 2;
+  /** The known place, the end of the log, and what the node has {@link Reached}. */
+  static final int MOST_MARKS = 3;
 
   /**
    * A place in a former copy's log.
@@ -38,5 +39,12 @@ public record Reach(List<Mark> marks) {
         end.version() > known.version()
             ? List.of(new Mark(end, adopted), certain)
             : List.of(certain));
+  }
+
+  Reach atLeast(Position known) {
+    return known.version() <= (marks.isEmpty() ? 0 : marks.getLast().place().version())
+        ? this
+        : new Reach(
+            Stream.concat(Stream.of(new Mark(known, known.version())), marks.stream()).toList());
   }
 }

@@ -49,6 +49,8 @@ final class Reconciliation implements AutoCloseable {
   /** Whether the partner has served with the present placement's stamp. */
   boolean isPartnerStamped;
 
+  Reached partnerReached = Reached.NOTHING;
+
   /** Whether either node remembers a placement that the directory's history has lost. */
   boolean showsLostPlacement;
 

@@ -179,7 +179,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
     int tag = in.getByte();
     return switch (tag) {
       case KNOCK -> new Knock();
-      case HELLO -> new Hello(summary(in), new Introduction(number(in), key(in), number(in)));
+      case HELLO -> new Hello(summary(in), introduction(in));
       case WELCOME -> welcome(in);
       case SHOW -> new Show(number(in));
       case SHOWN -> new Shown(number(in));
@@ -284,9 +284,17 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
   }
 
   private static ByteWriter put(ByteWriter out, Introduction from) {
-    return out.putVarint(from.placedAtMillis())
-        .putString(from.key())
-        .putVarint(from.lastSeenAtMillis());
+    out.putVarint(from.placedAtMillis()).putString(from.key()).putVarint(from.lastSeenAtMillis());
+    Reached reached = from.reached();
+    return put(put(out, reached.place()), reached.rival()).putVarint(reached.placedAtMillis());
+  }
+
+  private static Introduction introduction(ByteReader in) {
+    return new Introduction(
+        number(in),
+        key(in),
+        number(in),
+        new Reached(position(in), position(in), number(in), Reached.Loss.NONE));
   }
 
   private static ByteWriter put(ByteWriter out, List<Entry> entries) {
@@ -410,7 +418,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
         summary,
         (holds & HOLDS_YOURS) != 0,
         (holds & HOLDS_SETTLED) != 0,
-        new Introduction(number(in), key(in), number(in)),
+        introduction(in),
         forgotten(in));
   }
 

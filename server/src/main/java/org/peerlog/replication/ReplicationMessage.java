@@ -48,8 +48,9 @@ sealed interface ReplicationMessage {
    * Who is speaking, and under which placement.
    *
    * @param lastSeenAtMillis see {@link CopyRecord}
+   * @param reached what its node remembers apart from its store. A loss is not sent.
    */
-  record Introduction(long placedAtMillis, String key, long lastSeenAtMillis) {}
+  record Introduction(long placedAtMillis, String key, long lastSeenAtMillis, Reached reached) {}
 
   record Hello(LogSummary summary, Introduction introduction) implements ReplicationMessage {}
 

@@ -27,11 +27,11 @@ public interface ReplicatorHost {
    */
   void save(CopyRecord record);
 
-  /** Notes, outside the data folder and unsynced, a place that is on two disks. */
-  void noteReached(Position place);
+  /** Notes, outside the data folder, a place that is on two disks. */
+  void noteReached(Reached reached, boolean isSynced);
 
-  /** What {@link #noteReached} last noted, or {@link Position#START}. */
-  Position reached();
+  /** What {@link #noteReached} last noted, or {@link Reached#NOTHING}. */
+  Reached reached();
 
   /** Asks for a sign of life from that node. */
   void probe(int node);

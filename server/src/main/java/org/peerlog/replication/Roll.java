@@ -107,18 +107,10 @@ record Roll(
     if (mode != Mode.RESTARTED) {
       return null;
     }
-    Roster present = rosters.getLast();
-    boolean hasThreeCopies = present.keys().size() > 2;
     for (Map.Entry<String, RollAnswer> each : answers.entrySet()) {
       for (Reach.Mark mark : each.getValue().reach().marks()) {
-        if (covers.test(mark)) {
-          continue;
-        }
-        if (!hasThreeCopies || !present.keys().contains(each.getKey())) {
+        if (!covers.test(mark)) {
           return new Wait.Behind(each.getKey(), mark.place().version());
-        }
-        if (present.goOnFrom() == null) {
-          return new Wait.Lost(mark.place().version());
         }
       }
     }
@@ -134,7 +126,7 @@ record Roll(
     if (rosters.getLast().goOnFrom() instanceof LogPlace signed) {
       return has.test(Position.of(signed)) ? null : new Wait.WrongPlace(signed);
     }
-
+    boolean hasThreeCopies = rosters.getLast().keys().size() > 2;
     return hasNeverMoved && (!hasThreeCopies || stamped.isEmpty())
         ? null
         : firstWithout(stamped::contains);

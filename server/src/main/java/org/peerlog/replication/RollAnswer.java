@@ -1,6 +1,7 @@
 package org.peerlog.replication;
 
 import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Moves;
 import org.peerlog.directory.Roster;
 import org.peerlog.store.Forgotten;
 import org.peerlog.store.Store;
@@ -50,6 +51,12 @@ public record RollAnswer(
     }
     var present = new ReplicationMessage.Present(key, this);
     return new ReplicationFrame(asked.peer(), asked.reconciliation(), present).encode();
+  }
+
+  /** For a former copy, whose store may be old or gone. */
+  public RollAnswer remembering(Reached reached, Moves moves) {
+    return new RollAnswer(
+        process, stamp, reach.atLeast(reached.certain(moves)), forgotten, tellsLog);
   }
 
   RollAnswer doubted() {

@@ -29,6 +29,10 @@ final class Stamping {
   private final List<String> ownKeys = new ArrayList<>();
 
   private @Nullable RollCall call;
+
+  /** By the present copies' nodes. */
+  private List<Reached> remembered = List.of();
+
   private long process;
   private int quietTicks;
 
@@ -88,7 +92,12 @@ final class Stamping {
    *
    * @param needsNoLogs see {@link Roll.Mode#SETTLED}
    */
-  void advanceMatching(List<LogSummary> partners, boolean isPlacementLost, boolean needsNoLogs) {
+  void advanceMatching(
+      List<LogSummary> partners,
+      List<Reached> reached,
+      boolean isPlacementLost,
+      boolean needsNoLogs) {
+    remembered = partners.stream().anyMatch(LogSummary::isWhole) ? List.of() : reached;
     var stamps = new ArrayList<>(List.of(epochs.stamp()));
     partners.forEach(partner -> stamps.add(partner.stamp()));
     Roll.Mode mode = needsNoLogs ? Roll.Mode.SETTLED : Roll.Mode.RESTARTED;
@@ -133,28 +142,9 @@ final class Stamping {
       if (process == 0) {
         process = host.random() | 1;
       }
-      var present = new Present(host.key(), withLostPlace(epochs.answer(process, isServing)));
+      var present = new Present(host.key(), epochs.answer(process, isServing));
       outbox.accept(() -> host.send(node, new ReplicationFrame(peer, question, present).encode()));
     }
-  }
-
-  /** The logs of the present copies are compared when they meet, so this says more than the log. */
-  private RollAnswer withLostPlace(RollAnswer answer) {
-    if (!(lostPlace() instanceof Position lost)) {
-      return answer;
-    }
-    return new RollAnswer(
-        answer.process(),
-        answer.stamp(),
-        Reach.of(lost, lost, lost.version()),
-        answer.forgotten(),
-        answer.tellsLog());
-  }
-
-  /** A place that this node has reached as one of three copies, and that its store lacks. */
-  private @Nullable Position lostPlace() {
-    Position reached = moves().present().keys().size() > 2 ? host.reached() : Position.START;
-    return reached.isIn(store) ? null : reached;
   }
 
   /** A node may only speak for itself. */
@@ -230,11 +220,12 @@ final class Stamping {
             epochs.stamp() == Roster.NO_STAMP ? List.of() : ownKeys,
             place -> place.isIn(store),
             mark -> epochs.covers(mark, partnersEnds));
-    boolean isInDoubt =
-        call.roll.mode() == Roll.Mode.RESTARTED && moves().present().goOnFrom() == null;
-    return wait == null && isInDoubt && lostPlace() instanceof Position lost
-        ? new Wait.Lost(lost.version())
-        : wait;
+    return wait == null && call.roll.mode() == Roll.Mode.RESTARTED ? lostWrite() : wait;
+  }
+
+  private @Nullable Wait lostWrite() {
+    long version = Reached.lastMissing(remembered, store, moves()).version();
+    return version == 0 || Reached.allowsRestore(host.assignment()) ? null : new Wait.Lost(version);
   }
 
   private Moves moves() {

@@ -21,6 +21,7 @@ import org.peerlog.directory.Roster;
  * @param others the replicas for the primary, and the primary for a replica
  * @param reason for people: what keeps this copy from serving or the peer from taking writes; empty
  *     if nothing does
+ * @param lostWrites for people: which writes the peer has gone on without; usually empty
  */
 public record Status(
     CopyRole role,
@@ -34,7 +35,8 @@ public record Status(
     boolean isSkippable,
     long newestElsewhere,
     List<OtherCopy> others,
-    String reason) {
+    String reason,
+    String lostWrites) {
 
   /** For a copy that knows of no version beyond the one that it offers. */
   public Status(
@@ -57,7 +59,8 @@ public record Status(
         false,
         0,
         others,
-        reason);
+        reason,
+        "");
   }
 
   /**

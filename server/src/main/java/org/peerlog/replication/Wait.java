@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.LogPlace;
 import org.peerlog.directory.Roster;
 
@@ -77,17 +78,24 @@ sealed interface Wait {
     boolean needsPlace = roll.mode() == Roll.Mode.RESTARTED;
     boolean needsOff =
         !(this instanceof Emptied || this instanceof Lost || this instanceof WrongPlace);
-    List<String> present = now.moves().present().keys();
-    return "%s%s, the owner signs `peerlog owner place FOLDER %s --primary %s --replica %s%s%s`"
+    String givenUp = ", and any write after version %d may be given up".formatted(end.version());
+    return "%s%s, the owner signs %s"
         .formatted(
             problem,
-            needsPlace
-                ? ", and any write after version %d may be given up".formatted(end.version())
-                : "",
+            needsPlace ? givenUp : "",
+            command(peer, now, needsOff, needsPlace ? end : null));
+  }
+
+  /** That which places the peer where it is, with the owner's words. */
+  static String command(
+      String peer, Assignment now, boolean isFormerOff, @Nullable Position goOnFrom) {
+    List<String> present = now.moves().present().keys();
+    return "`peerlog owner place FOLDER %s --primary %s --replica %s%s%s`"
+        .formatted(
             peer,
-            now.requestFile(present.getFirst()),
+            present.stream().limit(1).map(now::requestFile).collect(joining()),
             present.stream().skip(1).map(now::requestFile).collect(joining(" --second-replica ")),
-            needsOff ? " --former-is-off" : "",
-            needsPlace ? " --go-on-from " + end.place() : "");
+            isFormerOff ? " --former-is-off" : "",
+            goOnFrom == null ? "" : " --go-on-from " + goOnFrom.place());
   }
 }

@@ -71,6 +71,12 @@ class BackupTest {
 
     assertThat(rack.copy(0, ACME).write(add(7, 8)).join()).isEqualTo(3);
     assertThat(facts(rack.copy(0, ACME), new Pin.Latest())).containsExactly(0L, 1L, 7L);
+
+    rack.stop(0);
+    rack.start(0, folder.resolve("empty"));
+    rack.awaitPaired();
+    assertThat(rack.copy(0, ACME).status().lostWrites())
+        .contains("had reached version 3", "at version 2");
   }
 
   @Test

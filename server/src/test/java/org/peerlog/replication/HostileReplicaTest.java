@@ -18,7 +18,7 @@ import org.peerlog.store.Forgotten;
 /** The replica's host edits its disk or its messages, to get a write into the primary. */
 class HostileReplicaTest {
   private static final ReplicationMessage.Introduction REPLICA =
-      new ReplicationMessage.Introduction(0, "key1", 0);
+      new ReplicationMessage.Introduction(0, "key1", 0, Reached.NOTHING);
 
   private final Pair pair = new Pair();
 

@@ -57,6 +57,7 @@ final class LostDisksSimulation {
 
   private Image anyDisk(SimulatedNode node) {
     node.record = null; // The node's own folder is lost too, or it would refuse to begin anew.
+    node.reached = Reached.NOTHING;
     Image old = disks.get(random.nextInt(disks.size()));
     return switch (random.nextInt(5)) {
       case 0 -> Image.EMPTY;

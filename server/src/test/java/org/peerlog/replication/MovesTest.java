@@ -48,6 +48,36 @@ class MovesTest {
     assertThat(takesAWrite()).isTrue();
   }
 
+  @Test
+  void aFormerCopyWhoseDataIsGoneStillKnowsOfAWriteThatAnOldSurvivorLacks() {
+    Image old = a.copy.disk();
+    assertThat(takesAWrite()).isTrue();
+    a.crashOnto(old);
+    a.copy.reached = Reached.NOTHING;
+    b.crashOnto(Image.EMPTY);
+    place(a, c);
+    assertWaits("had reached version 2");
+  }
+
+  @ParameterizedTest(name = "the primary has the old disk: {0}; node {1} has lost its own folder")
+  @CsvSource({"true, 0", "true, 2", "false, 0", "false, 2"})
+  void aMovedPeerWaitsOnAnOldDiskBesideAnEmptiedOneAfterEachLoss(boolean atPrimary, int forgetful) {
+    place(a, c);
+    settle();
+    signOff(a, c, peer.seen.place());
+    assertThat(takesAWrite()).isTrue();
+    Image old = a.copy.disk();
+    assertThat(takesAWrite()).isTrue();
+    Image right = c.copy.disk();
+    a.crashOnto(atPrimary ? old : Image.EMPTY);
+    c.crashOnto(atPrimary ? Image.EMPTY : old);
+    peer.host(forgetful).copy.reached = Reached.NOTHING;
+    assertWaits("had reached version 3, and no copy has it now");
+
+    c.crashOnto(right);
+    assertThat(takesAWrite()).isTrue();
+  }
+
   /** An order to forget makes no entry, so the log that comes back still ends in its own work. */
   @ParameterizedTest(name = "to its {0} disk, through node {1}")
   @CsvSource({"old, 1", "old, 2", "empty, 1", "empty, 2"})
@@ -339,6 +369,7 @@ class MovesTest {
     c.crashOnto(a.copy.disk());
     assertThat(takesAWrite()).isTrue();
     List.of(c, d).forEach(host -> host.crashOnto(Image.EMPTY));
+    List.of(c, d).forEach(host -> host.copy.reached = Reached.NOTHING);
     place(a, b);
     assertWaits("no store is left of the placement");
   }

@@ -355,7 +355,9 @@ final class MovingPeer {
       collect(to);
     } else if (to.edition.lists(to)) {
       byte @Nullable [] reply =
-          to.answer().replyTo(letter.frame, to.edition.moves.present().stamp(), to.copy.key);
+          to.answer()
+              .remembering(to.copy.reached, to.edition.moves)
+              .replyTo(letter.frame, to.edition.moves.present().stamp(), to.copy.key);
       if (reply != null) {
         post(to, from.node, reply);
         onAnswer.accept(to);

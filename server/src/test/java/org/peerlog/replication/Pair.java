@@ -1,9 +1,13 @@
 package org.peerlog.replication;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.peerlog.directory.LogPlace;
+import org.peerlog.directory.Moves;
+import org.peerlog.directory.Roster;
 import org.peerlog.replication.SimulatedStore.Image;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
@@ -93,6 +97,24 @@ final class Pair {
     var outcome = send(Write.Rules.afresh(rules));
     settle();
     var _ = outcome.resultNow();
+  }
+
+  /** The owner signs a placement on the same nodes, to go on from the end of the primary's log. */
+  void signToGoOn() {
+    settle();
+    Moves last = primary.assignment.moves();
+    long placedAt = last.placedAtMillis() + 1;
+    var history = new ArrayList<>(last.history());
+    LogPlace place = Position.endOf(primary.store()).place();
+    history.add(new Roster(placedAt + 1, placedAt, List.of(), false, place));
+    Moves next = new Moves(placedAt, 0, List.of()).withHistory(history);
+    for (SimulatedNode node : List.of(primary, replica)) {
+      Assignment now = node.assignment;
+      node.assume(
+          node.role, new Assignment(now.node(), now.others(), next, now::nodeOf, now.nameOfNode()));
+      node.flush();
+    }
+    settle();
   }
 
   void settle() {

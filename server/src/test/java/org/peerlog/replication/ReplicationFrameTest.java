@@ -30,7 +30,8 @@ class ReplicationFrameTest {
           Standing.WRITTEN,
           -3);
   private static final ReplicationMessage.Introduction FROM =
-      new ReplicationMessage.Introduction(1, "key1", 9);
+      new ReplicationMessage.Introduction(
+          1, "key1", 9, new Reached(new Position(4, 5), new Position(6, 7), 8, Reached.Loss.NONE));
   static final List<ReplicationMessage> EVERY_KIND =
       List.of(
           new ReplicationMessage.Knock(),

@@ -50,7 +50,7 @@ final class SimulatedNode implements ReplicatorHost {
   @Nullable CopyRecord record;
 
   /** In that folder too. */
-  Position reached = Position.START;
+  Reached reached = Reached.NOTHING;
 
   CopyRole role;
   boolean congested;
@@ -241,12 +241,12 @@ final class SimulatedNode implements ReplicatorHost {
   }
 
   @Override
-  public void noteReached(Position place) {
-    reached = place;
+  public void noteReached(Reached next, boolean isSynced) {
+    reached = next;
   }
 
   @Override
-  public Position reached() {
+  public Reached reached() {
     return reached;
   }
 

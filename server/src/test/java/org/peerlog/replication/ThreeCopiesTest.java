@@ -131,7 +131,7 @@ class ThreeCopiesTest {
     peer.kill(1);
     write();
     peer.kill(2);
-    peer.node(forgetful).reached = Position.START;
+    peer.node(forgetful).reached = Reached.NOTHING;
     restartOn(0, old);
     restartOn(2, Image.EMPTY);
     assertThat(peer.heal()).isFalse();

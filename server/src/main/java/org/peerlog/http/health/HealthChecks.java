@@ -74,6 +74,15 @@ final class HealthChecks {
     };
   }
 
+  static Optional<Problem> ofLostWrites(Status status) {
+    return status.lostWrites().isEmpty()
+        ? Optional.empty()
+        : problem(
+            "lost_writes",
+            status.lostWrites(),
+            "Do what that asks, and tell the consortium, since version numbers are used again.");
+  }
+
   /** With three copies, a peer takes writes while one replica is out. */
   static List<Problem> ofReplicas(Status status, Directory directory) {
     var problems = new ArrayList<Problem>();

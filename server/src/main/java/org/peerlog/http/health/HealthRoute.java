@@ -83,6 +83,7 @@ public final class HealthRoute {
     var problems = new ArrayList<>(versionGaps());
     HealthChecks.ofCopy(node.name(), status, keyrings.isCurrent(call.peer()))
         .ifPresent(problems::add);
+    HealthChecks.ofLostWrites(status).ifPresent(problems::add);
     problems.addAll(HealthChecks.ofReplicas(status, directory.get()));
     problems.addAll(HealthChecks.ofMachine(node.name(), state, now));
     problems.addAll(HealthChecks.ofTokens(requireNonNull(keyrings.of(call.peer())).tokens(), now));

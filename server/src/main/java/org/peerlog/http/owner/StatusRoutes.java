@@ -47,6 +47,9 @@ public final class StatusRoutes {
         .put("role", call.caller().role().code());
     reply.put("release", Release.CURRENT.name());
     ArrayNode warnings = reply.putArray("warnings");
+    if (!status.lostWrites().isEmpty()) {
+      warnings.add(status.lostWrites());
+    }
     for (NodeAddress node : directory.get().nodes()) {
       if (call.peer().livesOn(node.id())) {
         releases.whoMustUpgrade(directory.get(), thisNode, node.id()).ifPresent(warnings::add);

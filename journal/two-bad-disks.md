@@ -1,0 +1,35 @@
+# Two bad disks
+
+`Reached` has the rule.
+
+## The problem
+
+A copy that restarted on an old disk, beside an emptied partner, gave complete answers without acknowledged writes, and said nothing. The stores alone can't show that.
+So each node notes, in its own folder and apart from `data/`, the last place that it knew to be on two disks, and tells its partners when they meet.
+
+## The options
+
+| option | outcome |
+|---|---|
+| Always wait for the owner's `--go-on-from` (4326ea64, on the branch `copies-wait`) | The safest, and one rule. But those are exactly the disks of a restore. Two conformance checks put old `data/` folders back, and require writes with no signature. P43 promises the same of a backup. |
+| Wait only if the nodes did not stop cleanly | Not built. It would pass those checks by an accident of theirs: a wrong volume follows a clean stop, and a real restore follows a crash. |
+| Let the owner's next write end the wait | Not built. A nightly job would give the writes up. |
+| **Wait, except where a restore is promised to serve; and report the loss there** | Chosen. |
+
+| the peer | no store has a write that a node remembers |
+|---|---|
+| has three copies, or has ever moved | It waits for `--go-on-from`. A former copy's node is asked too, even if its data has been deleted. |
+| has a copy that emptied itself after damage | `conflict`, as for two damaged disks. No operator chose that. |
+| has two copies, and has never moved | It serves. The log, `status`, `/health` and an alert name the versions, until the right disk is back or the owner signs. |
+
+## What was wrong at first
+
+- With three copies, one `--go-on-from` switched the check off for as long as its placement stood. The note now bears its placement, and a signature gives up only what was noted before it.
+- After a conflict an operator may try one history and then the other, while both nodes remember the one that was served last. So a conflict notes both ends, and either will do until the next write.
+
+## What can't be detected
+
+- Every node that had the write loses its own folder too, or goes back with it, as when whole machines are restored from snapshots. A node whose key is out of the directory is not asked for its note.
+- The note is not synced, which would add a third sync to each write. A power cut at both nodes can take its last half minute. That matters only if the old disk is as young as that.
+- Writes from before a node first served with this release.
+- Writes that are in neither history of a conflict.
