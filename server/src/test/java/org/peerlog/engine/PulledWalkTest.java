@@ -298,6 +298,47 @@ class PulledWalkTest {
     assertThat(answer.verdict().missing()).isEmpty();
   }
 
+  /** A site may run one subgoal both by its tables and by its record, as b is made to seem to. */
+  @Test
+  void anOwnRowThatCameByTablesIsFoundAgainThoughItsSubgoalIsDone() {
+    var peers =
+        new Peers(
+            OPEN + "bom(top, wing, b). bom(top, rib, c). bom(top, spar, d). status(top, good).",
+            OPEN
+                + "bom(wing, rib, c). status(wing, good). source(wing, X, c) :- made@c(X), X != b.",
+            OPEN + "bom(none, none, c). status(rib, good). made(rib). .export made.",
+            OPEN + "bom(none, none, d). status(spar, bad).");
+    editEntries(
+        peers,
+        entry ->
+            entry.has(WalkEntry.ANSWERED)
+                ? new WalkEntries.Entry(
+                    entry.flags() | WalkEntry.CALLED,
+                    entry.peer(),
+                    entry.binding(),
+                    entry.answers())
+                : entry);
+    peers.hold((_, to) -> to == 2 * D);
+    Peers.Answer answer =
+        peers.start(
+            "row(P, M, none) :- source(top, P, M). row(P, M, S) :- source(top, P, M), status@M(P,"
+                + " S). ?- row(P, M, S).",
+            false,
+            false);
+    answer.needsEveryOwnRow = false;
+    peers.pass(50);
+    assertThat(answer.rows()).contains("rib c none", "rib c good");
+
+    peers.origin().lost(2 * D);
+    peers.origin().restored(2 * D);
+    peers.release();
+    peers.finish(answer);
+
+    assertThat(answer.verdict().stats().attempts()).isGreaterThan(1);
+    assertThat(answer.rows()).contains("spar d bad");
+    assertThat(answer.verdict().missing()).isEmpty();
+  }
+
   private List<Integer> visitedPeers() {
     return sent.stream()
         .filter(Message.Visit.class::isInstance)

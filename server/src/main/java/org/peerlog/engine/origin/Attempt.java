@@ -84,7 +84,6 @@ final class Attempt {
   /** That of the report which is being applied. */
   private CriticalPath appliedPath = CriticalPath.START;
 
-  private final boolean followsSentRows;
   private boolean hasHeardFromOthers;
   private boolean hasModeRefusal;
   private long nextId;
@@ -107,7 +106,6 @@ final class Attempt {
     this.listener = shared.listener;
     this.blame = shared.blame;
     this.subgoals = subgoals;
-    this.followsSentRows = results.hasDelivered();
     this.batchRelay = new BatchRelay(context.beat(), context.pullPolicy().isNetworkSlow());
     this.terms = terms.encode();
     this.id = Terms.attemptId(query, this.terms);
@@ -519,11 +517,6 @@ final class Attempt {
     @Override
     public boolean needsEveryOwnRow() {
       return listener.needsEveryOwnRow();
-    }
-
-    @Override
-    public boolean followsSentRows() {
-      return followsSentRows;
     }
 
     @Override

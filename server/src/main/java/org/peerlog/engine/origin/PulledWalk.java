@@ -61,9 +61,6 @@ final class PulledWalk {
     /** See {@link org.peerlog.engine.api.AnswerListener#needsEveryOwnRow}. */
     boolean needsEveryOwnRow();
 
-    /** Whether an earlier attempt has sent rows. This one must find its own rows again too. */
-    boolean followsSentRows();
-
     /** See {@link org.peerlog.engine.api.AnswerListener#keyedRows}. */
     @Nullable KeyedRows keyedRows();
   }
@@ -143,15 +140,28 @@ final class PulledWalk {
 
   /** Before the verdict, so that no maker hides a part by failing, or by never answering for it. */
   void makeOwnRowsOfUnanswered() {
-    if (!needsEveryOwnRow && start.alone() != null) {
-      subgoals.forEachUnanswered(
-          subgoal -> {
-            ByteReader in = subgoal.reader();
-            Peer peer = requireNonNull(directory.peer(in.getInt()));
-            rows.reached(in.getRow(new Row()), peer);
-          });
+    if (leavesOutOwnRows()) {
+      subgoals.forEachUnanswered(this::makeOwnRow);
       rows.flush();
     }
+  }
+
+  /** Makes those too that were left out, which an earlier attempt may have sent all the same. */
+  void makeEveryOwnRow() {
+    if (leavesOutOwnRows()) {
+      subgoals.forEachOffered(this::makeOwnRow);
+      rows.flush();
+    }
+  }
+
+  private boolean leavesOutOwnRows() {
+    return !needsEveryOwnRow && start.alone() != null;
+  }
+
+  private void makeOwnRow(Row subgoal) {
+    ByteReader in = subgoal.reader();
+    Peer peer = requireNonNull(directory.peer(in.getInt()));
+    rows.reached(in.getRow(new Row()), peer);
   }
 
   /** The node on whose word that peer is visited. */
@@ -179,7 +189,7 @@ final class PulledWalk {
       }
       int taken = entry.has(WalkEntry.KEPT) ? wanted : done;
       if (entry.has(WalkEntry.ANSWERED) && !subgoals.isDone(number, WalkEntry.OFFER)) {
-        if (!needsEveryOwnRow && (entry.answers().length() == 0 || listener.followsSentRows())) {
+        if (!needsEveryOwnRow && entry.answers().length() == 0) {
           rows.reached(entry.binding(), peer);
         }
         if (!rows.answered(number, entry.binding(), peer, entry.answers())) {

@@ -181,10 +181,6 @@ final class ResultCollector {
     bytes += frameBytes;
   }
 
-  boolean hasDelivered() {
-    return rowsDelivered > 0;
-  }
-
   void startAttempt() {
     rows.startAttempt();
     keyedRows.found.startAttempt();

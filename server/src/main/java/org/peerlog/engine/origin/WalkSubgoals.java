@@ -153,6 +153,11 @@ final class WalkSubgoals {
     }
   }
 
+  /** Gives each subgoal whose second call is wanted, or done. */
+  void forEachOffered(Consumer<Row> action) {
+    forEach(number -> isWanted(number, WalkEntry.OFFER), (subgoal, _) -> action.accept(subgoal));
+  }
+
   private void forEach(IntPredicate isChosen, ObjIntConsumer<Row> action) {
     subgoals.forEach(
         (subgoal, number) -> {
