@@ -1,6 +1,8 @@
 package org.peerlog.form;
 
+import java.util.BitSet;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.KeyedRows;
 import org.peerlog.engine.collection.RowSet;
 import org.peerlog.memory.MemoryAccount;
@@ -12,7 +14,9 @@ import org.peerlog.value.Value;
  * parts' numbers. A maker's rules may put any value in any column of its dossiers.
  *
  * <p>Invariant: a part's evidence is whole only if exactly one summary of it has come, with a sound
- * pack or with as many loose rows as it announces. So are its lines.
+ * pack or with as many loose rows as it announces. So are its lines. A maker that changes its rules
+ * during a query may give a part both a full and a sparse dossier, which count as one if they
+ * agree.
  */
 final class Dossiers implements KeyedRows {
   // The kinds of a dossier's rows that hold something; see language.DossierRules.
@@ -34,7 +38,11 @@ final class Dossiers implements KeyedRows {
   final Outlook outlook;
   final Waivers waivers;
 
+  private final MemoryAccount memory;
   private final boolean looksAhead;
+  private final BitSet sparse = new BitSet();
+  private final BitSet ofBothKinds = new BitSet();
+  private @Nullable EvidenceRows repeatedEvidence;
   private final Row view = new Row();
   private final Row column = new Row();
   private final RowSet roots;
@@ -43,6 +51,7 @@ final class Dossiers implements KeyedRows {
   private final ObjIntConsumer<Row> addLine;
 
   Dossiers(EvidenceQuery query, MemoryAccount memory) {
+    this.memory = memory;
     looksAhead = query.withinDays() != null;
     parts = new Parts(memory);
     evidence = new EvidenceRows(memory);
@@ -73,8 +82,13 @@ final class Dossiers implements KeyedRows {
       case SUMMARY -> {
         column.wrap(dossier).keepFirst(1);
         column.nextIn(dossier, 1);
-        expect(evidence.tally(), part, PackReader.isPack(column) && evidence.addPack(part, column));
-        column.nextIn(dossier, 1);
+        if (!(evidence.tally().hasCount(part) && repeatsEvidence(part, dossier))) {
+          expect(
+              evidence.tally(), part, PackReader.isPack(column) && evidence.addPack(part, column));
+        }
+        if (column.nextIn(dossier, 1).equals(WITHHELD)) {
+          sparse.set(part);
+        }
         expect(
             bills.tally(),
             part,
@@ -107,6 +121,27 @@ final class Dossiers implements KeyedRows {
     return parts.row(number);
   }
 
+  /** Whether a part's second summary is of the other kind, and has the same evidence. */
+  private boolean repeatsEvidence(int part, Row summary) {
+    if (ofBothKinds.get(part) || sparse.get(part) == summary.hasAt(2, WITHHELD)) {
+      return false;
+    }
+    ofBothKinds.set(part);
+    if (!PackReader.isPack(column)) {
+      return evidence.tally().expects(part, column.reader().getValue());
+    }
+    if (repeatedEvidence == null) {
+      repeatedEvidence = new EvidenceRows(memory);
+    }
+    return repeatedEvidence.addPack(part, column)
+        && repeatedEvidence.of(part).equals(evidence.of(part));
+  }
+
+  /** If so, the lines that the origin has asked for itself are repeats. */
+  private boolean hasFullDossier(int part) {
+    return evidence.tally().hasCount(part) && (!sparse.get(part) || ofBothKinds.get(part));
+  }
+
   /** Unless the column was a sound pack, it counts loose rows. A malformed pack is no count. */
   private void expect(Tally tally, int part, boolean wasSoundPack) {
     if (wasSoundPack) {
@@ -131,6 +166,10 @@ final class Dossiers implements KeyedRows {
   }
 
   private void addOther(int kind, Row row) {
+    if ((kind == EvidenceQuery.LINE || kind == EvidenceQuery.LINE_COUNT)
+        && hasFullDossier(partIn(row))) {
+      return;
+    }
     switch (kind) {
       case EvidenceQuery.ACCEPTED -> standards.addOrigins(valueIn(row, 6), valueIn(row, 5));
       case EvidenceQuery.LINE -> {

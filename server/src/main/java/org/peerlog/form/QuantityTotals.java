@@ -99,6 +99,9 @@ final class QuantityTotals implements Summary {
    */
   private final Ints loops;
 
+  /** A maker that changes its rules during the query may give these parts' lines again, loose. */
+  private final BitSet withFullDossier = new BitSet();
+
   /**
    * @param needsDossiers whether the bills come from a walk, which may not reach every line's part
    */
@@ -141,6 +144,9 @@ final class QuantityTotals implements Summary {
       return;
     }
     int part = parts.number(row.columns(1, 2));
+    if ((kind == TotalsQuery.LINE || kind == TotalsQuery.UNIT) && withFullDossier.get(part)) {
+      return;
+    }
     switch (kind) {
       case TotalsQuery.BASIS -> addBasis(row.columns(3, 1), part);
       case TotalsQuery.LINE -> addLine(row.columns(3, LINE_COLUMNS), part);
@@ -158,8 +164,9 @@ final class QuantityTotals implements Summary {
     } else if (kind == Dossiers.SUMMARY) {
       Row bases = dossier.columns(1, 1);
       Row bill = dossier.columns(2, 1);
-      if (PackReader.isPack(bases) && !bill.equals(Dossiers.WITHHELD)) {
-        packs.read(part, bases, 1, this::addBasis);
+      if (!bill.equals(Dossiers.WITHHELD)) {
+        withFullDossier.set(part);
+        var _ = read(part, bases, 1, this::addBasis);
       }
       if (read(part, bill, LINE_COLUMNS, this::addLine)
           && read(part, dossier.columns(3, 1), LineUnits.COLUMNS, units::add)) {

@@ -46,8 +46,12 @@ final class Standards {
     }
   }
 
+  /** The same count may come with a full dossier, and again after a sparse one. */
   void expectMakers(Row maker, Value count) {
-    makersTally.expect(RowSet.numberOf(makers.add(0, maker)), count);
+    int number = RowSet.numberOf(makers.add(0, maker));
+    if (!makersTally.expects(number, count)) {
+      makersTally.expect(number, count);
+    }
   }
 
   /** Whether the row shows a certificate to a standard that the origin accepts. */

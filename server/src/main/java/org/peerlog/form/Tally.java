@@ -31,6 +31,15 @@ final class Tally {
     }
   }
 
+  boolean hasCount(int group) {
+    return counted.get(group);
+  }
+
+  /** Whether that count has come already, and no other. */
+  boolean expects(int group, Value count) {
+    return hasCount(group) && count.equals(Value.of(expected.get(group)));
+  }
+
   void countRow(int group) {
     sizes.set(group, sizes.get(group) + 1);
   }

@@ -1,5 +1,6 @@
 package org.peerlog.engine;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerlog.engine.Forms.RULES;
 import static org.peerlog.engine.Forms.assembly;
@@ -7,10 +8,22 @@ import static org.peerlog.engine.Forms.made;
 import static org.peerlog.engine.Forms.raw;
 
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.fairness.Asker;
+import org.peerlog.form.Form;
+import org.peerlog.form.Summary;
+import org.peerlog.memory.MemoryBudget;
+import org.peerlog.value.Dates;
+import org.peerlog.value.Row;
+import org.peerlog.value.Value;
 
 /** A part's dossier is whole however long it is, and shows only what its caller may read. */
 class DossierTest {
@@ -172,6 +185,67 @@ class DossierTest {
     peers.release();
     assertThat(peers.finish(answer).missing()).isEmpty();
     assertThat(peers.heardBy('a')).contains("certified").doesNotContain("secret_cog");
+  }
+
+  /** The newest rules decide which kind of dossier a maker gives, whatever version is read. */
+  @ParameterizedTest
+  @CsvSource({"expiring, false", "expiring, true", "upstream, true", "quantities, true"})
+  void aMakerWhoseDossiersTurnSparseDuringAFormChangesNoCompleteAnswer(
+      String form, boolean isByExports) {
+    String maker =
+        assembly("gearbox", "shaft", "c") + made("pin") + "bom(pin, rod, c, 1)." + raw("ore");
+    String other = assembly("shaft", "pin", "b") + made("rod") + "bom(rod, ore, b, 1).";
+    String buyer = BUYER + "bom(wing, axle, d, 1).";
+    String third = assembly("axle", "pin", "b");
+    String later =
+        isByExports
+            ? maker.replace("source, component,", "source,") + ".export component to a."
+            : maker + "certified(P) :- part(P), today < 2001-01-01.";
+    String[] asked =
+        form.equals("expiring")
+            ? new String[] {"part", "wing", "days", "3"}
+            : new String[] {"part", "wing"};
+    Forms.Result expected = new Forms(buyer, maker, other, third).ask(form, asked);
+    int complete = 0;
+
+    for (int moment = 0; moment < 16; moment++) {
+      var forms = new Forms(buyer, maker, other, third);
+      var messagesLeft = new AtomicInteger(moment);
+      forms.peers.tamper(
+          message -> {
+            if (messagesLeft.getAndDecrement() == 0) {
+              forms.peers.supersede('b', later);
+            }
+            return message;
+          });
+      Forms.Result found = forms.ask(form, asked);
+      if (found.missing().isEmpty()) {
+        complete++;
+        assertThat(found.rows())
+            .as("after %d messages", moment)
+            .containsExactlyInAnyOrderElementsOf(expected.rows());
+      }
+    }
+    assertThat(complete).isPositive();
+  }
+
+  /** As when one attempt reaches a part by the walk, and the next by the tables. */
+  @ParameterizedTest
+  @ValueSource(strings = {"upstream", "quantities"})
+  void aPartsFullAndSparseDossiersCountAsOne(String name) {
+    var full = new Forms(BUYER, MAKER);
+    Form form = full.form(name, "part", "wing");
+    Set<List<Value>> rows = new LinkedHashSet<>();
+    for (Peers peers : List.of(full.peers, new Peers(BUYER, NARROW + ".export component to a."))) {
+      rows.addAll(peers.asAuditor(form.queryFor(full.originsRules)).cells);
+    }
+    var memory = new MemoryBudget(1 << 28).open(new Asker(0, "auditor"));
+    Summary summary = requireNonNull(form.summary(Value.of("a"), Dates.TODAY, memory));
+
+    rows.forEach(row -> summary.add(Row.of(row.toArray(Value[]::new))));
+
+    assertThat(summary.rows(List.of()).map(row -> Stream.of(row).map(Value::toString).toList()))
+        .containsExactlyInAnyOrderElementsOf(full.ask(name, "part", "wing").rows());
   }
 
   @Test
