@@ -22,6 +22,9 @@ final class Partner {
   /** Since it was last heard, or the last reconciliation ended. */
   int quietTicks;
 
+  /** Whether its node is slow to answer a probe. */
+  boolean isSuspected;
+
   /** In a row. */
   int failedReconciliations;
 

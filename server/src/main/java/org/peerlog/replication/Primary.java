@@ -34,7 +34,7 @@ final class Primary extends Replicator {
 
   /**
    * For how many {@link ReplicationLimits#retryTicks} one replica may hold up a large write that
-   * the other could take. It is long, since a replica that misses one needs a whole checkpoint.
+   * the other could take, unless its node is silent. It is long, since a replica that misses one needs a whole checkpoint.
    */
   private static final int MOST_RETRIES_FOR_A_PART = 10;
 
@@ -448,7 +448,7 @@ final class Primary extends Replicator {
       partner.quietTicks = 0; // The replica owes nothing.
       host.probe(partner.node);
     } else if ((quietTicks >= limits.patienceTicks() << doublings && !pipeline.awaitsRules())
-        || (quietTicks >= MOST_RETRIES_FOR_A_PART * limits.retryTicks() && holdsUpParts(current))) {
+        || holdsUpParts(current)) {
       leave(partner, "the replica's node is up, but the replica does not respond");
     } else {
       host.probe(partner.node);
@@ -461,7 +461,8 @@ final class Primary extends Replicator {
   }
 
   private boolean holdsUpParts(Reconciliation current) {
-    return current.backlog.parts() > 0
+    int retries = current.partner.isSuspected ? 1 : MOST_RETRIES_FOR_A_PART;
+    return current.partner.quietTicks >= retries * limits.retryTicks() && current.backlog.parts() > 0
         && any(other -> other.phase == Phase.OPEN && other.backlog.parts() == 0);
   }
 

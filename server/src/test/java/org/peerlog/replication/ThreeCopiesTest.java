@@ -150,6 +150,19 @@ class ThreeCopiesTest {
     assertThat(peer.heal()).isTrue();
   }
 
+  @ParameterizedTest(name = "it answers a probe after all: {0}")
+  @ValueSource(booleans = {true, false})
+  void aLargeWriteWaitsOnlyBrieflyForAReplicaWhoseNodeIsSilent(boolean isCleared) {
+    peer.linksOf(2).forEach(link -> link.isStalled = true);
+    var write = peer.write(0, 5);
+    peer.node(0).event(copy -> copy.suspect(2, true));
+    peer.node(0).event(copy -> copy.suspect(2, !isCleared));
+    peer.pass(Pair.LIMITS.retryTicks() + 1);
+    assertThat(write.isDone()).isEqualTo(!isCleared);
+    assertThat(peer.heal()).isTrue();
+    assertThat(write).isCompletedWithValue(2L);
+  }
+
   @Test
   void aLeftOverFolderThatEndsInAnUnconfirmedWriteDoesNotStopTheServingCopy() {
     move(List.of(0, 1), false);
