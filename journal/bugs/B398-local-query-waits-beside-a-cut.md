@@ -1,11 +1,8 @@
 # B398: with three copies, a local query waits while its node is cut off from another
 
-- Status: open
+- Status: mended
 - Promises: P34, P52
-- Tests: promise-check/three-copies
-- Kind: operations
-- Symptom: With three copies, while a node is cut off from even one other, a query there that needs only its own peer can get 429 after a second, or end with `deadline`. That happens at the primary too.
-- Workaround: Allow a deadline of several seconds, or ask at another copy.
+- Tests: ReplicaReadsTest
 
 ## How it showed
 
@@ -13,4 +10,9 @@ In every run of the promise check's `three-copies` whose violations we read, as 
 
 ## Cause
 
-Not traced. `expected.py` puts these down to B110, B111 and B118, since it goes by the kind of violation, so CI does not fail on them.
+A route turns from a silent primary to its replicas, and a site waited until every replica on its node that the route used was confirmed, needed or not.
+A replica that is behind waits for its primary until the link is lost, or for two seconds.
+
+## Fix
+
+The origin's first site does not wait. If it reaches such a replica too soon, the query starts again, and that attempt waits.

@@ -31,6 +31,7 @@ final class ReplicaReads {
   private final Map<Holder, Integer> holds = new HashMap<>();
 
   private int heldPeers;
+  private int polledPeers;
 
   ReplicaReads(Snapshots snapshots, EngineHost host, TimerQueue timers) {
     this.snapshots = snapshots;
@@ -62,6 +63,19 @@ final class ReplicaReads {
             then.accept(confirmed);
           }
         });
+  }
+
+  /** A poll is repeated, so one may go unanswered if too many wait. */
+  void confirmForPoll(Peer peer, Runnable ifConfirmed) {
+    if (polledPeers < MOST_HELD_PEERS) {
+      polledPeers++;
+      confirm(
+          List.of(peer),
+          confirmed -> {
+            polledPeers--;
+            confirmed.forEach(_ -> ifConfirmed.run());
+          });
+    }
   }
 
   void queryEnded(long query, int originNode) {

@@ -482,15 +482,20 @@ final class Sites {
       var opening = new SiteOpening(first, terms, slot.kept.versions);
       slot.memory.reserve(opening.versions().memoryBytes());
       slot.site = new Site(context, workspace, tags, opening, slot.memory, host.randomLong());
-      confirmReplicas(slot, opening.versions(), route);
+      confirmReplicas(slot, opening.versions(), terms);
     } catch (MemoryLimitException e) {
       giveUp(slot, causeOf(e, origin.id()));
     }
     return slot;
   }
 
-  /** The site waits for the skippable copies that its route uses, which is seldom any. */
-  private void confirmReplicas(SiteSlot slot, FirstVersions versions, Route route) {
+  /**
+   * The site waits for the skippable copies that its route uses, which is seldom any. That can take
+   * seconds while a link fails, and a query may need only its own peer. So the origin's site begins
+   * at once, and the query starts again if it reaches such a copy too soon.
+   */
+  private void confirmReplicas(SiteSlot slot, FirstVersions versions, Terms terms) {
+    Route route = terms.route();
     List<Peer> due = new ArrayList<>(0);
     for (Peer peer : context.snapshots().skippablePeers()) {
       if (peer.id() == route.originPeer() && route.originNode() == context.node()) {
@@ -501,16 +506,27 @@ final class Sites {
     }
     if (!due.isEmpty()) {
       requireNonNull(slot.memory).reserve(CONFIRMATION_BYTES * due.size());
-      slot.awaitsReplicas = true;
+      slot.awaitsReplicas = route.originNode() != context.node() || terms.isRetry();
+      versions.noteConfirming(slot.awaitsReplicas ? List.of() : due);
       replicaReads.confirm(
           due,
           confirmed -> {
             confirmed.forEach(versions::noteConfirmed);
+            versions.noteConfirming(List.of());
             slot.awaitsReplicas = false;
             if (slot.site != null && slot.site.hasWork()) {
               slot.turns.ready();
             }
           });
+    }
+  }
+
+  /** Runs it if the copy here could answer, which one of two replicas must first find out. */
+  void ifUpToDate(Peer peer, Runnable action) {
+    if (context.snapshots().isSkippable(peer)) {
+      replicaReads.confirmForPoll(peer, action);
+    } else {
+      action.run();
     }
   }
 

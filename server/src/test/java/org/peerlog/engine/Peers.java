@@ -190,9 +190,10 @@ final class Peers {
    */
   Peers withSecondReplicaOfB(Map<Integer, CompletableFuture<Boolean>> outcomes) {
     confirmations = outcomes;
+    int second = outcomes.keySet().stream().filter(node -> node != 3).findAny().orElseThrow();
     List<Peer> placed =
         directory.peers().stream()
-            .map(peer -> peer.id() == 1 ? new Peer(1, peer.name(), 2, 3, 4) : peer)
+            .map(peer -> peer.id() == 1 ? new Peer(1, peer.name(), 2, 3, second) : peer)
             .toList();
     var next = new Directory(2, directory.nodes(), placed);
     for (int node = 0; node < engines.size(); node++) {

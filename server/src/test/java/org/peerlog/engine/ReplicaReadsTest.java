@@ -51,6 +51,7 @@ class ReplicaReadsTest {
     Peers.Answer answer = peers.finish(ask());
     assertThat(answer.rows()).isEmpty();
     assertThat(answer.missing()).containsExactly("b unreachable");
+    assertThat(answer.verdict().stats().attempts()).isLessThan(10);
   }
 
   @Test
@@ -78,6 +79,34 @@ class ReplicaReadsTest {
     assertThat(peers.finish(answer).missing()).isEmpty();
     assertThat(answer.verdict().stats().attempts()).isEqualTo(2);
     assertThat(answer.verdict().versions()).containsEntry("b", 1L);
+  }
+
+  @Test
+  void aLocalQueryDoesNotWaitForAReplicaOnItsNodeThatItNeverReads() {
+    Peers beside = withAReplicaAtTheOrigin();
+    Peers.Answer answer = beside.start("?- own(X).", true, false);
+    beside.pass(20);
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.rows()).containsExactly("7");
+  }
+
+  @Test
+  void aQueryThatReachesAReplicaOnItsOwnNodeTooSoonWaitsForIt() {
+    Peers beside = withAReplicaAtTheOrigin();
+    Peers.Answer answer = beside.start("?- p@b(X).", true, false);
+    beside.pass(500);
+    assertThat(answer.rows()).isEmpty();
+
+    at4.complete(true);
+    assertThat(beside.finish(answer).rows()).containsExactly("1");
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.verdict().stats().attempts()).isEqualTo(2);
+  }
+
+  private Peers withAReplicaAtTheOrigin() {
+    var beside = new Peers("own(7).", ".export p. p(1).").withSecondReplicaOfB(Map.of(3, at3, 0, at4));
+    beside.origin().lost(2);
+    return beside;
   }
 
   private Peers.Answer ask() {

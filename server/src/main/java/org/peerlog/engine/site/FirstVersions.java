@@ -1,5 +1,6 @@
 package org.peerlog.engine.site;
 
+import java.util.List;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -40,6 +41,9 @@ public final class FirstVersions {
   /** The skippable copies that are known to have every write from before the query. */
   private IntSet confirmed = IntSets.emptySet();
 
+  /** Those that a site has not waited for, and whose confirmation is still under way. */
+  private List<Peer> confirming = List.of();
+
   public FirstVersions(Snapshots snapshots, OpenQuery query) {
     this.snapshots = snapshots;
     this.reader = new QueryReader(query);
@@ -51,6 +55,15 @@ public final class FirstVersions {
       confirmed = new IntOpenHashSet(2);
     }
     confirmed.add(peer.id());
+  }
+
+  public void noteConfirming(List<Peer> peers) {
+    confirming = peers;
+  }
+
+  /** Whether the copy can't be read only because it is too soon. */
+  boolean isReadTooSoon(Peer peer) {
+    return confirming.contains(peer) && !mayRead(peer);
   }
 
   /** Whether the copy here may be read, at any version. */
