@@ -34,7 +34,8 @@ final class Primary extends Replicator {
 
   /**
    * For how many {@link ReplicationLimits#retryTicks} one replica may hold up a large write that
-   * the other could take, unless its node is silent. It is long, since a replica that misses one needs a whole checkpoint.
+   * the other could take, unless its node is silent. It is long, since a replica that misses one
+   * needs a whole checkpoint.
    */
   private static final int MOST_RETRIES_FOR_A_PART = 10;
 
@@ -462,7 +463,8 @@ final class Primary extends Replicator {
 
   private boolean holdsUpParts(Reconciliation current) {
     int retries = current.partner.isSuspected ? 1 : MOST_RETRIES_FOR_A_PART;
-    return current.partner.quietTicks >= retries * limits.retryTicks() && current.backlog.parts() > 0
+    return current.partner.quietTicks >= retries * limits.retryTicks()
+        && current.backlog.parts() > 0
         && any(other -> other.phase == Phase.OPEN && other.backlog.parts() == 0);
   }
 

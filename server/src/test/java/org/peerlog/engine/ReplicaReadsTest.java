@@ -104,7 +104,8 @@ class ReplicaReadsTest {
   }
 
   private Peers withAReplicaAtTheOrigin() {
-    var beside = new Peers("own(7).", ".export p. p(1).").withSecondReplicaOfB(Map.of(3, at3, 0, at4));
+    var beside =
+        new Peers("own(7).", ".export p. p(1).").withSecondReplicaOfB(Map.of(3, at3, 0, at4));
     beside.origin().lost(2);
     return beside;
   }

@@ -31,10 +31,17 @@ final class Consortium {
   private final double secrecy;
 
   Consortium(Dice dice, Workload workload, Scheduler scheduler) {
+    this(dice, workload, scheduler, 2);
+  }
+
+  /**
+   * @param mostCopies with 3, most peers have a second replica
+   */
+  Consortium(Dice dice, Workload workload, Scheduler scheduler, int mostCopies) {
     this.dice = dice;
     this.workload = workload;
     flaws = workload.flaws();
-    directory = place(workload.peers());
+    directory = place(workload.peers(), mostCopies);
     secrecy = dice.chance(0.15) ? 1.0 / dice.magnitude(4, 10L * directory.peers().size()) : 0;
     for (Peer peer : directory.peers()) {
       var history = new History(() -> scheduler.now() / Scheduler.MILLISECOND);
@@ -49,18 +56,23 @@ final class Consortium {
     }
   }
 
-  private Directory place(List<String> names) {
+  private Directory place(List<String> names, int mostCopies) {
     int count = names.size();
     int nodes =
         Math.max(
-            2, dice.pick(count, count, count + 1, 2 * count, (int) dice.magnitude(2, count + 2L)));
+            mostCopies,
+            dice.pick(count, count, count + 1, 2 * count, (int) dice.magnitude(2, count + 2L)));
     int stride = nodes == 2 * count ? 2 : 1;
     boolean scattered = dice.chance(0.3);
     List<Peer> peers = new ArrayList<>();
     for (String name : names) {
       int primary = peers.size() * stride % nodes;
       int replica = (primary + (scattered ? dice.between(1, nodes - 1) : 1)) % nodes;
-      peers.add(new Peer(peers.size(), Value.of(name), primary, replica));
+      int second = (replica + ((replica + 1) % nodes == primary ? 2 : 1)) % nodes;
+      peers.add(
+          mostCopies == 3 && dice.chance(0.8)
+              ? new Peer(peers.size(), Value.of(name), primary, replica, second)
+              : new Peer(peers.size(), Value.of(name), primary, replica));
     }
     return new Directory(
         1,
@@ -171,11 +183,10 @@ final class Consortium {
   /** For whoever reads a trace. */
   String describe(Peer peer, long version) {
     var state = history(peer).at(version);
-    return "%s on n%d and n%d, version %d\n%s\n%s"
+    return "%s on nodes %s, version %d\n%s\n%s"
         .formatted(
             peer.name(),
-            peer.primary(),
-            peer.replica(),
+            peer.nodes(),
             version,
             state.program().source(),
             state.facts().entrySet().stream()

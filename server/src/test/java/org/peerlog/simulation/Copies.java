@@ -1,7 +1,11 @@
 package org.peerlog.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.peerlog.copy.Readers;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Snapshots;
@@ -16,6 +20,7 @@ final class Copies implements Snapshots {
   private final int node;
   private final Consortium consortium;
   private final int pageRows;
+  private final List<Peer> skippable;
 
   /** Whether a site is working, so that a new reader is one that a call or a check has brought. */
   boolean isInTurn;
@@ -27,6 +32,7 @@ final class Copies implements Snapshots {
     this.node = node;
     this.consortium = consortium;
     this.pageRows = pageRows;
+    skippable = consortium.directory.peers().stream().filter(peer -> peer.maySkip(node)).toList();
   }
 
   void stop(Peer peer) {
@@ -38,7 +44,9 @@ final class Copies implements Snapshots {
   }
 
   boolean isServing(Peer peer) {
-    return stops.getOrDefault(peer, 0) == 0;
+    return stops.getOrDefault(peer, 0) == 0
+        && !(consortium.history(peer).three instanceof ThreeCopies three
+            && !three.copies.isServing(indexOf(peer)));
   }
 
   boolean hasEverStopped(Peer peer) {
@@ -52,9 +60,28 @@ final class Copies implements Snapshots {
     for (Peer peer : consortium.directory.peers()) {
       if (peer.livesOn(node)) {
         History history = consortium.history(peer);
-        history.readers.restart(indexOf(peer), history.latest());
+        if (history.three == null) {
+          history.readers.restart(indexOf(peer), history.latest());
+        } else {
+          history.three.restart(indexOf(peer));
+        }
       }
     }
+  }
+
+  @Override
+  public boolean isSkippable(Peer peer) {
+    return peer.maySkip(node);
+  }
+
+  @Override
+  public List<Peer> skippablePeers() {
+    return skippable;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> confirmLatest(Peer peer) {
+    return requireNonNull(consortium.history(peer).three).confirmLatest(node);
   }
 
   @Override
@@ -78,15 +105,20 @@ final class Copies implements Snapshots {
 
   @Override
   public LossAges lossesBefore(Peer peer, long version, int originNode) {
-    return readersOf(peer).losses().before(version, originNode);
+    return consortium.history(peer).three instanceof ThreeCopies three
+        ? three.copies.lossesBefore(indexOf(peer), version, originNode)
+        : readersOf(peer).losses().before(version, originNode);
   }
 
   private Readers readersOf(Peer peer) {
-    return consortium.history(peer).readers.copy(indexOf(peer));
+    History history = consortium.history(peer);
+    return history.three == null
+        ? history.readers.copy(indexOf(peer))
+        : history.three.copies.copy(indexOf(peer));
   }
 
   private int indexOf(Peer peer) {
-    return peer.primary() == node ? 0 : 1;
+    return peer.nodes().indexOf(node);
   }
 
   @Override
@@ -98,14 +130,19 @@ final class Copies implements Snapshots {
       return new Reading.Unavailable();
     }
     History history = consortium.history(peer);
+    long shown =
+        history.three == null ? history.latest() : history.three.copies.shown(indexOf(peer));
     long version =
         switch (pin) {
-          case Pin.Latest _ -> history.latest();
+          case Pin.Latest _ -> shown;
           case Pin.AsOf(long asked) -> asked;
           case Pin.NotBefore(long asked, _) -> asked;
           case Pin.Served(long served) -> served;
         };
-    return version > history.latest()
+    if (version > shown && version <= history.latest() && pin instanceof Pin.Served) {
+      return new Reading.Unavailable();
+    }
+    return version > shown
         ? new Reading.VersionGone("it is in the future")
         : new Reading.Ready(history.snapshot(version, pageRows, () -> isServing(peer)));
   }

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.copy.ReaderPair;
 import org.peerlog.language.Program;
 import org.peerlog.language.ast.Index;
@@ -45,6 +46,9 @@ final class History {
 
   final ReaderPair readers;
 
+  /** In place of the {@link #readers}, if the peer has a second replica. */
+  @Nullable ThreeCopies three;
+
   /** By query, the latest version when a copy first received it. */
   final Map<Long, Long> firstReceipts = new HashMap<>();
 
@@ -55,7 +59,11 @@ final class History {
   }
 
   void write(Program program, List<Fact> facts) {
-    readers.beforeWrite(latest());
+    if (three == null) {
+      readers.beforeWrite(latest());
+    } else {
+      three.write();
+    }
     writtenAtMillis = clockMillis.getAsLong();
     List<Fact> distinct = facts.stream().distinct().toList();
     Map<String, List<List<Value>>> rows = new LinkedHashMap<>();

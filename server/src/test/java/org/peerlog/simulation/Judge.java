@@ -269,15 +269,16 @@ record Judge(
   private boolean mayHaveLostFirstVersion(Audit audit, Peer peer) {
     long since = audit.askedAt - (scheduler.now() - audit.askedAt) - 5 * Scheduler.MILLISECOND;
     boolean hasCrashed =
-        Stream.of(peer.primary(), peer.replica())
-            .anyMatch(node -> network.nodes.get(node).crashedAt >= since);
+        peer.nodes().stream().anyMatch(node -> network.nodes.get(node).crashedAt >= since);
     return requireNonNull(audit.verdict).stats().attempts() > 1
-        && (hasCrashed || tuning.isShortOfMemory())
+        && (hasCrashed || peer.hasThreeCopies() || tuning.isShortOfMemory())
         && consortium.history(peer).wasWrittenSince(since / Scheduler.MILLISECOND);
   }
 
   private boolean looksDown(Peer peer, long since) {
-    return Stream.of(peer.primary(), peer.replica())
+    // A replica that is behind, or can reach no other copy, is of no use either.
+    return peer.nodes().stream()
+        .filter(node -> !peer.maySkip(node))
         .map(network.nodes::get)
         .allMatch(
             node ->

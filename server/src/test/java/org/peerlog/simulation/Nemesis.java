@@ -9,7 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.function.IntPredicate;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.simulation.workload.Dice;
@@ -109,7 +109,7 @@ final class Nemesis {
       }
       beginForGood(fault, window);
       if (!isWall) {
-        doomedNodes.addAll(List.of(peer.primary(), peer.replica()));
+        doomedNodes.addAll(peer.nodes());
       }
     }
   }
@@ -126,13 +126,11 @@ final class Nemesis {
     Set<Integer> cutNodes = network.nodesWithCuts();
     for (Peer peer : directory.peers()) {
       List<SimulatedNode> running =
-          Stream.of(peer.primary(), peer.replica())
-              .map(network.nodes::get)
-              .filter(SimulatedNode::isRunning)
-              .toList();
+          peer.nodes().stream().map(network.nodes::get).filter(SimulatedNode::isRunning).toList();
       boolean isWell =
           network.lossRate == 0
               && running.stream()
+                  .filter(node -> !peer.maySkip(node.id))
                   .anyMatch(node -> node.copies.isServing(peer) && !cutNodes.contains(node.id));
       note(wellSince, peer, isWell);
       note(downSince, peer, running.isEmpty());
@@ -149,7 +147,7 @@ final class Nemesis {
 
   private Fault outage(Peer peer) {
     List<Fault> both =
-        Stream.of(peer.primary(), peer.replica())
+        peer.nodes().stream()
             .map(network.nodes::get)
             .map(node -> dice.pick(List.of(crash(node), pause(node), stopCopy(peer, node))))
             .toList();
@@ -189,9 +187,23 @@ final class Nemesis {
         });
   }
 
-  /** Whether some fault puts both of its copies out of reach for good. */
+  /** Whether some fault puts it out of reach for good. */
   boolean isDoomed(Peer peer) {
-    return isDoomed(peer, peer.primary()) && isDoomed(peer, peer.replica());
+    return isLostWith(peer, node -> isDoomed(peer, node));
+  }
+
+  /** One of two replicas can't answer alone. */
+  private static boolean isLostWith(Peer peer, IntPredicate isGone) {
+    return isGone.test(peer.primary())
+        && peer.othersThan(peer.primary()).stream().anyMatch(isGone::test);
+  }
+
+  /** The node of the primary, half of the time. */
+  static int anyCopyOf(Peer peer, Dice dice) {
+    if (dice.chance(0.5)) {
+      return peer.primary();
+    }
+    return peer.hasThreeCopies() && dice.chance(0.5) ? peer.secondReplica() : peer.replica();
   }
 
   boolean isDoomed(Peer peer, int node) {
@@ -201,7 +213,7 @@ final class Nemesis {
   private void doomCopies(long window) {
     for (int left = dice.between(1, 3); left > 0; left--) {
       Peer peer = somePeer();
-      int node = dice.chance(0.5) ? peer.primary() : peer.replica();
+      int node = anyCopyOf(peer, dice);
       doom(peer, node, window);
       if (weather == Weather.RUINOUS) {
         doom(peer, peer.othersThan(node).getFirst(), window);
@@ -215,7 +227,7 @@ final class Nemesis {
     boolean ruins =
         directory.peers().stream()
             .filter(each -> wholeNode ? each.livesOn(id) : each.equals(peer))
-            .anyMatch(each -> isDoomed(each, each.othersThan(id).getFirst()));
+            .anyMatch(each -> isLostWith(each, copy -> copy == id || isDoomed(each, copy)));
     if (ruins && weather != Weather.RUINOUS) {
       return;
     }
@@ -254,7 +266,7 @@ final class Nemesis {
 
   private Fault passingFault() {
     Peer peer = somePeer();
-    SimulatedNode node = network.nodes.get(dice.chance(0.5) ? peer.primary() : peer.replica());
+    SimulatedNode node = network.nodes.get(anyCopyOf(peer, dice));
     return switch (dice.below(9)) {
       case 0, 1 -> crash(node);
       case 2 -> pause(node);

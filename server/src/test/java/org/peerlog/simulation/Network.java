@@ -194,7 +194,7 @@ final class Network {
           });
     }
 
-    private boolean answers() {
+    boolean answers() {
       return to.isRunning() && cuts == 0 && link(to.id, from.id).cuts == 0;
     }
   }

@@ -62,6 +62,9 @@ final class Simulate implements Callable<Integer> {
   @Option(names = "--outages", description = "Take whole peers away, and make deadlines short.")
   boolean outages;
 
+  @Option(names = "--three-copies", description = "Give most peers a second replica.")
+  boolean threeCopies;
+
   @Option(names = "--help", usageHelp = true, description = "Show this.")
   boolean help;
 
@@ -108,6 +111,9 @@ final class Simulate implements Callable<Integer> {
   }
 
   private Coverage run(long seed) {
+    if (threeCopies) {
+      return Simulation.runWithThreeCopies(seed, trace);
+    }
     if (consults) {
       return Simulation.runWithForgedConsults(seed, trace);
     }
@@ -146,6 +152,7 @@ final class Simulate implements Callable<Integer> {
         failure,
         (paths ? " --paths" : "")
             + (walks ? " --walks" : "")
+            + (threeCopies ? " --three-copies" : "")
             + (consults ? " --consults" : "")
             + (outages ? " --outages" : "")
             + (busy ? " --busy" : "")

@@ -58,7 +58,7 @@ final class Simulation {
 
   private Simulation(
       long seed, Function<Dice, Workload> workloads, boolean proving, boolean tracing) {
-    this(seed, workloads, proving, /* learnsPaths= */ false, tracing);
+    this(seed, workloads, proving, /* learnsPaths= */ false, 2, tracing);
   }
 
   private Simulation(
@@ -66,11 +66,12 @@ final class Simulation {
       Function<Dice, Workload> workloads,
       boolean proving,
       boolean learnsPaths,
+      int mostCopies,
       boolean tracing) {
     this.proving = proving;
     dice = new Dice(seed);
     scheduler = new Scheduler(tracing);
-    consortium = new Consortium(dice.split(), workloads.apply(dice.split()), scheduler);
+    consortium = new Consortium(dice.split(), workloads.apply(dice.split()), scheduler, mostCopies);
     wiretap = new Wiretap(scheduler);
     var extras = new Dice(~seed);
     network = new Network(scheduler, wiretap, dice.split(), extras);
@@ -135,6 +136,24 @@ final class Simulation {
     return run.run();
   }
 
+  /** Most peers have a second replica, and writes skip either. Odd seeds ask pulled walks. */
+  static Coverage runWithThreeCopies(long seed, boolean tracing) {
+    Function<Dice, Workload> workloads = seed % 2 == 0 ? Workload::draw : Workload::drawForWalks;
+    var run =
+        new Simulation(seed, workloads, /* proving= */ false, /* learnsPaths= */ false, 3, tracing);
+    for (Peer peer : run.peers()) {
+      if (peer.hasThreeCopies()) {
+        History history = run.consortium.history(peer);
+        history.three =
+            new ThreeCopies(peer, history.latest(), run.scheduler, run.network, run.dice.split());
+        if (run.dice.chance(0.5)) {
+          run.consortium.writeFacts(peer);
+        }
+      }
+    }
+    return run.run();
+  }
+
   /** Every query is a pulled walk. */
   static Coverage runWithWalks(long seed, boolean hasLiar, boolean hasOutages, boolean tracing) {
     var run = new Simulation(seed, Workload::drawForWalks, /* proving= */ false, tracing);
@@ -178,7 +197,7 @@ final class Simulation {
   private static Simulation toLearnPaths(
       long seed, Function<Dice, Workload> workloads, boolean tracing) {
     var run =
-        new Simulation(seed, workloads, /* proving= */ false, /* learnsPaths= */ true, tracing);
+        new Simulation(seed, workloads, /* proving= */ false, /* learnsPaths= */ true, 2, tracing);
     if (run.consortium.workload instanceof LongChains chains && chains.hidesKeys()) {
       run.network.keyWatch = new KeyWatch(run.consortium, chains);
     }
@@ -314,7 +333,7 @@ final class Simulation {
    */
   private void ask(@Nullable String wanted) {
     Peer origin = dice.pick(peers());
-    SimulatedNode node = network.nodes.get(dice.chance(0.5) ? origin.primary() : origin.replica());
+    SimulatedNode node = network.nodes.get(Nemesis.anyCopyOf(origin, dice));
     History history = consortium.history(origin);
     if (history.latest() == 0 || !takesQueries(node, origin)) {
       return;
@@ -386,7 +405,14 @@ final class Simulation {
   }
 
   private boolean takesQueries(SimulatedNode node, Peer origin) {
-    return node.isRunning() && node.copies.isServing(origin) && !nemesis.isDoomed(origin, node.id);
+    History history = consortium.history(origin);
+    boolean isCurrent =
+        history.three == null
+            || history.three.copies.shown(origin.nodes().indexOf(node.id)) == history.latest();
+    return isCurrent
+        && node.isRunning()
+        && node.copies.isServing(origin)
+        && !nemesis.isDoomed(origin, node.id);
   }
 
   private Map<String, Long> acknowledged() {

@@ -23,6 +23,17 @@ class SimulationTest {
 
   @Test
   @Tag("long")
+  void noAnswerComesFromAReplicaThatWritesHaveSkipped() {
+    Coverage coverage =
+        LongStream.range(0, 200)
+            .parallel()
+            .mapToObj(seed -> Simulation.runWithThreeCopies(seed, false))
+            .reduce(Coverage.NONE, Coverage::plus);
+    assertThat(coverage.counts().get("complete after a failover")).isGreaterThan(50);
+  }
+
+  @Test
+  @Tag("long")
   void aTrueRowHasAProofThatIsTrueAndShowsNothingPrivate() {
     Coverage coverage =
         LongStream.range(0, 150)
