@@ -33,3 +33,8 @@ Four stay. `paths.opt-out` and `query.sort-above` are choices about privacy, and
 ## What the link test found
 
 `DocumentLinksTest` follows every link and heading in every page, the journal's too. It found no dead link in the old documents, which we had guessed it would, and seven that this rewrite made.
+
+## The README's two commands
+
+They were run once at 42e16e37, in a fresh clone with a warm Maven cache, on two cores that other work shared. `./peerlog demo` took 57 s with its build.
+`mvn verify` passed in 656 s, and used 1,019 s of CPU. Other work took about a fifth of those cores, so idle ones should need about nine minutes. That was not measured. The server's module is three quarters of the time.
