@@ -19,7 +19,7 @@ final class Linux {
   private static final int O_RDWR_NONBLOCK = 0x802;
   private static final int CLONE_NEWNET = 0x40000000;
   private static final long TUNSETIFF = 0x400454caL;
-  private static final short IFF_TUN_NO_PI = 0x1001;
+  private static final short IFF_TUN_NO_PI_MULTI_QUEUE = 0x1101;
   private static final int IFNAMSIZ = 16;
   private static final int IFREQ_BYTES = 40;
   private static final short POLLIN = 1;
@@ -48,7 +48,10 @@ final class Linux {
     }
   }
 
-  /** A network device whose outgoing packets we read, and whose incoming packets we write. */
+  /**
+   * One queue of a network device whose outgoing packets we read, and whose incoming packets we
+   * write. The kernel keeps each connection to one queue.
+   */
   static final class Tun {
     private final int file = open("/dev/net/tun", O_RDWR_NONBLOCK);
     private final Arena arena = Arena.ofAuto();
@@ -59,7 +62,7 @@ final class Linux {
     Tun(String name) throws IOException {
       MemorySegment request = arena.allocate(IFREQ_BYTES, 8);
       request.setString(0, name);
-      request.set(JAVA_SHORT, IFNAMSIZ, IFF_TUN_NO_PI);
+      request.set(JAVA_SHORT, IFNAMSIZ, IFF_TUN_NO_PI_MULTI_QUEUE);
       if (call(() -> (int) IOCTL.invokeExact(file, TUNSETIFF, request)) != 0) {
         throw new IOException("could not make a TUN device; that needs root");
       }

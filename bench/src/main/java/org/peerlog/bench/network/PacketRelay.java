@@ -1,6 +1,7 @@
 package org.peerlog.bench.network;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,18 +19,31 @@ public final class PacketRelay {
   private static final String DEVICE = "relay";
   private static final long REREAD_NANOS = 100_000_000;
   private static final int IP_VERSION = 4;
+  private static final int CORES_PER_THREAD = 3;
 
   private PacketRelay() {}
 
   /** Takes the system's folder, and then the ports. Ends when the folder's settings are deleted. */
   public static void main(String[] arguments) throws IOException {
     var network = new EmulatedNetwork(Path.of(arguments[0]));
-    var tun = new Linux.Tun(DEVICE);
+    int threads = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_THREAD);
+    List<Linux.Tun> queues = new ArrayList<>();
+    while (queues.size() < threads) {
+      queues.add(new Linux.Tun(DEVICE));
+    }
     route(List.of(arguments).subList(1, arguments.length));
     System.out.println(EmulatedNetwork.READY);
+    queues.forEach(tun -> new Thread(() -> serve(tun, network), "relay").start());
+  }
+
+  private static void serve(Linux.Tun tun, EmulatedNetwork network) {
     var line = new DelayLine(new SplittableRandom());
-    for (var now = network.impairment(); now.isPresent(); now = network.impairment()) {
-      relay(tun, line, now.get(), System.nanoTime() + REREAD_NANOS);
+    try {
+      for (var now = network.impairment(); now.isPresent(); now = network.impairment()) {
+        relay(tun, line, now.get(), System.nanoTime() + REREAD_NANOS);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
