@@ -80,6 +80,7 @@ public final class PullPolicy {
     directUntil.values().removeIf(until -> until <= now);
     return new Pulling(
         isIdle && isNetworkSlow(),
+        roundTripMillis < SLOW_NETWORK_MILLIS,
         directUntil.isEmpty() ? IntSet.of() : new IntOpenHashSet(directUntil.keySet()));
   }
 }

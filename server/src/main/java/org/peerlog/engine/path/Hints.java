@@ -42,6 +42,9 @@ public final class Hints {
   /** The least recently used comes first. */
   private final SequencedMap<SubgoalId, byte[]> byName = new LinkedHashMap<>(16, 0.75f, true);
 
+  @SuppressWarnings("ThreadLocalUsage") // The nodes of a simulation share a thread, and no state.
+  private final ThreadLocal<Tickets> tickets = ThreadLocal.withInitial(Tickets::new);
+
   private final byte[] secret;
   private final LongSupplier wallMillis;
 
@@ -139,6 +142,11 @@ public final class Hints {
     return bytes < settings.memoryBytes() / 2;
   }
 
+  /** This thread's, for one use. Making a cipher costs more than a site's whole use of it. */
+  Tickets tickets() {
+    return tickets.get();
+  }
+
   PathSettings settings() {
     return settings;
   }
@@ -165,8 +173,8 @@ public final class Hints {
   }
 
   /** Only a peer's primary makes ids, so that its two copies agree on them. */
-  LinkKey keyOf(Call subgoal, Tickets tickets) {
-    return tickets.keyOf(secret, subgoal);
+  LinkKey keyOf(Call subgoal) {
+    return tickets().keyOf(secret, subgoal);
   }
 
   /** False only if no link has that peer and binding. */

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.evaluation.PeerContext;
 import org.peerlog.engine.wire.CallHeader;
@@ -33,12 +32,12 @@ final class LinkHost {
   private static final int REPLY_FUEL = 8;
 
   private final Hints hints;
-  private final Tickets tickets;
   private final MemoryAccount memory;
   private final Consumer<Call> mapAgain;
   private final Set<Arrival> arrivals = new HashSet<>();
   private final Map<SubgoalId, Use> uses = new LinkedHashMap<>();
   private final Set<SitePaths.Check> answered = new HashSet<>();
+  private final List<Call> checkedCalls = new ArrayList<>();
   private final Map<Proof, SitePaths.Started> startable = new HashMap<>();
   private final Map<Tickets.Scope, List<PathLetter.Reply>> unsent = new LinkedHashMap<>();
 
@@ -54,9 +53,8 @@ final class LinkHost {
     boolean needsMapping;
   }
 
-  LinkHost(Hints hints, Tickets tickets, MemoryAccount memory, Consumer<Call> mapAgain) {
+  LinkHost(Hints hints, MemoryAccount memory, Consumer<Call> mapAgain) {
     this.hints = hints;
-    this.tickets = tickets;
     this.memory = memory;
     this.mapAgain = mapAgain;
   }
@@ -76,7 +74,7 @@ final class LinkHost {
   /** The period, the link's ticket, and its path. */
   Row hintFor(Link link, Tickets.Scope scope) {
     var out = new ByteWriter(Ticket.BYTES + Long.BYTES + link.path().length());
-    tickets.issue(link.key(), scope).ofCall().writeTo(out.putVarint(scope.period()));
+    hints.tickets().issue(link.key(), scope).ofCall().writeTo(out.putVarint(scope.period()));
     return out.putRaw(link.path()).asRow();
   }
 
@@ -89,15 +87,15 @@ final class LinkHost {
     List<Tickets.Successor> called = new ArrayList<>(1);
     for (Call call : calls.leaving()) {
       if (link.successors().get(call) instanceof LinkKey key) {
-        Tickets.Pair pair = tickets.issue(key, check.scope());
+        Tickets.Pair pair = hints.tickets().issue(key, check.scope());
         called.add(
             new Tickets.Successor(
                 new SubgoalId(call.peer(), key.id()),
                 calls.isAnswerToo(call) ? pair.ofAnswerAndCall() : pair.ofCall()));
       }
     }
-    Tickets.Pair own = tickets.issue(link.key(), check.scope());
-    byte[] locked = tickets.lock(own.ofCall(), nonce, called, link.successors().size());
+    Tickets.Pair own = hints.tickets().issue(link.key(), check.scope());
+    byte[] locked = hints.tickets().lock(own.ofCall(), nonce, called, link.successors().size());
     memory.reserve(8L * Message.ENTRY_BYTES + locked.length);
     unsent
         .computeIfAbsent(check.scope(), _ -> new ArrayList<>())
@@ -107,6 +105,7 @@ final class LinkHost {
 
     Use use = uses.computeIfAbsent(link.name(), _ -> new Use());
     use.checked = link.subgoal();
+    checkedCalls.add(link.subgoal());
     use.needsMapping =
         link.hasChanged(called.size(), calls.leaving().size())
             || link.isDue(HashCommon.mix(nonce ^ link.key().id()), called.size());
@@ -145,7 +144,7 @@ final class LinkHost {
   }
 
   List<Call> checkedCalls() {
-    return uses.values().stream().flatMap(use -> Stream.ofNullable(use.checked)).toList();
+    return checkedCalls;
   }
 
   private void allowStart(SitePaths.Check check, Ticket ticket, SitePaths.Started started) {

@@ -21,7 +21,7 @@ import org.peerlog.value.ByteReader;
 import org.peerlog.value.MalformedException;
 
 /**
- * Learns paths for the peers whose primaries are on this node, while no query has work here.
+ * Learns paths for the peers whose primaries are on this node, mostly while no query has work here.
  *
  * <p>A <i>mapping</i> follows all the tail calls below a subgoal that a query has asked, and
  * returns no answers. Each subgoal that calls another peer becomes a {@link Candidate}, which
@@ -66,7 +66,6 @@ public final class Mapper {
 
   private final Hints hints;
   private final MappingContext context;
-  private final Tickets tickets = new Tickets();
   private final long mostCandidates;
 
   private final MappingOutbox outbox = new MappingOutbox(this::send);
@@ -199,7 +198,7 @@ public final class Mapper {
       withNews.remove(oldest.getValue());
       settlesAt.remove(candidates.remove(oldest.getKey()));
     }
-    LinkKey key = hints.keyOf(visit.call(), tickets);
+    LinkKey key = hints.keyOf(visit.call());
     long id = key.id();
     // The rules may have changed since it became a candidate.
     Candidate known = openIfIncluded(visit) == null ? null : candidates.get(id);

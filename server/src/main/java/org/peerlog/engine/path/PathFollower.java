@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.wire.CallHeader;
@@ -39,7 +40,7 @@ public final class PathFollower {
   private static final int SPARE_SUCCESSORS = 32;
 
   private final ToIntFunction<SubgoalId> nodeOf;
-  private final Tickets tickets;
+  private final Supplier<Tickets> tickets;
   private final MemoryAccount memory;
   private final Map<Name, Check> checks = new HashMap<>();
   private final Set<Reached> reached = new HashSet<>();
@@ -75,7 +76,7 @@ public final class PathFollower {
     long nonce;
   }
 
-  PathFollower(ToIntFunction<SubgoalId> nodeOf, Tickets tickets, MemoryAccount memory) {
+  PathFollower(ToIntFunction<SubgoalId> nodeOf, Supplier<Tickets> tickets, MemoryAccount memory) {
     this.nodeOf = nodeOf;
     this.tickets = tickets;
     this.memory = memory;
@@ -132,7 +133,7 @@ public final class PathFollower {
     var name = new Reached(Search.of(call.header, call.tag), step.link);
     if (reached.size() < MOST
         && !reached.contains(name)
-        && tickets.unlock(step.ticket, step.check.nonce, requireNonNull(step.check.reply))
+        && tickets.get().unlock(step.ticket, step.check.nonce, requireNonNull(step.check.reply))
             instanceof List<Tickets.Successor> called) {
       reached.add(name);
       successors += called.size();

@@ -47,15 +47,21 @@ public final class SitePaths {
 
   private static final int PATH_BYTES_PER_CALL = 8;
 
+  /**
+   * A check costs several calls. Where hops are cheap, it pays only once a thin chain is all that
+   * the query waits for. So no larger message gets hints there, and no link that forks gives one.
+   */
+  private static final int THIN_MESSAGE_BYTES = 1024;
+
   private final Hints hints;
   private final Place place;
   private final MemoryAccount memory;
-  private final Tickets tickets = new Tickets();
   private final ArrayDeque<Check> checks = new ArrayDeque<>(0);
   private final Map<Integer, ByteWriter> toMap = new HashMap<>(0);
   private @Nullable LinkHost host;
   private @Nullable PathFollower follower;
   private int deepCallsLeft;
+  private boolean skipsCalls;
   private int mappingsLeft = MOST_MAPPINGS;
   private long pathBytesLeft = FIRST_PATH_BYTES;
 
@@ -93,16 +99,18 @@ public final class SitePaths {
     this.memory = memory;
   }
 
-  /** Says how many hops lie behind the calls that come next. */
-  public void setHops(int hops, long query) {
+  /** Describes the message whose calls come next, and so many hops lie behind it. */
+  public void beginMessage(int hops, int bytes, long query) {
     boolean isDeep = 2L * hops / 3 >= hints.settings().deep();
     deepCallsLeft = isDeep && (hops + query) % HOPS_PER_MAPPING == 0 ? MOST_MAPPINGS_PER_HOP : 0;
+    skipsCalls = areHopsCheap() && bytes > THIN_MESSAGE_BYTES;
   }
 
   /** Whether a call from another peer is worth giving to {@link #hintFor}. It costs one hash. */
   public boolean mayBeOnChain(int callee, Row binding) {
     pathBytesLeft += PATH_BYTES_PER_CALL;
-    return pathBytesLeft > 0
+    return !skipsCalls
+        && pathBytesLeft > 0
         && (deepCallsLeft > 0 || callee == forgetfulPeer || hints.mayHave(callee, binding));
   }
 
@@ -129,7 +137,9 @@ public final class SitePaths {
       long forks = Math.max(1, link.successors().size());
       pathBytesLeft -= link.path().length() * forks * forks;
       ReturnAddress to = header.address();
-      return host().hintFor(link, scope(to.node(), to.inbox(), hints.period()));
+      return forks > 1 && areHopsCheap()
+          ? null
+          : host().hintFor(link, scope(to.node(), to.inbox(), hints.period()));
     }
     if (header.kind() != CallHeader.Kind.CALL
         && (deepCallsLeft > 0 || (id == null && call.peer() == forgetfulPeer))) {
@@ -142,7 +152,7 @@ public final class SitePaths {
   /** At the return address: a hint has come. */
   public void hinted(int sender, CallHeader header, long tag, Row hint) {
     if (follower == null) {
-      follower = new PathFollower(this::nodeOf, tickets, memory);
+      follower = new PathFollower(this::nodeOf, hints::tickets, memory);
     }
     follower.hinted(sender, header, tag, hint);
   }
@@ -268,6 +278,10 @@ public final class SitePaths {
     }
   }
 
+  private boolean areHopsCheap() {
+    return place.terms.pulling().areHopsCheap();
+  }
+
   /** The origin must neither read nor forge a letter between two other nodes. */
   private boolean needsSeal(int other) {
     int origin = place.terms.route().originNode();
@@ -291,7 +305,7 @@ public final class SitePaths {
 
   private LinkHost host() {
     if (host == null) {
-      host = new LinkHost(hints, tickets, memory, this::askMapper);
+      host = new LinkHost(hints, memory, this::askMapper);
     }
     return host;
   }

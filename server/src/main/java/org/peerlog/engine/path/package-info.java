@@ -18,8 +18,8 @@
  *
  * <p>So a query only makes sooner some calls that it would have made anyway, whatever a path says.
  *
- * <p>A call that comes after many hops has the {@code Mapper} follow the tail calls below it, in
- * idle time. Each {@code Candidate} on the way then works out its path.
+ * <p>A call that comes after many hops has the {@code Mapper} follow the tail calls below it. Each
+ * {@code Candidate} on the way then works out its path.
  *
  * <p>What bounds the memory of paths (see {@code org.peerlog.memory}):
  *

@@ -364,11 +364,11 @@ public final class Site {
     try {
       switch (arrival.message) {
         case Message.Work work -> {
-          paths.setHops(work.criticalPath().hops(), query);
+          paths.beginMessage(work.criticalPath().hops(), batchBytes(work), query);
           router.receive(arrival.sender, work.batch());
         }
         case Message.Visit visit -> {
-          paths.setHops(visit.criticalPath().hops(), query);
+          paths.beginMessage(visit.criticalPath().hops(), batchBytes(visit), query);
           router.visits().take(visit);
         }
         case Message.PathReplies replies -> paths.receiveReplies(replies.letters(), seals);

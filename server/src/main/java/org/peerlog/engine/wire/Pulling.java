@@ -9,20 +9,27 @@ import org.peerlog.value.ByteWriter;
  * The origin's choice of which of an attempt's calls go by way of itself.
  *
  * @param isDirect whether all calls go straight to their callees, and not only those of thin chains
+ * @param areHopsCheap whether the network is known to be fast, so that few paths are worth checking
  * @param directPeers those that only their true callers call, since they have refused a visit
  */
-public record Pulling(boolean isDirect, IntSet directPeers) {
+public record Pulling(boolean isDirect, boolean areHopsCheap, IntSet directPeers) {
+  private static final int DIRECT = 1;
+  private static final int CHEAP_HOPS = 2;
+
   /** Only thin chains go directly. */
-  public static final Pulling USUAL = new Pulling(false, IntSet.of());
+  public static final Pulling USUAL = new Pulling(false, false, IntSet.of());
 
   void writeTo(ByteWriter out) {
-    out.putByte(isDirect ? 1 : 0).putVarint(directPeers.size());
+    out.putByte((isDirect ? DIRECT : 0) | (areHopsCheap ? CHEAP_HOPS : 0))
+        .putVarint(directPeers.size());
     directPeers.forEach(out::putVarint);
   }
 
   static Pulling readFrom(ByteReader in) {
+    int flags = in.getInt(DIRECT | CHEAP_HOPS);
     // A member could choose keys that collide in a table.
-    var pulling = new Pulling(in.getInt(1) == 1, new IntAVLTreeSet());
+    var pulling =
+        new Pulling((flags & DIRECT) != 0, (flags & CHEAP_HOPS) != 0, new IntAVLTreeSet());
     for (int left = in.getCount(); left > 0; left--) {
       pulling.directPeers.add(in.getInt());
     }

@@ -130,8 +130,9 @@ class LinkHostTest {
     return locked;
   }
 
+  /** With a cipher of its own, since one refuses to use a key and a nonce twice. */
   private LinkHost newHost() {
-    return new LinkHost(hints, new Tickets(), memory, _ -> {});
+    return new LinkHost(PathForgeries.hints(PathSettings.OFF, 0, () -> 0), memory, _ -> {});
   }
 
   private Link first() {
@@ -149,7 +150,7 @@ class LinkHostTest {
 
   private Link link(int peer, int part, Map<Call, LinkKey> successors) {
     var call = new Call(peer, SOURCE, Row.of(Value.of(part)));
-    return new Link(hints.keyOf(call, new Tickets()), call, successors, 0, Row.EMPTY, 0, 0);
+    return new Link(hints.keyOf(call), call, successors, 0, Row.EMPTY, 0, 0);
   }
 
   private record RulesOnly(
