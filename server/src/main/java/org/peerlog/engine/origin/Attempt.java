@@ -26,6 +26,7 @@ import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.FaultCause;
 import org.peerlog.engine.wire.FaultException;
 import org.peerlog.engine.wire.Message;
+import org.peerlog.engine.wire.Pulling;
 import org.peerlog.engine.wire.Route;
 import org.peerlog.engine.wire.Terms;
 import org.peerlog.memory.MemoryAccount;
@@ -65,6 +66,7 @@ final class Attempt {
   private final Ledger ledger = new Ledger();
   private final BatchRelay batchRelay;
   private final PathRelay paths;
+  private final Pulling pulling;
   private final IntSet nodes = new IntLinkedOpenHashSet();
   private final IntSet checkedNodes = new IntLinkedOpenHashSet(0);
   private final MissingPeers missing = new MissingPeers();
@@ -112,6 +114,7 @@ final class Attempt {
     this.firstId = context.freshId();
     this.nextId = firstId;
     this.route = terms.route();
+    this.pulling = terms.pulling();
     this.directory = context.directory();
     this.paths = new PathRelay(route, directory);
     this.startedAt = context.nowMillis();
@@ -161,6 +164,7 @@ final class Attempt {
     }
     // A sealed batch goes on before its report is applied, as it would have if sent directly.
     batchRelay.receive(node, report.sealedBatches(), report.criticalPath(), context.nowMillis());
+    batchRelay.noteProduced(node, report.produced(), context.nowMillis());
     while (ledger.applyNext() instanceof Ledger.Applied(int sender, Message.Report applied)) {
       if (!results.add(sender, applied, context.directory())
           || !paths.adopt(applied.paths(), this::adopt)) {
@@ -183,6 +187,9 @@ final class Attempt {
               sender,
               new Message.Work(
                   query, id, message.id(), terms, applied.criticalPath(), 0, applied.batch()));
+          if (!pulling.areHopsCheap()) {
+            batchRelay.awaitOwnSite(context.node(), /* mayStart= */ false, context.nowMillis());
+          }
         }
       }
       takeVisited(sender, applied);
@@ -191,6 +198,9 @@ final class Attempt {
       load.progress(sender, applied.criticalPath().load());
     }
     visitUntakenIfIdle();
+    if (pulling.isDirect() && batchRelay.hasGathered()) {
+      batchRelay.endRoundSoon(context.nowMillis()); // Direct hops do not keep step with rounds.
+    }
     for (Ledger.Release release : ledger.takeReleases()) {
       long message = nextId++;
       ledger.produce(
@@ -203,12 +213,18 @@ final class Attempt {
   }
 
   long wakesAt() {
-    long startsAt = paths.hasNews() ? batchRelay.roundEndsAt() : Long.MAX_VALUE;
-    return Math.min(Math.min(probes.wakesAt(), startsAt), batchRelay.dueAt());
+    return Math.min(Math.min(probes.wakesAt(), repliesDueAt()), batchRelay.dueAt());
+  }
+
+  private long repliesDueAt() {
+    if (!paths.hasNews()) {
+      return Long.MAX_VALUE;
+    }
+    return pulling.isDirect() ? Long.MIN_VALUE : batchRelay.roundEndsAt();
   }
 
   void relayBatches(long now) {
-    if (paths.hasNews() && batchRelay.roundEndsAt() <= now) {
+    if (repliesDueAt() <= now) {
       paths.takeReplies((node, letters) -> passOn(node, letters, now));
     }
     for (BatchRelay.Outgoing each : batchRelay.takeDue(now, this::waitsForLink)) {
@@ -471,7 +487,7 @@ final class Attempt {
     ledger.produce(context.node(), new Message.Produced(message, node, 0, ANY_PEER));
     send(node, new Message.PathReplies(query, id, message, replies));
     if (node == context.node()) {
-      batchRelay.waitOnlyFor(node, now);
+      batchRelay.awaitOwnSite(node, /* mayStart= */ true, now);
     }
   }
 

@@ -50,6 +50,8 @@ final class BatchRelay {
 
   private static final long NO_BEAT = Long.MIN_VALUE;
 
+  private static final long NOT_PAUSED = Long.MIN_VALUE;
+
   private final Beat beat;
   private final boolean isNetworkSlow;
 
@@ -70,6 +72,17 @@ final class BatchRelay {
   private int lastRoundNodes;
   private long leftAt;
   private long givesUpAt;
+
+  /** Whether the last round had checks or starts. A chain ends at its first straggler. */
+  private boolean isOnChain;
+
+  private int ownNode = -1;
+  private long pausedUntil = NOT_PAUSED;
+  private boolean wasHeldUp;
+  private boolean awaitsStarts;
+
+  /** The nodes that have been sent starts since the last round. */
+  private final IntSet started = new IntOpenHashSet(0);
 
   /** The one that a round which is ready waits for. */
   private long nextBeat = NO_BEAT;
@@ -124,6 +137,28 @@ final class BatchRelay {
     }
   }
 
+  /**
+   * For each report, after {@link #receive}. Each link that is started reports a call to the next,
+   * which needs no visit once that one has reported too. So the starts count as a round.
+   */
+  void noteProduced(int sender, List<Message.Produced> produced, long now) {
+    if (sender != ownNode) {
+      started.remove(sender);
+      return;
+    }
+    if (awaitsStarts) {
+      produced.forEach(each -> started.add(each.node()));
+    }
+    // While the site has work left, it has a message to itself.
+    awaitsStarts = started.remove(sender);
+    if (!awaitsStarts) {
+      pausedUntil = NOT_PAUSED;
+      if (!started.isEmpty() && !hasGathered()) {
+        beginRound(List.of(), now);
+      }
+    }
+  }
+
   /** One of the walk's subgoals is to be visited in the next round. */
   void addCall(int node, Row subgoal, int number, CriticalPath criticalPath) {
     Outgoing bundle = gathering.computeIfAbsent(node, Outgoing::new);
@@ -154,17 +189,36 @@ final class BatchRelay {
     awaited.remove(node);
   }
 
-  /** The next round waits a moment more, and only for that node's report. */
-  void waitOnlyFor(int node, long now) {
-    awaited.clear();
-    awaited.add(node);
-    lastRoundNodes = 1;
-    givesUpAt = now + SLACK_MILLIS;
+  /**
+   * The origin's own site has been given hints or replies. Its checks or starts will be ready in a
+   * moment, and would lose a round trip if the next round left without them.
+   *
+   * @param mayStart whether the next round is to wait for every node that the site then calls
+   */
+  void awaitOwnSite(int node, boolean mayStart, long now) {
+    if (!mayStart && roundDueAt() <= now) {
+      if (wasHeldUp) { // Only once, or a member could hold it up for ever.
+        return;
+      }
+      wasHeldUp = true;
+    }
+    ownNode = node;
+    awaitsStarts |= mayStart;
+    pausedUntil = pausedUntil == NOT_PAUSED ? now + SLACK_MILLIS : pausedUntil;
+  }
+
+  /** The last round ends in a moment, whoever has not reported. */
+  void endRoundSoon(long now) {
+    givesUpAt = Math.min(givesUpAt, now + SLACK_MILLIS);
+  }
+
+  boolean hasGathered() {
+    return !gathering.isEmpty() || !full.isEmpty();
   }
 
   /** When the last round is over, whether or not there is anything for the next. */
   long roundEndsAt() {
-    int stragglers = isNetworkSlow ? lastRoundNodes / STRAGGLERS : 0;
+    int stragglers = isNetworkSlow && !isOnChain ? lastRoundNodes / STRAGGLERS : 0;
     boolean isReady = awaited.size() <= stragglers || bytes > MOST_BYTES;
     return isReady ? Long.MIN_VALUE : givesUpAt;
   }
@@ -216,10 +270,10 @@ final class BatchRelay {
   }
 
   private long roundDueAt() {
-    if (gathering.isEmpty() && full.isEmpty()) {
+    if (!hasGathered()) {
       return Long.MAX_VALUE;
     }
-    return nextBeat == NO_BEAT ? roundEndsAt() : nextBeat;
+    return nextBeat == NO_BEAT ? Math.max(roundEndsAt(), pausedUntil) : nextBeat;
   }
 
   private boolean waitsForBeat(long now) {
@@ -234,9 +288,23 @@ final class BatchRelay {
     leaving.addAll(gathering.values());
     isWide =
         2 * sources >= 3 * leaving.size() || (leaving.size() >= WIDE_ROUND_NODES && !isNetworkSlow);
+    beginRound(leaving, now);
+    nextBeat = NO_BEAT;
+    gathering.clear();
+    full.clear();
+    wasHeldUp = false;
+    sources = 0;
+    bytes = 0;
+    return leaving;
+  }
+
+  private void beginRound(List<Outgoing> leaving, long now) {
     awaited.clear();
+    isOnChain = awaited.addAll(started);
+    started.clear();
     for (Outgoing bundle : leaving) {
       awaited.add(bundle.node);
+      isOnChain |= !bundle.letters.isEmpty();
       if (nextBeat != NO_BEAT) {
         beat.sent(bundle.node, nextBeat);
       }
@@ -244,11 +312,5 @@ final class BatchRelay {
     lastRoundNodes = awaited.size();
     leftAt = now;
     givesUpAt = now + LONGEST_ROUND_MILLIS;
-    nextBeat = NO_BEAT;
-    gathering.clear();
-    full.clear();
-    sources = 0;
-    bytes = 0;
-    return leaving;
   }
 }

@@ -16,6 +16,7 @@ import org.peerlog.engine.wire.Message;
 class BatchRelayTest {
   private static final long AT_ONCE = Long.MIN_VALUE;
   private static final int NODES = 10;
+  private static final int ORIGIN = 500;
 
   private final Beat beat = new Beat();
   private BatchRelay relay = new BatchRelay(beat, /* isNetworkSlow= */ true);
@@ -132,6 +133,30 @@ class BatchRelayTest {
     IntStream.range(0, 2000).forEach(node -> beat.sent(node, 0));
 
     sendRoundTo(relay, 2, 1);
+  }
+
+  @Test
+  void aRoundWaitsForTheChecksThatAHintLeadsToButOnlyOnce() {
+    report(1, 0, 2);
+    relay.awaitOwnSite(ORIGIN, /* mayStart= */ false, 0);
+    assertThat(relay.dueAt()).isEqualTo(10);
+    relay.noteProduced(ORIGIN, List.of(), 1);
+    assertThat(relay.dueAt()).isEqualTo(AT_ONCE);
+
+    relay.awaitOwnSite(ORIGIN, /* mayStart= */ false, 1);
+    assertThat(relay.dueAt()).isEqualTo(AT_ONCE);
+  }
+
+  @Test
+  void theRoundAfterAChainsStartsWaitsForEveryLink() {
+    relay.awaitOwnSite(ORIGIN, /* mayStart= */ true, 0);
+    List<Message.Produced> starts =
+        IntStream.range(0, 32).mapToObj(node -> new Message.Produced(node, node, 0, 0)).toList();
+    relay.noteProduced(ORIGIN, starts, 0);
+    IntStream.range(0, 31).forEach(node -> report(node, 40, node + 1));
+    assertThat(relay.dueAt()).isEqualTo(60);
+    report(31, 41);
+    assertThat(relay.dueAt()).isEqualTo(AT_ONCE);
   }
 
   private static List<BatchRelay.Outgoing> send(BatchRelay from, long now) {
