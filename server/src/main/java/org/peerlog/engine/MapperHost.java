@@ -30,6 +30,9 @@ import org.peerlog.value.Date;
 final class MapperHost implements MappingContext {
   private static final Asker ASKER = new Asker(Asker.STRANGERS, Mapper.ASKER);
 
+  /** A busy hub would otherwise hold up the learning of every loop that passes through it. */
+  private static final int QUERY_TURNS_PER_OWN = 32;
+
   final Mapper mapper;
 
   private final SiteContext context;
@@ -40,6 +43,7 @@ final class MapperHost implements MappingContext {
 
   private final Map<Opened, PeerContext> opened = new HashMap<>();
   private @Nullable MemoryAccount memory;
+  private int turnsPassedUp;
 
   private record Opened(int peer, Date today) {}
 
@@ -49,7 +53,14 @@ final class MapperHost implements MappingContext {
     this.mapper = new Mapper(context.hints(), this);
   }
 
+  /** Whether the next turn is the mapper's. Call it once for each turn. */
+  boolean takesTurn(boolean doQueriesWait) {
+    return mapper.wakesAt() <= nowMillis()
+        && (!doQueriesWait || ++turnsPassedUp > QUERY_TURNS_PER_OWN);
+  }
+
   void work() {
+    turnsPassedUp = 0;
     try (MemoryAccount account = context.memory().open(ASKER)) {
       memory = account;
       Fuel.runPaidBy(new SliceFuel(account, workspace::spendInExpansion, () -> 0), mapper::work);

@@ -8,8 +8,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.path.Call;
 import org.peerlog.engine.path.Hints;
+import org.peerlog.engine.path.Link;
 import org.peerlog.engine.path.MappingForgeries;
 import org.peerlog.engine.path.PathSettings;
 import org.peerlog.engine.wire.Codec;
@@ -49,16 +51,7 @@ class LoopHopsTest {
   private static final Goal R =
       new Goal("r", new Adornment(new byte[] {Adornment.BOUND, 0}), Evidence.NONE);
 
-  private final Peers peers =
-      new Peers(
-              Stream.of(
-                      Stream.of(""),
-                      IntStream.range(0, LOOP).mapToObj(at -> rules(at, at, at + 1)),
-                      Stream.of(BROKER))
-                  .flatMap(each -> each)
-                  .toArray(String[]::new))
-          .withSeals()
-          .withPaths(PathSettings.of(1 << 20, PathSettings.USUAL_DEEP));
+  private Peers peers = loop(EngineLimits.usual(0));
 
   @ParameterizedTest
   @CsvSource(
@@ -102,7 +95,23 @@ class LoopHopsTest {
   }
 
   @Test
-  void fewLinksOfADenseGraphAreChecked() {
+  void aLoopIsLearntWhileOneOfItsNodesIsNeverIdle() {
+    peers = loop(new EngineLimits(128, 65_536, 1 << 20, 8 << 10, 0, 32_768, 400));
+    change(
+        5,
+        rules(5, 5, 6)
+            + ".export endless. n(0). n(M) :- n(N), M = N + 1. endless(N) :- n(N), N < 0.");
+    assertThat(steps(AUDIT, LOOP)).isGreaterThan(LOOP);
+    Peers.Answer endless = peers.start("?- endless@g(N).", false, false);
+    peers.pass(2000);
+
+    assertThat(endless.isOver()).isFalse();
+    assertThat(peers.hints(2).links()).singleElement().matches(Link::isWhole);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40, 1, 500", "0, 0, 0"})
+  void fewLinksOfADenseGraphAreChecked(int roundTripMillis, long fewest, long most) {
     String rules =
         """
         .export r. .mode r(+, ?). step(1). step(37). step(201). r(I, I).
@@ -114,7 +123,10 @@ class LoopHopsTest {
     long checks = 0;
     for (int i = 0; i < 3; i++) {
       checks = -dense.hints(2).count(Hints.Event.CHECKS);
-      assertThat(dense.asAuditor("?- r@b(0, X).").rows()).hasSize(4000);
+      Peers.Answer answer = dense.start("?- r@b(0, X).", false, false);
+      dense.step();
+      dense.skip(roundTripMillis);
+      assertThat(dense.finish(answer).rows()).hasSize(4000);
       checks += dense.hints(2).count(Hints.Event.CHECKS);
       dense
           .node(2)
@@ -124,7 +136,20 @@ class LoopHopsTest {
                   .encode(MappingForgeries.mappingOf(0, new Call(1, R, Row.of(Value.of(0))))));
       dense.pass(5000);
     }
-    assertThat(checks).as("of b's 2,000 links").isBetween(1L, 500L);
+    assertThat(checks).as("of b's 2,000 links").isBetween(fewest, most);
+  }
+
+  private static Peers loop(EngineLimits limits) {
+    String[] rules =
+        Stream.of(
+                Stream.of(""),
+                IntStream.range(0, LOOP).mapToObj(at -> rules(at, at, at + 1)),
+                Stream.of(BROKER))
+            .flatMap(each -> each)
+            .toArray(String[]::new);
+    return new Peers(limits, rules)
+        .withSeals()
+        .withPaths(PathSettings.of(1 << 20, PathSettings.USUAL_DEEP));
   }
 
   private void change(int at, String rules) {

@@ -185,12 +185,14 @@ public final class RelayBenchmark implements Snapshots {
     runWhile(() -> waits.size() < count);
     waits.sort(null);
     long lasted = due - began;
-    return "p50 %d, p90 %d, p99 %d, most %d ms; %d frames an audit, in %d packets, %.1f%% for learning; busiest nodes %s%%, mean %.0f%%"
+    return "mean %.0f, p50 %d, p90 %d, p99 %d, most %d ms, %.1f%% over 1 s; %d frames an audit, in %d packets, %.1f%% for learning; busiest nodes %s%%, mean %.0f%%"
         .formatted(
+            waits.stream().mapToLong(wait -> wait).average().orElseThrow(),
             waits.get(count / 2),
             waits.get(count * 90 / 100),
             waits.get(count * 99 / 100),
             waits.getLast(),
+            100.0 * waits.stream().filter(wait -> wait > 1000).count() / count,
             frames / count,
             packets / 2 / count,
             100.0 * (pathEvents().getOrDefault(Hints.Event.FRAMES, 0L) - learningBefore) / frames,
@@ -300,7 +302,7 @@ public final class RelayBenchmark implements Snapshots {
               _ -> {},
               EngineLimits.usual(0),
               new MemoryBudget(2L << 30),
-              new ExpansionCache(8 << 20, node),
+              new ExpansionCache(2 << 20, node),
               hints);
       engine = new Engine(context, this);
     }
