@@ -20,7 +20,11 @@ record ApiRoute(HttpMethod method, String path, Audience audience, Needs needs, 
         && !parameters.isEmpty()
         && !UPLOADS.contains(path)
         && (method.equals(HttpMethod.POST) || method.equals(HttpMethod.DELETE))) {
-      throw Refusal.invalid("this request takes no parameters in its address");
+      if (!path.equals("/facts")) {
+        throw Refusal.invalid("this request takes no parameters in its address");
+      } else if (!parameters.matches("skip_check=[^&]+")) {
+        throw Refusal.invalid("this request takes no parameter in its address but skip_check");
+      }
     }
     return action.serve(call);
   }

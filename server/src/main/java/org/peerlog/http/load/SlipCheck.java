@@ -55,7 +55,7 @@ public final class SlipCheck {
         due.add(Check.NAMES);
       }
     }
-    if (!due.isEmpty()) {
+    if (query != null) {
       due.removeAll(LoadOptions.of(query).skipped());
     }
   }

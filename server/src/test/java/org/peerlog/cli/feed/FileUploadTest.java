@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import java.util.List;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code POST /files} reads files as the commands do. */
@@ -25,6 +26,18 @@ class FileUploadTest {
   private static final String END = "--cut--\r\n";
 
   @RegisterExtension final Workshop acme = new Workshop();
+
+  @Test
+  void aSlipInASingleFactIsSavedIfTheAddressSkipsItsCheck() throws Exception {
+    String slip = "{\"add\": {\"bom\": [[\"HINGE \", \"PIN\", \"rivet-co\", 1]]}}";
+    for (String other : List.of("outside", "nothing", "names&dry_run=true")) {
+      send("POST", "facts?skip_check=" + other, "application/json", slip, 400);
+    }
+    assertThat(acme.bill()).hasSize(3);
+
+    send("POST", "facts?skip_check=names", "application/json", slip, 200);
+    assertThat(acme.bill()).hasSize(4);
+  }
 
   @Test
   void anIndentedBillIsSyncedWithItsMappingAndTable() throws Exception {
