@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -18,22 +19,29 @@ import org.peerlog.cli.output.Failure;
 import org.peerlog.client.Changes;
 import org.peerlog.client.Cluster;
 import org.peerlog.client.PeerClient;
+import org.peerlog.client.Query;
+import org.peerlog.client.StandardRules;
 import org.peerlog.config.NodeFolder;
+import org.peerlog.keelworks.AddedRules;
 import org.peerlog.keelworks.Ask;
 import org.peerlog.keelworks.Audits;
 import org.peerlog.keelworks.Facts;
 import org.peerlog.keelworks.Guard;
 import org.peerlog.keelworks.Keelworks;
+import org.peerlog.keelworks.Paperwork;
+import org.peerlog.keelworks.Practice;
 import org.peerlog.keelworks.Relation;
+import org.peerlog.keelworks.Rules;
 import org.peerlog.keelworks.Writes;
+import org.peerlog.keelworks.graph.Parts;
 import org.peerlog.keelworks.graph.Scale;
 import org.peerlog.membership.ClusterInit;
 import org.peerlog.node.Node;
 
 /**
  * A node's life in brief, for the JVM to learn from: a small consortium in this process starts, is
- * loaded, and answers all kinds of question while its members write. Only classes and profiles of
- * methods are kept, so no answer depends on it.
+ * loaded, answers all kinds of question while its members write, loses a node and gets it back, and
+ * meets a crowd. Only classes and profiles of methods are kept, so no answer depends on it.
  */
 final class TrainingRun {
   private static final int NODES = 4;
@@ -44,9 +52,21 @@ final class TrainingRun {
    */
   private static final String AS_IF_LARGE = "query.sort-above = 0\n";
 
+  /** Each node would otherwise take the whole heap for its own. */
+  private static final String SHARE_OF_MEMORY =
+      "request.memory = 48MiB\nquery.cache = 16MiB\npaths.memory = 4MiB\nstore.memory = 48MiB\n";
+
   private static final int CLIENTS = 4;
   private static final int QUESTIONS = 800;
-  private static final int QUESTIONS_PER_GUARD = 40;
+  private static final int QUESTIONS_PER_CYCLE = 20;
+  private static final int QUESTIONS_PER_FAULT = 40;
+  private static final int CROWD = 200;
+  private static final Duration CROWD_DEADLINE = Duration.ofSeconds(1);
+  private static final LocalDate TODAY = LocalDate.parse(Paperwork.iso(Practice.TODAY));
+
+  /** Those that the standard rules can answer. */
+  private static final List<Guard> GUARDS =
+      List.of(Guard.COMMON, Guard.ONLY_IN_ONE, Guard.COUNTS, Guard.LEFT_RECURSIVE);
 
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
@@ -61,19 +81,26 @@ final class TrainingRun {
   }
 
   static void run(Path folder) throws IOException, InterruptedException {
-    var world = new Keelworks(0, SCALE);
+    var world = new Keelworks(0, SCALE, Rules.STANDARD_WITH_ADDITIONS);
     new ClusterInit(folder, world.peers(), ClusterInit.loopback(NODES), DemoConsortium.freePorts())
         .run();
     List<Node> nodes = new ArrayList<>();
     try (Cluster cluster = Cluster.read(folder)) {
       for (Cluster.Node node : cluster.nodes()) {
-        Files.writeString(node.folder().resolve(NodeFolder.CONFIGURATION), AS_IF_LARGE);
+        Files.writeString(
+            node.folder().resolve(NodeFolder.CONFIGURATION), AS_IF_LARGE + SHARE_OF_MEMORY);
         nodes.add(Node.start(node.folder(), null));
       }
       var rehearsal = new TrainingRun(world, cluster);
       awaitServing(cluster);
-      together(SCALE.peers(), rehearsal::load);
-      together(CLIENTS, rehearsal::ask);
+      together(CLIENTS, SCALE.peers(), rehearsal::load);
+      together(CLIENTS, CLIENTS, rehearsal::askAndWrite);
+
+      nodes.removeLast().close();
+      together(CLIENTS, QUESTIONS_PER_FAULT, rehearsal::askInAHurry);
+      nodes.add(Node.start(cluster.nodes().getLast().folder(), null));
+      awaitServing(cluster);
+      together(CROWD, CROWD, rehearsal::askInAHurry);
     } finally {
       nodes.forEach(Node::close);
     }
@@ -93,7 +120,7 @@ final class TrainingRun {
 
   private void load(int peer) throws IOException {
     PeerClient owner = owner(peer);
-    owner.installRules(world.practice(peer).rules());
+    owner.installRules(StandardRules.text() + AddedRules.of(world, peer) + Practice.BOOKKEEPING);
     for (Relation relation : Facts.relations(world, peer)) {
       var csv = new ByteArrayOutputStream();
       Facts.write(world, peer, relation, csv);
@@ -101,17 +128,10 @@ final class TrainingRun {
     }
   }
 
-  private void ask(int client) throws IOException {
+  private void askAndWrite(int client) throws IOException {
     var audits = new Audits(world, Audits.Subjects.ZIPF, client);
-    Guard[] guards = Guard.values();
     for (int n = client; n < QUESTIONS; n += CLIENTS) {
-      Ask ask =
-          n % QUESTIONS_PER_GUARD == 0
-              ? guards[n / QUESTIONS_PER_GUARD % guards.length].ask(world, Audits.LOWEST_TIER, n)
-              : audits.next();
-      PeerClient asker = owner(ask.origin());
-      var _ = (ask.form().needsOwner() ? asker : asker.asAuditor()).ask(ask.text(world));
-
+      ask(audits.next(), n);
       int writer = n % SCALE.peers();
       Writes.Write write = writes.write(writer, n / SCALE.peers());
       var changes = new Changes();
@@ -119,6 +139,30 @@ final class TrainingRun {
       write.add().forEach(fact -> changes.add(fact.relation().id(), fact.values().toArray()));
       owner(writer).write(changes);
     }
+  }
+
+  /** Most are the form that members ask most, since the compiler favours what it has seen often. */
+  private void ask(Ask audit, int n) throws IOException {
+    Guard guard = GUARDS.get(n / QUESTIONS_PER_CYCLE % GUARDS.size());
+    Query query =
+        switch (n % QUESTIONS_PER_CYCLE) {
+          case 0 -> Query.of(guard.ask(world, Audits.LOWEST_TIER, n).text(world));
+          case 1 -> form("expiring", audit).with("days", 90);
+          case 2 -> form("quantities", audit);
+          case 3, 4, 5, 6 -> Query.of(audit.text(world));
+          default -> form("upstream", audit);
+        };
+    var _ = owner(audit.askedAt(world)).asAuditor().ask(query.on(TODAY));
+  }
+
+  private void askInAHurry(int stream) throws IOException {
+    Ask audit = new Audits(world, Audits.Subjects.ZIPF, stream).next();
+    Query query = form("upstream", audit).on(TODAY).within(CROWD_DEADLINE);
+    var _ = owner(audit.askedAt(world)).asAuditor().ask(query);
+  }
+
+  private static Query form(String name, Ask audit) {
+    return Query.ofForm(name).with("part", Parts.name(audit.subject()));
   }
 
   private PeerClient owner(int peer) {
@@ -129,7 +173,8 @@ final class TrainingRun {
     void play(int number) throws IOException;
   }
 
-  private static void together(int count, Part part) throws IOException, InterruptedException {
+  private static void together(int atOnce, int count, Part part)
+      throws IOException, InterruptedException {
     List<Callable<Integer>> tasks = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       int number = i;
@@ -139,7 +184,7 @@ final class TrainingRun {
             return number;
           });
     }
-    try (ExecutorService threads = Executors.newFixedThreadPool(CLIENTS)) {
+    try (ExecutorService threads = Executors.newFixedThreadPool(atOnce)) {
       for (Future<Integer> task : threads.invokeAll(tasks)) {
         task.get();
       }
