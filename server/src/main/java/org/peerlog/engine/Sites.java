@@ -34,6 +34,8 @@ import org.peerlog.engine.wire.Terms;
 import org.peerlog.fairness.Asker;
 import org.peerlog.memory.Fuel;
 import org.peerlog.memory.MemoryLimitException;
+import org.peerlog.store.Pin;
+import org.peerlog.store.Reading;
 import org.peerlog.value.MalformedException;
 import org.peerlog.value.SecretSeed;
 
@@ -626,9 +628,26 @@ final class Sites {
     close(slot);
     slot.fault = new Message.Fault(slot.query, slot.attempt, cause);
     host.gaveUp(slot.originNode, slot.fault);
+    if (cause instanceof FaultCause.CopyUnavailable(int peer)) {
+      reportOtherCopies(slot, peer);
+    }
     reportFault(slot);
     if (failed.add(slot) && failed.size() > MOST_FAILED_SITES) {
       remove(failed.getFirst());
+    }
+  }
+
+  private void reportOtherCopies(SiteSlot slot, int unavailable) {
+    List<Integer> others =
+        context.directory().get().peers().stream()
+            .filter(peer -> peer.livesOn(context.node()) && peer.id() != unavailable)
+            .filter(
+                peer ->
+                    context.snapshots().open(peer, new Pin.Latest()) instanceof Reading.Unavailable)
+            .map(Peer::id)
+            .toList();
+    if (!others.isEmpty()) {
+      sink.send(slot.originNode, new Message.NotServing(slot.query, slot.attempt, others));
     }
   }
 

@@ -107,6 +107,26 @@ class BlameTest {
     assertThat(atDeadline(peers, answer)).containsExactly("c deadline");
   }
 
+  /** One of their nodes is dead. The other is starting, and answers only the first attempt. */
+  @Test
+  void allTheCopiesThatAStartingNodeLacksAreKnownAfterOneAttempt() {
+    var peers = new Peers("", ONE, ONE, ONE).onSharedNodes();
+    peers.stopServing();
+    peers.origin().lost(3);
+    peers.tamper(
+        message -> {
+          if (message instanceof Message.Fault) {
+            peers.hold((_, to) -> to == 2);
+          }
+          return message;
+        });
+    var answer = peers.start("at(b). at(c). at(d). ?- at(S), p@S(X).", true, false);
+    peers.pass(100);
+
+    assertThat(atDeadline(peers, answer))
+        .containsExactlyInAnyOrder("b unreachable", "c unreachable", "d unreachable");
+  }
+
   @Test
   void everyPeerThatAMessageWasForIsNamed() {
     var peers = new Peers("", ".export p. p(X) :- p@a(X).", ONE, ONE, ONE).onSharedNodes();

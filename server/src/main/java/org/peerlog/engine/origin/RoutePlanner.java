@@ -30,6 +30,9 @@ final class RoutePlanner {
   private final NodeHealth health;
   private final LongSet unavailable = new LongOpenHashSet(0);
 
+  /** Copies that their nodes have listed as not serving, whether or not the query needs them. */
+  private final LongSet listed = new LongOpenHashSet(0);
+
   /** The nodes whose directory does not list the origin, each with the node that said so. */
   private final Int2IntMap lackOrigin = new Int2IntOpenHashMap(0);
 
@@ -55,6 +58,19 @@ final class RoutePlanner {
     // The node has probably just started, and its other copies are no further along.
     health.shun(node, now);
     return unavailable.add(Route.copy(peer, node));
+  }
+
+  /** Its node is shunned already, so it matters only if the peer has no other copy left. */
+  void notServing(Peer peer, int node, long now) {
+    listed.add(Route.copy(peer.id(), node));
+    List<Long> others =
+        peer.nodes().stream()
+            .filter(each -> !health.isDown(each, now) && !isUnavailable(peer.id(), each))
+            .map(each -> Route.copy(peer.id(), each))
+            .toList();
+    if (peer.id() != originPeer && listed.containsAll(others)) {
+      unavailable.addAll(others);
+    }
   }
 
   /** Returns whether that is news. */
@@ -92,6 +108,7 @@ final class RoutePlanner {
 
   void copyServes(int peer, int node) {
     unavailable.remove(Route.copy(peer, node));
+    listed.remove(Route.copy(peer, node));
   }
 
   /** That the node answers the origin does not undo this, and nor does {@link #forgetFaults}. */
@@ -143,6 +160,7 @@ final class RoutePlanner {
   /** Gives another chance to all that is not known to be down. */
   void forgetFaults() {
     unavailable.clear();
+    listed.clear();
     lackOrigin.clear();
     cuts.clear();
   }

@@ -43,6 +43,7 @@ public final class Codec {
   private static final int VISIT = 22;
   private static final int RECALL = 30;
   private static final int RECALLED = 31;
+  private static final int NOT_SERVING = 27;
   private static final int LINK_POLL = 28;
   private static final int LINK_WORKS = 29;
 
@@ -113,6 +114,10 @@ public final class Codec {
       }
       case Message.Poll poll -> out.putByte(POLL).putVarint(poll.peer());
       case Message.Serving _ -> out.putByte(SERVING);
+      case Message.NotServing copies -> {
+        out.putByte(NOT_SERVING).putVarint(copies.peers().size());
+        copies.peers().forEach(out::putVarint);
+      }
       case Message.LinkPoll _ -> out.putByte(LINK_POLL);
       case Message.LinkWorks _ -> out.putByte(LINK_WORKS);
     }
@@ -184,6 +189,7 @@ public final class Codec {
               in.getVarint(),
               in.getVarint());
       case POLL -> new Message.Poll(query, attempt, in.getInt());
+      case NOT_SERVING -> new Message.NotServing(query, attempt, list(in, in::getInt));
       case LINK_POLL -> new Message.LinkPoll(query, attempt);
       case LINK_WORKS -> new Message.LinkWorks(query, attempt);
       case SERVING -> new Message.Serving(query, attempt);

@@ -279,6 +279,12 @@ public sealed interface Message {
   record Serving(long query, long attempt) implements Message {}
 
   /**
+   * To the origin, just before a fault for a copy that is not serving: nor are these. A node that
+   * is starting has many, and an attempt would find only one.
+   */
+  record NotServing(long query, long attempt, List<Integer> peers) implements Message {}
+
+  /**
    * From the origin, to a node that has reported a failed link: does it work again? Silence means
    * no.
    *
