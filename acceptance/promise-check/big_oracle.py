@@ -18,7 +18,7 @@ Fault = tuple[str, str]  # a promise, and how it was broken
 
 NOTHING: Rows = frozenset()
 AEROSPACE = frozenset({"AS9100", "EN 9100", "JIS Q 9100"})
-TURNING_DAYS = (1, 11)  # from today: the only days of the coming year on which a paper starts or stops holding
+TURNING_DAYS = (1, 11, 12)  # from today: the only days of the coming year on which a paper starts or stops holding
 
 
 class Papers(NamedTuple):

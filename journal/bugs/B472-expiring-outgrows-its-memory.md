@@ -1,0 +1,18 @@
+# B472: `expiring` outgrows its memory when makers use certifiers
+
+- Status: open
+- Promises: P74
+- Tests: promise-check/big-walks
+- Kind: operations
+- Symptom: If many makers' rules depend on a certifier or on `today`, `expiring` can end with `limit` although its answer is small. On heaps of 384 MiB, that was seen for 13 days and about 6,000 parts.
+- Workaround: Ask for a shorter period, or give the asked node a larger heap.
+
+## How it showed
+
+In `big-walks` with seeds 930012 and 930013, where about a third of the makers have such rules. The judge calls it `P50 load_blamed`, as it does every `limit`.
+The same nodes audit 45,000 parts with `upstream`. No row was wrong.
+
+## Cause
+
+Such a maker is asked for each part's evidence, and for each line of its bill, on each day of the period. One answer of 1,098 rows that did complete shipped 156,014 tuples.
+The memory was not profiled. A maker could send only the days on which something differs from the day before.
