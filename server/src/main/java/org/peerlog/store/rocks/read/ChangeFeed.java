@@ -5,6 +5,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
@@ -119,11 +120,11 @@ public final class ChangeFeed {
   }
 
   /** Every event after one version, and perhaps some more. */
-  private record LastEvents(long after, List<byte[]> events) {}
+  private record LastEvents(long after, List<byte[]> events, long bytes) {}
 
   private final LongSupplier heapBytes;
   private volatile Table table = Table.empty(0);
-  private volatile LastEvents lastEvents = new LastEvents(0, List.of());
+  private volatile LastEvents lastEvents = new LastEvents(0, List.of(), 0);
   private volatile long lastVersion;
   private int keys;
 
@@ -138,7 +139,7 @@ public final class ChangeFeed {
   public void startAt(long version) {
     table = Table.empty(version);
     keys = 0;
-    lastEvents = new LastEvents(version, List.of());
+    lastEvents = new LastEvents(version, List.of(), 0);
     lastVersion = version;
   }
 
@@ -206,15 +207,9 @@ public final class ChangeFeed {
     }
     events.forEach((index, some) -> addKeys(index, some, through));
     if (events.values().stream().mapToLong(List::size).sum() > WHOLE_EVENTS) {
-      lastEvents = new LastEvents(through, List.of());
+      lastEvents = new LastEvents(through, List.of(), 0);
     } else {
-      List<byte[]> all = new ArrayList<>(lastEvents.events());
-      events.values().forEach(all::addAll);
-      List<byte[]> dropped = all.subList(0, all.size() - countThatFit(all.reversed()));
-      long after =
-          dropped.stream().mapToLong(ChangeFeed::version).reduce(lastEvents.after(), Math::max);
-      dropped.clear();
-      lastEvents = new LastEvents(after, all);
+      lastEvents = withNewEvents(events.values());
     }
     lastVersion = through;
   }
@@ -226,21 +221,30 @@ public final class ChangeFeed {
       return;
     }
     indexes.stream().mapToInt(ChangeFeed::groupOf).distinct().forEach(g -> forget(g, through));
-    lastEvents = new LastEvents(through, List.of());
+    lastEvents = new LastEvents(through, List.of(), 0);
     lastVersion = through;
   }
 
-  private static int countThatFit(List<byte[]> newestFirst) {
-    int count = 0;
-    long bytes = 0;
-    for (byte[] event : newestFirst) {
-      bytes += event.length;
-      if (count == WHOLE_EVENTS || bytes > WHOLE_EVENT_BYTES) {
-        break;
+  /**
+   * It touches only the events that come or go, since the others have left the processor's cache.
+   */
+  private LastEvents withNewEvents(Collection<List<byte[]>> fresh) {
+    List<byte[]> all = new ArrayList<>(lastEvents.events());
+    long bytes = lastEvents.bytes();
+    for (List<byte[]> some : fresh) {
+      all.addAll(some);
+      for (byte[] event : some) {
+        bytes += event.length;
       }
-      count++;
     }
-    return count;
+    long after = lastEvents.after();
+    int dropped = 0;
+    for (; all.size() - dropped > WHOLE_EVENTS || bytes > WHOLE_EVENT_BYTES; dropped++) {
+      bytes -= all.get(dropped).length;
+      after = Math.max(after, version(all.get(dropped)));
+    }
+    all.subList(0, dropped).clear();
+    return new LastEvents(after, all, bytes);
   }
 
   private void addKeys(StoredIndex index, List<byte[]> events, long through) {
