@@ -106,3 +106,36 @@ The metadata still gets the place once a minute, and when a reconciliation ends.
 | all CPU | 3.5 | 2.9 |
 
 Mapping the two files would save their last system calls, but a failing disk would then kill the process with a signal.
+
+## Fewer wake-ups
+
+The aim was 0.8 ms of CPU for a write. A profile showed 20 wake-ups for each: the syncs sleep six or seven times, and each of the four frames woke a link thread at both ends and a replication thread.
+
+Two builds ran side by side, each with six peers on two nodes, on four cores of a busy machine. The same six clients wrote one fact to each in turn. CPU is that of all threads but the JIT's, in microseconds for a write.
+
+| | run 1 | 2 | 3 | 4 | 5 | wake-ups | median wait |
+|---|---|---|---|---|---|---|---|
+| before (183ffd45) | 1,404 | 1,314 | 2,266 | 1,288 | 1,672 | 19 to 22 | 3.2 ms |
+| after | 1,145 | 1,066 | 1,863 | 1,061 | 1,239 | 14 to 16 | 2.9 ms |
+
+**That is 18% less, and the aim is missed.** The changes were timed together. Their own shares are from the two profiles.
+
+| change | share of a write that it saves |
+|---|---|
+| `Confirm`, `Show`, `Shown` and short lists of readers are handled on the links' thread | about 12% |
+| `reached/PEER` stays open | 1.5% |
+| The change feed keeps a sum of its last events' sizes, where it read all 512 again | 2% |
+
+The first had been rejected, since those steps write small files, and a hung disk would stop every link. But the query workers had [the same problem](worker-threads.md#a-busy-node-must-still-answer-pings), and their standby thread solves it.
+
+On 100 machines at 200 audits a second, the replication threads took 3.7% of the CPU. Three more changes aim at that profile, and this test does not show them. They have not been timed.
+
+| change | share of all CPU that it aims at |
+|---|---|
+| A copy's own readers are saved in the entry's atomic write, and not in one of their own | 0.3% |
+| A full list of kept versions first drops queries that have gone unnamed for a minute, and only then works out fair shares | 0.4% |
+| A copy that waits only to sync its note is woken once, and not at each of ten ticks | 0.3% |
+
+So kept versions still cost something while nothing fails. Not saving them at all would make every retry incomplete at a busy peer whose two copies had restarted.
+
+What is left is flat: RocksDB's write with its sync 29%, HTTP 20%, sockets and TLS 22%, and the two remaining hand-offs 10%. Filling RocksDB's log with zeros beforehand might save 5%, but `LogCheck` tells damage from a power cut by where a log ends, so it was not tried.

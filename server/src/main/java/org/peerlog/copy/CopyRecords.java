@@ -55,7 +55,7 @@ final class CopyRecords {
   }
 
   ReachedFile reachedFile(Peer peer) {
-    return new ReachedFile(folder.resolveSibling("reached").resolve(HostedCopy.nameOf(peer)));
+    return new ReachedFile(folder.resolveSibling("reached"), HostedCopy.nameOf(peer));
   }
 
   void save(Peer peer, CopyRecord record) {

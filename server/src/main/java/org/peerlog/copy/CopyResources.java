@@ -21,6 +21,7 @@ record CopyResources(
     Links links,
     IntFunction<CatchUpBudget> budgetFor,
     Executor pool,
+    Executor quickTurns,
     ScheduledExecutorService timer,
     CopyMeters meters,
     ReplicationLimits limits,

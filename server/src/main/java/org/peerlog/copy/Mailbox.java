@@ -23,19 +23,31 @@ final class Mailbox {
     /** Says whether it wants another turn. */
     boolean flush();
 
+    /** Whether a quick event, or a flush, would need no sync and no long work. */
+    boolean isSteady();
+
     /** Hears of anything that the above, or an event, throws. */
     void crashed(Throwable bug);
+  }
+
+  private record Quick(Runnable event) implements Runnable {
+    @Override
+    public void run() {
+      event.run();
+    }
   }
 
   private final Queue<Runnable> events = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean inTurn = new AtomicBoolean();
   private final Executor pool;
+  private final Executor quick;
   private final Owner owner;
 
   /** Set by an event that ends its turn. */
   private @Nullable Runnable afterFlush;
 
-  Mailbox(Executor pool, Owner owner) {
+  Mailbox(Executor pool, Executor quick, Owner owner) {
+    this.quick = quick;
     this.pool = pool;
     this.owner = owner;
   }
@@ -45,17 +57,27 @@ final class Mailbox {
     wake();
   }
 
+  /** For an event that takes no time if the owner {@linkplain Owner#isSteady is steady}. */
+  void postQuick(Runnable event) {
+    events.add(new Quick(event));
+    wake(quick, () -> takeTurn(/* isQuick= */ true));
+  }
+
   /** For an event: the flush comes next, and then this, even if the flush throws. */
   void endTurn(Runnable then) {
     afterFlush = then;
   }
 
   private void wake() {
+    wake(pool, () -> takeTurn(/* isQuick= */ false));
+  }
+
+  private void wake(Executor executor, Runnable turn) {
     if (inTurn.compareAndSet(false, true)) {
       try {
-        pool.execute(this::takeTurn);
+        executor.execute(turn);
       } catch (RejectedExecutionException shutDown) {
-        takeTurn(); // The copy is closed, so its events only fail their callers.
+        turn.run(); // The copy is closed, so its events only fail their callers.
       } catch (Error e) {
         Failures.stopIfFatal(e); // Or the turn that has been claimed would never be taken.
         throw e;
@@ -63,13 +85,16 @@ final class Mailbox {
     }
   }
 
-  private void takeTurn() {
+  private void takeTurn(boolean isQuick) {
     boolean wantsAnother = true;
     try {
       for (int i = 0; i < EVENTS_IN_A_TURN && afterFlush == null && !events.isEmpty(); i++) {
+        if (isQuick && !(events.peek() instanceof Quick && owner.isSteady())) {
+          break;
+        }
         events.remove().run();
       }
-      wantsAnother = owner.flush();
+      wantsAnother = (isQuick && !owner.isSteady()) || owner.flush();
     } catch (RuntimeException | Error bug) {
       Failures.stopIfFatal(bug);
       owner.crashed(bug);

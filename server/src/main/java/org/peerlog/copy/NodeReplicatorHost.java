@@ -31,11 +31,11 @@ final class NodeReplicatorHost implements ReplicatorHost {
   private final ReachedFile reached;
   private long shownVersion;
 
-  NodeReplicatorHost(HostedCopy copy, CopyResources node, Store disk) {
+  NodeReplicatorHost(HostedCopy copy, CopyResources node, Store disk, ReachedFile reached) {
     this.copy = copy;
     this.node = node;
     this.disk = disk;
-    this.reached = node.records().reachedFile(copy.peer());
+    this.reached = reached;
     this.readers = copy.readers();
     this.mac = new PositionMac(node.secret(), copy.peer().name());
   }
@@ -104,18 +104,18 @@ final class NodeReplicatorHost implements ReplicatorHost {
   }
 
   @Override
-  public void keepVersionFor(List<OpenQuery> queries, long version) {
-    saveReaders(readers.keep(queries, version));
+  public void keepVersionFor(List<OpenQuery> queries, long version, boolean mayWaitForEntry) {
+    saveReaders(readers.keep(queries, version), mayWaitForEntry);
   }
 
   @Override
   public void adoptKeptVersions(Map<OpenQuery, Long> versions) {
-    saveReaders(readers.adopt(versions));
+    saveReaders(readers.adopt(versions), /* mayWaitForEntry= */ false);
   }
 
-  private void saveReaders(Readers.Changes changes) {
+  private void saveReaders(Readers.Changes changes, boolean mayWaitForEntry) {
     if (!changes.added().isEmpty() || !changes.dropped().isEmpty()) {
-      disk.saveKeptVersions(changes.added(), changes.dropped());
+      disk.saveKeptVersions(changes.added(), changes.dropped(), mayWaitForEntry);
     }
     saveReaderLosses();
   }

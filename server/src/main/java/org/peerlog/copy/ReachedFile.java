@@ -2,12 +2,11 @@ package org.peerlog.copy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.zip.CRC32C;
+import org.peerlog.process.OverwrittenFile;
 import org.peerlog.replication.Position;
 import org.peerlog.replication.Reached;
 import org.peerlog.store.StoreFailedException;
@@ -19,10 +18,21 @@ import org.slf4j.LoggerFactory;
  * checksum. It is overwritten in place, and synced only for a new loss, so a power cut may set it
  * back.
  */
-record ReachedFile(Path file) {
+final class ReachedFile implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReachedFile.class);
   private static final int BODY_BYTES = 9 * Long.BYTES;
   private static final int BYTES = BODY_BYTES + Integer.BYTES;
+
+  private final Path folder;
+  private final Path file;
+  private final OverwrittenFile writer;
+  private boolean hasFolder;
+
+  ReachedFile(Path folder, String peer) {
+    this.folder = folder;
+    this.file = folder.resolve(peer);
+    this.writer = new OverwrittenFile(folder, peer);
+  }
 
   /** {@link Reached#NOTHING} if there is none, or it can't be read. */
   Reached read() {
@@ -55,13 +65,14 @@ record ReachedFile(Path file) {
     var out = ByteBuffer.allocate(BYTES);
     put(put(out, reached.place()), reached.rival()).putLong(reached.placedAtMillis());
     put(put(out, reached.loss().wentOnFrom()), reached.loss().last());
-    out.putInt(checksum(out)).flip();
-    try (FileChannel channel = open()) {
-      while (out.hasRemaining()) {
-        channel.write(out);
+    try {
+      if (!hasFolder) {
+        Files.createDirectories(folder);
+        hasFolder = true;
       }
+      writer.write(out.putInt(checksum(out)).array());
       if (isSynced) {
-        channel.force(false);
+        writer.sync();
       }
     } catch (IOException e) {
       throw new StoreFailedException("cannot write " + file + ": " + e.getMessage(), e);
@@ -72,12 +83,12 @@ record ReachedFile(Path file) {
     return out.putLong(place.version()).putLong(place.epoch());
   }
 
-  private FileChannel open() throws IOException {
+  @Override
+  public void close() {
     try {
-      return FileChannel.open(file, StandardOpenOption.WRITE);
-    } catch (NoSuchFileException _) {
-      Files.createDirectories(file.getParent());
-      return FileChannel.open(file, StandardOpenOption.WRITE, StandardOpenOption.CREATE);
+      writer.close();
+    } catch (IOException e) {
+      LOG.warn("{} did not close: {}", file, e.getMessage());
     }
   }
 }

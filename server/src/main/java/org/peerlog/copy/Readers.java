@@ -35,6 +35,11 @@ import org.peerlog.store.QueryReader;
 public final class Readers {
   private static final int FEWEST_TO_PRUNE = 16;
 
+  /**
+   * A query that has gone unnamed for so long no longer counts in a share, and makes room first.
+   */
+  private static final long SHARE_MILLIS = 60_000;
+
   /** The oldest first. A query may be here several times, and some have been released. */
   private final List<QueryReader> own = new ArrayList<>();
 
@@ -56,7 +61,8 @@ public final class Readers {
   /**
    * @param namedAtVersion when it was last named. An open query is named before every write.
    */
-  private record Kept(OpenQuery query, long version, long keptAtMillis, long namedAtVersion) {}
+  private record Kept(
+      OpenQuery query, long version, long keptAtMillis, long namedAtVersion, long namedAtMillis) {}
 
   /** What must be saved, for the disk to have the same versions. */
   public record Changes(Map<OpenQuery, Long> added, List<OpenQuery> dropped) {}
@@ -106,12 +112,12 @@ public final class Readers {
    * @param version the one that the copy serves
    */
   public List<OpenQuery> list(long version) {
-    List<OpenQuery> all;
+    var distinct = new LinkedHashSet<OpenQuery>();
     synchronized (this) {
       prune();
-      all = own.stream().map(QueryReader::query).toList();
+      own.forEach(reader -> distinct.add(reader.query()));
     }
-    all = List.copyOf(new LinkedHashSet<>(all));
+    List<OpenQuery> all = List.copyOf(distinct);
     if (all.size() <= ReplicationLimits.MOST_READERS) {
       return all;
     }
@@ -133,13 +139,14 @@ public final class Readers {
     long now = clockMillis.getAsLong();
     Map<OpenQuery, Long> added = new LinkedHashMap<>();
     for (OpenQuery query : queries) {
-      Kept kept = versions.get(nameOf(query));
+      OpenQuery name = nameOf(query);
+      Kept kept = versions.get(name);
       if (kept == null) {
-        kept = new Kept(query, version, now, version);
+        versions.put(name, new Kept(query, version, now, version, now));
         added.put(query, version);
+      } else if (kept.namedAtVersion != version) {
+        versions.putLast(name, new Kept(kept.query, kept.version, kept.keptAtMillis, version, now));
       }
-      versions.putLast(
-          nameOf(query), new Kept(kept.query, kept.version, kept.keptAtMillis, version));
     }
     return new Changes(added, makeRoom());
   }
@@ -152,7 +159,7 @@ public final class Readers {
     Map<OpenQuery, Long> added = new LinkedHashMap<>();
     partners.forEach(
         (query, version) -> {
-          if (versions.putIfAbsent(nameOf(query), new Kept(query, version, now, 0)) == null) {
+          if (versions.putIfAbsent(nameOf(query), new Kept(query, version, now, 0, now)) == null) {
             added.put(query, version);
           }
         });
@@ -170,6 +177,30 @@ public final class Readers {
     if (versions.size() <= most) {
       return List.of();
     }
+    List<OpenQuery> dropped = dropLongUnnamed();
+    if (versions.size() > most) {
+      dropped.addAll(dropFairly());
+    }
+    return dropped;
+  }
+
+  /** Nearly always enough, and far cheaper than working out the shares. */
+  private List<OpenQuery> dropLongUnnamed() {
+    long expiry = clockMillis.getAsLong() - SHARE_MILLIS;
+    List<OpenQuery> dropped = new ArrayList<>();
+    for (Iterator<Kept> oldestFirst = versions.values().iterator();
+        versions.size() > ReplicationLimits.MOST_READERS; ) {
+      Kept kept = oldestFirst.next();
+      if (kept.namedAtMillis > expiry || mayBeOpen(kept)) {
+        break;
+      }
+      oldestFirst.remove();
+      dropped.add(kept.query);
+    }
+    return dropped;
+  }
+
+  private List<OpenQuery> dropFairly() {
     List<Kept> newestFirst = List.copyOf(versions.reversed().values());
     List<OpenQuery> all = new ArrayList<>(newestFirst.size());
     all.addAll(fairly(newestFirst.stream().filter(this::mayBeOpen).map(Kept::query).toList()));

@@ -69,7 +69,7 @@ final class Primary extends Replicator {
   void seek(Partner partner) {
     // Positive, so that it fits in a frame as an epoch, and never NO_RECONCILIATION.
     Reconciliation current = convene(partner, host.random() >>> 2 | 1, Phase.CALLING);
-    send(current, new ReplicationMessage.Hello(summary(), introduction()));
+    send(current, new ReplicationMessage.Hello(summary(), memory.introduction()));
     partner.quietTicks = 0;
   }
 
@@ -151,7 +151,7 @@ final class Primary extends Replicator {
       return;
     }
     switch (choice) {
-      case SEND -> feed(current);
+      case SEND -> catchUp.feed(current);
       case FETCH -> fetch(current);
       case UNPROVEN ->
           leave(
@@ -171,9 +171,9 @@ final class Primary extends Replicator {
     for (Reconciliation other : reconciliations(each -> each != current && each.unjudged == null)) {
       leave(other.partner, "the primary is catching up from the other replica");
     }
-    expect(current.partnersLog);
+    catchUp.expect(current.partnersLog);
     current.takesLog = true;
-    offerToResume(current);
+    catchUp.offerToResume(current);
     send(current, new ReplicationMessage.Fetch(Position.endOf(store)));
   }
 
@@ -286,7 +286,7 @@ final class Primary extends Replicator {
       LogSummary mine = summary();
       boolean needsNoLogs =
           isVouchedFor || partnersLogs().stream().allMatch(mine::isEmptiedTogetherWith);
-      var remembered = new ArrayList<>(List.of(reached()));
+      var remembered = new ArrayList<>(List.of(memory.reached()));
       reconciliations(_ -> true).forEach(each -> remembered.add(each.partnerReached));
       stamping.advanceMatching(
           partnersLogs(), remembered, any(each -> each.showsLostPlacement), needsNoLogs);
@@ -317,7 +317,7 @@ final class Primary extends Replicator {
     }
     if (any(each -> each.unjudged != null)) {
       compareLogs();
-      partners.forEach(this::pour);
+      partners.forEach(catchUp::pour);
     }
     List<Reconciliation> matching =
         reconciliations(each -> each.phase == Phase.MATCHING && each.unjudged == null);

@@ -30,15 +30,19 @@ final class ReaderExchange {
   }
 
   /** Goes before a write is logged, whose sync then makes the readers' versions durable too. */
-  List<OpenQuery> keepReadersVersions() {
+  void keepReadersVersions() {
+    var _ = keepOwn(/* mayWaitForEntry= */ true);
+  }
+
+  private List<OpenQuery> keepOwn(boolean mayWaitForEntry) {
     List<OpenQuery> queries = copy.isServing() ? host.readers() : List.of();
-    host.keepVersionFor(queries, copy.readable());
+    host.keepVersionFor(queries, copy.readable(), mayWaitForEntry);
     return queries;
   }
 
   /** Goes before any copy shows a new version. */
   void sendReaders(Consumer<ReplicationMessage> partners) {
-    List<OpenQuery> queries = keepReadersVersions();
+    List<OpenQuery> queries = keepOwn(/* mayWaitForEntry= */ false);
     if (!queries.isEmpty()) {
       partners.accept(new ReplicationMessage.Readers(queries));
     }
@@ -72,7 +76,7 @@ final class ReaderExchange {
 
   void take(Reconciliation from, ReplicationMessage.Readers theirs) {
     if (hasMissedNoWrite(from)) {
-      host.keepVersionFor(theirs.queries(), copy.readable());
+      host.keepVersionFor(theirs.queries(), copy.readable(), /* mayWaitForEntry= */ false);
     }
   }
 

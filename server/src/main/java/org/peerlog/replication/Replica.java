@@ -54,7 +54,7 @@ final class Replica extends Replicator {
       }
       case ReplicationMessage.Fetch(Position end) when current.isReceiving() -> {
         current.reached(end);
-        feed(current);
+        catchUp.feed(current);
       }
       case ReplicationMessage.Waiting(String reason) when current.phase == Phase.MATCHING ->
           current.waitsFor = reason;
@@ -91,14 +91,14 @@ final class Replica extends Replicator {
       Reconciliation current = convene(primary, reconciliationId, Phase.MATCHING);
       meet(current, theirs, introduction);
       current.takesLog = true;
-      offerToResume(current);
+      catchUp.offerToResume(current);
       send(
           current,
           new ReplicationMessage.Welcome(
               summary(),
               covers(theirs),
               hasThreeCopies && theirs.isSettledIn(store),
-              introduction(),
+              memory.introduction(),
               store.forgotten()));
     }
   }

@@ -98,6 +98,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
   private static final long LARGEST_NUMBER = Long.MAX_VALUE / 2;
 
   private static final int HEADER_BYTES = 64;
+  private static final int MOST_QUICK_BYTES = 1024;
 
   byte[] encode() {
     var out = new ByteWriter(capacity()).putBytes(peer.utf8()).putLong(reconciliation);
@@ -168,11 +169,25 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
 
   /** Reads only the header. */
   static boolean isOfRollCall(byte[] bytes) {
+    int tag = tagOf(bytes);
+    return tag == CALL || tag == PRESENT;
+  }
+
+  static boolean needsNoSync(byte[] bytes) {
+    try {
+      int tag = tagOf(bytes);
+      return bytes.length <= MOST_QUICK_BYTES
+          && (tag == CONFIRM || tag == SHOW || tag == SHOWN || tag == READERS);
+    } catch (MalformedException _) {
+      return false; // It is reported when it is decoded.
+    }
+  }
+
+  private static int tagOf(byte[] bytes) {
     var in = new ByteReader(bytes);
     var _ = in.getBytes();
     var _ = in.getLong();
-    int tag = in.getByte();
-    return tag == CALL || tag == PRESENT;
+    return in.getByte();
   }
 
   private static ReplicationMessage message(ByteReader in) {

@@ -52,7 +52,7 @@ public interface ReplicatorHost {
    * If these queries come here, they must get this version, unless one is kept for them already.
    * That is {@linkplain org.peerlog.store.Store#saveKeptVersions saved}.
    */
-  void keepVersionFor(List<OpenQuery> queries, long version);
+  void keepVersionFor(List<OpenQuery> queries, long version, boolean mayWaitForEntry);
 
   /** The same, for the partner's {@link #keptVersions}. */
   void adoptKeptVersions(Map<OpenQuery, Long> versions);

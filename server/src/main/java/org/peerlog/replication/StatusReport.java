@@ -46,7 +46,7 @@ final class StatusReport {
   }
 
   private String lostWrites() {
-    Reached.Loss loss = copy.reached().loss();
+    Reached.Loss loss = copy.memory.reached().loss();
     if (loss.last().version() == 0) {
       return "";
     }

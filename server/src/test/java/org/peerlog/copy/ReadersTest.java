@@ -110,6 +110,21 @@ class ReadersTest {
   }
 
   @Test
+  void aFullCopyDropsQueriesThatEndedLongAgoAndKeepsAnOlderOneThatIsStillOpen() {
+    startLongAgo();
+    readers.keep(List.copyOf(keptAtFirstVersion(0).keySet()), 1);
+    readers.keep(List.of(query(0)), 2);
+    readers.keep(List.of(query(0)), 3);
+    nowMillis += 3_600_000;
+
+    assertThat(readers.keep(List.of(query(-1)), 4).dropped())
+        .isNotEmpty()
+        .noneMatch(readers.versions()::containsKey);
+    assertThat(readers.versions()).containsEntry(query(0), 1L).hasSizeLessThan(MOST_KEPT_VERSIONS);
+    assertThat(readers.losses().before(5, 0)).isEqualTo(LossAges.NONE);
+  }
+
+  @Test
   void aFloodOfLossesStaysSmallAndHidesNone() {
     startLongAgo();
     for (int i = 1; i <= 20_000; i++) {

@@ -261,7 +261,7 @@ final class SimulatedNode implements ReplicatorHost {
   }
 
   @Override
-  public void keepVersionFor(List<OpenQuery> queries, long version) {
+  public void keepVersionFor(List<OpenQuery> queries, long version, boolean mayWaitForEntry) {
     queries.forEach(query -> keptVersions.putIfAbsent(query, version));
   }
 

@@ -479,7 +479,8 @@ final class SimulatedStore implements Store {
   }
 
   @Override
-  public void saveKeptVersions(Map<OpenQuery, Long> added, Collection<OpenQuery> dropped) {}
+  public void saveKeptVersions(
+      Map<OpenQuery, Long> added, Collection<OpenQuery> dropped, boolean mayWaitForEntry) {}
 
   @Override
   public List<ReaderLoss> readerLosses() {

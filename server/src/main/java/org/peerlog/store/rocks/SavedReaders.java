@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.peerlog.store.OpenQuery;
 import org.peerlog.store.ReaderLoss;
+import org.peerlog.store.rocks.database.AtomicWrite;
 import org.peerlog.store.rocks.database.Database;
 import org.peerlog.store.rocks.database.MetadataKeys;
 
@@ -19,17 +20,34 @@ final class SavedReaders {
   private static final byte[] PREFIX = MetadataKeys.READER.prefix();
   private static final int LOSS_BYTES = 1 + Integer.BYTES + 2 * Long.BYTES;
 
-  private SavedReaders() {}
+  private static final int MOST_WAITING = 8;
 
-  static void save(Database database, Map<OpenQuery, Long> added, Collection<OpenQuery> dropped) {
-    database.writeUnsynced(
-        batch -> {
-          added.forEach((query, version) -> batch.put(keyOf(query), Database.number(version)));
-          dropped.forEach(query -> batch.delete(keyOf(query)));
-        });
+  private record Change(Map<OpenQuery, Long> added, Collection<OpenQuery> dropped) {}
+
+  private final Database database;
+  private final List<Change> waiting = new ArrayList<>();
+
+  SavedReaders(Database database) {
+    this.database = database;
   }
 
-  static Map<OpenQuery, Long> read(Database database) {
+  void save(Map<OpenQuery, Long> added, Collection<OpenQuery> dropped, boolean mayWaitForEntry) {
+    waiting.add(new Change(added, dropped));
+    if (!mayWaitForEntry || waiting.size() > MOST_WAITING) {
+      database.writeUnsynced(this::writeTo);
+    }
+  }
+
+  /** If the batch is not written the store stops, so these need not wait any longer. */
+  void writeTo(AtomicWrite batch) {
+    for (Change change : waiting) {
+      change.added.forEach((query, version) -> batch.put(keyOf(query), Database.number(version)));
+      change.dropped.forEach(query -> batch.delete(keyOf(query)));
+    }
+    waiting.clear();
+  }
+
+  Map<OpenQuery, Long> read() {
     return database.iterate(
         iterator -> {
           Map<OpenQuery, Long> versions = new LinkedHashMap<>();
@@ -43,7 +61,7 @@ final class SavedReaders {
         });
   }
 
-  static void saveLosses(Database database, List<ReaderLoss> losses) {
+  void saveLosses(List<ReaderLoss> losses) {
     ByteBuffer out = ByteBuffer.allocate(LOSS_BYTES * losses.size());
     for (ReaderLoss loss : losses) {
       out.put((byte) (loss.isOwn() ? 1 : 0)).putInt(loss.originNode());
@@ -52,7 +70,7 @@ final class SavedReaders {
     database.writeUnsynced(batch -> batch.put(MetadataKeys.READER_LOSSES.prefix(), out.array()));
   }
 
-  static List<ReaderLoss> readLosses(Database database) {
+  List<ReaderLoss> readLosses() {
     List<ReaderLoss> losses = new ArrayList<>();
     if (database.get(MetadataKeys.READER_LOSSES.prefix()) instanceof byte[] saved) {
       for (ByteBuffer in = ByteBuffer.wrap(saved); in.remaining() >= LOSS_BYTES; ) {

@@ -55,6 +55,7 @@ final class StoreState {
   private final AppendBudget budget;
   private final Log log;
   private final ServedTimes servedTimes;
+  private final SavedReaders savedReaders;
   private final Catalog catalog;
   private final UnfinishedWrite unfinished;
   private final ChangeFeed feed;
@@ -83,6 +84,7 @@ final class StoreState {
     this.logBudgetBytes = logBudgetBytes;
     this.log = new Log(database);
     this.servedTimes = new ServedTimes(database, log);
+    this.savedReaders = new SavedReaders(database);
     this.catalog = new Catalog(database);
     this.unfinished = new UnfinishedWrite(database);
     this.progress = Progress.read(database);
@@ -191,6 +193,10 @@ final class StoreState {
 
   ServedTimes servedTimes() {
     return servedTimes;
+  }
+
+  SavedReaders savedReaders() {
+    return savedReaders;
   }
 
   Catalog catalog() {
@@ -379,6 +385,7 @@ final class StoreState {
             log.append(batch, entry);
           }
           servedTimes.writeTo(batch);
+          savedReaders.writeTo(batch);
           record(batch, next);
         });
   }

@@ -1,4 +1,4 @@
-package org.peerlog.store.rocks.database;
+package org.peerlog.process;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -12,18 +12,18 @@ import org.jspecify.annotations.Nullable;
  * a killed process leaves the old bytes or the new. The file stays open, since opening it costs
  * more than the write. It is no channel, which an interrupt would close.
  */
-final class OverwrittenFile implements Closeable {
+public final class OverwrittenFile implements Closeable {
   private final Path folder;
   private final Path path;
   private @Nullable RandomAccessFile open;
   private boolean hasDurableName;
 
-  OverwrittenFile(Path folder, String name) {
+  public OverwrittenFile(Path folder, String name) {
     this.folder = folder;
     this.path = folder.resolve(name);
   }
 
-  synchronized void write(byte[] bytes) throws IOException {
+  public synchronized void write(byte[] bytes) throws IOException {
     if (open == null) {
       open = new RandomAccessFile(path.toFile(), "rw");
       hasDurableName = false;
@@ -32,13 +32,15 @@ final class OverwrittenFile implements Closeable {
     open.write(bytes);
   }
 
-  /** By name, so that it fails if the store's folder has been deleted or moved meanwhile. */
-  synchronized void sync() throws IOException {
+  /** By name, so that it fails if its folder has been deleted or moved meanwhile. */
+  public synchronized void sync() throws IOException {
     try (FileChannel channel = FileChannel.open(path)) {
       channel.force(/* metaData= */ false);
     }
     if (!hasDurableName) {
-      StoreFolder.sync(folder);
+      try (FileChannel names = FileChannel.open(folder)) {
+        names.force(/* metaData= */ true);
+      }
       hasDurableName = true;
     }
   }
