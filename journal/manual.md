@@ -38,3 +38,20 @@ Four stay. `paths.opt-out` and `query.sort-above` are choices about privacy, and
 
 They were run once at 42e16e37, in a fresh clone with a warm Maven cache, on two cores that other work shared. `./peerlog demo` took 57 s with its build.
 `mvn verify` passed in 656 s, and used 1,019 s of CPU. Other work took about a fifth of those cores, so idle ones should need about nine minutes. That was not measured. The server's module is three quarters of the time.
+
+## Ten questions
+
+A model tried the manual as a new user would. It wrote ten questions before reading any code, and looked for each answer from the README. Pages are counted after the README.
+
+| question | answer | pages |
+|---|---|---|
+| Which ports do I open? | found | 1 |
+| What machine do 20 million facts need? | only the disk; added | 1 |
+| How do I back up and restore? | found | 1 |
+| How do I revoke a leaver's token? | found, but the README did not say "tokens"; added | 2 |
+| How do I replace a stolen key? | found | 1 |
+| Will a Windows-1252 export with semicolons load? | found | 1 |
+| How do I undo last night's wrong sync? | a hint under backups, and none in the feed's guide; added | 3 |
+| How do I learn that the night failed, and may the export pause? | the first found; the second was nowhere, and is added | 1 |
+| My audit is incomplete. What now? | only the API's table of reasons; added to the auditor's guide | 4 |
+| How do I show a regulator last month's audit? | found | 1 |
