@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -225,27 +224,17 @@ public final class PeerClient {
   /** Adds the rows of a CSV file whose header lists the relation's columns. Harmless to repeat. */
   @CanIgnoreReturnValue
   public Loaded load(String relation, Path csv) throws IOException {
-    return load(relation, BodyPublishers.ofFile(csv), Set.of());
+    return load(relation, BodyPublishers.ofFile(csv));
   }
 
   /** Streams CSV of any size. It is opened a second time if a replica points to the primary. */
   @CanIgnoreReturnValue
   public Loaded load(String relation, Supplier<? extends InputStream> csv) throws IOException {
-    return load(relation, csv, Set.of());
+    return load(relation, BodyPublishers.ofInputStream(csv));
   }
 
-  /** Also lets rows pass that these checks take for mistakes. */
-  @CanIgnoreReturnValue
-  public Loaded load(String relation, Supplier<? extends InputStream> csv, Set<Check> skipped)
-      throws IOException {
-    return load(relation, BodyPublishers.ofInputStream(csv), skipped);
-  }
-
-  private Loaded load(String relation, BodyPublisher csv, Set<Check> skipped) throws IOException {
-    String path =
-        "/facts/"
-            + URLEncoder.encode(relation, UTF_8)
-            + (skipped.isEmpty() ? "" : "?skip_check=" + Check.join(skipped));
+  private Loaded load(String relation, BodyPublisher csv) throws IOException {
+    String path = "/facts/" + URLEncoder.encode(relation, UTF_8);
     byte[] reply = copies.write(new Call("POST", path, "text/csv", csv, BULK_TIMEOUT));
     return new Loaded(version(reply), parse(reply).path("rows").asLong());
   }

@@ -1,7 +1,10 @@
 package org.peerlog.feed;
 
 import java.text.Normalizer;
+import java.util.HashMap;
 import java.util.Locale;
+import java.util.Map;
+import java.util.function.IntConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -22,6 +25,13 @@ public final class Spelling {
    * numbers stay apart, since 1-23 is not 12-3.
    */
   public static String skeleton(String name) {
+    return skeleton(name, _ -> {});
+  }
+
+  /**
+   * @param onLeadingZero is told the place in the skeleton at which each was left out
+   */
+  private static String skeleton(String name, IntConsumer onLeadingZero) {
     String whole = name.endsWith(".0") ? name.substring(0, name.length() - 2) : name;
     String letters = Normalizer.normalize(whole, Normalizer.Form.NFKD).toUpperCase(Locale.ROOT);
     var skeleton = new StringBuilder(letters.length());
@@ -32,6 +42,9 @@ public final class Spelling {
       at += Character.charCount(point);
       boolean isDigit = Character.isDigit(point);
       boolean isLeadingZero = point == '0' && !isInNumber && leadsToADigit(letters, at);
+      if (isLeadingZero) {
+        onLeadingZero.accept(skeleton.length());
+      }
       if (!Character.isLetterOrDigit(point) || isLeadingZero) {
         isInNumber &= Character.getType(point) == Character.FORMAT;
         continue;
@@ -45,6 +58,18 @@ public final class Spelling {
       isInNumber = isDigit;
     }
     return skeleton.toString();
+  }
+
+  /**
+   * Of two names with one skeleton, whether each has a leading zero that the other lacks, as A4-B02
+   * and A04-B2 do. Programs pad numbers or strip them, but none does both.
+   */
+  public static boolean differInZerosBothWays(String one, String other) {
+    Map<Integer, Integer> surplus = new HashMap<>();
+    var _ = skeleton(one, place -> surplus.merge(place, 1, Integer::sum));
+    var _ = skeleton(other, place -> surplus.merge(place, -1, Integer::sum));
+    return surplus.values().stream().anyMatch(zeros -> zeros > 0)
+        && surplus.values().stream().anyMatch(zeros -> zeros < 0);
   }
 
   /**

@@ -5,10 +5,8 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.Pipe;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.peerlog.client.Changes;
-import org.peerlog.client.Check;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.StandardRules;
 import org.peerlog.keelworks.AddedRules;
@@ -22,9 +20,6 @@ import org.peerlog.keelworks.Relation;
  * {@code loaded}, from which a driver on any machine can tell how many writes a version holds.
  */
 public final class Loader {
-  /** Among millions of scrambled names, a few differ only in their zeros, as misspellings do. */
-  private static final Set<Check> SKIPPED = Set.of(Check.ASSEMBLIES);
-
   private Loader() {}
 
   /** Returns the number of facts sent. */
@@ -38,10 +33,7 @@ public final class Loader {
     for (Relation relation : Facts.relations(world, peer)) {
       var generated = new AtomicLong(-1);
       PeerClient.Loaded saved =
-          owner.load(
-              relation.id(),
-              () -> csv(world, peer, relation, generated),
-              world.hasStandardRules() ? SKIPPED : Set.of());
+          owner.load(relation.id(), () -> csv(world, peer, relation, generated));
       if (saved.rows() != generated.get()) {
         throw new IOException(
             "%s saved %s rows of %s, not %s"

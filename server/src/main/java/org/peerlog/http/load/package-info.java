@@ -24,7 +24,8 @@
  *       or {@code product} nor used in another's line. The assembly that was meant would pass
  *       without those lines.
  *   <li>{@code assemblies}: A new bill whose assembly is in {@code part} but not in {@code
- *       product}, goes into nothing, and is like a part that is used. The reason is the same.
+ *       product}, goes into nothing, and is like a part that is used, unless each has a zero that
+ *       the other lacks. The reason is the same.
  *   <li>{@code assemblies}: A line inside a part that you buy from a member, or a new purchase of a
  *       part for which you have a bill. Audits ask the member, and never read those lines.
  *   <li>{@code revocations}: A revocation whose part is unknown, or is certified only to other

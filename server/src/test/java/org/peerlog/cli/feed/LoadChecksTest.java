@@ -11,6 +11,7 @@ import static org.peerlog.cli.feed.Workshop.REVOKED;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -132,6 +133,19 @@ class LoadChecksTest {
     acme.file("bom.csv", BOM + "Frame,PIN,rivet-co,1\n").run("load").expect(0);
     acme.file("part.csv", "id\nFRAME\n").file("raw.csv", "part\nFRAME\n");
     assertThat(acme.refusal("load")).contains("\"Frame\"", "\"FRAME\"");
+  }
+
+  @Test
+  void listedPartsThatEachHaveAZeroWhichTheOtherLacksAreDistinct() throws IOException {
+    String bills = DOOR + "DOOR,01A-WK4PK02T,acme,1\n%s,PIN,rivet-co,1\n";
+    String parts = PARTS + "01A-WK4PK02T\n%s\n";
+    for (String slip : List.of("1A-WK4PK2T", "01A-WK04PK02T", "01a wk4pk02t")) {
+      acme.file("part.csv", parts.formatted(slip)).file("bom.csv", bills.formatted(slip));
+      assertThat(acme.refusal("sync")).contains("goes into nothing, but \"01A-WK4PK02T\" does");
+    }
+    String distinct = "01A-WK04PK2T";
+    acme.file("part.csv", parts.formatted(distinct)).file("bom.csv", bills.formatted(distinct));
+    acme.run("sync").expect(0);
   }
 
   @Test
