@@ -327,7 +327,7 @@ final class Copies {
     } catch (ExecutionException e) {
       IOException failure =
           e.getCause() instanceof IOException io ? io : new IOException(e.getCause());
-      throw new IOException(Http.describe(url, failure), failure);
+      throw new IOException(Http.describeWrite(url, failure), failure);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted");

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.SocketException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
@@ -110,5 +111,16 @@ public final class Http {
           default -> failure.getMessage() == null ? failure.toString() : failure.getMessage();
         };
     return node.getScheme() + "://" + node.getAuthority() + ": " + problem;
+  }
+
+  /** Of a lost connection, the JDK says only that its "header parser received no bytes". */
+  static String describeWrite(URI node, IOException failure) {
+    if (failure.getClass() != IOException.class && failure.getClass() != SocketException.class) {
+      return describe(node, failure);
+    }
+    String problem =
+        "the connection ended with no reply, so the write may or may not have been saved. If the node ended it, its log says why; a proxy may end an upload that pauses (%s)"
+            .formatted(failure.getMessage());
+    return describe(node, new IOException(problem));
   }
 }

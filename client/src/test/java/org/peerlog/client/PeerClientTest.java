@@ -251,6 +251,13 @@ class PeerClientTest {
   }
 
   @Test
+  void anUploadThatLosesItsConnectionSaysWhereToFindTheCause() throws IOException {
+    PeerClient client = client(node(HttpExchange::close));
+    assertThatThrownBy(() -> client.load("e", () -> new ByteArrayInputStream(new byte[9])))
+        .hasMessageContainingAll("the connection ended with no reply", "its log says why");
+  }
+
+  @Test
   @Timeout(60)
   void aWriteEndsIfItsNodeIsGoneWithoutClosingTheConnection() throws Exception {
     var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());

@@ -82,15 +82,33 @@ class HostileClientsTest {
 
   @Test
   void thoseWhoStallAreDropped() throws Exception {
-    try (var api = new TestApi(folder, new HttpLimits(1, 100, 1 << 20, 2, Duration.ofMillis(300)));
+    Duration patience = Duration.ofMillis(300);
+    try (var api = new TestApi(folder, new HttpLimits(1, 100, 1 << 20, 2, patience, patience));
         Socket silent = api.connect("");
         Socket inHead = api.connect("POST /v1/peers/acme/query HTTP/1.1\r\nX: ");
         Socket inBody = api.connect(api.head("/query", "Content-Length: 99") + "{");
         Socket inCsv = api.connect(api.head("/facts/e", "Content-Length: 99") + "n,t\n1,")) {
-      for (Socket client : List.of(silent, inHead, inBody, inCsv)) {
+      for (Socket client : List.of(silent, inHead, inBody)) {
         assertThat(firstLine(client)).isEmpty();
       }
+      assertThat(new String(inCsv.getInputStream().readAllBytes(), UTF_8))
+          .startsWith("HTTP/1.1 400")
+          .contains("nothing was saved, since the upload sent nothing for");
       assertThat(api.copy.writes).isEmpty();
+    }
+  }
+
+  @Test
+  void anUploadMayPauseForLongerThanOtherRequests() throws Exception {
+    try (var api = new TestApi(folder, new HttpLimits(1, 100, 1 << 20, 2, Duration.ofSeconds(2)));
+        Socket upload = api.connect(api.head("/facts/e", "Content-Length: 9") + "n,t\n2,")) {
+      eventually(() -> api.memory.heldBytes() > 2 << 20);
+      try (Socket later = api.connect("")) {
+        assertThat(firstLine(later)).isEmpty();
+      }
+      upload.getOutputStream().write("two".getBytes(UTF_8));
+      assertThat(firstLine(upload)).contains("200");
+      assertThat(api.copy.writes).hasSize(1);
     }
   }
 

@@ -59,6 +59,19 @@ class LoadRoutesTest {
         .satisfies(rules -> assertThat(rules.ifVersion()).hasValue(0));
   }
 
+  /** Two busy virtual threads on one core starve the rest, and with them all other requests. */
+  @Test
+  void aLoadDoesNotRunOnAVirtualThread() throws Exception {
+    var loader = new CompletableFuture<Thread>();
+    api.copy.outcome =
+        _ -> {
+          loader.complete(Thread.currentThread());
+          return CompletableFuture.completedFuture(8L);
+        };
+    assertThat(api.asOwner("POST /facts/e", "n,t\n2,two").status()).isEqualTo(200);
+    assertThat(loader.get().isVirtual()).isFalse();
+  }
+
   @Test
   void aDryRunCountsAndShowsWhatALoadThenChanges() throws IOException {
     Load load =

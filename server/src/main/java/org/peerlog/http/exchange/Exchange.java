@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -29,6 +30,7 @@ import org.peerlog.fairness.Asker;
 import org.peerlog.memory.Fuel;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.process.Failures;
+import org.peerlog.process.OwnThread;
 
 /**
  * One request and its reply, with the memory that they hold. Confined to the connection's event
@@ -43,6 +45,9 @@ import org.peerlog.process.Failures;
 public final class Exchange {
   /** What any request holds, apart from its body and its reply. */
   private static final int REQUEST_BYTES = 8 << 10;
+
+  /** A thread's stack. Paying for it is what bounds the number of threads. */
+  private static final int THREAD_BYTES = 1 << 20;
 
   private static final long STRANDED_MILLIS = 500;
 
@@ -194,6 +199,7 @@ public final class Exchange {
     FairSemaphore.Permit permit = turns.permitFor(asker);
     onInterrupt(_ -> permit.stopWaiting()); // The work may be shared, as a fetch of keys is.
     return start(
+        resources.background(),
         () -> {
           try (permit) {
             if (!permit.acquire(NO_LIMIT.toNanos()) || interruption != null) {
@@ -206,36 +212,48 @@ public final class Exchange {
 
   /** Runs work that blocks or takes long, and comes back to the event loop with its result. */
   public <T> Future<T> inBackground(Callable<T> work) {
+    return startForToken(resources.background(), work);
+  }
+
+  private <T> Future<T> startForToken(Executor threads, Callable<T> work) {
     if (asker.isStranger()) {
       throw new IllegalStateException("a stranger's work must wait for a permit");
     }
-    return start(work);
+    return start(threads, work);
   }
 
-  private <T> Future<T> start(Callable<T> work) {
+  private <T> Future<T> start(Executor threads, Callable<T> work) {
     var result = new CompletableFuture<T>();
-    resources
-        .background()
-        .execute(
-            () -> {
-              try {
-                result.complete(work.call());
-              } catch (Throwable failure) {
-                Failures.stopIfFatal(failure);
-                result.completeExceptionally(failure);
-              }
-            });
+    threads.execute(
+        () -> {
+          try {
+            result.complete(work.call());
+          } catch (Throwable failure) {
+            Failures.stopIfFatal(failure);
+            result.completeExceptionally(failure);
+          }
+        });
     return await(result);
   }
 
-  /** As {@link #inBackground}, and an interruption of the request interrupts the work's thread. */
-  public <T> Future<T> interruptibly(Callable<T> work) {
+  /**
+   * As {@link #inBackground}, for work that may compute for minutes. Virtual threads will not do,
+   * even if they often park: two busy ones on a core keep all others from running.
+   */
+  public <T> Future<T> onOwnThread(Callable<T> work) {
+    memory.reserve(THREAD_BYTES);
+    return interruptibly(task -> OwnThread.start("http-load", task), work);
+  }
+
+  /** An interruption of the request interrupts the work's thread. */
+  private <T> Future<T> interruptibly(Executor threads, Callable<T> work) {
     var thread = new CompletableFuture<Thread>();
     onInterrupt(
         _ -> {
           var _ = thread.thenAccept(Thread::interrupt);
         });
-    return inBackground(
+    return startForToken(
+        threads,
         () -> {
           thread.complete(Thread.currentThread());
           try {
@@ -264,7 +282,7 @@ public final class Exchange {
     var computation =
         new Computation(
             this, resources.processors().permitFor(asker), deadline, patience, mostBytes);
-    return interruptibly(() -> computation.run(work));
+    return interruptibly(resources.background(), () -> computation.run(work));
   }
 
   public <T> Future<T> await(CompletionStage<T> result) {

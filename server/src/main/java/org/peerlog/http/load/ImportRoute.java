@@ -55,7 +55,7 @@ public final class ImportRoute {
     return bodies.read(
         exchange,
         ImportRequest::read,
-        request -> exchange.interruptibly(() -> run(call, request)).compose(exchange::reply));
+        request -> exchange.onOwnThread(() -> run(call, request)).compose(exchange::reply));
   }
 
   private ObjectNode run(Call call, Import request) throws InterruptedException {
@@ -101,7 +101,7 @@ public final class ImportRoute {
     return Fuel.paidBy(
         (_, bytes) -> {
           call.exchange().memory().reserve(bytes);
-          turn.pause();
+          turn.checkWanted();
         },
         () -> ImportPlan.of(request, before, call.peer().name().toString(), members));
   }

@@ -8,6 +8,7 @@ import io.vertx.core.Future;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -49,11 +50,13 @@ public final class LoadRoutes {
 
   private final Supplier<Directory> directory;
   private final FairSemaphore uploads;
+  private final Duration longestPause;
   private final Set<LoadProgress> underWay = ConcurrentHashMap.newKeySet();
 
   public LoadRoutes(Supplier<Directory> directory, HttpLimits limits) {
     this.directory = directory;
     this.uploads = new FairSemaphore(limits.uploads());
+    this.longestPause = limits.uploadPause();
   }
 
   public Future<?> load(Call call) {
@@ -140,10 +143,10 @@ public final class LoadRoutes {
       Call call, LoadOptions options, Supplier<Program> rules, BodyReader reader) {
     Exchange exchange = call.exchange();
     var turn = new LoadTurn(exchange, uploads);
-    var body = new BodyStream(exchange, turn::waitedForClient);
+    var body = new BodyStream(exchange, longestPause, turn::waitedForClient);
     var progress = new LoadProgress(call.peer().id(), options.id());
     return exchange
-        .interruptibly(
+        .onOwnThread(
             () -> {
               underWay.add(progress);
               try (turn;
@@ -173,7 +176,7 @@ public final class LoadRoutes {
         call.copy().scratchFolder(),
         call.exchange().memory(),
         LoadLimits.DEFAULTS,
-        turn::pause);
+        turn::checkWanted);
   }
 
   private static Refusal refusal(Exception failure, Exchange exchange) {

@@ -6,6 +6,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
+import org.peerlog.process.LowPriority;
 import org.peerlog.store.StoreSettings;
 import org.peerlog.store.rocks.facts.Scan;
 

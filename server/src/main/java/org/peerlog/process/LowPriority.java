@@ -1,4 +1,4 @@
-package org.peerlog.store.rocks.read;
+package org.peerlog.process;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
@@ -8,7 +8,7 @@ import java.util.concurrent.ThreadFactory;
 import org.slf4j.LoggerFactory;
 
 /** Threads that give way to queries on Linux, where Java's own priorities do nothing. */
-final class LowPriority {
+public final class LowPriority {
   /** Beside one busy thread it gets a quarter of the core, so a saturated node still gets done. */
   private static final int NICENESS = 5;
 
@@ -19,22 +19,24 @@ final class LowPriority {
 
   private LowPriority() {}
 
-  static ThreadFactory threads(String name) {
+  public static ThreadFactory threads(String name) {
     return task ->
         Thread.ofPlatform()
             .name(name)
             .daemon()
             .unstarted(
                 () -> {
-                  if (System.getProperty("os.name").equals("Linux")) {
-                    beNice();
-                  }
+                  lowerThisThread();
                   task.run();
                 });
   }
 
+  /** For the rest of its life. A virtual thread is left alone, since it shares its carrier. */
   @SuppressWarnings("restricted") // The launcher enables native access, for RocksDB too.
-  private static void beNice() {
+  public static void lowerThisThread() {
+    if (Thread.currentThread().isVirtual() || !System.getProperty("os.name").equals("Linux")) {
+      return;
+    }
     try {
       Linker linker = Linker.nativeLinker();
       linker
