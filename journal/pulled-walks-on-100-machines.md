@@ -11,3 +11,33 @@ So these are left, and they decide what to mend before full size:
 4. Do all members' portfolios finish when they are asked at once?
 
 [Forty machines did not show the fan-out](full-size.md#400-machines-again-from-60-audits-a-second-to-400) before, so we take 100, with 400 peers and 2 billion facts.
+
+## The first run
+
+The build was dec09cb1 with [sliced portfolios](sliced-portfolios.md), trained, with default settings, on seed 8311. Six machines had 4 cores, and 94 had one core and 4 GiB. Members wrote 250 times a second.
+The network was a tunnel on the machines' own cores, so a packet cost more than on a real one. Each figure is one run of the form. No answer was wrong. [The raw lines](results/scale/100-machines-pulled-walks.jsonl) have the rest.
+
+| minutes since the first audit | round trip, ms | audits/s | refused | p50, ms | p99, ms |
+|---|---|---|---|---|---|
+| 0 to 2.5 | 2 | 50 | 30% | 1,978 | |
+| 4 | 2 | 100 | 3 of 4,547 | 183 | 1,579 |
+| 5 | 2 | 200 | 3.8% | 384 | |
+| 6 | 2 | 500 | 57%; 201 a second were served | | |
+| 8 | 40 | 50 | none | 339 | 1,847 |
+
+**A frame.** At 200 a second an audit was 600 frames, 500 writes to sockets and 545 kB. It took 135 ms of CPU in the nodes, and 125 more outside them. Sockets and TLS were a fifth of the first.
+So a frame and its bytes cost about 130 µs at each end, which is beyond the model's worst case. All code ran about three times slower than on one machine, where it stays in the processor's caches.
+
+**The bound** was the one-core suppliers, at 75 to 80% with the rest stolen by their hosts, while the median node was at 50%. It was not the origins, as the model had it: the form is asked at a product's maker, so no origin has a tenth of the audits.
+An origin had two audits a second, so the beat had nothing to share. A fifth to a third of the probes missed, at about 33 µs each.
+
+**The wait at 40 ms.** Audits with no loop had a p99 of 717 ms. Of those with one, 4% of the smallest took over a second, 18% of those with 5,000 to 20,000 rows, and 64% of those with up to 100,000.
+This graph has 23,600 loops, and 35,000 audits had not taught them all. Origins took the nodes for idle, and sent hops directly: frames rose from 620 an audit to 1,600, and the wait did not fall.
+
+**The night.** All 400 portfolios, of 1,250 products each, were complete and right in 377 s. But 59% of 50 audits a second beside them were refused.
+
+### What we had not looked for
+
+- On a quarter of the machines an upload was dropped as silent, and two small writes timed out. Busy virtual threads starved the others on one core.
+- Six peers' bills were refused, because two of their millions of numbers differed only in where a zero stood.
+- Hash indexes were built only once audits came. That filled each core for a minute, some time in the first four, and admission took it for load.
