@@ -14,7 +14,6 @@ import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Verdicts;
 import org.peerlog.client.Answer;
-import org.peerlog.client.Outcome;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.Query;
 import org.peerlog.client.Verdict;
@@ -81,18 +80,9 @@ public final class Monitor {
     comparison.addExpiring(PortfolioRow.in(ahead), Verdicts.require(ahead.outcome()).missing());
   }
 
-  /**
-   * Nobody is there to ask again, so it waits out a busy consortium for as long as one deadline.
-   */
   private Answer ask(Query query) throws IOException, InterruptedException {
-    Instant end = Instant.now().plus(deadline);
-    while (true) {
-      Answer answer = peer.ask(query.within(deadline), Verdicts::reportWaiting);
-      if (!(answer.outcome() instanceof Outcome.Busy busy) || Instant.now().isAfter(end)) {
-        return answer;
-      }
-      Thread.sleep(busy.retryAfter());
-    }
+    PatientAsker asker = within -> peer.ask(query.within(within), Verdicts::reportWaiting);
+    return asker.ask(deadline);
   }
 
   private boolean hasAnswered(String member) {
