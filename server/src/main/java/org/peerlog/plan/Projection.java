@@ -80,6 +80,11 @@ public final class Projection {
     return out.asRow();
   }
 
+  /** Whether the result is just the first so many columns of the source. */
+  public boolean isFirstColumns(int count) {
+    return isRange && columns.length == count && (count == 0 || columns[0] == 0);
+  }
+
   List<Operand> operands() {
     return operands;
   }

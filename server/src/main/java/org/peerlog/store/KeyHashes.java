@@ -1,5 +1,6 @@
 package org.peerlog.store;
 
+import org.peerlog.value.Row;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -9,12 +10,16 @@ import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
 /**
- * The hashes by which the store knows a leading value, and what a lookup depends on. The top bits
- * of the latter are the <i>group</i> of its relation, which few of a peer's relations share.
+ * The hashes by which the store knows a leading value, and what a lookup depends on. The top byte
+ * of the latter has the <i>group</i> of its relation, which few of a peer's relations share, and two
+ * bits of its column. The rest is its <i>value part</i>, so that one cache line of the change feed
+ * serves all the lookups of one value.
  */
 public final class KeyHashes {
   private static final int GROUP_BITS = 6;
   public static final int GROUPS = 1 << GROUP_BITS;
+
+  public static final int VALUE_BITS = 24;
 
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -32,14 +37,12 @@ public final class KeyHashes {
    * @param valueHash what {@link #ofValue} gives for that value
    */
   public static int ofKey(int relationHash, int column, int valueHash) {
-    // The low bits leave the relation out, so that one cache line of the change feed serves all the
-    // lookups of one value.
-    int ofValue = withoutGroup(HashCommon.mix(column + 1) + valueHash);
-    return (relationHash & ~(-1 >>> GROUP_BITS)) | ofValue;
+    return (relationHash & ~(-1 >>> GROUP_BITS)) | (column & 3) << VALUE_BITS | valuePart(valueHash);
   }
 
-  public static int withoutGroup(int keyHash) {
-    return keyHash & (-1 >>> GROUP_BITS);
+  /** Of a value's hash, or of a key's. */
+  public static int valuePart(int hash) {
+    return hash & ((1 << VALUE_BITS) - 1);
   }
 
   public static int groupOf(int keyHash) {
@@ -54,14 +57,29 @@ public final class KeyHashes {
   /** Files on disk are laid out by this hash, so it must not depend on the process. */
   public static int ofValue(Value value) {
     byte[] bytes = bytes(value);
-    long hash = HashCommon.mix(bytes.length + 1L);
-    if (bytes.length < Long.BYTES) {
-      for (byte next : bytes) {
-        hash = HashCommon.mix(hash ^ next);
+    return ofBytes(bytes, 0, bytes.length);
+  }
+
+  /** As {@link #ofValue}, for a well-formed row's first value; 0 if it has none. */
+  public static int ofFirstValue(Row row) {
+    if (row.length() == 0) {
+      return 0;
+    }
+    int shortTextBytes = row.bytes()[row.from()];
+    return shortTextBytes > 0 && shortTextBytes <= row.length()
+        ? ofBytes(row.bytes(), row.from() + 1, row.from() + shortTextBytes)
+        : ofValue(row.reader().getValue());
+  }
+
+  private static int ofBytes(byte[] bytes, int from, int to) {
+    long hash = HashCommon.mix(to - from + 1L);
+    if (to - from < Long.BYTES) {
+      for (int i = from; i < to; i++) {
+        hash = HashCommon.mix(hash ^ bytes[i]);
       }
     } else {
-      int last = bytes.length - Long.BYTES;
-      for (int i = 0; i < last; i += Long.BYTES) {
+      int last = to - Long.BYTES;
+      for (int i = from; i < last; i += Long.BYTES) {
         hash = HashCommon.mix(hash ^ (long) LONGS.get(bytes, i));
       }
       hash ^= (long) LONGS.get(bytes, last);

@@ -107,11 +107,11 @@ public final class Row {
   }
 
   public Value[] values() {
-    List<Value> values = new ArrayList<>();
-    for (ByteReader in = reader(); in.remaining() > 0; ) {
-      values.add(in.getValue());
+    int width = 0;
+    for (int at = from; at < to; at = skip(at, 1)) {
+      width++;
     }
-    return values.toArray(Value.NONE);
+    return values(width);
   }
 
   /** For a row that is known to have this width. */

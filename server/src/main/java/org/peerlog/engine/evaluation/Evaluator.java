@@ -183,7 +183,7 @@ public final class Evaluator {
       return;
     }
     ByteWriter entry =
-        usage.writeBasis(peer.snapshot.version(), workspace.newEntry(keyStart).putRow(binding));
+        Basis.write(usage, peer.snapshot.version(), binding, workspace.newEntry(keyStart).putRow(binding));
     entry.putVarint(2L * usage.fuel + (expansion.isFinal() ? 1 : 0));
     workspace.cache.put(hash, entry.putRaw(expansion.effects()));
   }
@@ -191,7 +191,7 @@ public final class Evaluator {
   private @Nullable Expansion remembered(Row binding, long hash) {
     if (!(workspace.remembered(hash, keyStart) instanceof ByteReader in
         && in.getRow(workspace.view).equals(binding)
-        && peer.confirmsBasis(in))) {
+        && Basis.holdsAt(peer, in))) {
       return null;
     }
     ByteWriter entry = workspace.entry;

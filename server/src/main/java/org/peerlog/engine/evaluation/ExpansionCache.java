@@ -66,30 +66,35 @@ public final class ExpansionCache {
   }
 
   /**
-   * Draws the entries for these hashes towards the processor. The loads in each loop do not depend
-   * on one another, so their waits for memory overlap. The result means nothing, but must be kept,
-   * or the compiler would drop the loads.
+   * Draws the index's buckets for these hashes towards the processor. The loads do not depend on
+   * one another, so their waits for memory overlap. The result means nothing, but must be kept, or
+   * the compiler would drop the loads.
    */
-  long prefetch(long[] hashes, int count) {
+  long prefetchBuckets(long[] hashes, int count) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
       int bucket = bucketOf(hashes[i]);
       sum += slots[bucket] + slots[bucket + SLOTS_PER_BUCKET - 1];
     }
-    long end = head;
+    return sum;
+  }
+
+  /** The same for the entries at these addresses, as far as a usual one reaches. */
+  long prefetchEntries(long[] addresses, int count) {
+    long sum = 0;
     for (int i = 0; i < count; i++) {
-      long address = addressOf(hashes[i], end);
-      if (address >= 0) {
-        byte[] chunk = chunkOf(address);
-        int offset = offsetOf(address);
-        sum += chunk[offset] + chunk[Math.min(offset + 63, chunk.length - 1)];
+      if (addresses[i] >= 0) {
+        byte[] chunk = chunkOf(addresses[i]);
+        int at = offsetOf(addresses[i]);
+        sum += chunk[at] + chunk[offsetOf(at + 64L)] + chunk[offsetOf(at + 128L)] + chunk[offsetOf(at + 176L)];
       }
     }
     return sum;
   }
 
-  boolean has(long hash) {
-    return addressOf(hash, head) >= 0;
+  /** Negative if it has no entry with that hash. */
+  long addressOf(long hash) {
+    return addressOf(hash, head);
   }
 
   /** Appends the entry to {@code out}, which holds rubbish if this returns false. */

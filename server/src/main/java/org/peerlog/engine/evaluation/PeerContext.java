@@ -179,24 +179,12 @@ public final class PeerContext {
     return frame;
   }
 
-  /**
-   * Reads what {@link Usage#writeBasis} wrote, and says whether the lookups give the same in this
-   * peer's snapshot. If so, their facts are counted as read.
-   */
-  boolean confirmsBasis(ByteReader entry) {
-    long version = entry.getVarint();
-    int lookups = entry.getInt();
-    if (version == snapshot.version()) {
-      entry.skip(Integer.BYTES * lookups);
-    } else {
-      for (int i = 0; i < lookups; i++) {
-        if (!snapshot.isUnchanged(entry.getFixedInt(), version)) {
-          return false;
-        }
-      }
+  Value[] frameFor(Plan plan, Value[] binding) {
+    Value[] frame = newFrame(plan);
+    for (int i = 0; i < plan.bindingWidth(); i++) {
+      frame[Plan.BINDING_SLOT + i] = binding[i];
     }
-    countFacts(entry.getInt());
-    return true;
+    return frame;
   }
 
   void countFacts(int facts) {

@@ -1,5 +1,6 @@
 package org.peerlog.engine.evaluation;
 
+import org.peerlog.value.Value;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,7 @@ public final class RecordFinder {
 
   private static final int FREE_FAILURES = 4;
 
-  private final PeerContext peer;
+  final PeerContext peer;
   private final Workspace workspace;
   private final @Nullable Plan walked;
   private final @Nullable Plan second;
@@ -56,7 +57,8 @@ public final class RecordFinder {
     fuelToWaste = (long) FREE_FAILURES * peer.query.limits.inlineFuel();
     long generation = peer.snapshot.generation();
     long day = peer.query.today.epochDay();
-    var key = new ByteWriter(32).putByte(Workspace.RECORD).putLong(generation).putVarint(day);
+    var key = new ByteWriter(32).putByte(Workspace.RECORD).putVarint(day);
+    key.putVarint(generation >>> Integer.SIZE).putVarint(generation & 0xFFFF_FFFFL);
     key.putVarint(walked == null ? 0 : walked.serial());
     key.putVarint(second == null ? 0 : second.serial());
     Row projection = toSecond == null ? Row.EMPTY : toSecond.encoded();
@@ -92,18 +94,11 @@ public final class RecordFinder {
         && in.getByte() == wanted
         && in.getRow(workspace.view).equals(binding)
         && in.getRow(workspace.view).equals(told)
-        && peer.confirmsBasis(in)) {
+        && Basis.holdsAt(peer, in)) {
       workspace.countHit();
       return workspace.record.read(in, workspace.entry.array(), 0);
     }
     return null;
-  }
-
-  /** If the cache lacks that record, notes its facts for {@link Workspace#prefetchFacts}. */
-  public void expectFacts(Row binding, long hash) {
-    if (binding.length() > 0 && !workspace.cache.has(hash)) {
-      workspace.expectFacts(peer.snapshot, KeyHashes.ofValue(binding.reader().getValue()));
-    }
   }
 
   /** Works a record out, and remembers it. */
@@ -129,19 +124,20 @@ public final class RecordFinder {
       ByteWriter entry = workspace.newEntry(keyStart).putByte(wanted).putRow(binding).putRow(told);
       workspace.cache.put(
           placeOf(hash, told),
-          usage.writeBasis(peer.snapshot.version(), entry).putRaw(body.asRow()));
+          Basis.write(usage, peer.snapshot.version(), binding, entry).putRaw(body.asRow()));
     }
     return workspace.record.read(body.asRow().reader(), body.array(), usage.fuel);
   }
 
   private void solve(int wanted, Row binding, Row told, Usage usage, ByteWriter body) {
     var solver = new Solver(peer, usage, told);
-    var calls = new ByteWriter(64);
+    Value[] values = binding.values();
+    ByteWriter calls = new ByteWriter(0);
     int contents = 0;
     if (walked != null && (wanted & WalkEntry.CALL) != 0) {
       try {
         var open = new OpenCalls(solver, walked);
-        solver.expand(peer.frameFor(walked, binding), open);
+        solver.expand(peer.frameFor(walked, values), open);
         open.writeTo(calls);
         contents = SubgoalRecord.HAS_CALLS;
       } catch (InlineCall.Abandoned _) {
@@ -156,15 +152,16 @@ public final class RecordFinder {
     Row needed = null;
     if (second != null && (wanted & WalkEntry.OFFER) != 0) {
       try {
-        Page answers = solver.answers(second, peer.frameFor(second, secondBinding(binding)));
+        Page answers = solver.answers(second, peer.frameFor(second, secondBinding(values)));
         needed = solver.neededCall();
         if (needed == null) {
-          Row encoded = encode(answers, second.answerWidth());
           body.putByte(contents | SubgoalRecord.HAS_ANSWERS).putVarint(answers.rows());
-          body.putRow(encoded).putRaw(calls.asRow());
+          encode(answers, second.answerWidth(), body);
+          body.putRaw(calls.asRow());
           return;
         }
       } catch (InlineCall.Abandoned _) {
+        body.clear();
         fuelToWaste -= usage.fuel - fuelOfCalls;
         needed = solver.neededCall(); // If there is one, all that came after it was void.
       }
@@ -178,20 +175,25 @@ public final class RecordFinder {
     return told.length() == 0 ? hash : told.hash(hash);
   }
 
-  private Row secondBinding(Row binding) {
-    return toSecond == null
-        ? binding
-        : toSecond.apply(binding.concat(Row.of(peer.name())), new Row());
+  private Value[] secondBinding(Value[] binding) {
+    if (toSecond == null || toSecond.isFirstColumns(binding.length)) {
+      return binding;
+    }
+    return toSecond.apply(Row.of(binding).concat(Row.of(peer.name())), new Row()).values();
   }
 
-  private static Row encode(Page answers, int width) {
-    var out = new ByteWriter(width * 16);
+  private static void encode(Page answers, int width, ByteWriter out) {
+    int start = out.beginRow();
     for (int row = 0; row < answers.rows(); row++) {
-      out.putRow(Arrays.copyOfRange(answers.cells(), row * width, (row + 1) * width));
-      if (out.size() > SubgoalRecord.MOST_PART_BYTES) {
+      int rowStart = out.beginRow();
+      for (int i = row * width; i < (row + 1) * width; i++) {
+        out.putValue(answers.cells()[i]);
+      }
+      out.endRow(rowStart);
+      if (out.size() - start > SubgoalRecord.MOST_PART_BYTES) {
         throw new InlineCall.Abandoned();
       }
     }
-    return out.asRow();
+    out.endRow(start);
   }
 }

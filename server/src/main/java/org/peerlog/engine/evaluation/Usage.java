@@ -1,5 +1,6 @@
 package org.peerlog.engine.evaluation;
 
+import org.peerlog.store.KeyHashes;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -40,11 +41,20 @@ final class Usage {
   boolean isRepeatable;
 
   /** As {@link Snapshot#keyHash}. They are complete only if the expansion is repeatable. */
-  final IntArrayList lookups = new IntArrayList();
+  final IntArrayList lookups = new IntArrayList(16);
 
   final List<OwnReads.Read> ownReads = new ArrayList<>(0);
 
   private final MemoryAccount memory;
+
+  /** The value that led the last lookup. Most of a subgoal's lookups have the same. */
+  private @Nullable Value lead;
+
+  private int leadHash;
+
+  /** A bit for each of the lookups, so that a new one is seldom searched for. */
+  private long marks;
+
   private long bytes;
   private long reservedBytes;
 
@@ -53,32 +63,38 @@ final class Usage {
     this.isRepeatable = isRepeatable;
   }
 
+  @SuppressWarnings("ReferenceEquality") // It only saves work.
   void dependOn(Index index, Value[] key) {
-    if (isRepeatable) {
-      dependOn(Snapshot.keyHash(index, key));
+    if (!isRepeatable) {
+      return;
     }
+    int relation = KeyHashes.ofRelation(index.relation());
+    if (key.length == 0) {
+      dependOn(relation);
+      return;
+    }
+    if (key[0] != lead) {
+      lead = key[0];
+      leadHash = KeyHashes.ofValue(key[0]);
+    }
+    dependOn(KeyHashes.ofKey(relation, index.columns().get(0), leadHash));
   }
 
   void dependOn(int keyHash) {
-    for (int i = Math.max(0, lookups.size() - RECENT_LOOKUPS); i < lookups.size(); i++) {
-      if (lookups.getInt(i) == keyHash) {
-        return;
+    long mark = 1L << (keyHash + KeyHashes.groupOf(keyHash));
+    if ((marks & mark) != 0) {
+      for (int i = Math.max(0, lookups.size() - RECENT_LOOKUPS); i < lookups.size(); i++) {
+        if (lookups.getInt(i) == keyHash) {
+          return;
+        }
       }
     }
+    marks |= mark;
     isRepeatable = isRepeatable && lookups.size() < MOST_LOOKUPS && lookups.add(keyHash);
   }
 
   @Nullable IntList lookupsIfRepeatable() {
     return isRepeatable ? new IntArrayList(lookups) : null;
-  }
-
-  /** Writes what a cache entry rests on: the version, the lookups, and how many facts they gave. */
-  ByteWriter writeBasis(long version, ByteWriter entry) {
-    entry.putVarint(version).putVarint(lookups.size());
-    for (int i = 0; i < lookups.size(); i++) {
-      entry.putFixedInt(lookups.getInt(i));
-    }
-    return entry.putVarint(factsRead);
   }
 
   /** Only what a query's own text reads is noted. */

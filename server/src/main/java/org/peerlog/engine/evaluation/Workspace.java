@@ -32,17 +32,17 @@ public final class Workspace {
   final Expansion expansion = new Expansion();
   final SubgoalRecord record = new SubgoalRecord();
 
+  final long[] addresses = new long[PREFETCH_GROUP];
+
   private final byte[] joinedBytes = new byte[512];
   private final Row joined = new Row();
   private final long[] expected = new long[PREFETCH_GROUP];
-  private final List<Snapshot> expectedSnapshots = new ArrayList<>(PREFETCH_GROUP);
-  private final int[] expectedValues = new int[PREFETCH_GROUP];
   private int expectedCount;
   private int hits;
   private ByteWriter effects = new ByteWriter(256);
 
-  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads that prefetch.
-  private long prefetched;
+  /** Keeps the compiler from dropping the loads that prefetch. */
+  long prefetched;
 
   public Workspace(ExpansionCache cache) {
     this.cache = cache;
@@ -62,39 +62,13 @@ public final class Workspace {
   /** Fetches the expected entries from main memory together, which changes no result. */
   public void prefetch() {
     if (expectedCount > 1) {
-      prefetched = cache.prefetch(expected, expectedCount);
+      prefetched = cache.prefetchBuckets(expected, expectedCount);
+      for (int i = 0; i < expectedCount; i++) {
+        addresses[i] = cache.addressOf(expected[i]);
+      }
+      prefetched += cache.prefetchEntries(addresses, expectedCount);
     }
     expectedCount = 0;
-  }
-
-  /** As {@link #expect}, for a record at that place in its group. */
-  public void expectRecord(int place, long hash) {
-    expected[place] = hash;
-  }
-
-  public void prefetchRecords(int count) {
-    expectedCount = count;
-    prefetch();
-  }
-
-  /** What {@link #expectRecord} was given. */
-  public long expectedRecord(int place) {
-    return expected[place];
-  }
-
-  void expectFacts(Snapshot snapshot, int valueHash) {
-    expectedValues[expectedSnapshots.size()] = valueHash;
-    expectedSnapshots.add(snapshot);
-  }
-
-  /** See {@link Snapshot#prefetch}. Nothing comes between the loads, so their waits overlap. */
-  public void prefetchFacts() {
-    for (int step = 0; step < 2; step++) {
-      for (int i = 0; i < expectedSnapshots.size(); i++) {
-        prefetched += expectedSnapshots.get(i).prefetch(expectedValues[i], step == 1);
-      }
-    }
-    expectedSnapshots.clear();
   }
 
   /** Counts fuel against the expansion being made, so that it pauses. False if there is none. */

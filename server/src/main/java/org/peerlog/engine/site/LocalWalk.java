@@ -1,5 +1,6 @@
 package org.peerlog.engine.site;
 
+import org.peerlog.engine.evaluation.RecordGroup;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
@@ -40,7 +41,6 @@ import org.peerlog.value.Row;
 final class LocalWalk {
   private static final int BOTH = WalkEntry.CALL | WalkEntry.OFFER;
   private static final int FLAG_BITS = 2;
-  private static final int MISSES_BEFORE_PREFETCH = 1;
   private static final int STOP_BYTES = 256;
   private static final int CONSULT_BYTES = 96;
 
@@ -78,9 +78,6 @@ final class LocalWalk {
   private int listed;
 
   private int unlistedBytes;
-
-  /** How many records of the present group the cache has lacked. */
-  private int misses;
 
   private final ArrayDeque<Consult> resumable = new ArrayDeque<>(0);
   private final Row view = new Row();
@@ -214,28 +211,24 @@ final class LocalWalk {
       return;
     }
     int count = Math.min(Workspace.PREFETCH_GROUP, tail - head);
+    var group = new RecordGroup(count);
     for (int i = 0; i < count; i++) {
       long entry = queue[head + i];
       Row binding = subgoals.row((int) entry >>> FLAG_BITS, view);
-      workspace.expectRecord(i, accountOf(entry).stop.records.hash((int) entry & BOTH, binding));
+      group.add(accountOf(entry).stop.records, (int) entry & BOTH, binding);
     }
-    workspace.prefetchRecords(count);
+    group.prefetch(workspace);
 
     // The whole group is put down to one of its peers, which is fair on average.
     agenda.workFor(accountOf(queue[head]).stop.peer.id());
     int done = 0;
-    misses = 0;
     do {
-      if (misses == MISSES_BEFORE_PREFETCH) {
-        prefetchFacts(done, count);
-        misses++;
-      }
       long entry = queue[head++];
       run(
           accountOf(entry),
           (int) entry >>> FLAG_BITS,
           (int) entry & BOTH,
-          workspace.expectedRecord(done),
+          group.hash(done),
           null);
     } while (++done < count && agenda.hasFuel());
     workspace.publishHits();
@@ -248,19 +241,6 @@ final class LocalWalk {
       if (stop.subgoalsDue > 0) {
         latePeers.add(stop.peer.id());
       }
-    }
-  }
-
-  /** For the rest of a group, whose first so many have been run. */
-  private void prefetchFacts(int done, int count) {
-    try {
-      for (int i = done; i < count; i++) {
-        long entry = queue[head + i - done];
-        Row binding = subgoals.row((int) entry >>> FLAG_BITS, view);
-        accountOf(entry).stop.records.expectFacts(binding, workspace.expectedRecord(i));
-      }
-    } finally { // A malformed binding must leave nothing behind for the worker's other queries.
-      workspace.prefetchFacts();
     }
   }
 
@@ -283,7 +263,6 @@ final class LocalWalk {
     SubgoalRecord record = stop.records.remembered(flags, binding, hash, told);
     if (record == null) {
       agenda.workFor(stop.peer.id());
-      misses++;
       record = stop.records.make(flags, binding, hash, told);
     }
     agenda.spend(record.fuel());

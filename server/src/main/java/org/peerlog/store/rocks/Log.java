@@ -30,6 +30,11 @@ final class Log {
 
   private volatile boolean hasOlderEpochs;
 
+  /** The last of those, which every query asks for. */
+  private volatile Epoch newest = new Epoch(Long.MAX_VALUE, 0);
+
+  private record Epoch(long firstVersion, long number) {}
+
   Log(Database database) {
     this.database = database;
     database.iterate(
@@ -41,9 +46,20 @@ final class Log {
           return epochs;
         });
     hasOlderEpochs = epochs.size() == EPOCHS_IN_MEMORY;
+    noteNewestEpoch();
+  }
+
+  private void noteNewestEpoch() {
+    if (epochs.lastEntry() instanceof Map.Entry<Long, Long> last) {
+      newest = new Epoch(last.getKey(), last.getValue());
+    }
   }
 
   long epochAt(long version) {
+    Epoch last = newest;
+    if (version >= last.firstVersion) {
+      return last.number;
+    }
     Map.Entry<Long, Long> start = epochs.floorEntry(version);
     if (start != null || !hasOlderEpochs) {
       return start == null ? 0 : start.getValue();
@@ -88,6 +104,7 @@ final class Log {
     if (entry.epoch() != epochAt(entry.version())) {
       batch.put(MetadataKeys.EPOCH.at(entry.version()), Database.number(entry.epoch()));
       epochs.put(entry.version(), entry.epoch());
+      noteNewestEpoch();
       if (epochs.size() > EPOCHS_IN_MEMORY) {
         hasOlderEpochs = true;
         epochs.pollFirstEntry();

@@ -1,5 +1,6 @@
 package org.peerlog.store.rocks;
 
+import org.peerlog.store.rocks.read.ChangeFeed;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.Program;
@@ -29,6 +30,7 @@ import org.peerlog.value.Value;
  */
 final class RocksSnapshot implements Snapshot {
   private final StoreState state;
+  private final ChangeFeed feed;
   private final long version;
   private final Schema schema;
   private final Schema currentSchema;
@@ -41,6 +43,7 @@ final class RocksSnapshot implements Snapshot {
 
   RocksSnapshot(StoreState state, long version, Schema schema, Schema currentSchema) {
     this.state = state;
+    this.feed = state.feed();
     this.version = version;
     this.schema = schema;
     this.currentSchema = currentSchema;
@@ -80,7 +83,17 @@ final class RocksSnapshot implements Snapshot {
 
   @Override
   public boolean isUnchanged(int keyHash, long otherVersion) {
-    return state.feed().isUnchanged(keyHash, version, otherVersion);
+    return feed.isUnchanged(keyHash, version, otherVersion);
+  }
+
+  @Override
+  public boolean isValueUnchanged(int valuePart, long otherVersion) {
+    return feed.isValueUnchanged(valuePart, version, otherVersion);
+  }
+
+  @Override
+  public long prefetchChanges(int valueHash) {
+    return feed.prefetch(valueHash);
   }
 
   @Override
@@ -135,7 +148,6 @@ final class RocksSnapshot implements Snapshot {
   }
 
   private Page read(Index index, Value[] key, boolean distinct) {
-    Heartbeat.beat(); // A worker whose reads return is not stuck, however slow they are.
     StoredIndex stored = schema.index(index.ordinal());
     Page page = key.length == 0 ? null : readHashIndex(stored, key, distinct);
     if (page == null) {
@@ -168,8 +180,12 @@ final class RocksSnapshot implements Snapshot {
       return null;
     }
     try {
-      lastRecord = record != null ? record : file.find(key[0], valueHash);
-      return lastRecord.read(index, key, distinct);
+      if (record == null) {
+        Heartbeat.beat(); // A worker whose reads return is not stuck, however slow they are.
+        record = file.find(key[0], valueHash);
+        lastRecord = record;
+      }
+      return record.read(index, key, distinct);
     } catch (IOException e) {
       state.hashIndexes().failed(file, e);
       return null;

@@ -40,16 +40,41 @@ public final class ChangeFeed {
   /**
    * Open addressing, at most half full. A slot has a key hash in its high half, and in its low half
    * how far above the base the last write of that key is. An empty slot is 0.
-   *
-   * @param floors by {@link KeyHashes#groupOf}; none is below the base
-   * @param newest by group too: neither its floor nor any of its slots has a later version
-   * @param filter has three bits of one word set for each key hash in the slots. It is a sixteenth
-   *     of their size, and so is more often in the processor's cache.
    */
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Table(long base, long[] floors, long[] newest, long[] slots, long[] filter) {
-    Table(long base, long[] floors, int slots) {
-      this(base, floors, floors.clone(), new long[slots], new long[slots / FEWEST_SLOTS]);
+  private static final class Table {
+    private final long base;
+
+    /** By {@link KeyHashes#groupOf}; none is below the base. */
+    private final long[] floors;
+
+    private final long highestFloor;
+
+    /** By group too: neither its floor nor any of its slots has a later version. */
+    private final long[] newest;
+
+    private final long[] slots;
+
+    /**
+     * Has three bits of one word set for each value part in the slots. It is a sixteenth of their
+     * size, and so is more often in the processor's cache.
+     */
+    private final long[] filter;
+
+    /** A bit for each group whose newest version is above the base. */
+    private volatile long writtenGroups;
+
+    Table(long base, long[] floors, int slotCount) {
+      this.base = base;
+      this.floors = floors;
+      highestFloor = Arrays.stream(floors).max().orElseThrow();
+      newest = floors.clone();
+      slots = new long[slotCount];
+      filter = new long[slotCount / FEWEST_SLOTS];
+      long written = 0;
+      for (int group = 0; group < floors.length; group++) {
+        written |= floors[group] > base ? 1L << group : 0;
+      }
+      writtenGroups = written;
     }
 
     static Table empty(long version) {
@@ -75,9 +100,8 @@ public final class ChangeFeed {
       return (keyHash >>> 6) & (filter.length - 1);
     }
 
-    /** The same in every group, so that a value's lookups share one chance of a false alarm. */
     private static long bitsOf(int keyHash) {
-      long mixed = HashCommon.mix((long) KeyHashes.withoutGroup(keyHash));
+      long mixed = HashCommon.mix((long) KeyHashes.valuePart(keyHash));
       return 1L << keyHash | 1L << (mixed >>> 58) | 1L << (mixed >>> 52);
     }
 
@@ -101,6 +125,8 @@ public final class ChangeFeed {
         return false;
       }
       int group = KeyHashes.groupOf(keyHash);
+      long before = writtenGroups;
+      writtenGroups = before | 1L << group;
       SLOTS.setOpaque(newest, group, Math.max(newest[group], version));
       SLOTS.setOpaque(filter, wordOf(keyHash), filter[wordOf(keyHash)] | bitsOf(keyHash));
       SLOTS.setOpaque(slots, at, (long) keyHash << Integer.SIZE | (version - base));
@@ -156,9 +182,12 @@ public final class ChangeFeed {
       return false;
     }
     Table known = table;
-    // Most relations are seldom written, and then the slots need not be fetched from memory.
-    if ((long) SLOTS.getOpaque(known.newest(), KeyHashes.groupOf(keyHash))
-        <= Math.min(one, other)) {
+    // Most relations are seldom written, and then no array need be fetched from memory.
+    int group = KeyHashes.groupOf(keyHash);
+    if ((known.writtenGroups & (1L << group)) == 0) {
+      return known.base <= Math.min(one, other);
+    }
+    if ((long) SLOTS.getOpaque(known.newest, group) <= Math.min(one, other)) {
       return true;
     }
     if (!known.mayHave(keyHash)) {
@@ -167,6 +196,31 @@ public final class ChangeFeed {
     // If the key is absent and the writer fills that slot meanwhile, this errs on the safe side.
     long written = Math.max(known.floor(keyHash), known.version(known.get(known.find(keyHash))));
     return written <= Math.min(one, other);
+  }
+
+  /** As {@link #isUnchanged}, for all the keys with one {@linkplain KeyHashes value part}. */
+  public boolean isValueUnchanged(int valuePart, long one, long other) {
+    if (Math.max(one, other) > lastVersion) {
+      return false;
+    }
+    Table known = table;
+    long since = Math.min(one, other);
+    if (known.mayHave(valuePart)) {
+      int mask = known.slots.length - 1;
+      int at = valuePart & mask;
+      for (long slot; (slot = known.get(at)) != 0; at = (at + 1) & mask) {
+        if (KeyHashes.valuePart(Table.keyHash(slot)) == valuePart && known.version(slot) > since) {
+          return false;
+        }
+      }
+    }
+    return known.highestFloor <= since;
+  }
+
+  /** See {@link org.peerlog.store.Snapshot#prefetchChanges}. */
+  public long prefetch(int valueHash) {
+    Table known = table;
+    return known.filter[known.wordOf(valueHash)];
   }
 
   /** The events of the versions after one and up to another; null if some are forgotten. */
@@ -185,10 +239,10 @@ public final class ChangeFeed {
     int most = mostKeys() / 3;
     long since = 0;
     for (int group : indexes.stream().mapToInt(ChangeFeed::groupOf).distinct().toArray()) {
-      if (known.floors()[group] > version) {
+      if (known.floors[group] > version) {
         return true;
       }
-      if (known.newest()[group] > version && known.slots().length / 2 > most) {
+      if (known.newest[group] > version && known.slots.length / 2 > most) {
         since += known.versions(group).filter(written -> written > version).count();
       }
     }
@@ -201,7 +255,7 @@ public final class ChangeFeed {
    * @param events all that those versions wrote
    */
   public void add(Map<StoredIndex, List<byte[]>> events, long through) {
-    if (through - table.base() > Integer.MAX_VALUE) {
+    if (through - table.base > Integer.MAX_VALUE) {
       startAt(through);
       return;
     }
@@ -216,7 +270,7 @@ public final class ChangeFeed {
 
   /** As {@link #add}, for a write so large that any key of these indexes may have changed. */
   public void addAnyKeyOf(List<StoredIndex> indexes, long through) {
-    if (through - table.base() > Integer.MAX_VALUE) {
+    if (through - table.base > Integer.MAX_VALUE) {
       startAt(through);
       return;
     }
@@ -262,16 +316,16 @@ public final class ChangeFeed {
 
   private void put(int keyHash, long version) {
     Table old = table;
-    if (!old.put(keyHash, version) || 2 * ++keys < old.slots().length) {
+    if (!old.put(keyHash, version) || 2 * ++keys < old.slots.length) {
       return;
     }
     if (keys < mostKeys()) {
-      rebuild(old.floors(), keys);
+      rebuild(old.floors, keys);
       return;
     }
     var counts = new int[KeyHashes.GROUPS];
     int fullest = 0;
-    for (long slot : old.slots()) {
+    for (long slot : old.slots) {
       int group = KeyHashes.groupOf(Table.keyHash(slot));
       fullest = slot != 0 && ++counts[group] > counts[fullest] ? group : fullest;
     }
@@ -279,7 +333,7 @@ public final class ChangeFeed {
   }
 
   private void forget(int group, long throughVersion) {
-    long[] floors = table.floors().clone();
+    long[] floors = table.floors.clone();
     floors[group] = throughVersion;
     rebuild(floors, keys - (int) table.versions(group).filter(v -> v <= throughVersion).count());
   }
@@ -288,8 +342,8 @@ public final class ChangeFeed {
   private void rebuild(long[] floors, int keysKept) {
     Table old = table;
     int slots = Math.max(FEWEST_SLOTS, 4 * Integer.highestOneBit(keysKept));
-    var next = new Table(old.base(), floors, slots);
-    for (long slot : old.slots()) {
+    var next = new Table(old.base, floors, slots);
+    for (long slot : old.slots) {
       next.put(Table.keyHash(slot), old.version(slot));
     }
     keys = keysKept;

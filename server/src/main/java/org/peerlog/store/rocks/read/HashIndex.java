@@ -83,8 +83,15 @@ public final class HashIndex implements AutoCloseable {
   private final Arena arena = Arena.ofShared();
   private final MemorySegment mapped;
 
+  /** A bit for each of its indexes whose id is below 64. */
+  private final long lowIndexes;
+
   HashIndex(HashIndexLayout layout, Path folder, ReadResources node) throws IOException {
     this.layout = layout;
+    this.lowIndexes =
+        layout.indexes().stream()
+            .mapToLong(id -> id < Long.SIZE ? 1L << id : 0)
+            .reduce(0, (some, more) -> some | more);
     this.node = node;
     this.channel = FileChannel.open(folder.resolve(layout.fileName()));
     long bytes =
@@ -103,6 +110,10 @@ public final class HashIndex implements AutoCloseable {
 
   HashIndexLayout layout() {
     return layout;
+  }
+
+  boolean isKnownToHave(StoredIndex index) {
+    return index.id() < Long.SIZE && (lowIndexes & (1L << index.id())) != 0;
   }
 
   /** The version whose facts it has. */

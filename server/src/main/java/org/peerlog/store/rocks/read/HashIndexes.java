@@ -97,7 +97,9 @@ public final class HashIndexes {
 
   /** Null if no file has this index. */
   public @Nullable HashIndex fileOf(StoredIndex index) {
-    return byIndexId.get(index.id());
+    return largest instanceof HashIndex file && file.isKnownToHave(index)
+        ? file
+        : byIndexId.get(index.id());
   }
 
   /**
@@ -242,6 +244,7 @@ public final class HashIndexes {
   public synchronized void close() {
     closed = true;
     byIndexId = Int2ObjectMaps.emptyMap();
+    largest = null;
     files.forEach(HashIndex::close);
     files.clear();
   }
