@@ -142,6 +142,9 @@ final class Functions {
    * @param second ignored by a function of one argument
    */
   static Value apply(Expression.Function function, Value first, Value second) {
+    if (function == Expression.Function.TEXT && first instanceof Text && SizeLimits.fits(first)) {
+      return first;
+    }
     Fuel.spend(
         CALL_STEPS + (first.mostEncodedBytes() + second.mostEncodedBytes()) / BYTES_PER_STEP, 0);
     Value result =

@@ -1,5 +1,6 @@
 package org.peerlog.plan;
 
+import java.util.stream.IntStream;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,6 +48,11 @@ public final class Operands extends AbstractList<Operand> {
       row[i] = at(i, frame);
     }
     return row;
+  }
+
+  /** Whether the first so many are neighbouring slots, from that one on. */
+  boolean startsWithSlots(int firstSlot, int count) {
+    return IntStream.range(0, count).allMatch(i -> sources[i] == firstSlot + i);
   }
 
   boolean isSlot(int index, int slot) {

@@ -1,5 +1,6 @@
 package org.peerlog.plan;
 
+import org.jspecify.annotations.Nullable;
 import java.util.concurrent.atomic.AtomicLong;
 import org.peerlog.value.Date;
 import org.peerlog.value.Value;
@@ -30,6 +31,7 @@ public final class Plan {
   private final Branch[] calls;
   private final Branch[] roots;
   private final boolean readsFacts;
+  private final @Nullable LocalGoal synonym;
   private final int shapeHash;
   private final long serial = SERIALS.incrementAndGet();
 
@@ -83,6 +85,29 @@ public final class Plan {
     this.readsFacts = steps.readsFacts();
     this.shapeHash = (goal.hashCode() * 31 + frameSize) * 31 + calls.length;
     this.roots = steps.roots();
+    this.synonym = findSynonym();
+  }
+
+  /** The goal that it only passes its binding to, and whose answers are its own; or null. */
+  public @Nullable LocalGoal synonym() {
+    return synonym;
+  }
+
+  private @Nullable LocalGoal findSynonym() {
+    return goal.evidence() == Evidence.NONE
+            && roots.length == 1
+            && roots[0].step() instanceof Step.Call call
+            && call.refinement() == null
+            && call.target().callee().goal().evidence() == Evidence.NONE
+            && call.target().arguments().size() == bindingWidth + 1
+            && call.target().arguments().startsWithSlots(BINDING_SLOT, bindingWidth)
+            && call.match().width() == answerWidth
+            && call.match().columns().startsWithSlots(call.match().firstNew(), answerWidth)
+            && roots[0].next().length == 1
+            && roots[0].next()[0].step() instanceof Step.Emit emit
+            && emit.answer().startsWithSlots(call.match().firstNew(), answerWidth)
+        ? call.target().local()
+        : null;
   }
 
   public Goal goal() {

@@ -30,7 +30,15 @@ public sealed interface Step {
 
   record Test(Literal.Comparison.Operator operator, Operand left, Operand right) implements Step {
     public boolean holds(Value[] frame) {
-      return Functions.compare(operator, left.in(frame), right.in(frame));
+      return Functions.compare(operator, valueOf(left, frame), valueOf(right, frame));
+    }
+
+    /** A call through the interface costs several times as much as these tests. */
+    private static Value valueOf(Operand operand, Value[] frame) {
+      if (operand instanceof Operand.Slot slot) {
+        return frame[slot.index()];
+      }
+      return operand instanceof Operand.Constant constant ? constant.value() : operand.in(frame);
     }
   }
 

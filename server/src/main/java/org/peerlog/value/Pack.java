@@ -37,7 +37,9 @@ public final class Pack {
       }
       sorted.add(row);
     }
-    sorted.sort(Arrays::compare);
+    if (count > 1) {
+      sorted.sort(Arrays::compare);
+    }
     var out = new ByteWriter(leastBytes + 32);
     for (Value[] row : sorted) {
       for (Value value : row) {
@@ -49,19 +51,35 @@ public final class Pack {
 
   private static void put(Value value, ByteWriter out) {
     if (value instanceof Date date) {
-      putMark('d', Integer.toString(date.epochDay()), out);
+      putMark('d', date.epochDay(), out);
+    } else if (value instanceof Int number && number.value() == (int) number.value()) {
+      putMark('n', (int) number.value(), out);
     } else if (!(value instanceof Text text)) {
-      putMark('n', value.toString(), out);
+      byte[] number = value.toString().getBytes(US_ASCII);
+      out.putByte(0).putByte('n').putRaw(number, 0, number.length).putByte(';');
     } else if (text.utf8().length <= LONGEST_SHORT_TEXT) {
       out.putValue(text);
     } else {
-      putMark('t', Integer.toString(text.utf8().length), out);
+      putMark('t', text.utf8().length, out);
       out.putRaw(text.utf8(), 0, text.utf8().length);
     }
   }
 
-  private static void putMark(char letter, String number, ByteWriter out) {
-    out.putByte(0).putByte(letter).putRaw(number.getBytes(US_ASCII), 0, number.length());
+  private static void putMark(char letter, int number, ByteWriter out) {
+    out.putByte(0).putByte(letter);
+    if (number < 0) {
+      out.putByte('-');
+    }
+    long rest = Math.abs((long) number);
+    int digits = 1;
+    for (long limit = 10; limit <= rest; limit *= 10) {
+      digits++;
+    }
+    out.reserve(digits);
+    for (int i = digits - 1; i >= 0; i--, rest /= 10) {
+      out.array()[out.size() + i] = (byte) ('0' + rest % 10);
+    }
+    out.advance(digits);
     out.putByte(';');
   }
 

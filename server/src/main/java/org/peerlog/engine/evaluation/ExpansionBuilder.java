@@ -27,9 +27,7 @@ final class ExpansionBuilder extends Output {
   /** What a rule keeps while it waits for a call: any number of variables, and their proofs. */
   private static final int MOST_KEPT_BYTES = 2 * SizeLimits.PROOF_BYTES;
 
-  private final Plan plan;
   private final Usage usage;
-  private final int fuelLimit;
   private final ByteWriter effects;
   private final Directory directory;
   private final Row view = new Row();
@@ -51,10 +49,9 @@ final class ExpansionBuilder extends Output {
    * @param effects an empty buffer
    */
   ExpansionBuilder(Plan plan, Usage usage, int fuelLimit, ByteWriter effects, Directory directory) {
+    super(plan, fuelLimit);
     this.directory = directory;
-    this.plan = plan;
     this.usage = usage;
-    this.fuelLimit = fuelLimit;
     this.effects = effects;
   }
 
@@ -62,16 +59,6 @@ final class ExpansionBuilder extends Output {
     return reused
         .set(effects.array(), 0, effects.size(), usage.fuel, !makesCalls)
         .leaving(paused, errors);
-  }
-
-  @Override
-  public Plan plan() {
-    return plan;
-  }
-
-  @Override
-  public int fuelLimit() {
-    return fuelLimit;
   }
 
   @Override

@@ -22,9 +22,7 @@ class InlineCall extends Output {
   /** So few answers are compared one by one, with no set. */
   private static final int FEW_ANSWERS = 12;
 
-  private final Plan plan;
   private final Value[] frame;
-  private final int fuelLimit;
   private Value[] cells = Value.NONE;
   private int rows;
 
@@ -38,9 +36,8 @@ class InlineCall extends Output {
   }
 
   InlineCall(Plan plan, Value[] frame, int fuelLimit) {
-    this.plan = plan;
+    super(plan, fuelLimit);
     this.frame = frame;
-    this.fuelLimit = fuelLimit;
   }
 
   final boolean isOf(Plan otherPlan, Value[] otherFrame) {
@@ -63,24 +60,18 @@ class InlineCall extends Output {
   }
 
   @Override
-  public final Plan plan() {
-    return plan;
-  }
-
-  @Override
-  public final int fuelLimit() {
-    return fuelLimit;
-  }
-
-  @Override
   public final void answer(Operands columns, Value[] from) {
-    add(columns.in(from));
+    if (plan.answerWidth() == 0) {
+      rows = 1;
+    } else {
+      add(columns.in(from));
+    }
   }
 
   /** Takes over the array. */
   final void add(Value[] answer) {
     int wanted = plan.goal().adornment().wanted();
-    if (!admits(answer, wanted) || !isNew(answer, wanted)) {
+    if (!admits(answer, wanted) || (rows > 0 && !isNew(answer, wanted))) {
       return;
     }
     int size = rows++ * answer.length;
@@ -113,7 +104,11 @@ class InlineCall extends Output {
     int width = answer.length;
     if (rows < FEW_ANSWERS) {
       for (int row = 0; row < rows; row++) {
-        if (Arrays.equals(cells, row * width, row * width + wanted, answer, 0, wanted)) {
+        int same = 0;
+        while (same < wanted && answer[same].equals(cells[row * width + same])) {
+          same++;
+        }
+        if (same == wanted) {
           return false;
         }
       }

@@ -59,7 +59,7 @@ class Interpreter {
 
   private void run(Branch[] branches, int first, Value[] frame, Output out) {
     for (int i = first; i < branches.length; i++) {
-      if (i > first && usage.fuel >= out.fuelLimit()) {
+      if (i > first && usage.fuel >= out.fuelLimit) {
         out.pause(new Paused.BetweenBranches(branches, i, frame.clone()));
         return;
       }
@@ -124,7 +124,7 @@ class Interpreter {
       if (row == page.rows() && page.rest() == null) {
         break;
       }
-      if (usage.fuel >= out.fuelLimit()) {
+      if (usage.fuel >= out.fuelLimit) {
         out.pause(new Paused.InJoin(branch, match, negated, page, row, frame.clone()));
         return;
       }
@@ -149,7 +149,7 @@ class Interpreter {
         frame[assign.slot()] = assign.value().in(frame);
       } else {
         var cite = (Step.Cite) step;
-        frame[cite.slot()] = ProofSteps.cite(cite, peer, out.plan(), frame);
+        frame[cite.slot()] = ProofSteps.cite(cite, peer, out.plan, frame);
         usage.allocate(frame[cite.slot()].mostEncodedBytes());
       }
       return branch.next();
@@ -192,21 +192,21 @@ class Interpreter {
   /** All the answers of a call, if they can be had now and on the stack; otherwise null. */
   @Nullable Page inline(Target target, Value[] callerFrame, Output caller) {
     usage.fuel++;
-    Plan plan = Exports.inlinePlan(peer, caller.plan(), target, callerFrame);
+    Plan plan = Exports.inlinePlan(peer, caller.plan, target, callerFrame);
     boolean isNested = caller instanceof InlineCall;
-    if (plan == null || (isNested && usage.fuel > caller.fuelLimit())) {
+    if (plan == null || (isNested && usage.fuel > caller.fuelLimit)) {
       return null;
     }
     Value[] frame = plan.newFrame(peer.name(), peer.query.today, target.arguments(), callerFrame);
     Page answers = remembered(plan, frame);
     if (answers == null && (peer.inlineResults == null || !peer.inlineResults.wasAbandoned(plan))) {
-      int limit = isNested ? caller.fuelLimit() : usage.fuel + peer.query.limits.inlineFuel();
-      answers = evaluate(new InlineCall(plan, frame, limit), frame, caller.plan());
+      int limit = isNested ? caller.fuelLimit : usage.fuel + peer.query.limits.inlineFuel();
+      answers = evaluate(new InlineCall(plan, frame, limit), frame, caller.plan);
     }
     if (answers == null) {
       usage.isRepeatable = false;
     } else if (!plan.source().isQueryText()) {
-      usage.noteOwnRead(caller.plan(), plan.goal().relation(), 1, answers.rows());
+      usage.noteOwnRead(caller.plan, plan.goal().relation(), 1, answers.rows());
     }
     return answers;
   }
@@ -224,18 +224,18 @@ class Interpreter {
     int fuelBefore = usage.fuel;
     int ownReadsBefore = usage.ownReads.size();
     try {
-      run(call.plan().roots(), frame, call);
+      run(call.plan.roots(), frame, call);
     } catch (InlineCall.Abandoned _) {
       // The ordinary call will read the same facts again, and they are to be logged once.
       usage.ownReads.subList(ownReadsBefore, usage.ownReads.size()).clear();
       recent.clear();
-      peer.inlineResults().abandon(call.plan());
+      peer.inlineResults().abandon(call.plan);
       return null;
     }
     Page answers = call.answers();
     if (usage.fuel - fuelBefore > CHEAP_FUEL
         && !FormRelations.asksOncePerPart(caller.goal().relation())) {
-      peer.inlineResults().put(call.plan(), frame, answers, /* lookups= */ null);
+      peer.inlineResults().put(call.plan, frame, answers, /* lookups= */ null);
     } else if (recent.size() < RECENT_CALLS) {
       recent.add(call);
     } else {
@@ -257,7 +257,7 @@ class Interpreter {
   private Page counted(Step.Lookup lookup, Page page, boolean isFirst, Output out) {
     usage.fuel += LOOKUP_FUEL;
     usage.read(page);
-    usage.noteOwnRead(out.plan(), lookup.index().relation(), isFirst ? 1 : 0, page.rows());
+    usage.noteOwnRead(out.plan, lookup.index().relation(), isFirst ? 1 : 0, page.rows());
     return page;
   }
 }

@@ -22,14 +22,15 @@ import org.peerlog.value.Value;
  * the same goal, each of whose arguments are also an answer.
  */
 final class OpenCalls extends Output {
+  private static final int USUAL_CALL_BYTES = 32;
+
   private final Solver solver;
-  private final Plan plan;
   private final List<Value[]> answers = new ArrayList<>();
   private final List<Value[]> calls = new ArrayList<>();
 
   OpenCalls(Solver solver, Plan plan) {
+    super(plan, solver.fuelLimit());
     this.solver = solver;
-    this.plan = plan;
   }
 
   /**
@@ -42,13 +43,18 @@ final class OpenCalls extends Output {
       throw new InlineCall.Abandoned();
     }
     PeerContext self = solver.peer;
+    out.reserve(USUAL_CALL_BYTES * calls.size());
     for (Value[] call : calls) {
       Value name = call[call.length - 1];
       Peer callee = name.equals(self.name()) ? self.peer() : self.query.directory.peer(name);
       if (callee == null || out.size() > SubgoalRecord.MOST_PART_BYTES) {
         throw new InlineCall.Abandoned();
       }
-      out.putVarint(callee.id()).putRow(Arrays.copyOf(call, call.length - 1));
+      int start = out.putVarint(callee.id()).beginRow();
+      for (int i = 0; i < call.length - 1; i++) {
+        out.putValue(call[i]);
+      }
+      out.endRow(start);
     }
   }
 
@@ -62,16 +68,6 @@ final class OpenCalls extends Output {
 
   private static Set<List<Value>> setOf(List<Value[]> rows) {
     return rows.stream().map(Arrays::asList).collect(Collectors.toSet());
-  }
-
-  @Override
-  public Plan plan() {
-    return plan;
-  }
-
-  @Override
-  public int fuelLimit() {
-    return solver.fuelLimit();
   }
 
   @Override

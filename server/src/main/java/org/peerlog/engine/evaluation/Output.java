@@ -10,10 +10,15 @@ import org.peerlog.value.Value;
 
 /** Where the interpreter puts what comes of one plan: an expansion, or an inline call's answers. */
 abstract class Output {
-  abstract Plan plan();
+  final Plan plan;
 
   /** The work must stop once the interpreter has spent this much in all. */
-  abstract int fuelLimit();
+  final int fuelLimit;
+
+  Output(Plan plan, int fuelLimit) {
+    this.plan = plan;
+    this.fuelLimit = fuelLimit;
+  }
 
   abstract void answer(Operands columns, Value[] frame);
 

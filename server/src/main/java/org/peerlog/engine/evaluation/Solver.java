@@ -1,5 +1,6 @@
 package org.peerlog.engine.evaluation;
 
+import org.peerlog.plan.LocalGoal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -73,7 +74,7 @@ final class Solver extends Interpreter {
     @Nullable Page allAnswers;
 
     Call(Plan plan, Value[] frame, @Nullable Call next) {
-      super(plan, frame, fuelLimit);
+      super(plan, frame, Solver.this.fuelLimit);
       this.next = next;
     }
 
@@ -81,7 +82,7 @@ final class Solver extends Interpreter {
     @Override
     public void call(Branch branch, Target target, Value[] from) {
       Page found = inline(target, from, this);
-      for (int row = 0, width = plan().answerWidth(); row < found.rows(); row++) {
+      for (int row = 0, width = plan.answerWidth(); row < found.rows(); row++) {
         usage.fuel++;
         add(Arrays.copyOfRange(found.cells(), row * width, (row + 1) * width));
       }
@@ -114,8 +115,8 @@ final class Solver extends Interpreter {
 
   /** Runs a subgoal's rules, and leaves its own tail calls to the output. */
   void expand(Value[] frame, Output out) {
-    subject = out.plan().bindingWidth() == 0 ? null : frame[Plan.BINDING_SLOT];
-    run(out.plan().roots(), frame, out);
+    subject = out.plan.bindingWidth() == 0 ? null : frame[Plan.BINDING_SLOT];
+    run(out.plan.roots(), frame, out);
   }
 
   @Override
@@ -172,13 +173,15 @@ final class Solver extends Interpreter {
       return Page.EMPTY; // To throw would cost more than the rest of the work does.
     }
     if (target.local() != null) {
-      return answersOf(target.local().plan(), target.arguments(), callerFrame);
+      Plan plan = target.local().plan();
+      Plan same = plan.synonym() instanceof LocalGoal synonym ? synonym.plan() : plan;
+      return answersOf(same, target.arguments(), callerFrame);
     }
     if (!target.arguments().last(callerFrame).equals(peer.name())) {
       return toldAnswers(target, callerFrame);
     }
     if (nestedSteps < MOST_NESTED_STEPS
-        && Exports.planOwnCall(peer, caller.plan(), target.callee()) instanceof Plan plan) {
+        && Exports.planOwnCall(peer, caller.plan, target.callee()) instanceof Plan plan) {
       return answersOf(plan, target.arguments(), callerFrame);
     }
     throw new InlineCall.Abandoned();
@@ -201,10 +204,10 @@ final class Solver extends Interpreter {
     if (target.local() != null) {
       return inline(target, callerFrame, caller);
     }
-    if (negating.contains(caller.plan().source())) {
+    if (negating.contains(caller.plan.source())) {
       throw new InlineCall.Abandoned();
     }
-    negating.add(caller.plan().source());
+    negating.add(caller.plan.source());
     int outerCycle = cycleDepth;
     cycleDepth = NO_CYCLE;
     Page found = inline(target, callerFrame, caller);
@@ -245,7 +248,7 @@ final class Solver extends Interpreter {
       cycleDepth = NO_CYCLE;
       newsBefore = passesWithNews;
       int rowsBefore = call.rows();
-      run(call.plan().roots(), call.frame(), call);
+      run(call.plan.roots(), call.frame(), call);
       passesWithNews += call.rows() > rowsBefore ? 1 : 0;
     } while (cycleDepth == depth && passesWithNews != newsBefore);
     Page found = call.answers();
@@ -253,7 +256,7 @@ final class Solver extends Interpreter {
       call.allAnswers = found;
       cycleDepth = NO_CYCLE;
       if (usage.fuel - fuelBefore > CHEAP_FUEL && isOfUseToOtherSubgoals(call)) {
-        peer.inlineResults().put(call.plan(), call.frame(), found, usage.lookupsIfRepeatable());
+        peer.inlineResults().put(call.plan, call.frame(), found, usage.lookupsIfRepeatable());
       }
     }
     cycleDepth = Math.min(cycleDepth, outerCycle);
@@ -267,7 +270,7 @@ final class Solver extends Interpreter {
   }
 
   private boolean isAboutSubject(Call call) {
-    for (int i = 0; i < call.plan().bindingWidth(); i++) {
+    for (int i = 0; i < call.plan.bindingWidth(); i++) {
       if (call.frame()[Plan.BINDING_SLOT + i].equals(subject)) {
         return true;
       }
@@ -323,7 +326,7 @@ final class Solver extends Interpreter {
   }
 
   private static boolean isOf(Call call, Plan plan, Operands binding, Value[] callerFrame) {
-    boolean isSame = call.plan() == plan;
+    boolean isSame = call.plan == plan;
     for (int i = 0; isSame && i < plan.bindingWidth(); i++) {
       isSame = call.frame()[Plan.BINDING_SLOT + i].equals(binding.at(i, callerFrame));
     }
