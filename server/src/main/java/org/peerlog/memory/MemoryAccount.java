@@ -1,8 +1,8 @@
 package org.peerlog.memory;
 
+import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.lang.foreign.MemorySegment;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.fairness.Asker;
@@ -63,7 +63,7 @@ public final class MemoryAccount implements AutoCloseable {
   private volatile @Nullable Runnable whenRevoked;
 
   private SpillSpace.@Nullable Area spilled;
-  private @Nullable List<SharedMemory> held;
+  private @Nullable Set<SharedMemory> held;
 
   enum State {
     OPEN,
@@ -203,7 +203,7 @@ public final class MemoryAccount implements AutoCloseable {
   @Override
   public void close() {
     budget.close(this);
-    List<SharedMemory> released;
+    Set<SharedMemory> released;
     synchronized (this) {
       released = held;
       held = null;
@@ -213,6 +213,7 @@ public final class MemoryAccount implements AutoCloseable {
       }
     }
     if (released != null) {
+      budget.sharers.remove(this);
       released.forEach(shared -> shared.release(this));
     }
   }
@@ -223,9 +224,15 @@ public final class MemoryAccount implements AutoCloseable {
       return false;
     }
     if (held == null) {
-      held = new ArrayList<>();
+      held = new ReferenceLinkedOpenHashSet<>(4);
+      budget.sharers.add(this);
     }
-    return held.add(shared);
+    held.add(shared);
+    return true;
+  }
+
+  synchronized boolean holds(SharedMemory shared) {
+    return held != null && held.contains(shared);
   }
 
   void revoke() {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import org.peerlog.fairness.Asker;
 import org.peerlog.fairness.Shares;
 
@@ -36,6 +37,9 @@ public final class MemoryBudget {
           .thenComparingLong(each -> each.serial);
 
   final SpillSpace spillSpace;
+
+  /** The open accounts that hold any {@link SharedMemory}. */
+  final Set<MemoryAccount> sharers = ConcurrentHashMap.newKeySet();
 
   private final long capacityBytes;
   private final long limitBytes;

@@ -19,7 +19,10 @@ public final class SharedMemory {
   private static final String PAYER = "(replaced)";
 
   private final LongSupplier bytes;
+
+  /** Empty until it is abandoned, so that most requests need write nothing here. */
   private final Set<MemoryAccount> holders = ConcurrentHashMap.newKeySet();
+
   private volatile @Nullable MemoryBudget budget;
   private volatile int owner;
   private volatile boolean isAbandoned;
@@ -44,25 +47,36 @@ public final class SharedMemory {
       owner = member;
       budget = holder.budget;
     }
-    if (holders.add(holder)) {
-      if (!holder.releaseAtClose(this)) {
-        holders.remove(holder);
-      }
+    if (holder.releaseAtClose(this) && isAbandoned) {
+      addHolder(holder);
       settle();
     }
   }
 
   /** The owner no longer keeps it. */
   public void abandon() {
-    if (!isAbandoned) {
-      isAbandoned = true;
+    if (isAbandoned) {
+      return;
+    }
+    isAbandoned = true;
+    // A holder notes its hold and then reads the flag, so one that is missed here adds itself.
+    if (budget instanceof MemoryBudget node) {
+      node.sharers.stream().filter(account -> account.holds(this)).forEach(this::addHolder);
       settle();
     }
   }
 
   void release(MemoryAccount holder) {
-    holders.remove(holder);
-    settle();
+    if (isAbandoned) {
+      holders.remove(holder);
+      settle();
+    }
+  }
+
+  private void addHolder(MemoryAccount holder) {
+    if (holders.add(holder) && !holder.holds(this)) {
+      holders.remove(holder); // It has closed meanwhile.
+    }
   }
 
   private void settle() {

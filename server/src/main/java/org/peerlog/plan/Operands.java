@@ -1,9 +1,9 @@
 package org.peerlog.plan;
 
-import java.util.stream.IntStream;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.value.KeyedHash;
 import org.peerlog.value.Value;

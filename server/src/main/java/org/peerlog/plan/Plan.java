@@ -1,7 +1,7 @@
 package org.peerlog.plan;
 
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.value.Date;
 import org.peerlog.value.Value;
 

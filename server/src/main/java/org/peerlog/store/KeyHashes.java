@@ -1,19 +1,19 @@
 package org.peerlog.store;
 
-import org.peerlog.value.Row;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import org.peerlog.value.ByteWriter;
+import org.peerlog.value.Row;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
 /**
  * The hashes by which the store knows a leading value, and what a lookup depends on. The top byte
- * of the latter has the <i>group</i> of its relation, which few of a peer's relations share, and two
- * bits of its column. The rest is its <i>value part</i>, so that one cache line of the change feed
- * serves all the lookups of one value.
+ * of the latter has the <i>group</i> of its relation, which few of a peer's relations share, and
+ * two bits of its column. The rest is its <i>value part</i>, so that one cache line of the change
+ * feed serves all the lookups of one value.
  */
 public final class KeyHashes {
   private static final int GROUP_BITS = 6;
@@ -37,7 +37,9 @@ public final class KeyHashes {
    * @param valueHash what {@link #ofValue} gives for that value
    */
   public static int ofKey(int relationHash, int column, int valueHash) {
-    return (relationHash & ~(-1 >>> GROUP_BITS)) | (column & 3) << VALUE_BITS | valuePart(valueHash);
+    return (relationHash & ~(-1 >>> GROUP_BITS))
+        | (column & 3) << VALUE_BITS
+        | valuePart(valueHash);
   }
 
   /** Of a value's hash, or of a key's. */

@@ -183,7 +183,8 @@ public final class Evaluator {
       return;
     }
     ByteWriter entry =
-        Basis.write(usage, peer.snapshot.version(), binding, workspace.newEntry(keyStart).putRow(binding));
+        Basis.write(
+            usage, peer.snapshot.version(), binding, workspace.newEntry(keyStart).putRow(binding));
     entry.putVarint(2L * usage.fuel + (expansion.isFinal() ? 1 : 0));
     workspace.cache.put(hash, entry.putRaw(expansion.effects()));
   }

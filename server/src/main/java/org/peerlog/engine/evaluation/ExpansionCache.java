@@ -86,7 +86,11 @@ public final class ExpansionCache {
       if (addresses[i] >= 0) {
         byte[] chunk = chunkOf(addresses[i]);
         int at = offsetOf(addresses[i]);
-        sum += chunk[at] + chunk[offsetOf(at + 64L)] + chunk[offsetOf(at + 128L)] + chunk[offsetOf(at + 176L)];
+        sum +=
+            chunk[at]
+                + chunk[offsetOf(at + 64L)]
+                + chunk[offsetOf(at + 128L)]
+                + chunk[offsetOf(at + 176L)];
       }
     }
     return sum;

@@ -1,18 +1,16 @@
 package org.peerlog.engine.evaluation;
 
-import org.peerlog.value.Value;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.wire.WalkEntry;
 import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.plan.Plan;
 import org.peerlog.plan.Projection;
-import org.peerlog.store.KeyHashes;
 import org.peerlog.store.Page;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Row;
+import org.peerlog.value.Value;
 
 /**
  * Finds the {@link SubgoalRecord}s of one walk at one peer, in the cache or with a {@link Solver}.

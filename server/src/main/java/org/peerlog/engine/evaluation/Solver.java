@@ -1,6 +1,5 @@
 package org.peerlog.engine.evaluation;
 
-import org.peerlog.plan.LocalGoal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -10,6 +9,7 @@ import org.peerlog.directory.Peer;
 import org.peerlog.language.ast.Index;
 import org.peerlog.plan.Branch;
 import org.peerlog.plan.Goal;
+import org.peerlog.plan.LocalGoal;
 import org.peerlog.plan.Operands;
 import org.peerlog.plan.Plan;
 import org.peerlog.plan.Step;

@@ -1,6 +1,5 @@
 package org.peerlog.engine.evaluation;
 
-import org.peerlog.store.KeyHashes;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -9,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Index;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.plan.Plan;
+import org.peerlog.store.KeyHashes;
 import org.peerlog.store.Page;
 import org.peerlog.store.Snapshot;
-import org.peerlog.value.ByteWriter;
 import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Value;
 

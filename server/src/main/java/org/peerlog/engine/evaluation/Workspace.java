@@ -1,9 +1,6 @@
 package org.peerlog.engine.evaluation;
 
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.store.Snapshot;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Row;

@@ -1,9 +1,7 @@
 package org.peerlog.engine.site;
 
-import org.peerlog.engine.evaluation.RecordGroup;
 import static java.util.Objects.requireNonNull;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayDeque;
@@ -18,6 +16,7 @@ import org.peerlog.engine.collection.RowSet;
 import org.peerlog.engine.evaluation.Exports;
 import org.peerlog.engine.evaluation.PeerContext;
 import org.peerlog.engine.evaluation.RecordFinder;
+import org.peerlog.engine.evaluation.RecordGroup;
 import org.peerlog.engine.evaluation.SubgoalRecord;
 import org.peerlog.engine.evaluation.Taken;
 import org.peerlog.engine.evaluation.Workspace;
@@ -92,7 +91,9 @@ final class LocalWalk {
     final @Nullable Plan walked;
 
     final RecordFinder records;
-    final Int2ObjectMap<Account> byCaller = new Int2ObjectArrayMap<>(1);
+
+    /** Nearly always the only one. */
+    @Nullable Account newestAccount;
 
     /** Null if the second call is not answered here. */
     @Nullable Taken takenOfSecond;
@@ -107,7 +108,7 @@ final class LocalWalk {
   }
 
   /** A stop, and the caller against whom some of its subgoals are logged. */
-  private record Account(int number, Stop stop, Taken taken) {}
+  private record Account(int number, Stop stop, Taken taken, @Nullable Account older) {}
 
   /** A subgoal whose second call waits for another peer. */
   private final class Consult implements Consults.Waiter {
@@ -168,12 +169,16 @@ final class LocalWalk {
     if (!(stopAt(callee) instanceof Stop stop && stop.walked != null)) {
       return false;
     }
-    Account account = stop.byCaller.get(caller);
+    Account account = stop.newestAccount;
+    while (account != null && account.taken.caller() != caller) {
+      account = account.older;
+    }
     if (account == null) {
       memory.reserve(STOP_BYTES);
-      account = new Account(accounts.size(), stop, takenBy(caller, stop.peer, stop.walked));
+      Taken taken = takenBy(caller, stop.peer, stop.walked);
+      account = new Account(accounts.size(), stop, taken, stop.newestAccount);
       accounts.add(account);
-      stop.byCaller.put(caller, account);
+      stop.newestAccount = account;
     }
     int fresh = enqueue(flags, account, binding);
     if ((flags & WalkEntry.CALL) != 0) {
@@ -224,12 +229,7 @@ final class LocalWalk {
     int done = 0;
     do {
       long entry = queue[head++];
-      run(
-          accountOf(entry),
-          (int) entry >>> FLAG_BITS,
-          (int) entry & BOTH,
-          group.hash(done),
-          null);
+      run(accountOf(entry), (int) entry >>> FLAG_BITS, (int) entry & BOTH, group.hash(done), null);
     } while (++done < count && agenda.hasFuel());
     workspace.publishHits();
   }

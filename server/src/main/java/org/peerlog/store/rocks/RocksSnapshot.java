@@ -1,6 +1,5 @@
 package org.peerlog.store.rocks;
 
-import org.peerlog.store.rocks.read.ChangeFeed;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.Program;
@@ -17,6 +16,7 @@ import org.peerlog.store.rocks.facts.Events;
 import org.peerlog.store.rocks.facts.Scan;
 import org.peerlog.store.rocks.facts.SortKeys;
 import org.peerlog.store.rocks.facts.StoredIndex;
+import org.peerlog.store.rocks.read.ChangeFeed;
 import org.peerlog.store.rocks.read.HashIndex;
 import org.peerlog.store.rocks.read.ScanCache;
 import org.peerlog.value.Value;
