@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.math.BigDecimal;
 import java.util.AbstractList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -15,6 +16,20 @@ import org.peerlog.value.Value;
 /** The aggregate functions, over distinct tuples. All but one read only the first column. */
 public final class Folds {
   private Folds() {}
+
+  /** As the next method, for tuples that lie one after another. */
+  public static @Nullable Value apply(Step.Await step, Value[] cells, int count, int width) {
+    if (step.fold() == Literal.Aggregate.Fold.COUNT && !step.isTry()) {
+      return Value.of(count);
+    }
+    return apply(
+        step,
+        count,
+        row ->
+            cells.length == width
+                ? cells
+                : Arrays.copyOfRange(cells, row * width, (row + 1) * width));
+  }
 
   /**
    * What an aggregate's step puts in its slot.

@@ -22,7 +22,7 @@ import org.peerlog.value.Value;
  * What the operators and built-in functions compute. Each throws an {@link EvaluationException} if
  * it has no right result, and takes time in proportion to the size of its arguments.
  */
-final class Functions {
+public final class Functions {
   /** How many bytes of text a function gets through in one step of {@link Fuel}. */
   private static final int BYTES_PER_STEP = 8;
 
@@ -33,7 +33,7 @@ final class Functions {
 
   private Functions() {}
 
-  static boolean compare(Literal.Comparison.Operator operator, Value left, Value right) {
+  public static boolean compare(Literal.Comparison.Operator operator, Value left, Value right) {
 
     return switch (operator) {
       case EQUAL -> left.equals(right);

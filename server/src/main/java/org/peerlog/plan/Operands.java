@@ -51,7 +51,7 @@ public final class Operands extends AbstractList<Operand> {
   }
 
   /** Whether the first so many are neighbouring slots, from that one on. */
-  boolean startsWithSlots(int firstSlot, int count) {
+  public boolean startsWithSlots(int firstSlot, int count) {
     return IntStream.range(0, count).allMatch(i -> sources[i] == firstSlot + i);
   }
 

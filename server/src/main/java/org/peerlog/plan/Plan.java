@@ -1,5 +1,7 @@
 package org.peerlog.plan;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.value.Date;
@@ -31,9 +33,9 @@ public final class Plan {
   private final Branch[] calls;
   private final Branch[] roots;
   private final boolean readsFacts;
-  private final @Nullable LocalGoal synonym;
   private final int shapeHash;
   private final long serial = SERIALS.incrementAndGet();
+  private volatile @Nullable Object attachment;
 
   /**
    * Whose rules these are.
@@ -85,29 +87,18 @@ public final class Plan {
     this.readsFacts = steps.readsFacts();
     this.shapeHash = (goal.hashCode() * 31 + frameSize) * 31 + calls.length;
     this.roots = steps.roots();
-    this.synonym = findSynonym();
   }
 
-  /** The goal that it only passes its binding to, and whose answers are its own; or null. */
-  public @Nullable LocalGoal synonym() {
-    return synonym;
+  /** What the evaluator has made of it, and keeps for as long as the plan lasts. */
+  public @Nullable Object attachment() {
+    return attachment;
   }
 
-  private @Nullable LocalGoal findSynonym() {
-    return goal.evidence() == Evidence.NONE
-            && roots.length == 1
-            && roots[0].step() instanceof Step.Call call
-            && call.refinement() == null
-            && call.target().callee().goal().evidence() == Evidence.NONE
-            && call.target().arguments().size() == bindingWidth + 1
-            && call.target().arguments().startsWithSlots(BINDING_SLOT, bindingWidth)
-            && call.match().width() == answerWidth
-            && call.match().columns().startsWithSlots(call.match().firstNew(), answerWidth)
-            && roots[0].next().length == 1
-            && roots[0].next()[0].step() instanceof Step.Emit emit
-            && emit.answer().startsWithSlots(call.match().firstNew(), answerWidth)
-        ? call.target().local()
-        : null;
+  /** Returns the first that any thread has given. */
+  public synchronized Object attach(Object made) {
+    Object first = requireNonNullElse(attachment, made);
+    attachment = first;
+    return first;
   }
 
   public Goal goal() {
@@ -178,6 +169,10 @@ public final class Plan {
 
   public Branch[] roots() {
     return roots;
+  }
+
+  public int frameSize() {
+    return frameSize;
   }
 
   public int bindingWidth() {

@@ -23,10 +23,15 @@ public final class Pack {
 
   private static final int NOT_SMALL = Integer.MIN_VALUE;
 
+  private static final Text EMPTY = Value.of("");
+
   private Pack() {}
 
   /** The packed rows, or their number if they do not fit in a text. */
   public static Value of(int count, IntFunction<Value[]> rows) {
+    if (count == 0) {
+      return EMPTY;
+    }
     List<Value[]> sorted = new ArrayList<>(Math.min(count, 16));
     int leastBytes = 0;
     for (int i = 0; i < count; i++) {

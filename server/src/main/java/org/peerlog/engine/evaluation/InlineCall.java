@@ -23,6 +23,8 @@ class InlineCall extends Output {
   private static final int FEW_ANSWERS = 12;
 
   private final Value[] frame;
+  private final int width;
+  private final int wanted;
   private Value[] cells = Value.NONE;
   private int rows;
 
@@ -38,6 +40,15 @@ class InlineCall extends Output {
   InlineCall(Plan plan, Value[] frame, int fuelLimit) {
     super(plan, fuelLimit);
     this.frame = frame;
+    width = plan.answerWidth();
+    wanted = plan.goal().adornment().wanted();
+  }
+
+  InlineCall(Routine routine, Value[] frame, int fuelLimit) {
+    super(routine.plan, fuelLimit);
+    this.frame = frame;
+    width = routine.answerWidth;
+    wanted = routine.wanted;
   }
 
   final boolean isOf(Plan otherPlan, Value[] otherFrame) {
@@ -61,7 +72,7 @@ class InlineCall extends Output {
 
   @Override
   public final void answer(Operands columns, Value[] from) {
-    if (plan.answerWidth() == 0) {
+    if (width == 0) {
       rows = 1;
     } else {
       add(columns.in(from));
@@ -70,8 +81,7 @@ class InlineCall extends Output {
 
   /** Takes over the array. */
   final void add(Value[] answer) {
-    int wanted = plan.goal().adornment().wanted();
-    if (!admits(answer, wanted) || (rows > 0 && !isNew(answer, wanted))) {
+    if (!admits(answer, wanted) || (rows > 0 && !isNew(answer))) {
       return;
     }
     int size = rows++ * answer.length;
@@ -100,8 +110,7 @@ class InlineCall extends Output {
     throw new Abandoned();
   }
 
-  private boolean isNew(Value[] answer, int wanted) {
-    int width = answer.length;
+  private boolean isNew(Value[] answer) {
     if (rows < FEW_ANSWERS) {
       for (int row = 0; row < rows; row++) {
         int same = 0;

@@ -1,9 +1,7 @@
 package org.peerlog.engine.evaluation;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.FormRelations;
 import org.peerlog.plan.Branch;
@@ -24,7 +22,7 @@ import org.peerlog.value.Value;
 @SuppressWarnings("IfChainToSwitch") // A switch on types is several times slower until compiled.
 class Interpreter {
   /** A lookup costs about as much as this many rows. */
-  private static final int LOOKUP_FUEL = 4;
+  static final int LOOKUP_FUEL = 4;
 
   /** An inline call that costs more is remembered for the rest of the query. */
   static final int CHEAP_FUEL = 48;
@@ -135,7 +133,7 @@ class Interpreter {
   }
 
   /** For the steps that let a frame through at most once: the branches that it goes on to now. */
-  private Branch[] filter(Branch branch, Value[] frame, Output out) {
+  final Branch[] filter(Branch branch, Value[] frame, Output out) {
     Step step = branch.step();
     usage.fuel++;
     try {
@@ -170,9 +168,7 @@ class Interpreter {
     }
     int width = await.target().callee().goal().adornment().wanted();
     usage.fuel += answers.rows();
-    IntFunction<Value[]> tuples =
-        row -> Arrays.copyOfRange(answers.cells(), row * width, (row + 1) * width);
-    if (!(Folds.apply(await, answers.rows(), tuples) instanceof Value result)) {
+    if (!(Folds.apply(await, answers.cells(), answers.rows(), width) instanceof Value result)) {
       return Branch.NONE;
     }
     frame[await.slot()] = result;
@@ -245,7 +241,7 @@ class Interpreter {
   }
 
   /** Null if the key is too long, for which the rule has failed. */
-  @Nullable Page lookUp(Branch branch, Step.Lookup lookup, Value[] frame, Output out) {
+  private @Nullable Page lookUp(Branch branch, Step.Lookup lookup, Value[] frame, Output out) {
     Value[] key = lookup.key().in(frame);
     if (!out.admits(key, key.length)) {
       return null;

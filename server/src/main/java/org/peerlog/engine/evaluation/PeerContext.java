@@ -215,8 +215,8 @@ public final class PeerContext {
   }
 
   /** As {@link Snapshot#isEmpty}. It is asked only of the first 64 indexes, and once of each. */
-  boolean isEmpty(Index index) {
-    long bit = index.ordinal() < Long.SIZE ? 1L << index.ordinal() : 0;
+  boolean isEmpty(Index index, int ordinal) {
+    long bit = ordinal < Long.SIZE ? 1L << ordinal : 0;
     if ((surveyedIndexes & bit) != bit) {
       surveyedIndexes |= bit;
       emptyIndexes |= snapshot.isEmpty(index) ? bit : 0;

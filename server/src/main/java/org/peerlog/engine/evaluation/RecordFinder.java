@@ -135,7 +135,7 @@ public final class RecordFinder {
     if (walked != null && (wanted & WalkEntry.CALL) != 0) {
       try {
         var open = new OpenCalls(solver, walked);
-        solver.expand(peer.frameFor(walked, values), open);
+        solver.collect(peer.frameFor(walked, values), open);
         open.writeTo(calls);
         contents = SubgoalRecord.HAS_CALLS;
       } catch (InlineCall.Abandoned _) {

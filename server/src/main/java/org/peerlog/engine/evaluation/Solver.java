@@ -9,11 +9,11 @@ import org.peerlog.directory.Peer;
 import org.peerlog.language.ast.Index;
 import org.peerlog.plan.Branch;
 import org.peerlog.plan.Goal;
-import org.peerlog.plan.LocalGoal;
 import org.peerlog.plan.Operands;
 import org.peerlog.plan.Plan;
 import org.peerlog.plan.Step;
 import org.peerlog.plan.Target;
+import org.peerlog.store.KeyHashes;
 import org.peerlog.store.Page;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.Row;
@@ -53,6 +53,10 @@ final class Solver extends Interpreter {
   /** The rules whose negations and aggregates are being decided. */
   private final List<Plan.Source> negating = new ArrayList<>(0);
 
+  /** The last value that was looked up alone. Most of a subgoal's lookups have the same. */
+  private @Nullable Value lead;
+
+  private int leadHash;
   private @Nullable Value subject;
   private @Nullable Row neededCall;
   private int depth;
@@ -65,6 +69,7 @@ final class Solver extends Interpreter {
   private record Read(int index, Value key, boolean isDistinct, Page page) {}
 
   private final class Call extends InlineCall {
+    final Routine routine;
     final @Nullable Call next;
 
     /** Its place on the stack, or 0 if it is not running. */
@@ -73,8 +78,9 @@ final class Solver extends Interpreter {
     /** Null until it has them all. */
     @Nullable Page allAnswers;
 
-    Call(Plan plan, Value[] frame, @Nullable Call next) {
-      super(plan, frame, Solver.this.fuelLimit);
+    Call(Routine routine, Value[] frame, @Nullable Call next) {
+      super(routine, frame, Solver.this.fuelLimit);
+      this.routine = routine;
       this.next = next;
     }
 
@@ -110,7 +116,7 @@ final class Solver extends Interpreter {
   /** All the answers of a subgoal. */
   Page answers(Plan plan, Value[] frame) {
     subject = plan.bindingWidth() == 0 ? null : frame[Plan.BINDING_SLOT];
-    return solve(add(plan, frame));
+    return solve(add(Routine.of(plan), frame));
   }
 
   /** Runs a subgoal's rules, and leaves its own tail calls to the output. */
@@ -119,49 +125,65 @@ final class Solver extends Interpreter {
     run(out.plan.roots(), frame, out);
   }
 
-  @Override
-  @Nullable Page lookUp(Branch branch, Step.Lookup lookup, Value[] frame, Output out) {
-    usage.fuel++;
-    if (isEmpty(lookup.index()) || leadsNowhere(branch)) {
-      return Page.EMPTY;
-    }
-    if (lookup.key().size() != 1) {
-      return super.lookUp(branch, lookup, frame, out);
-    }
-    int index = lookup.index().ordinal();
-    Value key = lookup.key().at(0, frame);
-    if (reads[index % BUCKETS] instanceof Read last
-        && last.index == index
+  /** The same, for an output that never pauses. */
+  void collect(Value[] frame, OpenCalls out) {
+    Routine routine = Routine.of(out.plan);
+    subject = routine.bindingWidth == 0 ? null : frame[Plan.BINDING_SLOT];
+    Instruction.runAll(routine.first, frame, out, this);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // It only saves work.
+  Page read(Instruction.Lookup lookup, Value key, Output out) {
+    int bucket = lookup.ordinal & (BUCKETS - 1);
+    if (reads[bucket] instanceof Read last
+        && last.index == lookup.ordinal
         && last.key.equals(key)
-        && (branch.distinct() || !last.isDistinct)) {
+        && (lookup.isDistinct || !last.isDistinct)) {
       return last.page;
     }
-    Page page = super.lookUp(branch, lookup, frame, out);
-    if (page != null) {
-      reads[index % BUCKETS] = new Read(index, key, branch.distinct(), page);
+    Value[] whole = {key};
+    if (key != lead) {
+      var _ = out.admits(whole, 1);
+      lead = key;
+      leadHash = KeyHashes.ofValue(key);
+    }
+    usage.dependOn(lookup.keyHash | KeyHashes.valuePart(leadHash));
+    Page page = counted(peer.read(lookup.index, whole, lookup.isDistinct));
+    reads[bucket] = new Read(lookup.ordinal, key, lookup.isDistinct, page);
+    return page;
+  }
+
+  Page read(Instruction.Lookup lookup, Value[] key, Output out) {
+    var _ = out.admits(key, key.length); // An instruction's output throws if not.
+    usage.dependOn(lookup.index, key);
+    return counted(peer.read(lookup.index, key, lookup.isDistinct));
+  }
+
+  Page nextPage(Page page) {
+    checkFuel();
+    return counted(peer.nextPage(page));
+  }
+
+  private Page counted(Page page) {
+    usage.fuel += LOOKUP_FUEL;
+    if (page.rows() > 0) {
+      usage.read(page);
     }
     return page;
   }
 
-  /** Whether all that follows is a join with an empty relation. */
-  private boolean leadsNowhere(Branch branch) {
-    for (Branch next : branch.next()) {
-      if (!(next.step() instanceof Step.Lookup lookup
-          && !lookup.negated()
-          && isEmpty(lookup.index()))) {
-        return false;
-      }
+  void checkFuel() {
+    if (usage.fuel >= fuelLimit) {
+      throw new InlineCall.Abandoned();
     }
-    return true;
   }
 
-  private boolean isEmpty(Index index) {
-    if (!peer.isEmpty(index)) {
+  boolean isEmpty(Index index, int ordinal) {
+    if (!peer.isEmpty(index, ordinal)) {
       return false;
     }
-    long bit = 1L << index.ordinal();
-    if ((emptyIndexes & bit) == 0) {
-      emptyIndexes |= bit;
+    if ((emptyIndexes & (1L << ordinal)) == 0) {
+      emptyIndexes |= 1L << ordinal;
       usage.dependOn(index, Value.NONE);
     }
     return true;
@@ -173,28 +195,29 @@ final class Solver extends Interpreter {
       return Page.EMPTY; // To throw would cost more than the rest of the work does.
     }
     if (target.local() != null) {
-      Plan plan = target.local().plan();
-      Plan same = plan.synonym() instanceof LocalGoal synonym ? synonym.plan() : plan;
-      return answersOf(same, target.arguments(), callerFrame);
+      return answersOf(Routine.of(target.local().plan()), null, target.arguments(), callerFrame);
     }
     if (!target.arguments().last(callerFrame).equals(peer.name())) {
       return toldAnswers(target, callerFrame);
     }
     if (nestedSteps < MOST_NESTED_STEPS
         && Exports.planOwnCall(peer, caller.plan, target.callee()) instanceof Plan plan) {
-      return answersOf(plan, target.arguments(), callerFrame);
+      return answersOf(Routine.of(plan), null, target.arguments(), callerFrame);
     }
     throw new InlineCall.Abandoned();
   }
 
   @Override
   Page refined(Step.Call step, Plan refinement, Value[] callerFrame, Output caller) {
-    Page found = inline(step.target(), callerFrame, caller);
-    var refined = new Call(refinement, peer.newFrame(refinement), null);
+    return refine(inline(step.target(), callerFrame, caller), refinement);
+  }
+
+  Page refine(Page found, Plan refinement) {
+    var refined = new Call(Routine.of(refinement), peer.newFrame(refinement), null);
     for (int row = 0, width = refinement.bindingWidth(); row < found.rows(); row++) {
       spend(1);
       System.arraycopy(found.cells(), row * width, refined.frame(), Plan.BINDING_SLOT, width);
-      run(refinement.roots(), refined.frame(), refined);
+      Instruction.runAll(refined.routine.first, refined.frame(), refined, this);
     }
     return refined.answers();
   }
@@ -219,17 +242,30 @@ final class Solver extends Interpreter {
     return found;
   }
 
-  private Page answersOf(Plan plan, Operands binding, Value[] callerFrame) {
+  /**
+   * @param only the binding's one value, if that is at hand
+   */
+  Page answersOf(Routine routine, @Nullable Value only, Operands binding, Value[] callerFrame) {
+    if (neededCall != null) {
+      return Page.EMPTY;
+    }
     int passed = 0;
-    Call call = calls[bucketOf(plan)];
-    for (; call != null && !isOf(call, plan, binding, callerFrame); call = call.next) {
+    Call call = calls[bucketOf(routine)];
+    for (; call != null && !isOf(call, routine, only, binding, callerFrame); call = call.next) {
       passed++;
     }
     spend(1 + passed / BUCKETS);
     if (call == null) {
-      call = add(plan, plan.newFrame(peer.name(), peer.query.today, binding, callerFrame));
+      var frame = new Value[routine.frameSize];
+      for (int slot = 0; slot < Plan.BINDING_SLOT; slot++) {
+        frame[slot] = callerFrame[slot];
+      }
+      for (int i = 0; i < routine.bindingWidth; i++) {
+        frame[Plan.BINDING_SLOT + i] = only != null ? only : binding.at(i, callerFrame);
+      }
+      call = add(routine, frame);
       if (peer.inlineResults != null && !isAboutSubject(call)) {
-        call.allAnswers = peer.inlineResults.get(plan, call.frame(), usage);
+        call.allAnswers = peer.inlineResults.get(routine.plan, call.frame(), usage);
       }
     }
     if (call.runsAt != 0) {
@@ -248,7 +284,7 @@ final class Solver extends Interpreter {
       cycleDepth = NO_CYCLE;
       newsBefore = passesWithNews;
       int rowsBefore = call.rows();
-      run(call.plan.roots(), call.frame(), call);
+      Instruction.runAll(call.routine.first, call.frame(), call, this);
       passesWithNews += call.rows() > rowsBefore ? 1 : 0;
     } while (cycleDepth == depth && passesWithNews != newsBefore);
     Page found = call.answers();
@@ -270,7 +306,7 @@ final class Solver extends Interpreter {
   }
 
   private boolean isAboutSubject(Call call) {
-    for (int i = 0; i < call.plan.bindingWidth(); i++) {
+    for (int i = 0; i < call.routine.bindingWidth; i++) {
       if (call.frame()[Plan.BINDING_SLOT + i].equals(subject)) {
         return true;
       }
@@ -308,9 +344,9 @@ final class Solver extends Interpreter {
     return new Page(cells.toArray(Value.NONE), rows, null);
   }
 
-  private Call add(Plan plan, Value[] frame) {
-    var call = new Call(plan, frame, calls[bucketOf(plan)]);
-    calls[bucketOf(plan)] = call;
+  private Call add(Routine routine, Value[] frame) {
+    var call = new Call(routine, frame, calls[bucketOf(routine)]);
+    calls[bucketOf(routine)] = call;
     return call;
   }
 
@@ -321,14 +357,17 @@ final class Solver extends Interpreter {
     }
   }
 
-  private static int bucketOf(Plan plan) {
-    return plan.shapeHash() & (BUCKETS - 1);
+  private static int bucketOf(Routine routine) {
+    return routine.shapeHash & (BUCKETS - 1);
   }
 
-  private static boolean isOf(Call call, Plan plan, Operands binding, Value[] callerFrame) {
-    boolean isSame = call.plan == plan;
-    for (int i = 0; isSame && i < plan.bindingWidth(); i++) {
-      isSame = call.frame()[Plan.BINDING_SLOT + i].equals(binding.at(i, callerFrame));
+  private static boolean isOf(
+      Call call, Routine routine, @Nullable Value only, Operands binding, Value[] callerFrame) {
+    boolean isSame = call.routine == routine;
+    for (int i = 0; isSame && i < routine.bindingWidth; i++) {
+      isSame =
+          call.frame()[Plan.BINDING_SLOT + i].equals(
+              only != null ? only : binding.at(i, callerFrame));
     }
     return isSame;
   }

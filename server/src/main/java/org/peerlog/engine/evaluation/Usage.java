@@ -46,11 +46,6 @@ final class Usage {
 
   private final MemoryAccount memory;
 
-  /** The value that led the last lookup. Most of a subgoal's lookups have the same. */
-  private @Nullable Value lead;
-
-  private int leadHash;
-
   /** A bit for each of the lookups, so that a new one is seldom searched for. */
   private long marks;
 
@@ -62,21 +57,10 @@ final class Usage {
     this.isRepeatable = isRepeatable;
   }
 
-  @SuppressWarnings("ReferenceEquality") // It only saves work.
   void dependOn(Index index, Value[] key) {
-    if (!isRepeatable) {
-      return;
+    if (isRepeatable) {
+      dependOn(Snapshot.keyHash(index, key));
     }
-    int relation = KeyHashes.ofRelation(index.relation());
-    if (key.length == 0) {
-      dependOn(relation);
-      return;
-    }
-    if (key[0] != lead) {
-      lead = key[0];
-      leadHash = KeyHashes.ofValue(key[0]);
-    }
-    dependOn(KeyHashes.ofKey(relation, index.columns().get(0), leadHash));
   }
 
   void dependOn(int keyHash) {

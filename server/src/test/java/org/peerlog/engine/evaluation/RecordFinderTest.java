@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.EngineLimits;
@@ -99,6 +100,21 @@ class RecordFinderTest {
 
     assertThat(answers(query(store.lastVersion()), "valid", "bolt")).containsExactly("[ISO]");
     assertThat(answers(query(store.lastVersion() - 1), "valid", "bolt")).isEmpty();
+  }
+
+  /** The change feed keeps the keys of a small write, and forgets those of a large one. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100_000})
+  void aWriteOfItsOwnPartSpoilsARecordWhateverElseItWrites(int otherParts) {
+    assertThat(answers(query(store.lastVersion()), "valid", "bolt")).containsExactly("[ISO]");
+    List<Value[]> facts = new ArrayList<>(fact("bolt", "DIN"));
+    for (int i = 0; i < otherParts; i++) {
+      facts.addAll(fact("part " + i, "ISO"));
+    }
+    write(new Write.Facts(Map.of(), Map.of("certificate", facts), OptionalLong.empty()));
+
+    assertThat(answers(query(store.lastVersion()), "valid", "bolt"))
+        .containsExactlyInAnyOrder("[ISO]", "[DIN]");
   }
 
   @Test

@@ -14,11 +14,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.peerlog.store.KeyHashes;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.Store;
+import org.peerlog.value.Row;
 
 /** What a snapshot says of other versions. */
 class ChangeFeedTest {
@@ -45,6 +48,10 @@ class ChangeFeedTest {
     int hash = Snapshot.keyHash(Fixtures.indexes(snapshot, relation).get(index), row(key));
     boolean unchanged = snapshot.isUnchanged(hash, other);
     assertThat(at(store, other).isUnchanged(hash, one)).isEqualTo(unchanged);
+    if (!unchanged) {
+      assertThat(snapshot.isValueUnchanged(KeyHashes.valuePart(hash), other)).isFalse();
+      assertThat(at(store, other).isValueUnchanged(KeyHashes.valuePart(hash), one)).isFalse();
+    }
     return unchanged;
   }
 
@@ -67,6 +74,20 @@ class ChangeFeedTest {
     assertThat(isUnchanged(before, later, "s", 0, "x")).isTrue();
     assertThat(isUnchanged(after, later, "r", 0, "x")).isTrue();
     assertThat(isUnchanged(after, later, "r", 0)).isTrue();
+  }
+
+  @Test
+  void aValueIsUnchangedUnlessSomeRelationHasWrittenItBetweenTheTwoVersions() {
+    long first = write(store, add("r", row("x", 1), row("y", 2)));
+    write(store, add("s", row("y")));
+
+    assertThat(Stream.of("x", "y", "z"))
+        .filteredOn(
+            value ->
+                latest(store)
+                    .isValueUnchanged(
+                        KeyHashes.valuePart(KeyHashes.ofFirstValue(Row.of(row(value)))), first))
+        .containsExactly("x", "z");
   }
 
   @Test
