@@ -38,17 +38,17 @@ class InlineCall extends Output {
   }
 
   InlineCall(Plan plan, Value[] frame, int fuelLimit) {
-    super(plan, fuelLimit);
-    this.frame = frame;
-    width = plan.answerWidth();
-    wanted = plan.goal().adornment().wanted();
+    this(plan, plan.answerWidth(), plan.goal().adornment().wanted(), frame, fuelLimit);
   }
 
-  InlineCall(Routine routine, Value[] frame, int fuelLimit) {
-    super(routine.plan, fuelLimit);
+  /**
+   * @param wanted how many columns of an answer are not its proof
+   */
+  InlineCall(Plan plan, int width, int wanted, Value[] frame, int fuelLimit) {
+    super(plan, fuelLimit);
     this.frame = frame;
-    width = routine.answerWidth;
-    wanted = routine.wanted;
+    this.width = width;
+    this.wanted = wanted;
   }
 
   final boolean isOf(Plan otherPlan, Value[] otherFrame) {

@@ -145,7 +145,7 @@ abstract class Instruction {
   }
 
   /** Goes on with each row that matches; or, if negated, goes on once if there is none. */
-  private abstract static class Join extends Instruction {
+  abstract static class Join extends Instruction {
     /** Null if no column need be compared. */
     private final @Nullable Match match;
 

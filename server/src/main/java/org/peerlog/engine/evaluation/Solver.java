@@ -79,7 +79,7 @@ final class Solver extends Interpreter {
     @Nullable Page allAnswers;
 
     Call(Routine routine, Value[] frame, @Nullable Call next) {
-      super(routine, frame, Solver.this.fuelLimit);
+      super(routine.plan, routine.answerWidth, routine.wanted, frame, Solver.this.fuelLimit);
       this.routine = routine;
       this.next = next;
     }
@@ -125,8 +125,8 @@ final class Solver extends Interpreter {
     run(out.plan.roots(), frame, out);
   }
 
-  /** The same, for an output that never pauses. */
-  void collect(Value[] frame, OpenCalls out) {
+  /** The same, for an output that abandons its work rather than pause. */
+  void collect(Value[] frame, Output out) {
     Routine routine = Routine.of(out.plan);
     subject = routine.bindingWidth == 0 ? null : frame[Plan.BINDING_SLOT];
     Instruction.runAll(routine.first, frame, out, this);

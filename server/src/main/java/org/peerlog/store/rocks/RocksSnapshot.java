@@ -22,8 +22,8 @@ import org.peerlog.store.rocks.read.ScanCache;
 import org.peerlog.value.Value;
 
 /**
- * Reads one version. A lookup is served from a {@link HashIndex} if its key has not been written
- * since that was built, and all else through the {@link ScanCache}.
+ * Reads one version. A lookup is served from an {@link IndexSurvey} or a {@link HashIndex} if its
+ * key has not been written since that was built, and all else through the {@link ScanCache}.
  *
  * <p>Invariant: a page is returned only if the version was still retained <i>after</i> it was read.
  * Nothing pins a version, so that is what keeps compaction from making a page wrong.
@@ -113,18 +113,17 @@ final class RocksSnapshot implements Snapshot {
 
   @Override
   public boolean isEmpty(Index index) {
-    long seenAt = schema.seenEmptyAt().get(index.ordinal());
-    if (seenAt > 0 && isUnchanged(KeyHashes.ofRelation(index.relation()), seenAt)) {
-      return true;
+    if (schema.surveys().get(index.ordinal()) instanceof IndexSurvey seen
+        && (!seen.isEmpty || isUnchanged(KeyHashes.ofRelation(index.relation()), seen.version))) {
+      return seen.isEmpty;
     }
-    if (seenAt < 0 || version != state.progress().lastVersion()) {
+    if (version != state.progress().lastVersion()) {
       return false;
     }
     try {
-      Page first = read(index, Value.NONE);
-      boolean isEmpty = first.rows() == 0 && first.rest() == null;
-      schema.seenEmptyAt().set(index.ordinal(), isEmpty ? version : -1);
-      return isEmpty;
+      var survey = new IndexSurvey(index, read(index, Value.NONE), version);
+      schema.surveys().set(index.ordinal(), survey);
+      return survey.isEmpty;
     } catch (UnreadableException _) {
       return false; // The lookup will meet that too, if it needs the disk.
     }
@@ -149,7 +148,16 @@ final class RocksSnapshot implements Snapshot {
 
   private Page read(Index index, Value[] key, boolean distinct) {
     StoredIndex stored = schema.index(index.ordinal());
-    Page page = key.length == 0 ? null : readHashIndex(stored, key, distinct);
+    Page page = null;
+    if (key.length > 0) {
+      int valueHash = KeyHashes.ofValue(key[0]);
+      page =
+          schema.surveys().get(index.ordinal()) instanceof IndexSurvey seen
+                  && seen.lacks(valueHash)
+                  && isUnchanged(stored.keyHash(valueHash), seen.version)
+              ? Page.EMPTY
+              : readHashIndex(stored, key, valueHash, distinct);
+    }
     if (page == null) {
       byte[] prefix = Events.prefix(stored.id(), key);
       return scan(stored, Snapshot.keyHash(index, key), prefix, prefix, distinct);
@@ -163,7 +171,8 @@ final class RocksSnapshot implements Snapshot {
   }
 
   /** Null if no hash index can say. */
-  private @Nullable Page readHashIndex(StoredIndex index, Value[] key, boolean distinct) {
+  private @Nullable Page readHashIndex(
+      StoredIndex index, Value[] key, int valueHash, boolean distinct) {
     HashIndex file = state.hashIndexes().fileOf(index);
     if (file == null) {
       return null;
@@ -175,7 +184,6 @@ final class RocksSnapshot implements Snapshot {
     }
     HashIndex.KeyRecord record =
         lastRecord != null && lastRecord.isOf(file, key[0]) ? lastRecord : null;
-    int valueHash = record != null ? record.valueHash() : KeyHashes.ofValue(key[0]);
     if (!isUnchanged(index.keyHash(valueHash), file.version())) {
       return null;
     }

@@ -7,7 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.Program;
@@ -41,7 +41,7 @@ final class Schema {
   private final Map<String, List<StoredIndex>> byRelation;
   private final int nextId;
   private final SharedMemory memory;
-  private final AtomicLongArray seenEmptyAt;
+  private final AtomicReferenceArray<@Nullable IndexSurvey> surveys;
 
   private Schema(long version, Program program, List<StoredIndex> indexes, int nextId) {
     this.version = version;
@@ -50,15 +50,13 @@ final class Schema {
     this.distinct = indexes.stream().distinct().toList();
     this.byRelation = distinct.stream().collect(Collectors.groupingBy(StoredIndex::relation));
     this.nextId = nextId;
-    this.seenEmptyAt = new AtomicLongArray(byOrdinal.length);
+    this.surveys = new AtomicReferenceArray<>(byOrdinal.length);
     this.memory = new SharedMemory(() -> OVERHEAD_BYTES + program.bytesNow());
   }
 
-  /**
-   * By index, a version at which it had no facts; 0 if nobody has looked, and -1 if it had some.
-   */
-  AtomicLongArray seenEmptyAt() {
-    return seenEmptyAt;
+  /** By index. One that had facts is not surveyed again. */
+  AtomicReferenceArray<@Nullable IndexSurvey> surveys() {
+    return surveys;
   }
 
   static Schema empty() {

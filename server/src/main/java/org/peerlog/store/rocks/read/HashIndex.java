@@ -39,15 +39,13 @@ public final class HashIndex implements AutoCloseable {
   public static final class KeyRecord {
     private final HashIndex file;
     private final Value lead;
-    private final int valueHash;
     private final byte[] bin;
     private final int from;
     private final int to;
 
-    private KeyRecord(HashIndex file, Value lead, int valueHash, byte[] bin, int from, int to) {
+    private KeyRecord(HashIndex file, Value lead, byte[] bin, int from, int to) {
       this.file = file;
       this.lead = lead;
-      this.valueHash = valueHash;
       this.bin = bin;
       this.from = from;
       this.to = to;
@@ -56,10 +54,6 @@ public final class HashIndex implements AutoCloseable {
     @SuppressWarnings("ReferenceEquality") // It only saves work.
     public boolean isOf(HashIndex wantedFile, Value wantedLead) {
       return file == wantedFile && lead.equals(wantedLead);
-    }
-
-    public int valueHash() {
-      return valueHash;
     }
 
     /** The facts that match a key; null if they were too many to be put in the file. */
@@ -139,11 +133,11 @@ public final class HashIndex implements AutoCloseable {
       in.skip(keyLength);
       int length = in.getInt();
       if (Arrays.equals(bin, keyStart, keyStart + keyLength, key, 0, key.length)) {
-        return new KeyRecord(this, lead, valueHash, bin, in.position(), in.position() + length);
+        return new KeyRecord(this, lead, bin, in.position(), in.position() + length);
       }
       in.skip(length);
     }
-    return new KeyRecord(this, lead, valueHash, bin, 0, 0);
+    return new KeyRecord(this, lead, bin, 0, 0);
   }
 
   /** See {@link org.peerlog.store.Snapshot#prefetch}. */

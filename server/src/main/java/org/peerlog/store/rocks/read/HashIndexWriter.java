@@ -34,8 +34,11 @@ final class HashIndexWriter {
   private static final int MOST_PARTITIONS = 2048;
   private static final int MOST_BUFFERED_BYTES = 8 << 20;
 
-  /** Small bins are quickest to read. They grow where the directory would take too much memory. */
-  private static final int SMALLEST_BIN_BYTES = 64;
+  /**
+   * Smaller bins would be a fifth directory and checksums. They grow where the directory would take
+   * too much memory.
+   */
+  private static final int SMALLEST_BIN_BYTES = 192;
 
   private static final int LARGEST_BIN_BYTES = 1024;
 
