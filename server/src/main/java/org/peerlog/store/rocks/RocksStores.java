@@ -52,6 +52,13 @@ public final class RocksStores implements Stores {
     this.tuning = new Tuning(settings.factCache() ? memory / 8 : memory * 3 / 4, memory / 4);
     repeat(1000, tuning.writeBuffers()::flushIdle);
     repeat(1000, () -> atEachStore(store -> store.mergeTail(System.nanoTime())));
+    repeat(
+        1000,
+        () ->
+            atEachStore(
+                store ->
+                    store.buildHashIndexesAhead(
+                        System.nanoTime(), ReadResources.SMALL_BUILD_BYTES)));
     var _ =
         checker.scheduleWithFixedDelay(
             Failures.guarded(

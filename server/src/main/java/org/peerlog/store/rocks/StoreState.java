@@ -27,6 +27,7 @@ import org.peerlog.store.rocks.read.ChangeFeed;
 import org.peerlog.store.rocks.read.HashIndexes;
 import org.peerlog.store.rocks.read.ReadResources;
 import org.peerlog.store.rocks.read.ScanCache;
+import org.peerlog.store.rocks.read.WrittenKeys;
 import org.peerlog.value.MalformedException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +48,9 @@ final class StoreState {
 
   private static final int REPLAY_BYTES = 64 << 10;
 
+  /** Some thousands of rows take this much to save. */
+  private static final long BULK_BYTES = 2 << 20;
+
   /** In place of the weight of an entry that changes the rules. */
   private static final long RULES = -1;
 
@@ -61,6 +65,7 @@ final class StoreState {
   private final ChangeFeed feed;
   private final HashIndexes hashIndexes;
   private final ScanCache scans;
+  private WrittenKeys keysOfParts = new WrittenKeys();
   private volatile Progress progress;
   private volatile long logKeptAfter = Long.MAX_VALUE;
 
@@ -140,7 +145,7 @@ final class StoreState {
     Change.Facts facts = factsOf(entry, schema);
     long bytes = facts.bytesToSave(schema.program());
     if (bytes > budget.unslicedBytes()) {
-      feed.addAnyKeyOf(indexesOf(facts, schema), entry.version());
+      feed.addLarge(addKeys(new WrittenKeys(), facts, schema), entry.version());
       return;
     }
     budget.run(
@@ -160,6 +165,13 @@ final class StoreState {
     return facts.parts().stream()
         .flatMap(rows -> schema.indexes(rows.relation()).stream())
         .toList();
+  }
+
+  private static WrittenKeys addKeys(WrittenKeys keys, Change.Facts facts, Schema schema) {
+    for (FactRows rows : facts.parts()) {
+      schema.indexes(rows.relation()).forEach(index -> keys.add(index, rows));
+    }
+    return keys;
   }
 
   private static void addEvents(
@@ -248,6 +260,9 @@ final class StoreState {
         List<Entry> group = entries.subList(from, to);
         budget.run(bytes, () -> appendFacts(group));
       }
+      if (bytes > BULK_BYTES) {
+        hashIndexes.wroteMuch();
+      }
     }
   }
 
@@ -312,7 +327,7 @@ final class StoreState {
         commit(
             List.of(entry),
             batch -> writeInSlices(batch, facts, entry.version(), budget.sliceBytes(), 0));
-    feed.addAnyKeyOf(indexesOf(facts, schema), entry.version());
+    feed.addLarge(addKeys(new WrittenKeys(), facts, schema), entry.version());
     progress = next;
   }
 
@@ -337,7 +352,10 @@ final class StoreState {
     }
     if (part.index() == 0) {
       dropParts();
+      keysOfParts = new WrittenKeys();
     }
+    var _ = addKeys(keysOfParts, facts, schema);
+    hashIndexes.wroteMuch();
     budget.run(
         facts.bytesToSave(schema.program()),
         () ->
@@ -350,12 +368,12 @@ final class StoreState {
 
   /** The entry says nothing without its parts, so the log can't go on through it. */
   private void finishParts(Entry entry) {
-    Schema schema = catalog.newest();
-    List<StoredIndex> written = schema.indexes().stream().filter(unfinished::hasWritten).toList();
     List<Entry> entries = List.of(entry);
     Progress next = progress.appended(entries, 0, logBudgetBytes, logKeptAfter).withEmptyLog();
     write(entries, unfinished::finish, next);
-    feed.addAnyKeyOf(written, entry.version());
+    feed.addLarge(keysOfParts, entry.version());
+    keysOfParts = new WrittenKeys();
+    hashIndexes.wroteMuch();
     progress = next;
   }
 

@@ -69,10 +69,6 @@ final class UnfinishedWrite {
     last = new Part(part.version(), part.epoch(), part.index(), new byte[0]);
   }
 
-  boolean hasWritten(StoredIndex index) {
-    return indexIds.contains(index.id());
-  }
-
   void finish(AtomicWrite batch) {
     batch.delete(MetadataKeys.UNFINISHED.prefix());
     indexIds.clear();

@@ -309,6 +309,46 @@ class HashIndexTest {
     }
   }
 
+  @Test
+  void aLoadAndARebuildAreEachFollowedByAFileBeforeAnyLookup(@TempDir Path root) {
+    try (RocksStores stores = stores(32 << 20)) {
+      Store store = loaded(stores.open(root.resolve("loaded")));
+      awaitFileBuiltAhead(store);
+      change(store, List.of(), rows(IntStream.range(KEYS, 10 * KEYS), LOADED));
+      awaitFileBuiltAhead(store);
+      Store rebuilt = stores.open(root.resolve("rebuilt"));
+      Fixtures.replace(rebuilt, store, 1 << 20);
+      awaitFileBuiltAhead(rebuilt);
+      assertThat(Fixtures.read(Fixtures.latest(rebuilt), "s", name(KEYS))).hasSize(1);
+    }
+  }
+
+  private static void awaitFileBuiltAhead(Store store) {
+    while (!(fileOf(store) instanceof HashIndex file) || file.version() != store.lastVersion()) {
+      ((RocksStore) store).buildHashIndexesAhead(System.nanoTime() + 60_000_000_000L, 0);
+      LockSupport.parkNanos(1_000_000);
+    }
+  }
+
+  @Test
+  void aWriteThatIsSavedInSlicesLeavesTheFileInUseAlsoAfterARestart(@TempDir Path folder)
+      throws IOException {
+    var settings = new StoreSettings(32 << 20, true, Fixtures.RETENTION, 1 << 20);
+    try (var stores = new RocksStores(settings, new AppendBudget(1 << 20, 1 << 10))) {
+      Store store = loaded(stores.open(folder));
+      awaitListedFile(store, folder);
+      writeNext(store);
+      for (int start = 0; start < 2; start++) {
+        Snapshot latest = Fixtures.latest(store);
+        int untouched = Snapshot.keyHash(Fixtures.indexes(latest, "r").getFirst(), row(name(0)));
+        assertThat(latest.isUnchanged(untouched, requireNonNull(fileOf(store)).version())).isTrue();
+        checkAll(store);
+        store.close();
+        store = stores.open(folder);
+      }
+    }
+  }
+
   /** Large enough to spill while it is built, and to have keys that share a 32-bit hash. */
   @Test
   void aLargeFileHasEveryKey(@TempDir Path folder) throws IOException {

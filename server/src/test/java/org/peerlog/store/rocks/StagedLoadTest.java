@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -141,6 +142,35 @@ class StagedLoadTest {
     assertThat(latest(store).isUnchanged(Snapshot.keyHash(index, row("a77")), before.version()))
         .isTrue();
     assertThat(read(latest(store), "e", "a0")).isEmpty();
+  }
+
+  @Test
+  void aLoadInPartsTellsCachesWhichKeysItWrote() {
+    replace("e", lines(0, 5000));
+    long before = store.lastVersion();
+    replace("e", lines(500, 5500));
+    assertThat(store.firstLoggedVersion()).as("it had parts").isGreaterThan(store.lastVersion());
+    Snapshot after = latest(store);
+    List<Index> indexes = Fixtures.indexes(after, "e");
+    IntPredicate isUnchanged =
+        key -> after.isUnchanged(Snapshot.keyHash(indexes.getFirst(), row("a" + key)), before);
+    assertThat(IntStream.range(0, 500).filter(isUnchanged)).isEmpty();
+    assertThat(IntStream.range(5000, 5500).filter(isUnchanged)).isEmpty();
+    // A few may share a hash with a written key.
+    assertThat(IntStream.range(500, 5000).filter(isUnchanged.negate())).hasSizeLessThan(10);
+    assertThat(after.isUnchanged(Snapshot.keyHash(indexes.getLast(), row("c3")), before)).isFalse();
+    assertThat(after.isUnchanged(Snapshot.keyHash(indexes.getFirst(), Value.NONE), before))
+        .isFalse();
+  }
+
+  @Test
+  void aLoadOfMoreKeysThanTheChangeFeedHoldsLeavesNoneSeemingUnchanged() {
+    long before = store.lastVersion();
+    replace("e", lines(0, 70_000));
+    Snapshot after = latest(store);
+    Index index = Fixtures.indexes(after, "e").getFirst();
+    assertThat(IntStream.range(0, 70_000))
+        .noneMatch(key -> after.isUnchanged(Snapshot.keyHash(index, row("a" + key)), before));
   }
 
   @Test
@@ -291,6 +321,13 @@ class StagedLoadTest {
       for (Index index : Fixtures.indexes(snapshot, name)) {
         assertRows(read(snapshot, index, Value.NONE), of(facts, name));
       }
+    }
+    // These are cached, and must not be after a load has written their keys.
+    for (int number = 0; number < 40; number++) {
+      Value key = Value.of("a" + number);
+      assertThat(read(snapshot, "e", key.toString()))
+          .containsExactlyInAnyOrderElementsOf(
+              of(facts, "e").stream().filter(row -> row.getFirst().equals(key)).toList());
     }
   }
 

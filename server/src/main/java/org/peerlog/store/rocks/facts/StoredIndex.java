@@ -1,5 +1,6 @@
 package org.peerlog.store.rocks.facts;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.List;
 import org.peerlog.store.KeyHashes;
@@ -50,6 +51,25 @@ public final class StoredIndex {
     return relation.equals(other.relation)
         && types.equals(other.types)
         && Arrays.equals(columns, other.columns);
+  }
+
+  /** Adds each row's {@link #keyHash}, unless it is the same as the last in the list. */
+  public void addKeyHashes(FactRows rows, IntList hashes) {
+    ByteReader cells = rows.cells();
+    for (int row = 0; row < rows.count(); row++) {
+      Value lead = Events.NO_LEAD;
+      for (int column = 0; column < columns.length; column++) {
+        if (column == columns[0]) {
+          lead = cells.getValue();
+        } else {
+          cells.skipValue();
+        }
+      }
+      int hash = keyHash(KeyHashes.ofValue(lead));
+      if (hashes.isEmpty() || hashes.getInt(hashes.size() - 1) != hash) {
+        hashes.add(hash);
+      }
+    }
   }
 
   /** Adds this index's event for each row. */

@@ -268,13 +268,21 @@ public final class ChangeFeed {
     lastVersion = through;
   }
 
-  /** As {@link #add}, for a write so large that any key of these indexes may have changed. */
-  public void addAnyKeyOf(List<StoredIndex> indexes, long through) {
+  /** As {@link #add}, for one version whose events are too many to hold. */
+  public void addLarge(WrittenKeys written, long through) {
     if (through - table.base > Integer.MAX_VALUE) {
       startAt(through);
       return;
     }
-    indexes.stream().mapToInt(ChangeFeed::groupOf).distinct().forEach(g -> forget(g, through));
+    written.unlisted.stream()
+        .mapToInt(ChangeFeed::groupOf)
+        .distinct()
+        .forEach(g -> forget(g, through));
+    written.listed.forEach(
+        (index, hashes) -> {
+          hashes.forEach(hash -> put(hash, through));
+          put(KeyHashes.ofRelation(index.relation()), through);
+        });
     lastEvents = new LastEvents(through, List.of(), 0);
     lastVersion = through;
   }

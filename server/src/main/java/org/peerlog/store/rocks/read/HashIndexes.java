@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -29,7 +30,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One copy's {@link HashIndex} files. It builds them in the background, one at a time, as the
- * {@link IndexPolicy} calls for, and opens them again after a restart. Writers never deal with it.
+ * {@link IndexPolicy} calls for or a load leaves them wanting, and opens them again after a
+ * restart.
  *
  * <p>Invariant: a file is opened only if the database lists it, and it is listed by a write that
  * comes after the versions that it has. A database that has lost any of those has lost the listing
@@ -53,6 +55,9 @@ public final class HashIndexes {
   private volatile Int2ObjectMap<HashIndex> byIndexId = Int2ObjectMaps.emptyMap();
   private volatile @Nullable HashIndex largest;
   private boolean closed;
+
+  /** True at first, since the database may have come from a partner or a backup. */
+  private volatile boolean mayLackFiles = true;
 
   /**
    * Opens the files that the database lists, and deletes the rest of the folder.
@@ -124,6 +129,43 @@ public final class HashIndexes {
     }
   }
 
+  /** A load has added facts that no file has, and may have worn some out. */
+  public void wroteMuch() {
+    node.noteLoad();
+    mayLackFiles = true;
+  }
+
+  /**
+   * Once the node's loads have ceased, builds what queries would otherwise call for when they need
+   * the core themselves: the files that are worn out, and each relation's first index.
+   *
+   * @param leastBytes less than this is left until it is read
+   */
+  public void buildAhead(long nowNanos, long leastBytes) {
+    if (mayLackFiles
+        && node.allowsHashIndexes()
+        && node.haveLoadsCeased(nowNanos)
+        && busy.compareAndSet(false, true)) {
+      mayLackFiles = false;
+      inBackground(0, () -> chooseAhead(leastBytes) || choose());
+    }
+  }
+
+  private boolean chooseAhead(long leastBytes) {
+    Set<Integer> live = new HashSet<>();
+    Set<Integer> wanted = new HashSet<>();
+    Set<String> relations = new HashSet<>();
+    for (StoredIndex index : indexesAt.apply(feed.lastVersion())) {
+      live.add(index.id());
+      if (relations.add(index.relation()) && fileOf(index) == null) {
+        wanted.add(index.id());
+      }
+    }
+    layouts().stream().filter(this::isWornOut).forEach(file -> wanted.addAll(file.indexes()));
+    return IndexPolicy.sum(wanted, this::storedBytes) >= leastBytes
+        && buildLater(IndexPolicy.widen(wanted, live, layouts(), this::storedBytes));
+  }
+
   /**
    * @param step says whether it has left another to follow
    */
@@ -150,7 +192,10 @@ public final class HashIndexes {
             .map(StoredIndex::id)
             .collect(Collectors.toSet());
     delete(file -> Collections.disjoint(file.layout().indexes(), live));
-    Set<Integer> chosen = policy.choose(live, layouts(), this::isWornOut, this::storedBytes);
+    return buildLater(policy.choose(live, layouts(), this::isWornOut, this::storedBytes));
+  }
+
+  private boolean buildLater(Set<Integer> chosen) {
     if (!chosen.isEmpty()) {
       long bytes = IndexPolicy.sum(chosen, this::storedBytes);
       inBackground(

@@ -74,6 +74,15 @@ final class IndexPolicy {
     if (sum(unserved, this::count) >= Math.max(MISSES_PER_LOOK, sum(unserved, needed))) {
       chosen.addAll(unserved);
     }
+    return widen(chosen, live, files, storedBytes);
+  }
+
+  /** Adds to the chosen indexes those of the files that theirs will replace. */
+  static Set<Integer> widen(
+      Set<Integer> chosen,
+      Set<Integer> live,
+      List<HashIndexLayout> files,
+      IntToLongFunction storedBytes) {
     // A much smaller file came due sooner only because it is small. Its indexes join these.
     long bytes = sum(chosen, storedBytes);
     for (HashIndexLayout file : files) {

@@ -1,6 +1,7 @@
 package org.peerlog.store.rocks.read;
 
 import com.github.benmanes.caffeine.cache.Cache;
+import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -13,13 +14,17 @@ import org.peerlog.store.rocks.facts.Scan;
 /** The memory and the threads that a node's copies share for reading. Safe for any thread. */
 public final class ReadResources implements AutoCloseable {
   /** Indexes of up to this many stored bytes are copied in a second or two. */
-  private static final long SMALL_BUILD_BYTES = 32 << 20;
+  public static final long SMALL_BUILD_BYTES = 32 << 20;
+
+  /** Loads often come in a row, and each would spoil a file that was built after the last. */
+  private static final Duration LULL = Duration.ofSeconds(10);
 
   private final StoreSettings settings;
   private final IntSupplier openCopies;
   private final Cache<ScanCache.Key, Scan> scans;
   private final AtomicLong copyNumbers = new AtomicLong();
   private long mappedBytes;
+  private volatile long lastLoadNanos = System.nanoTime();
 
   private final ExecutorService smallBuilds =
       Executors.newSingleThreadExecutor(
@@ -45,6 +50,14 @@ public final class ReadResources implements AutoCloseable {
   /** How much of one {@link HashIndex} may be directory, which is always mapped. */
   long directoryBytes() {
     return 1 + settings.memoryBytes() / 8 / Math.max(1, openCopies.getAsInt());
+  }
+
+  void noteLoad() {
+    lastLoadNanos = System.nanoTime();
+  }
+
+  boolean haveLoadsCeased(long nowNanos) {
+    return nowNanos - lastLoadNanos > LULL.toNanos();
   }
 
   boolean allowsHashIndexes() {
