@@ -1,10 +1,10 @@
-# Booking: built, better in bursts, and not yet shipped
+# Booking
 
 ## The problem
 
 [Admission](admission.md) lets each origin judge by its own few queries, after it has started them. Only a hub sees all the demand. In a simulated burst at 400 nodes, over 1,100 of 2,000 audits miss.
 
-## What was built
+## The first version
 
 It is the commit 1f369ca3, on the branch `booking`. It removes `Pace`, `Window`, the trial, `LongSites` and `TokenSites`.
 
@@ -43,7 +43,7 @@ In the simulation, with pulled walks. Constants were tuned on seeds 111 to 120, 
 | 100 huge audits at once: missed | about 70 | about 87 |
 | new JVMs at 100 nodes, seeds 1 and 2: missed | 2 on seed 2 | 1 and 141 |
 
-## Why it is not shipped
+## Why that version was not shipped
 
 It refuses some of a light load that the present control serves, and ten cases of `LoadTest` fail with it. It has met few of the tests on real processes. It also adds about 700 lines, where it was meant to remove 1,000.
 

@@ -193,9 +193,9 @@ class Traitor:
 
     def on_frame(self, node, frame):
         """Honest queries' calls to this member's peers get no reply."""
-        if int.from_bytes(frame[:8]) in self.mine or frame[23] == member.WALK:
+        if int.from_bytes(frame[:8]) in self.mine or frame[member.KIND_AT] == member.WALK:
             self.mal.inbox.put(member.Message(node, frame))
-        elif frame[23] == member.VISIT:
+        elif frame[member.KIND_AT] == member.VISIT:
             self.visits.put((node, frame))
 
     def link(self, name):
@@ -257,7 +257,7 @@ class Traitor:
         for given, rest in itertools.product((0xFF, 0xFE), ((0, 1), (1, 0), (0, 0xFD), (0xFD, 0))):
             steps += (b"\0" + member.varint(mal.peer) + member.varint(mal.peer_ids[keeper]) + member.blob("alert") + member.blob(bytes([given, *rest])) + b"\0"
                       + member.blob(member.row("made-up")) + member.today() + b"\0" + member.long(self.rng.getrandbits(63)))
-        mal.send(node, bytes(23) + bytes([member.WALK]) + member.blob(steps))
+        mal.send(node, bytes(member.KIND_AT) + bytes([member.WALK]) + member.blob(steps))
         # The keys are sought in the bytes, so that no change to a walk's format can hide them.
         pieces = [piece for message in mal.messages(20) for piece in message.frame.split(HIDDEN.encode())[1:]]
         return {"understood": understood, "got": [[HIDDEN + key] for key in {piece[:16].decode(errors="replace") for piece in pieces}]}

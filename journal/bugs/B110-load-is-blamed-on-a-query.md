@@ -2,7 +2,7 @@
 
 - Status: open
 - Promises: P50
-- Tests: AdmissionQueueTest, overload/surge_after_the_response_began.py
+- Tests: AdmissionsTest, overload/surge_after_the_response_began.py
 - Kind: overload
 - Symptom: Once an answer has sent rows or lost its memory to others, or at a node that has just started, load can make it end with `deadline` or `limit`.
 - Workaround: Ask again at a quiet time before you take the query for too big.

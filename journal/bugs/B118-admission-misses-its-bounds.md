@@ -2,7 +2,7 @@
 
 - Status: open
 - Promises: P49, P52, P54
-- Tests: LoadTest, AdmissionQueueTest
+- Tests: LoadTest, AdmissionsTest
 - Kind: overload
 - Symptom: A burst that would just fit is partly refused, and so is one of more than one costly query for each 2.5 s of their deadline. In a surge over many origins, some admitted queries get 429 late.
 - Workaround: Limit how many queries each client has in flight, and honour `Retry-After`.

@@ -1,11 +1,8 @@
 # B122: without its other copy's help, a small origin refuses some of a light load
 
-- Status: open
+- Status: mended
 - Promises: P52
 - Tests: LoadTest
-- Kind: overload
-- Symptom: Beside very large queries, or one token's flood of them, a few queries of a light load can be refused.
-- Workaround: Honour `Retry-After`, and revoke a token that floods.
 
 ## How it showed
 

@@ -1,11 +1,8 @@
 # B218: an idle node refuses all but eight of a small burst of costly queries
 
-- Status: open
+- Status: mended
 - Promises: P52
-- Tests: AdmissionQueueTest, overload/small_burst_at_an_idle_node.py
-- Kind: overload
-- Symptom: An idle node refuses all but eight of a burst of costly queries, however long their deadlines.
-- Workaround: Honour `Retry-After`, or send at most eight at once.
+- Tests: AdmissionsTest, overload/small_burst_at_an_idle_node.py
 
 ## How it showed
 

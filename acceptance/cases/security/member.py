@@ -24,6 +24,8 @@ from cluster import Refused, alive, running  # noqa: E402,F401
 HELLO, REFUSAL, DIRECTORY, SERIAL, OFFER, ACCEPT, PING, PONG, READING, DATA = range(10)
 WORK, RELEASE, REPORT, FAULT, CHECK, FINISH, POLL, SERVING, BUNDLE, PINS = range(1, 11)
 WALK = 12
+NOTE_BYTES = 12  # After the ids of the query and the attempt.
+KIND_AT = 16 + NOTE_BYTES
 FINISH_ATTEMPT, VISIT = 15, 22
 RENEW, LEASE_DUE = 20, 10  # An origin's reply to a fault with that cause.
 # What each frame that an attack sends is called in Java: Frame.Kind, and the classes of Message.
@@ -249,7 +251,7 @@ class Message:
     def __init__(self, node, frame, peer_names=None):
         r = Reader(frame)
         self.node, self.frame, self.query, self.attempt = node, frame, r.long(), r.long()
-        r.raw(7)
+        r.raw(NOTE_BYTES)
         self.kind, self.batch, self.failures, self.rest = r.raw(1)[0], b"", [], r
         if self.kind == WORK:
             self.id, self.terms = r.long(), self.read_terms(r)
@@ -284,7 +286,7 @@ class Attempt:
     id: int
     terms: bytes
 
-    def frame(self, kind, body=b"", note=bytes(7)):
+    def frame(self, kind, body=b"", note=bytes(NOTE_BYTES)):
         return long(self.query) + long(self.id) + note + bytes([kind]) + body
 
     def work(self, batch, millis=30_000, hops=0):
@@ -389,9 +391,9 @@ class Member:
 
     def on_frame(self, node, frame):
         message = Message(node, frame, {number: name for name, number in self.peer_ids.items()})
-        if message.kind == FAULT and frame[24] == LEASE_DUE:
+        if message.kind == FAULT and frame[KIND_AT + 1] == LEASE_DUE:
             self.renewals += 1
-            self.send(node, frame[:16] + bytes(7) + bytes([RENEW]))
+            self.send(node, frame[:16] + bytes(NOTE_BYTES) + bytes([RENEW]))
         self.on_message(message)
 
     def hang_up(self):
@@ -400,7 +402,7 @@ class Member:
     def send(self, node, frame, kind=DATA, spoilt_from=None):
         """If the frame is malformed on purpose, `spoilt_from` is one of the same layout that is not."""
         lane, sound = self.lanes[node], spoilt_from or frame
-        frames.keep(lane, KINDS[kind], kind, MESSAGES[sound[23]] if (lane, kind) == ("QUERY", DATA) else "", sound)
+        frames.keep(lane, KINDS[kind], kind, MESSAGES[sound[KIND_AT]] if (lane, kind) == ("QUERY", DATA) else "", sound)
         self.links[node].put(struct.pack(">I", kind << 28 | len(frame)) + frame)
 
     def messages(self, seconds):

@@ -48,7 +48,7 @@ final class PiggybackBuffer {
 
   private void sendNow(int node, byte[] frame) {
     LoadNote.writeBusyPercent(frame, host.busyPercent());
-    host.sending(frame);
+    host.sending(node, frame);
     host.links().send(node, frame);
   }
 }

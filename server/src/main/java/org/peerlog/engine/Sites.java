@@ -688,10 +688,13 @@ final class Sites {
     }
 
     @Override
-    public void warnOrigin(int sinceMillis, boolean isOverShare) {
-      sink.send(
-          slot.originNode,
-          new Message.Overloaded(slot.query, slot.attempt, sinceMillis, isOverShare));
+    public int originNode() {
+      return slot.originNode;
+    }
+
+    @Override
+    public void warnOrigin() {
+      sink.send(slot.originNode, new Message.Overloaded(slot.query, slot.attempt));
     }
 
     private Site site() {

@@ -21,7 +21,7 @@ class SiteSchedulerTest {
   private final List<Message> sent = new ArrayList<>();
 
   @Test
-  void sitesThatPathChecksOpenWarnTheirOriginOfABacklog() {
+  void sitesThatPathChecksOpenCountAsBacklog() {
     peers.tamper(
         message -> {
           sent.add(message);
@@ -50,6 +50,6 @@ class SiteSchedulerTest {
       peers.pass(asked % 3 == 0 ? 1 : 0);
     }
 
-    assertThat(sent).hasAtLeastOneElementOfType(Message.Overloaded.class);
+    assertThat(peers.node(NODE).backlogMillis()).isPositive();
   }
 }

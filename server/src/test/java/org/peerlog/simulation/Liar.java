@@ -732,8 +732,7 @@ final class Liar {
         new Message.Fault(query, attempt, new FaultCause.LinkSilent(subject)),
         new Message.Fault(query, attempt, new FaultCause.OriginUnknown(subject)),
         new Message.Fault(query, attempt, new FaultCause.StaleKey(subject)),
-        new Message.Overloaded(query, attempt, subject, false),
-        new Message.Overloaded(query, attempt, subject, true),
+        new Message.Overloaded(query, attempt),
         new Message.LeaseDue(query, attempt, subject),
         new Message.Fault(query, attempt, new FaultCause.Outdated(subject)));
   }

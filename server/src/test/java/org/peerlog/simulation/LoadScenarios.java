@@ -28,6 +28,14 @@ record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) 
 
   /** What became of some audits. */
   record Outcome(List<LoadedAudit> audits) {
+    static Outcome of(List<Outcome> runs) {
+      return new Outcome(runs.stream().flatMap(run -> run.audits.stream()).toList());
+    }
+
+    double shareOnTime() {
+      return (double) count(Fate.ON_TIME) / audits.size();
+    }
+
     /** Those that were asked this long after the cluster started, or later. */
     Outcome since(long seconds) {
       return new Outcome(audits.stream().filter(each -> each.askedAt >= seconds * SECOND).toList());
@@ -325,6 +333,19 @@ record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) 
                     cluster.quietPeer, "t" + cluster.dice.below(5), cluster.mix.anySubject()));
     cluster.run(USUAL_LOAD * capacity, 20);
     return outcome(cluster, audits);
+  }
+
+  /** A light load, while each node asks the largest audit and allows twenty minutes for it. */
+  Outcome besidePatientAudits() {
+    LoadedCluster cluster = warm(start());
+    cluster.deadlines = () -> Duration.ofMinutes(20);
+    for (Peer peer : cluster.directory.peers().subList(0, nodes)) {
+      cluster.ask(peer.id(), "auditor0", cluster.mix.largestSubject());
+    }
+    cluster.deadlines = () -> LoadedCluster.DEADLINE;
+    List<LoadedAudit> audits = cluster.run(capacity / 5.0, 20);
+    cluster.pass(LoadedCluster.DEADLINE.toSeconds() + 1.0);
+    return new Outcome(audits);
   }
 
   /** A hundred of the largest audits at once, from many origins, of which only a few can fit. */

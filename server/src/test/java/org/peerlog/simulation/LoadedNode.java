@@ -65,6 +65,9 @@ final class LoadedNode implements EngineHost, PerfectLinks {
   /** When the work that it has done so far will be over. */
   private long freeAt;
 
+  /** What the other threads took while the worker last gave way to them. */
+  private long chargedBetween;
+
   private long tickedAt;
   private boolean isTurnPlanned;
   private long alarmAt = Long.MAX_VALUE;
@@ -86,15 +89,7 @@ final class LoadedNode implements EngineHost, PerfectLinks {
                 new ExpansionCache(0, 0),
                 Hints.none()),
             this);
-    admissions =
-        new Admissions(
-            id,
-            2,
-            cluster.dice::bits,
-            (_, event) -> submit(event),
-            this::nowMillis,
-            () -> true,
-            new CompositeMeterRegistry());
+    admissions = new Admissions(id, 1, new AdmissionHost(), new CompositeMeterRegistry());
     monitor = admissions.newMonitor();
     scheduler.after(cluster.dice.below(Admissions.TICK_MILLIS * MILLISECOND), this::tick);
   }
@@ -117,13 +112,27 @@ final class LoadedNode implements EngineHost, PerfectLinks {
     planTurn();
   }
 
+  /** Admission sees a frame between two turns, before the worker takes it. */
   void receive(int sender, byte[] frame) {
+    if (scheduler.now() < pausedUntil) {
+      scheduler.after(pausedUntil - scheduler.now(), () -> receive(sender, frame));
+      return;
+    }
+    if (admissions.received(sender, frame)) {
+      charge(FRAME_NANOS);
+      return;
+    }
     submit(
         running -> {
           spend(FRAME_NANOS);
           running.receive(sender, frame);
           monitor.received(sender, frame, nowMillis());
         });
+  }
+
+  void suspects(int node, boolean isSuspected) {
+    admissions.setSilent(node, isSuspected);
+    submit(isSuspected ? running -> running.suspected(node) : running -> running.cleared(node));
   }
 
   void readRequest() {
@@ -142,13 +151,25 @@ final class LoadedNode implements EngineHost, PerfectLinks {
     return new Reading.Ready(cluster.facts.get(peer.id()).snapshot(() -> spend(LOOKUP_NANOS)));
   }
 
+  /** Admission has a thread of its own, so it also ticks in the middle of a long event. */
   private void spend(long usualNanos) {
-    long nanos = Math.round(usualNanos * slowness * cluster.slowness / cores);
-    freeAt = nowNanos() + nanos;
-    busyNanos += nanos;
+    charge(usualNanos);
     if (freeAt >= tickedAt + 2 * Admissions.TICK_MILLIS * MILLISECOND) {
       tickAdmission();
     }
+  }
+
+  private void tickAdmission() {
+    tickedAt = nowNanos();
+    if (admissions.needsTicks()) {
+      admissions.tick();
+    }
+  }
+
+  private void charge(long usualNanos) {
+    long nanos = Math.round(usualNanos * slowness * cluster.slowness / cores);
+    freeAt = nowNanos() + nanos;
+    busyNanos += nanos;
   }
 
   private void planTurn() {
@@ -159,20 +180,47 @@ final class LoadedNode implements EngineHost, PerfectLinks {
   }
 
   private void turn() {
-    long began = nowNanos();
     monitor.beginTurn(nowMillis());
-    while (events.poll() instanceof Consumer<Engine> event) {
-      event.accept(engine);
+    takeEvents(events.size(), nowNanos());
+  }
+
+  private void takeEvents(int count, long began) {
+    for (int left = count; left > 0; left--) {
+      int rest = left;
+      if (yieldsTo(() -> takeEvents(rest, began))) {
+        return;
+      }
+      events.remove().accept(engine);
     }
-    long worksUntil = nowNanos() + (nowNanos() - began) / Engine.EVENT_TIME_PER_WORK;
+    work(nowNanos() + (nowNanos() - began) / Engine.EVENT_TIME_PER_WORK);
+  }
+
+  /** Sockets and admission have threads of their own, so they are served during a long turn. */
+  private boolean yieldsTo(Runnable rest) {
+    boolean isLong = freeAt - scheduler.now() > 2 * MILLISECOND + chargedBetween;
+    if (isLong) {
+      scheduler.after(
+          freeAt - scheduler.now(),
+          () -> {
+            chargedBetween = freeAt - scheduler.now();
+            rest.run();
+          });
+    }
+    return isLong;
+  }
+
+  private void work(long until) {
     while (engine.hasWork()) {
+      if (yieldsTo(() -> work(until))) {
+        return;
+      }
       spend(TURN_NANOS);
       engine.work();
-      if (nowNanos() >= worksUntil) {
+      if (nowNanos() >= until) {
         break;
       }
     }
-    monitor.endTurn(nowMillis());
+    monitor.endTurn(engine.hasWork() || !events.isEmpty(), nowMillis());
     isTurnPlanned = false;
     if (engine.hasWork() || !events.isEmpty()) {
       planTurn();
@@ -184,18 +232,11 @@ final class LoadedNode implements EngineHost, PerfectLinks {
   }
 
   private void tick() {
-    submit(
-        running -> {
-          monitor.measured(running.backlogMillis(), nowMillis());
-          tickAdmission();
-          scheduler.after(Admissions.TICK_MILLIS * MILLISECOND, this::tick);
-        });
-  }
-
-  /** Admission has a thread of its own, so it also ticks in the middle of a long turn. */
-  private void tickAdmission() {
-    tickedAt = nowNanos();
-    admissions.tick(engine.footprint().openSites());
+    if (scheduler.now() >= pausedUntil) {
+      monitor.measured(engine.backlogMillis(), nowMillis());
+      tickAdmission();
+    }
+    scheduler.after(Admissions.TICK_MILLIS * MILLISECOND, this::tick);
   }
 
   @Override
@@ -212,11 +253,18 @@ final class LoadedNode implements EngineHost, PerfectLinks {
   }
 
   @Override
-  public void sending(byte[] frame) {
+  public void sending(int node, byte[] frame) {
+    admissions.sending(node, frame, nowMillis());
     monitor.sending(frame, engine.backlogMillis(), nowMillis());
     if (lie != null) {
       lie.writeTo(frame);
     }
+  }
+
+  @Override
+  public void worked(long query, int originNode, long millis, boolean isLong, boolean canWait) {
+    admissions.worked(
+        query, originNode, millis, isLong, canWait, monitor.takeBusyMillis(nowMillis()));
   }
 
   @Override
@@ -247,5 +295,51 @@ final class LoadedNode implements EngineHost, PerfectLinks {
   @Override
   public void crashed(long query, RuntimeException error) {
     throw new AssertionError("the engine met a bug", error);
+  }
+
+  /** A booking's own frame costs as much as an engine's. */
+  private final class AdmissionHost implements Admissions.Host {
+    @Override
+    public long nowMillis() {
+      return LoadedNode.this.nowMillis();
+    }
+
+    @Override
+    public long randomLong() {
+      return cluster.dice.bits();
+    }
+
+    @Override
+    public void submit(long query, Consumer<Engine> event) {
+      LoadedNode.this.submit(event);
+    }
+
+    @Override
+    public void send(int node, byte[] frame) {
+      charge(FRAME_NANOS);
+      cluster.carry(LoadedNode.this, node, frame);
+    }
+
+    @Override
+    public void probe(int node) {
+      LoadedNode.this.probe(node);
+      long pausedNanos = cluster.nodes.get(node).pausedUntil - scheduler.now();
+      long suspectAfter = LoadedProbes.suspicionNanos(cluster.conditions);
+      // Where the engine is left to wait out a pause, admission still has a real node's detector.
+      if (cluster.probes == null && pausedNanos > suspectAfter) {
+        scheduler.after(suspectAfter, () -> admissions.setSilent(node, true));
+        scheduler.after(pausedNanos, () -> admissions.setSilent(node, false));
+      }
+    }
+
+    @Override
+    public long sites() {
+      return engine.footprint().openSites();
+    }
+
+    @Override
+    public int nodes() {
+      return cluster.nodes.size();
+    }
   }
 }

@@ -35,6 +35,10 @@ final class LoadedProbes {
     this.cluster = cluster;
   }
 
+  static long suspicionNanos(LoadedCluster.Conditions network) {
+    return SUSPICION + (long) (2 * network.roundTripMillis * MILLISECOND);
+  }
+
   void sent(LoadedNode from, LoadedNode to) {
     if (isPaused(to)) {
       unansweredSince.putIfAbsent(new Link(from, to), cluster.scheduler.now());
@@ -48,7 +52,7 @@ final class LoadedProbes {
     }
     pings++;
     Scheduler scheduler = cluster.scheduler;
-    long suspectAfter = SUSPICION + (long) (2 * cluster.conditions.roundTripMillis * MILLISECOND);
+    long suspectAfter = suspicionNanos(cluster.conditions);
     if (isPaused(to)) {
       scheduler.after(suspectAfter, () -> suspect(link));
       scheduler.after(PATIENCE, () -> from.submit(engine -> engine.lost(to.id)));
@@ -61,10 +65,8 @@ final class LoadedProbes {
           long back = cluster.transit(to, from.id);
           if (there + back > suspectAfter) {
             falseSuspicions++;
-            scheduler.after(
-                Math.max(0, suspectAfter - there),
-                () -> from.submit(engine -> engine.suspected(to.id)));
-            scheduler.after(back, () -> from.submit(engine -> engine.cleared(to.id)));
+            scheduler.after(Math.max(0, suspectAfter - there), () -> from.suspects(to.id, true));
+            scheduler.after(back, () -> from.suspects(to.id, false));
           }
           scheduler.after(back, () -> pinged.remove(link));
         });
@@ -74,7 +76,7 @@ final class LoadedProbes {
     if (unansweredSince.get(link) instanceof Long since) {
       secondsToSuspect.add((double) (cluster.scheduler.now() - since) / SECOND);
     }
-    link.from.submit(engine -> engine.suspected(link.to.id));
+    link.from.suspects(link.to.id, true);
   }
 
   private boolean isPaused(LoadedNode node) {

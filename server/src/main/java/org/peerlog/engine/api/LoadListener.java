@@ -21,14 +21,6 @@ public interface LoadListener {
   /** A site has reported, at the end of a chain of messages that has met this load. */
   default void progress(int node, Load load) {}
 
-  /**
-   * A node has a longer backlog than this query {@linkplain Load#toleratedMillis tolerates}.
-   *
-   * @param sinceMillis for how long. A query that is older was part of a burst, which is let in.
-   * @param isOverShare whether it has that only for this asker, which has had more than its share
-   */
-  default void busy(int node, long sinceMillis, boolean isOverShare) {}
-
-  /** An attempt has been given up, as after a fault, and the next one begins. */
-  default void startedOver() {}
+  /** A site has waited for a third of the query's time, and so may have sent no report. */
+  default void starved() {}
 }

@@ -42,22 +42,18 @@ final class Backlog {
   }
 
   /** For how long the queue has stood, beyond the time in which a burst arrives. */
-  long lastedMillis(long now) {
+  private long lastedMillis(long now) {
     advance(now);
     return now > standingUntil ? 0 : Math.max(0, now - standingSince - BURST_MILLIS);
   }
 
-  /**
-   * The wait, less what a burst or a pause would explain.
-   *
-   * @param mostAhead no more than this many sites would go before the new one
-   */
-  int lastingMillis(long mostAhead, long now) {
+  /** The wait, less what a burst or a pause would explain. */
+  int lastingMillis(long now) {
     if (lastedMillis(now) == 0) {
       return 0;
     }
     long overlooked = Math.max(0, OVERLOOKED_MILLIS - (now - standingSince));
-    return (int) Math.max(0, millisFor(Math.min(waiting, mostAhead) - FEW_SITES) - overlooked);
+    return (int) Math.max(0, millisFor(waiting - FEW_SITES) - overlooked);
   }
 
   private double millisFor(long sites) {
@@ -66,7 +62,7 @@ final class Backlog {
 
   private void advance(long now) {
     if (waiting > 0 && now > countedUntil) {
-      double kept = StrictMath.exp((countedUntil - now) / MEMORY_MILLIS);
+      double kept = MEMORY_MILLIS / (MEMORY_MILLIS + (now - countedUntil));
       waitedMillis = kept * waitedMillis + (1 - kept) * MEMORY_MILLIS;
       starts *= kept;
       if (millisFor(waiting) > STANDING_MILLIS) {

@@ -14,6 +14,9 @@ final class Job {
   /** And it is long once it has worked for this long. */
   private static final long LONG_MILLIS = 200;
 
+  /** See {@link #hasTimeToSpare}. */
+  private static final long SPARE_MILLIS = 90_000;
+
   final long query;
   final Asker asker;
 
@@ -35,9 +38,6 @@ final class Job {
 
   /** False while it has had only pins. */
   boolean hasHadWork;
-
-  /** Where it is counted among its token's sites, from its first work until it closes. */
-  @Nullable TokenSites token;
 
   boolean hasHadTurn;
   boolean isQueued;
@@ -77,15 +77,9 @@ final class Job {
     return workedMillis >= LONG_MILLIS;
   }
 
-  /** Makes a change that its token's sums must follow. */
-  void recount(Runnable change) {
-    if (token instanceof TokenSites sums) {
-      sums.remove(this);
-      change.run();
-      sums.add(this);
-    } else {
-      change.run();
-    }
+  /** Whether it is a large part of a query that has minutes left, and so can wait for others. */
+  boolean hasTimeToSpare(long now) {
+    return isLarge() && deadline - now > SPARE_MILLIS;
   }
 
   void add(Load step) {

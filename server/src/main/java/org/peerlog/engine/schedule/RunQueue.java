@@ -1,13 +1,10 @@
 package org.peerlog.engine.schedule;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Load;
-import org.peerlog.fairness.Asker;
 import org.peerlog.fairness.FairQueue;
 import org.peerlog.fairness.Usage;
 
@@ -20,10 +17,10 @@ import org.peerlog.fairness.Usage;
  *       that was admitted does not wait behind newcomers. The order rests on this node's own clock,
  *       so a member gains nothing by lying about a query's age.
  *   <li><em>Large</em> sites go in the same order, so that of too many some finish. They have as
- *       much time as the small ones, whose sixty hops therefore do not each wait behind them. But
- *       while a few of them cause a backlog, they have only a quarter as much.
+ *       much time as the small ones, whose sixty hops therefore do not each wait behind them.
  *   <li>The sites of {@linkplain Usage#isHeavy heavy askers} have a quarter as much, however many
- *       they are, and share it as a {@link FairQueue} says.
+ *       they are, and share it as a {@link FairQueue} says. So do large sites that have minutes
+ *       left.
  * </ul>
  *
  * <p>A large or heavy site that has used much of its time belongs to a query that was admitted, so
@@ -34,9 +31,6 @@ import org.peerlog.fairness.Usage;
  *       much time as the small ones.
  *   <li><em>Overdue</em> sites have had much. They have twice as much time as the small ones.
  * </ul>
- *
- * <p>Until a token proves heavy, the work that its {@link TokenSites} have had moves each of them
- * back in its lane, by at most half a second.
  */
 final class RunQueue {
   private static final long HALF_LIFE_MILLIS = 1500;
@@ -49,22 +43,14 @@ final class RunQueue {
   /** Behind so many small sites, each new one costs its asker a millisecond at once. */
   private static final int FLOOD_SITES = 512;
 
-  /** A light site counts as younger by this many times the work that its token's sites have had. */
-  private static final int SETBACK_PER_WORK = 8;
-
-  private static final long MOST_SETBACK_MILLIS = 500;
-
   /** A site with little work is starved once it has used this share of its time. */
   private static final double STARVED_SHARE = 0.2;
 
-  /**
-   * A large site is overdue once it has used this share of its time. That lengthens the small
-   * sites' queue and so gets new queries refused, which is right only if it may be late.
-   */
-  private static final double OVERDUE_SHARE = 0.6;
+  /** One with much work is overdue at this share. */
+  private static final double OVERDUE_SHARE = 0.3;
 
-  /** A heavy asker's site has had much less until then. */
-  private static final double HEAVY_OVERDUE_SHARE = 0.3;
+  /** No site is either before this age, or a short deadline would buy a better share. */
+  private static final long YOUNG_MILLIS = 850;
 
   /** See {@link #keepsItsPlace}. */
   private static final long KEPT_MILLIS = 3000;
@@ -74,11 +60,7 @@ final class RunQueue {
    */
   private static final long MOST_DEBT_MILLIS = 20;
 
-  /** Among no more heavy tokens than this, the least served does not wait for long. */
-  private static final int FEW_TOKENS = 8;
-
-  /** A longer queue is an overload, whatever the size of its sites. */
-  private static final int MODEST_SITES = 40;
+  private static final int FEW_LARGE_SITES = 8;
 
   /** A sweep visits every site of a lane, so there is none more often than this. */
   private static final long HEAVY_SWEEP_MILLIS = 25;
@@ -86,7 +68,6 @@ final class RunQueue {
   private static final long AGE_SWEEP_MILLIS = 100;
 
   private final Usage usage = new Usage(HALF_LIFE_MILLIS);
-  private final Map<Asker, TokenSites> byToken = new HashMap<>();
 
   private final Lane.InOrder small = new Lane.InOrder(USUAL_PRICE);
   private final Lane.InOrder large = new Lane.InOrder(USUAL_PRICE);
@@ -96,13 +77,11 @@ final class RunQueue {
   private final Lane overdue = new Lane.ByAsker(USUAL_PRICE / 2, new Usage(Long.MAX_VALUE));
   private final Lane starved = new Lane.ByAsker(USUAL_PRICE, new Usage(Long.MAX_VALUE));
 
-  private final List<Lane> lanes = List.of(small, large, heavy, overdue, starved);
+  private final Lane[] lanes = {small, large, heavy, overdue, starved};
 
   private final Backlog backlog = new Backlog();
-  private final Backlog heavyBacklog = new Backlog();
 
   private final long heavyMillis;
-  private @Nullable Asker lastVolley;
   private long arrivals;
   private long turns;
   private int closedJobs;
@@ -117,79 +96,30 @@ final class RunQueue {
     this.heavyMillis = heavyMillis;
   }
 
-  /** For a site that has its first work. Returns where it is counted until its first turn. */
-  Backlog open(Job job, long now) {
+  /** For a site that has its first work. */
+  void open(Job job, long now) {
     // A flood of sites must make its asker heavy before it passes for everyone's backlog.
     usage.add(job.asker, small.size() > FLOOD_SITES ? 1 : 0, now);
-    if (tokenOf(job).fills(small.size())) {
-      lastVolley = job.asker;
-      if (backlog.lastedMillis(now) > 0) {
-        makeHeavy(job.asker, now);
-      }
-    }
     job.openedAt = now;
-    job.backlog = isHeavy(job, now) ? heavyBacklog : backlog;
-    job.backlog.arrive(now);
-    hasHeavyNews |= job.backlog == heavyBacklog;
-    return job.backlog;
-  }
-
-  /** For at least one half-life. */
-  private void makeHeavy(Asker asker, long now) {
-    usage.add(asker, 2 * heavyMillis - usage.of(asker, now), now);
-  }
-
-  private TokenSites tokenOf(Job job) {
-    if (job.token == null) {
-      job.token = byToken.computeIfAbsent(job.asker, _ -> new TokenSites());
-      job.token.add(job);
+    if (isHeavy(job, now)) {
+      hasHeavyNews = true;
+    } else {
+      job.backlog = backlog;
+      backlog.arrive(now);
     }
-    return job.token;
   }
 
   /** The lasting wait for a new site, unless its asker is heavy. */
   int backlogMillis(long now) {
+    int millis = backlog.lastingMillis(now);
+    if (millis == 0 || !hasHeavyNews || now < nextHeavySweepAt) {
+      return millis;
+    }
     // Sites that came before their asker proved heavy must get nobody refused.
-    if (now >= nextHeavySweepAt && backlog.lastingMillis(Long.MAX_VALUE, now) > 0) {
-      if (fillerOfSmallLane(now) instanceof Asker flood) {
-        makeHeavy(flood, now);
-        hasHeavyNews = true;
-      }
-      if (hasHeavyNews) {
-        hasHeavyNews = false;
-        nextHeavySweepAt = now + HEAVY_SWEEP_MILLIS;
-        move(small, job -> isHeavy(job, now), now);
-      }
-    }
-    return backlog.lastingMillis(Long.MAX_VALUE, now);
-  }
-
-  /** A volley may all have come before its queue had lasted, and so passed {@link #open}. */
-  private @Nullable Asker fillerOfSmallLane(long now) {
-    return lastVolley != null
-            && byToken.get(lastVolley) instanceof TokenSites sites
-            && sites.fills(small.size())
-            && !usage.isHeavy(lastVolley, heavyMillis, now)
-        ? lastVolley
-        : null;
-  }
-
-  /** The lasting wait for this new site. A heavy member's modest token would go first. */
-  int waitFor(Job job, long now) {
-    if (!isHeavy(job, now)) {
-      return backlogMillis(now);
-    }
-    long tokens = heavy.sites.tokens();
-    boolean isModest =
-        2 * tokens * usage.of(job.asker, now) < usage.ofMember(job.asker.member(), now);
-    long mostAhead = isModest ? 0 : tokens * heavy.sites.sizeOf(job.asker);
-    return heavyBacklog.lastingMillis(tokens > FEW_TOKENS ? Long.MAX_VALUE : mostAhead, now);
-  }
-
-  /** The site's query is about to be refused, so others go first, and it is in nobody's way. */
-  void putOff(Job job, long now) {
-    job.leaveBacklog(false, now);
-    job.openedAt = now + Load.TRIAL_MILLIS;
+    hasHeavyNews = false;
+    nextHeavySweepAt = now + HEAVY_SWEEP_MILLIS;
+    move(small, job -> isHeavy(job, now), now);
+    return backlog.lastingMillis(now);
   }
 
   boolean isHeavy(Job job, long now) {
@@ -201,7 +131,7 @@ final class RunQueue {
    * then gave way, none would finish. So a member's main query keeps its place for a while.
    */
   private boolean keepsItsPlace(Job job, long now) {
-    return large.size() > FEW_TOKENS
+    return large.size() > FEW_LARGE_SITES
         && job.workedMillis < KEPT_MILLIS
         && 2 * job.workedMillis > usage.ofMember(job.asker.member(), now);
   }
@@ -213,7 +143,6 @@ final class RunQueue {
     job.countedUntil = now;
     job.turnsAtArrival = turns;
     job.isQueued = true;
-    var _ = tokenOf(job);
     enqueue(job, now);
   }
 
@@ -221,17 +150,12 @@ final class RunQueue {
   void closed(Job job, long now) {
     job.isClosed = true;
     job.leaveBacklog(false, now);
-    if (job.token instanceof TokenSites token) {
-      job.token = null;
-      token.remove(job);
-      if (token.isEmpty()) {
-        byToken.remove(job.asker);
-      }
-    }
     // A sweep takes time for every job, so it waits until many have closed.
     if (job.isQueued && 2 * ++closedJobs > size()) {
       closedJobs = 0;
-      lanes.forEach(lane -> lane.removeIf(each -> each.isClosed));
+      for (Lane lane : lanes) {
+        lane.removeIf(each -> each.isClosed);
+      }
     }
   }
 
@@ -243,51 +167,37 @@ final class RunQueue {
     if (job.lane == heavy) {
       job.dueAt =
           job.openedAt + Math.clamp(now + Job.LARGE_MILLIS - job.openedAt, 0, 2 * job.workedMillis);
-    } else if (job.lane == starved) {
-      job.dueAt = job.openedAt + SETBACK_PER_WORK * job.workedMillis;
     } else {
-      job.dueAt = job.lane == overdue ? job.openedAt : dueAt(job);
+      // One that has been heavy has lost the place that it first had.
+      job.dueAt =
+          job.lane == overdue
+              ? job.openedAt
+              : Math.max(job.openedAt, job.wasHeavyAt + Job.LARGE_MILLIS);
+    }
+    if (job.lane != small) {
+      job.leaveBacklog(false, now);
     }
     job.lane.add(job);
   }
 
   private Lane laneFor(Job job, long now) {
+    if (job.hasTimeToSpare(now)) {
+      return heavy;
+    }
     Lane usual = isHeavy(job, now) ? heavy : job.isLarge() ? large : small;
-    if (usual == small || now - job.openedAt < Load.TRIAL_MILLIS) {
+    if (usual == small || now - job.openedAt < YOUNG_MILLIS) {
       return usual;
     } else if (!job.isLong()) {
       return job.hasUsed(STARVED_SHARE, now) ? starved : usual;
     }
-    return job.hasUsed(usual == heavy ? HEAVY_OVERDUE_SHARE : OVERDUE_SHARE, now) ? overdue : usual;
+    return job.hasUsed(OVERDUE_SHARE, now) ? overdue : usual;
   }
 
   private void move(Lane from, Predicate<Job> moves, long now) {
     List<Job> moving = new ArrayList<>();
     from.removeIf(job -> moves.test(job) && moving.add(job));
     moving.sort(Lane.ORDER);
-    moving.forEach(job -> requeue(job, now));
-  }
-
-  /** For a site that has been taken from its lane without a turn. It is counted where it waits. */
-  private void requeue(Job job, long now) {
-    enqueue(job, now);
-    if (job.lane != small && job.backlog == backlog && isHeavy(job, now)) {
-      job.leaveBacklog(false, now);
-      job.backlog = heavyBacklog;
-      heavyBacklog.arrive(now);
-    }
-  }
-
-  /** A light site's place. One that has been heavy has lost the place that it first had. */
-  private long dueAt(Job job) {
-    long worked = job.token != null ? job.token.workedMillis() : 0;
-    worked -= job.lane == small ? job.workedMillis : 0;
-    return Math.max(job.openedAt, job.wasHeavyAt)
-        + Math.min(SETBACK_PER_WORK * worked, MOST_SETBACK_MILLIS);
-  }
-
-  private boolean isMisplaced(Job job, long now) {
-    return isHeavy(job, now) || dueAt(job) > job.dueAt + Job.LARGE_MILLIS;
+    moving.forEach(job -> enqueue(job, now));
   }
 
   @Nullable Job next(long now) {
@@ -315,7 +225,7 @@ final class RunQueue {
     if (next != null) {
       countWait(next, now);
       next.leaveBacklog(true, now);
-      next.recount(() -> next.hasHadTurn = true);
+      next.hasHadTurn = true;
       next.isQueued = false;
       turns++;
     }
@@ -324,8 +234,8 @@ final class RunQueue {
 
   /** Many sites may have come before their asker's first ones showed it to be heavy. */
   private void requeueMisplaced(Lane.InOrder lane, long now) {
-    while (lane.sites.peek() instanceof Job first && isMisplaced(first, now)) {
-      requeue(lane.sites.remove(), now);
+    while (lane.sites.peek() instanceof Job first && isHeavy(first, now)) {
+      enqueue(lane.sites.remove(), now);
     }
   }
 
@@ -338,23 +248,13 @@ final class RunQueue {
   }
 
   void countWork(Job job, long millis, long now) {
-    job.add(new Load(0, millis));
-    job.recount(() -> job.workedMillis += millis);
+    job.workedMillis += millis;
     usage.add(job.asker, millis, now);
     hasHeavyNews |= usage.isHeavy(job.asker, heavyMillis, now);
     // A turn that is enough to make its asker heavy is not held against the others in its lane.
     if (job.lane != null && (job.lane instanceof Lane.ByAsker || millis < heavyMillis)) {
-      boolean standsAside = job.lane == large && isBacklogDueToAFewLargeSites(now);
-      job.lane.charged += (standsAside ? HEAVY_PRICE : job.lane.price) * millis;
+      job.lane.charged += job.lane.price * millis;
     }
-  }
-
-  /**
-   * Such a backlog would get a light load refused, though those sites have seconds to spare. In an
-   * overload they must keep their share, or the worker would only take in more than it can finish.
-   */
-  private boolean isBacklogDueToAFewLargeSites(long now) {
-    return large.size() <= FEW_TOKENS && size() <= MODEST_SITES && backlog.lastedMillis(now) > 0;
   }
 
   boolean hasLightWork() {

@@ -41,12 +41,10 @@ public interface Scheduler {
     /** Whether it has sent much on a link that must drain before it sends more. */
     boolean hasCongestedALink();
 
-    /**
-     * Tells the origin that this node is too busy for the query.
-     *
-     * @param isOverShare whether that holds only for this asker
-     */
-    void warnOrigin(int sinceMillis, boolean isOverShare);
+    int originNode();
+
+    /** Tells the origin that the site has long waited for other queries. */
+    void warnOrigin();
   }
 
   /** The scheduler, as one site calls it. */

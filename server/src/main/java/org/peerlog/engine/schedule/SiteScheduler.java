@@ -3,7 +3,6 @@ package org.peerlog.engine.schedule;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Load;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.fairness.Asker;
@@ -11,7 +10,7 @@ import org.peerlog.memory.MemoryAccount;
 
 /**
  * Gives the sites that have work their turns, in the order of the {@link RunQueue}, and warns an
- * origin when its query would wait too long here.
+ * origin when its query has waited too long here.
  *
  * <p>Invariant: whichever message brings a site its first work, the site is counted in the backlog
  * before it is queued. So no kind of message gets round admission.
@@ -29,10 +28,11 @@ public final class SiteScheduler implements Scheduler {
   /** How long a turn may spend on the reports that have waited for it. */
   private static final long REPORTS_MILLIS = 2;
 
+  private static final long FIRST_MILLIS = 1000;
+
   private final WorkerClocks clocks;
   private final TimerQueue timers;
   private final RunQueue runQueue;
-  private final LongSites longSites = new LongSites();
   private long countedDisplacedMillis;
 
   private record Deferred(int sender, Runnable apply) {}
@@ -85,9 +85,6 @@ public final class SiteScheduler implements Scheduler {
     /** The size of those reports on the wire. */
     private long deferredBytes;
 
-    /** Asks {@link LongSites} for a place at the end of the query's trial, if it needs one. */
-    private TimerQueue.@Nullable Timer trial;
-
     private boolean hasWarned;
 
     ScheduledSite(Task task, Job job) {
@@ -99,7 +96,7 @@ public final class SiteScheduler implements Scheduler {
     public void ready() {
       if (!job.hasHadWork) {
         job.hasHadWork = true;
-        open();
+        runQueue.open(job, clocks.nowMillis());
       }
       if (!job.isHeldBack) {
         runQueue.add(job, clocks.nowMillis());
@@ -114,14 +111,24 @@ public final class SiteScheduler implements Scheduler {
 
     @Override
     public void countWork(long millis) {
-      runQueue.countWork(job, millis, clocks.nowMillis());
+      if (millis > 0) {
+        runQueue.countWork(job, millis, clocks.nowMillis());
+        job.add(new Load(0, job.workedMillis / clocks.workers()));
+        clocks.worked(
+            job.query,
+            task.originNode(),
+            millis,
+            job.isLong(),
+            job.hasTimeToSpare(clocks.nowMillis()));
+      }
     }
 
     @Override
     public void warnIfStarved() {
       runQueue.countWait(job, clocks.nowMillis());
       if (!hasWarned && 3 * job.criticalPath.load().queuedMillis() > job.allowedMillis()) {
-        warn(0, /* isOverShare= */ false);
+        hasWarned = true;
+        task.warnOrigin();
       }
     }
 
@@ -186,10 +193,6 @@ public final class SiteScheduler implements Scheduler {
     @Override
     public void close() {
       reports.clear();
-      if (trial != null) {
-        trial.cancel();
-      }
-      longSites.remove(job);
       runQueue.closed(job, clocks.nowMillis());
     }
 
@@ -202,12 +205,11 @@ public final class SiteScheduler implements Scheduler {
       if (!job.isClosed && task.hasWork() && !job.isHeldBack) {
         long began = clocks.workMillis();
         task.runSlice(job.criticalPath);
-        runQueue.countWork(job, clocks.workMillis() - began, now);
+        countWork(clocks.workMillis() - began);
         countDisplacement(now);
         if (!job.isClosed && task.hasWork()) {
           continueUnlessCongested();
         }
-        trackIfLong(now);
       }
       if (!reports.isEmpty()) {
         runQueue.add(job, clocks.nowMillis());
@@ -215,63 +217,15 @@ public final class SiteScheduler implements Scheduler {
     }
 
     /**
-     * Uploads and the like hold a query up as other queries do. A query's trial is left out, since
-     * a new node spends much of that on compiling the query's own code.
+     * Uploads and the like hold a query up as other queries do. A query's first second is left out,
+     * since a new node spends much of that on compiling the query's own code.
      */
     private void countDisplacement(long now) {
       long millis = clocks.displacedMillis() - countedDisplacedMillis;
       countedDisplacedMillis += millis;
-      if (millis > 0 && now - job.askedAt > Load.TRIAL_MILLIS) {
+      if (millis > 0 && now - job.askedAt > FIRST_MILLIS) {
         job.add(new Load(millis, 0));
       }
-    }
-
-    private void trackIfLong(long now) {
-      if (!job.isQueued || !job.isLarge()) {
-        longSites.remove(job);
-      } else if (longSites.add(job, now)) {
-        judgeAtEndOfTrial(now);
-      }
-    }
-
-    private void judgeAtEndOfTrial(long now) {
-      if (now - job.askedAt < Load.TRIAL_MILLIS) {
-        if (trial == null) {
-          trial = timers.newTimer(this::warnIfTooMany);
-        }
-        trial.runNoLaterThan(Math.max(now, job.askedAt + Load.JUDGED_MILLIS));
-      }
-    }
-
-    private void warnIfTooMany() {
-      long now = clocks.nowMillis();
-      boolean hasPlace =
-          isHeavy() ? longSites.hasPlaceForHeavy(job, now) : longSites.hasPlaceFor(job, now);
-      if (!hasPlace && !hasWarned) {
-        warn(Load.TRIAL_MILLIS, /* isOverShare= */ true);
-      }
-    }
-
-    /**
-     * Tells the origin at once of a backlog for which a new query should be refused, since a report
-     * would have to wait in it. An origin that ignores this soon becomes a heavy asker.
-     */
-    private void open() {
-      long now = clocks.nowMillis();
-      Backlog backlog = runQueue.open(job, now);
-      long mayTolerate = Load.toleratedMillis(job.query, job.allowedMillis());
-      long turnedAwayFor = Math.min(backlog.lastedMillis(now), Load.TRIAL_MILLIS);
-      if (now - job.askedAt < turnedAwayFor && runQueue.waitFor(job, now) > mayTolerate) {
-        runQueue.putOff(job, now);
-        warn(turnedAwayFor, runQueue.isHeavy(job, now));
-      } else if (!longSites.isEmpty()) {
-        judgeAtEndOfTrial(now);
-      }
-    }
-
-    private void warn(long sinceMillis, boolean isOverShare) {
-      hasWarned = true;
-      task.warnOrigin((int) sinceMillis, isOverShare);
     }
 
     private void continueUnlessCongested() {

@@ -1,22 +1,72 @@
 package org.peerlog.engine.wire;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The news of load that every frame carries after its attempt's id, in four bytes, and then the low
- * 16 bits of its sender's clock. The engine leaves them empty, and its host fills them in. The last
- * byte is the engine's, and says how busy its worker is.
+ * 16 bits of its sender's clock. The engine leaves them empty, and its host fills them in. The next
+ * byte is the engine's, and says how busy its worker is. A {@link Claim} and an {@link Offer}
+ * follow.
  *
  * @param ownMillis the sender's own lasting backlog
- * @param heardOf the fullest node that the sender's queries often need
+ * @param heardOf the fullest node that the sender's queries often need, or {@link #NO_NODE}
  * @param heardMillis what that node has just told the sender of its backlog, or 0
  */
 public record LoadNote(int ownMillis, int heardOf, int heardMillis) {
-  static final int BYTES = 7;
+  public static final int NO_NODE = 0xFFFF;
+
+  static final int BYTES = 12;
   private static final int OFFSET = 2 * Long.BYTES;
+  static final int END = OFFSET + BYTES;
 
   /** A byte then holds enough to turn away nearly every query. */
   private static final int STEP_MILLIS = 12;
 
-  /** For a frame that is known to be well formed. */
+  /**
+   * What the sender has booked with the receiver. Most frames have none, since nothing has changed.
+   *
+   * @param places how many of its queries hold a place there, or have asked for one
+   * @param ended how many have run and ended since its last claim
+   */
+  public record Claim(int places, int ended) {
+    public static final int MOST_ENDED = 0xFF;
+
+    public static @Nullable Claim of(byte[] frame) {
+      int coded = byteAt(frame, 7) << Byte.SIZE | byteAt(frame, 8);
+      return coded == 0 ? null : new Claim(coded - 1, byteAt(frame, 9));
+    }
+
+    public void writeTo(byte[] frame) {
+      int coded = Math.min(0xFFFF, places + 1);
+      frame[OFFSET + 7] = (byte) (coded >> Byte.SIZE);
+      frame[OFFSET + 8] = (byte) coded;
+      frame[OFFSET + 9] = (byte) ended;
+    }
+  }
+
+  /**
+   * @param places how many more queries the receiver may start without asking the sender
+   * @param bookedMillis all the work that the sender has promised
+   */
+  public record Offer(int places, int bookedMillis) {
+    public static final Offer NONE = new Offer(0, 0);
+
+    public static Offer of(byte[] frame) {
+      return new Offer(byteAt(frame, 10), STEP_MILLIS * byteAt(frame, 11));
+    }
+
+    public void writeTo(byte[] frame) {
+      frame[OFFSET + 10] = (byte) Math.min(0xFF, places);
+      frame[OFFSET + 11] = (byte) Math.min(0xFF, bookedMillis / STEP_MILLIS);
+    }
+  }
+
+  /** Whether the frame is long enough to have a note, and its kind. */
+  public static boolean isIn(byte[] frame) {
+    return frame.length > END;
+  }
+
+  /** For a frame that has one. */
   public static LoadNote of(byte[] frame) {
     return new LoadNote(
         STEP_MILLIS * byteAt(frame, 0),

@@ -198,13 +198,8 @@ public sealed interface Message {
   /** The site has met a fault. */
   record Fault(long query, long attempt, FaultCause cause) implements Notice {}
 
-  /**
-   * This node has been too busy for the query for so long. The site is kept.
-   *
-   * @param isOverShare whether that holds only for this asker, which has had more than its share
-   */
-  record Overloaded(long query, long attempt, int sinceMillis, boolean isOverShare)
-      implements Notice {}
+  /** The site has waited for other queries for a third of its time. It is kept. */
+  record Overloaded(long query, long attempt) implements Notice {}
 
   /**
    * The site has been open for so long, and asks whether the attempt is over. The origin replies

@@ -15,7 +15,6 @@ final class NoticeCodec {
   private static final int ORIGIN_UNKNOWN = 6;
   private static final int STALE_KEY = 7;
   private static final int BACKLOG = 8;
-  private static final int OVER_SHARE = 9;
   private static final int LEASE_DUE = 10;
   private static final int OUTDATED = 11;
 
@@ -27,8 +26,7 @@ final class NoticeCodec {
           out.putVarint(codeOf(cause)).putVarint(cause.node());
       case Message.Fault(_, _, FaultCause.AtPeer cause) ->
           out.putVarint(codeOf(cause)).putVarint(cause.peer());
-      case Message.Overloaded(_, _, int sinceMillis, boolean isOverShare) ->
-          out.putVarint(isOverShare ? OVER_SHARE : BACKLOG).putVarint(sinceMillis);
+      case Message.Overloaded _ -> out.putVarint(BACKLOG);
       case Message.LeaseDue(_, _, int ageMillis) -> out.putVarint(LEASE_DUE).putVarint(ageMillis);
     };
   }
@@ -36,8 +34,7 @@ final class NoticeCodec {
   static Message.Notice read(long query, long attempt, ByteReader in) {
     int code = in.getInt();
     return switch (code) {
-      case BACKLOG, OVER_SHARE ->
-          new Message.Overloaded(query, attempt, in.getInt(), code == OVER_SHARE);
+      case BACKLOG -> new Message.Overloaded(query, attempt);
       case LEASE_DUE -> new Message.LeaseDue(query, attempt, in.getInt());
       default -> new Message.Fault(query, attempt, readCause(code, in));
     };

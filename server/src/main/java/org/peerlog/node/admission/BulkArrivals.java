@@ -8,7 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
  *
  * <p>Only a query with megabytes to send makes those, and it sends them as fast as the link drains.
  * So one such query keeps a queue in the link, and refusing others would not shorten it. That
- * query's own token pays for it, by its {@link Window}.
+ * query's own token pays for it, by its {@link Account}.
  */
 final class BulkArrivals {
   /** Half of what a site gathers before it sends with work still to do. */

@@ -1,12 +1,8 @@
 package org.peerlog.node.admission;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import org.peerlog.engine.wire.LoadNote;
 
 /**
@@ -19,10 +15,11 @@ import org.peerlog.engine.wire.LoadNote;
  * and a lie about their own keeps queries from starting only if they are likely to need it.
  */
 final class Forecast {
-  private static final int RECENT_QUERIES = 48;
+  /** Every query tolerates a backlog of this share of its time. */
+  private static final double TOLERATED_SHARE = 0.05;
 
-  /** A node is often needed if a quarter of the recent queries needed it, and this many more. */
-  private static final int BY_CHANCE = 4;
+  /** The mean of what it tolerates beyond that, which is exponentially distributed. */
+  private static final double MEAN_EXTRA_MILLIS = 200;
 
   private static final int WITNESSES = 3;
   private static final int MOST_WITNESSES = 9;
@@ -57,8 +54,7 @@ final class Forecast {
   private static final Word NOTHING = new Word(0, 0, 0);
 
   private final int here;
-  private final Deque<IntSet> recent = new ArrayDeque<>();
-  private final Int2IntOpenHashMap queriesByNode = new Int2IntOpenHashMap();
+  private final Hubs hubs;
 
   /** Both by the node that spoke. */
   private final Int2ObjectMap<Word> ownWords = new Int2ObjectLinkedOpenHashMap<>();
@@ -68,23 +64,28 @@ final class Forecast {
   /** Until when witnesses are believed about each node. */
   private final Int2LongOpenHashMap vouchedUntil = new Int2LongOpenHashMap();
 
-  private volatile boolean isOwnLinkSaidToBeFull;
+  private volatile long ownLinkMillis;
   private volatile boolean isSilent = true;
   private volatile Word toTell = NOTHING;
   private volatile long expectedMillis;
   private volatile long updatedAt = Long.MIN_VALUE;
 
-  Forecast(int here) {
+  Forecast(int here, Hubs hubs) {
     this.here = here;
+    this.hubs = hubs;
   }
 
-  /** One of this origin's queries has ended, after it had needed these nodes. */
-  synchronized void needed(IntSet nodes) {
-    recent.add(nodes);
-    nodes.forEach(node -> queriesByNode.addTo(node, 1));
-    if (recent.size() > RECENT_QUERIES) {
-      recent.remove().forEach(node -> queriesByNode.addTo(node, -1));
-    }
+  /**
+   * Draws the longest backlog that a query tolerates from its random id. Each further 140 ms of
+   * backlog halves the share that passes.
+   *
+   * @param allowedMillis from the asking to the deadline
+   * @param hasCrowd whether this origin runs so many queries that they could fill its own link
+   */
+  boolean refuses(long query, long allowedMillis, boolean hasCrowd, long now) {
+    long backlog = Math.max(millis(now), hasCrowd ? ownLinkMillis : 0);
+    double excess = backlog - Math.clamp(allowedMillis, 5000, 30_000) * TOLERATED_SHARE;
+    return excess > 0 && (query >>> 11) * 0x1p-53 > StrictMath.exp(-excess / MEAN_EXTRA_MILLIS);
   }
 
   /** One of this node's own workers has this backlog. */
@@ -116,9 +117,10 @@ final class Forecast {
   }
 
   /** What to say in a frame, from a worker that has this backlog. */
-  LoadNote note(int ownMillis, long now) {
+  LoadNote note(int ownMillis, int hub, long now) {
     Word word = toTell;
-    return new LoadNote(ownMillis, word.node, word.isFresh(now) ? word.millis(now) : 0);
+    int heardMillis = word.isFresh(now) ? word.millis(now) : 0;
+    return new LoadNote(ownMillis, heardMillis > 0 ? word.node : hub, heardMillis);
   }
 
   long millis(long now) {
@@ -130,10 +132,14 @@ final class Forecast {
 
   /**
    * Whether there is any sign of load. This node can't see the queue in its own link, and the
-   * witnesses can. They may be lying, so that is only a reason to look at its {@link Pace}.
+   * witnesses can. They may be lying, so that gets only a crowd refused.
    */
   boolean hasSignOfLoad(long now) {
-    return millis(now) > 0 || isOwnLinkSaidToBeFull;
+    return millis(now) > 0 || isOwnLinkSaidToBeFull();
+  }
+
+  boolean isOwnLinkSaidToBeFull() {
+    return ownLinkMillis > 0;
   }
 
   private synchronized void update(long now) {
@@ -146,7 +152,7 @@ final class Forecast {
     long longest = 0;
     Word fullest = NOTHING;
     for (Word word : ownWords.values()) {
-      if (isOftenNeeded(word.node)) {
+      if (hubs.isOftenNeeded(word.node)) {
         longest = Math.max(longest, word.millis(now));
         fullest = word.isFresh(now) && word.millis(now) > fullest.millis(now) ? word : fullest;
       }
@@ -154,14 +160,14 @@ final class Forecast {
     for (Word word : hearsay.values()) {
       boolean isVouchedFor = now < vouchedUntil.getOrDefault(word.node, Long.MIN_VALUE);
       long witnessed =
-          isVouchedFor && mayBeOftenNeeded(word.node) ? witnessedMillis(word.node, now) : 0;
+          isVouchedFor && hubs.mayBeOftenNeeded(word.node) ? witnessedMillis(word.node, now) : 0;
       if (witnessed > 0 && ownWords.get(word.node) instanceof Word own && own.isFresh(now)) {
         witnessed = own.millis(now);
       }
       longest = Math.max(longest, witnessed);
     }
     expectedMillis = longest;
-    isOwnLinkSaidToBeFull = witnessedMillis(here, now) > 0;
+    ownLinkMillis = witnessedMillis(here, now);
     toTell = fullest;
     isSilent = ownWords.isEmpty() && hearsay.isEmpty();
   }
@@ -169,15 +175,6 @@ final class Forecast {
   private boolean isSaidToBeFull(int node) {
     return (ownWords.get(node) instanceof Word last && last.backlogMillis > 0)
         || hearsay.values().stream().anyMatch(word -> word.node == node);
-  }
-
-  private boolean isOftenNeeded(int node) {
-    return queriesByNode.get(node) >= BY_CHANCE + recent.size() / 4;
-  }
-
-  /** Witnesses speak only of nodes that they often need, so it takes evidence to doubt that. */
-  private boolean mayBeOftenNeeded(int node) {
-    return queriesByNode.get(node) >= recent.size() / 4 - BY_CHANCE / 2;
   }
 
   /** The most that a majority of the witnesses, and at least three, agree on. */

@@ -15,6 +15,13 @@ final class LinkDelay {
   private static final long PERIOD_MILLIS = 10_000;
 
   private static final int JITTER_MILLIS = 100;
+
+  /**
+   * A link that has just been full shows short queues too, or it would be full and idle by turns.
+   */
+  private static final int JITTER_IF_FULL_MILLIS = 10;
+
+  private static final long FULL_MILLIS = 2000;
   private static final long SAMPLE_MILLIS = 100;
   private static final int LASTING_SAMPLES = 3;
 
@@ -40,6 +47,7 @@ final class LinkDelay {
   private short step;
   private int lateSamples;
   private int lateSamplesAtSilence;
+  private long fullUntil = Long.MIN_VALUE;
   private long heardAt;
   private long sampledAt;
   private int sampledMillis;
@@ -59,9 +67,14 @@ final class LinkDelay {
     }
     least = lesser(least, difference);
     leastOfPeriod = lesser(leastOfPeriod, difference);
-    int millis = (int) ((short) (difference - least) - unreadMillis - JITTER_MILLIS);
+    boolean isFull = now < fullUntil;
+    int millis =
+        (int)
+            ((short) (difference - least)
+                - unreadMillis
+                - (isFull ? JITTER_IF_FULL_MILLIS : JITTER_MILLIS));
     if (lateSamples == 0) {
-      isStep = !isAbout(difference, previous);
+      isStep = !isFull && !isAbout(difference, previous);
       step = difference;
     }
     isStep &= isAbout(difference, step);
@@ -85,6 +98,7 @@ final class LinkDelay {
     boolean isLasting =
         lateSamples >= LASTING_SAMPLES_IF_IN_DOUBT
             || (!isSenderIdle && lateSamples - lateSamplesAtSilence >= LASTING_SAMPLES);
+    fullUntil = isLasting ? now + FULL_MILLIS : fullUntil;
     return isLasting ? VISITS * Math.min(millis, sampledMillis) : 0;
   }
 

@@ -1,155 +1,138 @@
 package org.peerlog.node.admission;
 
-import org.peerlog.engine.api.Load;
-import org.peerlog.fairness.Asker;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 
 /**
- * One query's way through the {@link AdmissionQueue}, and the load that it has met. Guarded as that
- * queue is, but for {@link #progress}.
+ * One query's places: in its origin's {@link Book}, and with each {@link Keeper}.
+ *
+ * <p>Invariant: it is booked only once it has them all, and it gives back each that it ever gets.
  */
 final class Ticket {
-  /** A query is costly once its longest chain has worked for this long. */
-  private static final long COSTLY_MILLIS = 100;
+  /** Books decide by this age, when the burst that a query may have come in has all arrived. */
+  static final long DUE_MILLIS = 550;
 
-  private static final long SHORT_TRIAL_MILLIS = 100;
+  /** Keepers are awaited for this much longer, which leaves time to refuse within a second. */
+  private static final long REPLY_MILLIS = 250;
 
-  /** As late as is safe, so that as many departures as possible have been seen. */
-  private static final long KEPT_MILLIS = 750;
+  private enum State {
+    WAITING,
+    BOOKED,
+    OVER
+  }
 
-  private static final long LAST_CHANCE_MILLIS = 950;
+  final Account account;
+  final long deadline;
+  final long dueAt;
+  final long lastChanceAt;
 
-  final Asker asker;
-  final long toleratedMillis;
-  final Decision decision;
+  /** Whether it has gone on without the answer of a keeper that may be full. */
+  boolean isUnanswered;
 
-  long arrivedAt;
-  long deadline;
+  private final Book book;
+  private final WaitingList waiting;
+  private final Runnable whenBooked;
+  private final Consumer<Reason> whenRefused;
+  private final WaitingList.Request request;
+  private final List<Keeper> bookedWith = new ArrayList<>(2);
+  private State state = State.WAITING;
+  private int lackingPlaces = 1;
+  private boolean hasOwnPlace;
 
-  /** The soonest that its client's own deadline may be. Load must have it refused by then. */
-  long earliestDeadline;
+  Ticket(
+      Book book,
+      WaitingList waiting,
+      Account account,
+      long askedAt,
+      long deadline,
+      Runnable whenBooked,
+      Consumer<Reason> whenRefused) {
+    this.book = book;
+    this.waiting = waiting;
+    this.account = account;
+    this.deadline = deadline;
+    this.whenBooked = whenBooked;
+    this.whenRefused = whenRefused;
+    dueAt = askedAt + Math.min(DUE_MILLIS, (deadline - askedAt) / 8);
+    lastChanceAt = lastChanceAt(dueAt, deadline);
+    request = new WaitingList.Request(account, deadline, dueAt, this::decidedHere);
+  }
 
-  long startedAt;
-  boolean isConfirmed;
+  static long lastChanceAt(long dueAt, long deadline) {
+    return dueAt + Math.min(REPLY_MILLIS, (deadline - dueAt) / 3);
+  }
 
-  /** Whether it came in an overload that was known, and was found room all the same. */
-  boolean hasPlace;
-
-  /** Whether it has been kept at the end of its trial, and so counts as admitted work. */
-  boolean isKept;
-
-  /** Whether a node has said that it is too busy for this query. */
-  boolean wasWarned;
-
-  /** Whether its origin has had hardly any other query to work on, ever since it started. */
-  boolean isAlone = true;
-
-  /** Whether it has shrunk its token's window. */
-  boolean isCharged;
-
-  /** Whether it has met a fault. Set by its worker, which need not hold the lock. */
-  volatile boolean hasStartedOver;
-
-  private volatile Load load = Load.NONE;
-
-  /** A query hears {@code refuse}, or else {@code admit} and then at most one of the two. */
-  interface Decision {
-    /** It may run, but its client must be told nothing yet. */
-    void admit();
-
-    /** It will not be refused now. */
-    void confirm();
-
-    void refuse();
-
-    /** Whether its client would be sent anything, were it confirmed. */
-    default boolean hasSomethingToSend() {
-      return true;
+  /**
+   * @param needsNoLeave whether it takes a place with each keeper whatever that has offered
+   */
+  void book(List<Keeper> keepers, boolean needsNoLeave, long now) {
+    lackingPlaces += keepers.size();
+    waiting.request(request, now);
+    for (Keeper keeper : isWaiting() ? keepers : List.<Keeper>of()) {
+      if (needsNoLeave || keeper.hasSparePlaceFor(this, now)) {
+        keeper.take(now);
+        bookedBy(keeper, now);
+      } else {
+        keeper.ask(this);
+      }
     }
   }
 
-  Ticket(long query, Asker asker, long arrivedAt, long deadline, Decision decision) {
-    this.asker = asker;
-    this.arrivedAt = arrivedAt;
-    this.deadline = deadline;
-    earliestDeadline = deadline;
-    this.decision = decision;
-    toleratedMillis = Load.toleratedMillis(query, allowedMillis());
+  boolean isOneTooMany(long now) {
+    return waiting.hasGivenTooMany(request, now);
   }
 
-  /**
-   * It may have come so much earlier than it was read, so every decision falls that much sooner.
-   */
-  void backdate(long millis) {
-    arrivedAt -= millis;
-    deadline -= millis;
+  boolean isBeyondCap() {
+    return request.isBeyondCap;
   }
 
-  /** A site has reported. For the query's worker alone, which need not hold the lock. */
-  void progress(Load reported) {
-    load = load.worst(reported);
+  boolean isWaiting() {
+    return state == State.WAITING;
   }
 
-  /** Whether it may still be refused without that being a miss. */
-  boolean isOnTrial(long now) {
-    return !isConfirmed && now - arrivedAt <= Load.TRIAL_MILLIS;
+  void bookedBy(Keeper keeper, long now) {
+    if (isWaiting()) {
+      bookedWith.add(keeper);
+      gainPlace();
+    } else {
+      keeper.release(false, now);
+    }
   }
 
-  boolean isAtEndOfTrial(long now) {
-    return isOnTrial(now) && now - arrivedAt >= Load.JUDGED_MILLIS;
+  void refuse(Reason reason, long now) {
+    if (isWaiting()) {
+      account.cost.refused += reason == Reason.KEEPER_FULL ? 1 : 0;
+      release(false, now);
+      whenRefused.accept(reason);
+    }
   }
 
-  boolean isDueToBeKept(long now) {
-    return !isKept && now - arrivedAt >= KEPT_MILLIS;
+  /** Harmless to repeat. */
+  void release(boolean hasRun, long now) {
+    if (state == State.OVER) {
+      return;
+    }
+    state = State.OVER;
+    waiting.cancel(request);
+    account.end(hasRun ? 1 : 0);
+    book.hold(account, account.cost.open - (hasOwnPlace ? 1 : 0));
+    bookedWith.forEach(keeper -> keeper.release(hasRun, now));
   }
 
-  /** Whether a refusal could still reach its client in its first second, if only just. */
-  boolean mayStillBeRefused(long now) {
-    return !isConfirmed && now - arrivedAt <= LAST_CHANCE_MILLIS;
+  private void decidedHere(boolean hasPlace, long now) {
+    hasOwnPlace = hasPlace;
+    if (hasPlace) {
+      gainPlace();
+    } else {
+      refuse(Reason.ORIGIN_FULL, now);
+    }
   }
 
-  /** Whether its trial is ending, and was so much of its time that a slow one can't be made up. */
-  boolean cannotCatchUp(long now) {
-    return isAtEndOfTrial(now) && allowedMillis() < 4 * Load.TRIAL_MILLIS;
-  }
-
-  boolean isCostly() {
-    return load.workedMillis() > COSTLY_MILLIS;
-  }
-
-  /** A costly query on an idle node works but does not wait, and so holds up nobody. */
-  boolean holdsOthersUp(long now) {
-    return isCostly() && 2 * queuedMillis(now) > COSTLY_MILLIS;
-  }
-
-  /**
-   * Whether it has shown that it is not stuck in a queue that it has yet to report. A large query
-   * that is being worked on shows that soon, and gains from streaming its rows. Silence shows it
-   * only if no other queries are about. A node that has just started can't tell that yet.
-   */
-  boolean isUnlikelyToBeQueued(boolean isCold, long now) {
-    long ran = now - startedAt;
-    boolean isWorking = load.workedMillis() > ran / 3;
-    return (isWorking && isAlone && !isCold)
-        ? ran >= SHORT_TRIAL_MILLIS
-        : (isWorking || isAlone) && !isOnTrial(now);
-  }
-
-  /** The time that it has spent waiting for other queries, before and after its start. */
-  long lostMillis(long now) {
-    return startedAt - arrivedAt + queuedMillis(now);
-  }
-
-  /** Positive if it has spent over a third of its running time waiting for others. */
-  long excessQueuedMillis(long now) {
-    return 3 * queuedMillis(now) - (now - startedAt);
-  }
-
-  long allowedMillis() {
-    return deadline - arrivedAt;
-  }
-
-  /** Others measured it, so it is not believed beyond what this node's own clock allows. */
-  long queuedMillis(long now) {
-    return Math.min(load.queuedMillis(), now - startedAt);
+  private void gainPlace() {
+    if (--lackingPlaces == 0) {
+      state = State.BOOKED;
+      whenBooked.run();
+    }
   }
 }

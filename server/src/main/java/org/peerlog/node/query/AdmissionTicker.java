@@ -2,7 +2,6 @@ package org.peerlog.node.query;
 
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongSupplier;
 import org.peerlog.node.admission.Admissions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,23 +16,18 @@ final class AdmissionTicker implements AutoCloseable {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Admissions.TICK_MILLIS);
 
   private final Admissions admissions;
-  private final LongSupplier sites;
   private final Thread thread = Thread.ofPlatform().name("admission").daemon().unstarted(this::run);
   private volatile boolean isResting;
 
-  /**
-   * @param sites how many queries have tables on this node
-   */
-  AdmissionTicker(Admissions admissions, LongSupplier sites) {
+  AdmissionTicker(Admissions admissions) {
     this.admissions = admissions;
-    this.sites = sites;
   }
 
   void start() {
     thread.start();
   }
 
-  /** Call it after each arrival, since an idle node does not tick. */
+  /** An idle node does not tick until this is called. */
   void resume() {
     if (isResting) {
       LockSupport.unpark(thread);
@@ -59,7 +53,7 @@ final class AdmissionTicker implements AutoCloseable {
 
   private void tick() {
     try {
-      admissions.tick(sites.getAsLong());
+      admissions.tick();
     } catch (Throwable error) {
       if (!thread.isInterrupted()) {
         // Otherwise the node would answer pings, and leave waiting queries without a reply.

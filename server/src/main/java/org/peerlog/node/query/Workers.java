@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -39,9 +40,6 @@ import org.slf4j.LoggerFactory;
 /** A node's query workers. A query's id picks its worker, so its state needs no locks. */
 public final class Workers implements Queries, Links.Listener, AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Workers.class);
-
-  /** What a token may start before it has heard how the consortium is coping. */
-  private static final int FIRST_QUERIES_PER_THREAD = 2;
 
   private final List<Worker> workers = new ArrayList<>();
 
@@ -89,14 +87,8 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
             settings.hints());
     admissions =
         new Admissions(
-            node,
-            FIRST_QUERIES_PER_THREAD * settings.threads(),
-            new SecureRandom()::nextLong,
-            (query, event) -> workerOf(query).submit(event),
-            Worker::clockMillis,
-            () -> !memory.isCrowded(),
-            metrics);
-    ticker = new AdmissionTicker(admissions, () -> total(Engine.Footprint::openSites));
+            node, settings.threads(), new AdmissionHost(directory, links, memory), metrics);
+    ticker = new AdmissionTicker(admissions);
     for (int i = 0; i < settings.threads(); i++) {
       workers.add(
           new Worker(i, context, links, jobs, admissions, i == 0 ? null : workers.getFirst()));
@@ -133,13 +125,19 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
 
   @Override
   public CompletionStage<Admission> admit(Question question) {
-    CompletionStage<Admission> admission = admissions.admit(question);
-    ticker.resume();
-    return admission;
+    return admissions.admit(question);
   }
 
   @Override
   public void received(int node, byte[] frame) {
+    try {
+      if (admissions.received(node, frame)) {
+        return;
+      }
+    } catch (MalformedException e) {
+      drop(node, e);
+      return;
+    }
     Runnable release = quota.of(node).hold(frame);
     Worker worker = workerOf(frame.length < Long.BYTES ? 0 : Codec.queryOf(frame));
     worker.submit(
@@ -160,6 +158,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
 
   @Override
   public void lost(int node) {
+    admissions.lost(node);
     for (Worker worker : workers) {
       worker.tell(
           node,
@@ -173,16 +172,19 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
 
   @Override
   public void restored(int node) {
+    admissions.setSilent(node, false);
     workers.forEach(worker -> worker.tell(node, "restored", engine -> engine.restored(node)));
   }
 
   @Override
   public void suspected(int node) {
+    admissions.setSilent(node, true);
     workers.forEach(worker -> worker.tell(node, "suspected", engine -> engine.suspected(node)));
   }
 
   @Override
   public void cleared(int node) {
+    admissions.setSilent(node, false);
     workers.forEach(worker -> worker.tell(node, "cleared", engine -> engine.cleared(node)));
   }
 
@@ -212,5 +214,68 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
       total += measure.applyAsLong(worker.footprint());
     }
     return total;
+  }
+
+  private final class AdmissionHost implements Admissions.Host {
+    private final SecureRandom random = new SecureRandom();
+    private final Supplier<Directory> directory;
+    private final Links links;
+    private final MemoryBudget memory;
+
+    AdmissionHost(Supplier<Directory> directory, Links links, MemoryBudget memory) {
+      this.directory = directory;
+      this.links = links;
+      this.memory = memory;
+    }
+
+    @Override
+    public long nowMillis() {
+      return Worker.clockMillis();
+    }
+
+    @Override
+    public long randomLong() {
+      return random.nextLong();
+    }
+
+    @Override
+    public void submit(long query, Consumer<Engine> event) {
+      workerOf(query).submit(event);
+    }
+
+    @Override
+    public void send(int node, byte[] frame) {
+      links.send(node, frame);
+    }
+
+    @Override
+    public void probe(int node) {
+      links.probe(node);
+    }
+
+    @Override
+    public long sites() {
+      return total(Engine.Footprint::openSites);
+    }
+
+    @Override
+    public void flush() {
+      links.flush();
+    }
+
+    @Override
+    public int nodes() {
+      return directory.get().nodes().size();
+    }
+
+    @Override
+    public boolean hasMemory() {
+      return !memory.isCrowded();
+    }
+
+    @Override
+    public void resumeTicks() {
+      ticker.resume();
+    }
   }
 }

@@ -68,12 +68,7 @@ class RunQueueTest {
   }
 
   @Test
-  void butALargeQueryWithTimeToSpareStandsAsideForAShortQueueThatLasts() {
-    assertThat(turnsOfALargeQueryBeside(30)).isBetween(15, 25);
-  }
-
-  @Test
-  void thoughNotInAnOverload() {
+  void aLargeQueryKeepsItsHalfInAnOverload() {
     assertThat(turnsOfALargeQueryBeside(300)).isBetween(45, 55);
   }
 
@@ -221,16 +216,6 @@ class RunQueueTest {
   }
 
   @Test
-  void aNewcomerPassesAVolleyThatHasBegunToProveCostly() {
-    for (int query = 1; query <= 20; query++) {
-      open(query, new Asker(1, "volley"));
-    }
-    work(2, 15);
-    open(0, AUDITOR);
-    assertThat(List.of(next().query, next().query)).as("one from each lane").contains(0L);
-  }
-
-  @Test
   void aSiteThatIsBarelyLargePassesOneThatHasBeenHeavy() {
     Job runaway = open(1, new Asker(1, "runaway"));
     work(1, 500);
@@ -241,27 +226,6 @@ class RunQueueTest {
     work(1, 25);
     assertThat(modest.lane).isSameAs(runaway.lane);
     assertThat(next().query).isZero();
-  }
-
-  @Test
-  void oneTokensVolleyIsNotEveryonesBacklogWhetherItGoesOnOrNot() {
-    for (int query = 0; query < 400; query++) {
-      open(query, new Asker(1, "flood"));
-    }
-    serve(100);
-    assertThat(queue.backlogMillis(now)).isZero();
-    open(400, new Asker(1, "flood"));
-    serve(1);
-    assertThat(queue.backlogMillis(now)).isZero();
-    open(401, AUDITOR);
-    assertThat(List.of(next().query, next().query)).contains(401L);
-  }
-
-  @Test
-  void aFloodThatGoesOnIsNotEveryonesBacklogWhileAnOlderSiteIsAheadOfIt() {
-    floodBehindAnOlderSite();
-    open(401, new Asker(1, "flood"));
-    assertThat(queue.backlogMillis(now)).isZero();
   }
 
   @Test
@@ -352,7 +316,7 @@ class RunQueueTest {
   }
 
   private Job open(long query, Asker asker) {
-    var job = new Job(query, asker, Long.MAX_VALUE);
+    var job = new Job(query, asker, now + 60_000);
     queue.open(job, now);
     queue.add(job, now);
     return job;

@@ -12,22 +12,23 @@ class ForecastTest {
   private static final int SELDOM_NEEDED = 2;
   private static final int FULL = 3000;
 
-  private final Forecast forecast = new Forecast(0);
+  private final Hubs hubs = new Hubs();
+  private final Forecast forecast = new Forecast(0, hubs);
   private long now = 1000;
 
   @BeforeEach
   void askSome() {
     for (int query = 0; query < 40; query++) {
-      forecast.needed(query % 6 == 0 ? IntSet.of(SELDOM_NEEDED) : IntSet.of(HUB));
+      hubs.needed(query % 6 == 0 ? IntSet.of(SELDOM_NEEDED) : IntSet.of(HUB));
     }
   }
 
   @Test
   void aHubIsBelievedAboutItselfAndThatIsPassedOnUntilItLapses() {
     assertThat(hear(HUB, new LoadNote(FULL, 0, 0))).isEqualTo(FULL);
-    assertThat(forecast.note(0, now)).isEqualTo(new LoadNote(0, HUB, FULL));
+    assertThat(forecast.note(0, LoadNote.NO_NODE, now)).isEqualTo(new LoadNote(0, HUB, FULL));
     now += 2000;
-    assertThat(forecast.note(0, now).heardMillis()).isZero();
+    assertThat(forecast.note(0, LoadNote.NO_NODE, now).heardMillis()).isZero();
     assertThat(forecast.millis(now)).isZero();
   }
 
@@ -37,7 +38,7 @@ class ForecastTest {
     for (int witness = 10; witness < 15; witness++) {
       assertThat(hear(witness, new LoadNote(0, SELDOM_NEEDED, FULL))).isZero();
     }
-    assertThat(forecast.note(0, now).heardMillis()).isZero();
+    assertThat(forecast.note(0, LoadNote.NO_NODE, now).heardMillis()).isZero();
   }
 
   @Test
@@ -48,7 +49,9 @@ class ForecastTest {
       assertThat(hear(10 + frame % 2, new LoadNote(0, HUB, FULL))).isZero();
     }
     assertThat(hear(12, new LoadNote(0, HUB, 500))).isEqualTo(500);
-    assertThat(forecast.note(0, now).heardMillis()).as("hearsay is not passed on").isZero();
+    assertThat(forecast.note(0, LoadNote.NO_NODE, now).heardMillis())
+        .as("hearsay is not passed on")
+        .isZero();
   }
 
   @Test
@@ -75,7 +78,7 @@ class ForecastTest {
   @Test
   void whatTheySayOfThisNodeRefusesNothingButIsASignThatItsLinkIsFull() {
     for (int query = 0; query < 20; query++) {
-      forecast.needed(IntSet.of(0));
+      hubs.needed(IntSet.of(0));
     }
     for (int witness = 10; witness < 15; witness++) {
       hear(witness, new LoadNote(0, 0, FULL));

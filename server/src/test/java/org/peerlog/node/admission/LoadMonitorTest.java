@@ -15,17 +15,21 @@ class LoadMonitorTest {
   private static final int SMALL_BYTES = 2000;
   private static final int FULL_BATCH_BYTES = 1 << 20;
 
-  private final Forecast forecast = new Forecast(0);
+  private final Hubs hubs = new Hubs();
+  private final Forecast forecast = new Forecast(0, hubs);
   private final BulkArrivals bulk = new BulkArrivals();
-  private final LoadMonitor worker = new LoadMonitor(forecast, bulk);
-  private final LoadMonitor otherWorker = new LoadMonitor(forecast, bulk);
+  private final Book book = new Book(1, 0);
+  private final LoadMonitor worker =
+      new LoadMonitor(forecast, bulk, () -> SENDER, book, new WaitingList(book));
+  private final LoadMonitor otherWorker =
+      new LoadMonitor(forecast, bulk, () -> SENDER, book, new WaitingList(book));
   private long now = 1000;
   private long delayMillis = 1;
 
   @BeforeEach
   void learnTheUsualDelay() {
     for (int query = 0; query < 20; query++) {
-      forecast.needed(IntSet.of(SENDER));
+      hubs.needed(IntSet.of(SENDER));
       now += 20;
       receive(worker, SMALL_BYTES);
     }
@@ -67,6 +71,6 @@ class LoadMonitorTest {
     LoadNote.writeBusyPercent(frame, 90);
     monitor.beginTurn(now);
     monitor.received(SENDER, frame, now);
-    monitor.endTurn(now);
+    monitor.endTurn(false, now);
   }
 }
