@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Row;
 import org.peerlog.value.Value;
 
@@ -27,6 +28,11 @@ public final class Directory {
   private final Int2ObjectMap<NodeAddress> nodesById = new Int2ObjectOpenHashMap<>();
   private final @Nullable Peer[] peersById;
   private final Map<Row, Peer> peersByName = new Object2ObjectOpenHashMap<>();
+
+  /** The names in order of their ids. A walk needs one for each row, so they lie together. */
+  private final byte[] encodedNames;
+
+  private final int[] nameStarts;
 
   /** With no keys, and no peer that has ever moved. */
   public Directory(long serial, List<NodeAddress> nodes, List<Peer> peers) {
@@ -57,6 +63,15 @@ public final class Directory {
       peersById[peer.id()] = peer;
       peersByName.put(Row.of(peer.name()), peer);
     }
+    var names = new ByteWriter(0);
+    nameStarts = new int[peersById.length + 1];
+    for (int id = 0; id < peersById.length; id++) {
+      if (peersById[id] instanceof Peer peer) {
+        names.putValue(peer.name());
+      }
+      nameStarts[id + 1] = names.size();
+    }
+    encodedNames = names.toArray();
   }
 
   /** The same, as a node uses it that may no longer serve some of the peers. */
@@ -141,6 +156,16 @@ public final class Directory {
 
   public @Nullable Peer peer(int id) {
     return id >= 0 && id < peersById.length ? peersById[id] : null;
+  }
+
+  /** One more than the highest id of a peer. */
+  public int peerIdLimit() {
+    return peersById.length;
+  }
+
+  /** Points the view at the name of a peer that is listed. */
+  public Row encodedNameOf(int id, Row view) {
+    return view.wrap(encodedNames, nameStarts[id], nameStarts[id + 1]);
   }
 
   public @Nullable Peer peer(Value name) {

@@ -17,9 +17,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.collection.Chains;
 import org.peerlog.memory.MemoryAccount;
-import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Row;
-import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Value;
 
 /**
@@ -52,11 +50,6 @@ final class Bills {
 
   // The last lines, whose parts are still to be numbered.
   private final Parts.Group group;
-  private final ByteWriter keys = new ByteWriter(0);
-  private int unnumbered;
-
-  private final Row maker = new Row();
-  private final Row supplier = new Row();
 
   /** By assembly: the first part of its bill that was not reached. */
   private final Int2IntMap firstUnreached = new Int2IntOpenHashMap();
@@ -85,25 +78,31 @@ final class Bills {
 
   /** Only a part's own maker can say that it bought the part from a non-member. */
   void add(int assembly, Row line) {
-    maker.wrap(line).dropFirst(1).keepFirst(1);
-    supplier.wrap(line.bytes(), maker.to(), line.to());
-    if (!supplier.equals(maker) && maker.equals(parts.row(assembly).dropFirst(1))) {
-      memory.reserve((long) ENTRY_BYTES + supplier.length());
-      nonMembers.put(uses + unnumbered, supplier.reader().getValue());
+    int maker = line.after(line.from());
+    int supplier = line.after(maker);
+    int use = uses + group.size();
+    if (line.to() - supplier != supplier - maker
+        || !Row.areEqual(line.bytes(), maker, line.bytes(), supplier, supplier - maker)) {
+      noteSupplier(use, assembly, line);
     }
-    assemblies.set(uses + unnumbered, assembly);
-    int from = keys.size();
-    keys.putRaw(line.bytes(), line.from(), maker.to() - line.from());
-    group.key(unnumbered).wrap(keys.array(), from, keys.size());
-    if (++unnumbered == Parts.Group.SIZE || keys.size() > SizeLimits.TEXT_BYTES) {
+    assemblies.set(use, assembly);
+    if (group.add(line.bytes(), line.from(), supplier)) {
       numberLines();
+    }
+  }
+
+  private void noteSupplier(int use, int assembly, Row line) {
+    if (line.columns(1, 1).equals(parts.row(assembly).dropFirst(1))) {
+      Row supplier = line.columns(2, 1);
+      memory.reserve((long) ENTRY_BYTES + supplier.length());
+      nonMembers.put(use, supplier.reader().getValue());
     }
   }
 
   /** The lines that were added count only after this. */
   void numberLines() {
-    group.numberFirst(unnumbered);
-    for (int i = 0; i < unnumbered; i++, uses++) {
+    int count = group.numberAll();
+    for (int i = 0; i < count; i++, uses++) {
       int component = group.number(i);
       components.set(uses, component);
       if (!nonMembers.isEmpty() && nonMembers.containsKey(uses)) {
@@ -113,8 +112,6 @@ final class Bills {
         withLines.set(assemblyOf(uses));
       }
     }
-    unnumbered = 0;
-    keys.clear();
   }
 
   /**
@@ -136,7 +133,7 @@ final class Bills {
 
   /** The first line of the part's bill that was not reached, or null if they all were. */
   Value @Nullable [] unreachedLine(int part) {
-    int first = firstUnreached.getOrDefault(part, -1);
+    int first = firstUnreached.isEmpty() ? -1 : firstUnreached.getOrDefault(part, -1);
     return first < 0 ? null : parts.row(first).values(2);
   }
 

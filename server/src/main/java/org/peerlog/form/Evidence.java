@@ -3,6 +3,7 @@ package org.peerlog.form;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -41,10 +42,13 @@ record Evidence(Value status, Value basis, Value count, Value standard, Value fr
   /** A part that has a bill and is listed as raw too, as remelted scrap may be. */
   private static final Text BILL_AND_RAW = Value.of("bill and raw");
 
-  private static final Pattern STANDARD_FINDING =
-      Pattern.compile(
-          "no certificate|not listed by its maker|(expired on|revoked on|not valid before)"
-              + " [-0-9]{10}|(bought from non-member|standard not accepted:) .*");
+  private static final Set<String> PLAIN_FINDINGS =
+      Set.of("no certificate", "not listed by its maker");
+  private static final Set<String> BEFORE_A_DATE =
+      Set.of("expired on ", "revoked on ", "not valid before ");
+  private static final int DATE_LENGTH = 10;
+  private static final Pattern FINDING_WITH_A_NAME =
+      Pattern.compile("(bought from non-member|standard not accepted:) .*");
 
   static Evidence of(Value[] row) {
     return new Evidence(row[0], row[1], row[2], row[3], row[4], row[5]);
@@ -164,6 +168,24 @@ record Evidence(Value status, Value basis, Value count, Value standard, Value fr
   /** Other words than the standard ones are marked, or {@code Certified} would read as a pass. */
   String makersFinding() {
     String words = Outcome.shortened(status);
-    return STANDARD_FINDING.matcher(words).matches() ? words : "its maker says: " + words;
+    boolean isStandard =
+        PLAIN_FINDINGS.contains(words)
+            || isDatedFinding(words)
+            || FINDING_WITH_A_NAME.matcher(words).matches();
+    return isStandard ? words : "its maker says: " + words;
+  }
+
+  private static boolean isDatedFinding(String words) {
+    int date = words.length() - DATE_LENGTH;
+    if (date < 0 || !BEFORE_A_DATE.contains(words.substring(0, date))) {
+      return false;
+    }
+    for (int i = date; i < words.length(); i++) {
+      char sign = words.charAt(i);
+      if (sign != '-' && (sign < '0' || sign > '9')) {
+        return false;
+      }
+    }
+    return true;
   }
 }

@@ -3,10 +3,12 @@ package org.peerlog.form;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.peerlog.engine.collection.Chains;
 import org.peerlog.engine.collection.RowSet;
 import org.peerlog.memory.MemoryAccount;
+import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.Date;
 import org.peerlog.value.Pack;
@@ -26,8 +28,13 @@ final class EvidenceRows {
   private static final int BILL = 1;
   private static final int RAW = 2;
 
+  // A row is a long: its pattern plus one, and then its first and last days since NO_DAY.
+  private static final int DAY_BITS = 22;
+  private static final int MOST_PATTERNS = (1 << (Long.SIZE - 2 * DAY_BITS)) - 1;
+  private static final long NO_ROW = 0;
+
   /** Before every date. */
-  private static final int NO_DAY = Integer.MIN_VALUE;
+  private static final int NO_DAY = -(1 << 20);
 
   private final MemoryAccount memory;
   private final RowSet patternNumbers;
@@ -42,13 +49,16 @@ final class EvidenceRows {
   private final Ints patternsOfPacks;
   private final PackReader packs = new PackReader();
   private final Row undatedPack = new Row();
-  private final Chains byPart;
   private final Tally tally;
 
-  /** For each row: its pattern, and its first and last days if the pattern has a certificate. */
-  private final Ints rows;
+  /** By part: its first row, or {@link #NO_ROW}. Most parts have no other. */
+  private long[] firstRows = {};
 
-  private int filled;
+  private long[] laterRows = {};
+  private int laterCount;
+  private final Chains laterByPart;
+  private long newestRow;
+
   private final Row undated = new Row();
   private final ByteReader days = undated.reader();
 
@@ -58,9 +68,8 @@ final class EvidenceRows {
     bases = new Ints(memory);
     undatedPacks = new RowSet(memory);
     patternsOfPacks = new Ints(memory);
-    byPart = new Chains(memory);
+    laterByPart = new Chains(memory);
     tally = new Tally(memory);
-    rows = new Ints(memory);
   }
 
   /** Counts the rows that came outside a pack. */
@@ -75,6 +84,9 @@ final class EvidenceRows {
     int last = days.isAtDate() ? days.getEpochDay() : NO_DAY; // None, too, if the first is none.
     int added = last == NO_DAY ? patternNumbers.add(1, row) : patternNumbers.add(0, undated);
     if (RowSet.isNew(added)) {
+      if (added == MOST_PATTERNS) {
+        throw MemoryLimitException.tooLarge();
+      }
       Evidence pattern = Evidence.of(row.values(Evidence.COLUMNS));
       patterns.add(pattern);
       memory.reserve((long) PATTERN_BYTES + row.length());
@@ -93,23 +105,38 @@ final class EvidenceRows {
     Row start = undatedPack.wrap(packs.textOf(cell));
     int last = Pack.dropLastDate(start);
     int first = Pack.dropLastDate(start); // None, too, if the last is none.
-    int known = first == NO_DAY ? -1 : undatedPacks.find(0, start);
+    int known = first == Integer.MIN_VALUE ? -1 : undatedPacks.find(0, start);
     if (known >= 0) {
       add(part, patternsOfPacks.get(known), first, last);
       return true;
     }
     int count = packs.read(part, cell, Evidence.COLUMNS, (row, same) -> add(same, row));
-    if (count == 1 && lastDayOfNewest(part) != NO_DAY) {
-      patternsOfPacks.set(RowSet.numberOf(undatedPacks.add(0, start)), rows.get(filled - 3));
+    if (count == 1 && lastDayOf(newestRow) != NO_DAY) {
+      patternsOfPacks.set(RowSet.numberOf(undatedPacks.add(0, start)), patternOf(newestRow));
     }
     return count >= 0;
   }
 
   private void add(int part, int pattern, int first, int last) {
-    rows.set(filled++, pattern);
-    rows.set(filled++, first);
-    rows.set(filled++, last);
-    byPart.add(part);
+    newestRow = ((pattern + 1L) << DAY_BITS | (first - NO_DAY)) << DAY_BITS | (last - NO_DAY);
+    if (part >= firstRows.length) {
+      firstRows = grown(firstRows, part);
+    }
+    if (firstRows[part] == NO_ROW) {
+      firstRows[part] = newestRow;
+      return;
+    }
+    if (laterCount == laterRows.length) {
+      laterRows = grown(laterRows, laterCount);
+    }
+    laterRows[laterCount++] = newestRow;
+    laterByPart.add(part);
+  }
+
+  private long[] grown(long[] rows, int index) {
+    int length = Math.max(64, 2 * index);
+    memory.reserve((long) Long.BYTES * (length - rows.length));
+    return Arrays.copyOf(rows, length);
   }
 
   boolean isWhole(int part) {
@@ -117,14 +144,14 @@ final class EvidenceRows {
   }
 
   boolean hasNone(int part) {
-    return byPart.newest(part) == Chains.END;
+    return firstRowOf(part) == NO_ROW;
   }
 
   /** Whether some row says that the part has a bill, and none that it is raw. */
   boolean restsOnBillAlone(int part) {
-    int all = 0;
-    for (int at = byPart.newest(part); at != Chains.END; at = byPart.older(at)) {
-      all |= bases.get(rows.get(3 * at));
+    int all = hasNone(part) ? 0 : bases.get(patternOf(firstRows[part]));
+    for (int at = laterByPart.newest(part); at != Chains.END; at = laterByPart.older(at)) {
+      all |= bases.get(patternOf(laterRows[at]));
     }
     return all == BILL;
   }
@@ -135,32 +162,54 @@ final class EvidenceRows {
 
   /** The part's pattern if its whole evidence is one certificate that holds on that day, or -1. */
   int onlyPatternOn(int epochDay, int part) {
-    int at = byPart.newest(part);
-    boolean isOnly = at != Chains.END && byPart.older(at) == Chains.END && isWhole(part);
-    return isOnly && rows.get(3 * at + 1) <= epochDay && epochDay <= rows.get(3 * at + 2)
-        ? rows.get(3 * at)
-        : -1;
+    long row = firstRowOf(part);
+    boolean holds = firstDayOf(row) <= epochDay && epochDay <= lastDayOf(row);
+    return holds && laterByPart.newest(part) == Chains.END && isWhole(part) ? patternOf(row) : -1;
   }
 
-  int lastDayOfNewest(int part) {
-    return rows.get(3 * byPart.newest(part) + 2);
+  int lastDayOfFirstRow(int part) {
+    return lastDayOf(firstRows[part]);
   }
 
   /** A new list, which is empty also if there are too many. */
   List<Evidence> of(int part) {
     List<Evidence> all = new ArrayList<>(2);
-    for (int at = byPart.newest(part); at != Chains.END; at = byPart.older(at)) {
-      if (all.size() == MOST_ROWS) {
+    for (int at = laterByPart.newest(part); at != Chains.END; at = laterByPart.older(at)) {
+      if (all.size() == MOST_ROWS - 1) {
         return new ArrayList<>();
       }
-      Evidence pattern = patterns.get(rows.get(3 * at));
-      all.add(
-          pattern.hasCertificate() ? pattern.between(day(3 * at + 1), day(3 * at + 2)) : pattern);
+      all.add(decode(laterRows[at]));
+    }
+    if (!hasNone(part)) {
+      all.add(decode(firstRows[part]));
     }
     return all;
   }
 
-  private Date day(int place) {
-    return requireNonNull(Date.ofEpochDay(rows.get(place)));
+  private long firstRowOf(int part) {
+    return part < firstRows.length ? firstRows[part] : NO_ROW;
+  }
+
+  private Evidence decode(long row) {
+    Evidence pattern = patterns.get(patternOf(row));
+    return pattern.hasCertificate()
+        ? pattern.between(day(firstDayOf(row)), day(lastDayOf(row)))
+        : pattern;
+  }
+
+  private static int patternOf(long row) {
+    return (int) (row >>> (2 * DAY_BITS)) - 1;
+  }
+
+  private static int firstDayOf(long row) {
+    return lastDayOf(row >>> DAY_BITS);
+  }
+
+  private static int lastDayOf(long row) {
+    return ((int) row & ((1 << DAY_BITS) - 1)) + NO_DAY;
+  }
+
+  private static Date day(int epochDay) {
+    return requireNonNull(Date.ofEpochDay(epochDay));
   }
 }

@@ -2,11 +2,12 @@ package org.peerlog.form;
 
 import java.util.BitSet;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.peerlog.engine.collection.RowSet;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.ByteReader;
+import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Row;
+import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Value;
 
 /**
@@ -35,18 +36,35 @@ final class Parts {
 
   /** Parts that are numbered together, since in a large audit each is a wait for memory. */
   final class Group {
-    static final int SIZE = 32;
+    private static final int SIZE = 32;
 
-    private final Row[] keys = Stream.generate(Row::new).limit(SIZE).toArray(Row[]::new);
+    private final ByteWriter bytes = new ByteWriter(0);
+    private final Row[] keys = new Row[SIZE];
     private final int[] numbers = new int[SIZE];
+    private int size;
 
-    /** The view to point at a part and its maker. */
-    Row key(int place) {
-      return keys[place];
+    /** Copies a part and its maker. Returns whether the group is now full. */
+    boolean add(byte[] source, int from, int to) {
+      if (keys[size] == null) {
+        keys[size] = new Row();
+      }
+      int start = bytes.size();
+      bytes.putRaw(source, from, to - from);
+      keys[size].wrap(bytes.array(), start, bytes.size());
+      return ++size == SIZE || bytes.size() > SizeLimits.TEXT_BYTES;
     }
 
-    void numberFirst(int count) {
+    int size() {
+      return size;
+    }
+
+    /** Empties the group, and returns how many it had. */
+    int numberAll() {
+      int count = size;
       all.addAll(keys, count, numbers);
+      size = 0;
+      bytes.clear();
+      return count;
     }
 
     int number(int place) {

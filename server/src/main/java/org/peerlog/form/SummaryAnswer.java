@@ -26,7 +26,7 @@ import org.peerlog.value.Text;
  * lacked room for a row gives none, since that row might have overturned a pass.
  */
 public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
-  private static final int BATCH_BYTES = 8 << 10;
+  private static final int BATCH_BYTES = 16 << 10;
   private static final int USUAL_ROW_BYTES = 256;
   private static final int USUAL_KEY_BYTES = 24;
 
@@ -165,12 +165,12 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
     long delivered = 0;
     long findings = 0;
     try {
-      if (verdict.isComplete()) {
+      if (verdict.isComplete() && takenBytes > SMALL_BYTES) {
         confirmed(); // So that the rows can leave while more are made.
       }
       RowCursor rows =
           isDropped ? RowCursor.over(Stream.empty(), -1) : summary.cursor(verdict.missing());
-      var block = new ByteWriter(USUAL_ROW_BYTES);
+      var block = new ByteWriter((int) Math.min(takenBytes, BATCH_BYTES) + USUAL_ROW_BYTES);
       while (!isDropped && !verdict.isBusy() && rows.hasNext()) {
         if (isLate.getAsBoolean()) {
           missing.add(

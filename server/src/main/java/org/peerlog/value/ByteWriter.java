@@ -144,7 +144,18 @@ public final class ByteWriter {
   }
 
   public ByteWriter putDate(int epochDay) {
-    return putByte(NOT_TEXT).putByte(MORE).putVarint(zigzag(epochDay)).endWithZero();
+    reserve(LONGEST_VARINT);
+    int at = size;
+    bytes[at++] = NOT_TEXT;
+    bytes[at++] = (byte) MORE;
+    long rest = zigzag(epochDay);
+    do {
+      bytes[at++] = (byte) (rest | MORE);
+      rest >>>= 7;
+    } while (rest != 0);
+    bytes[at++] = 0;
+    size = at;
+    return this;
   }
 
   private ByteWriter putDecimal(BigDecimal number) {
@@ -201,7 +212,12 @@ public final class ByteWriter {
 
   public void reserve(int more) {
     if (size + more > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(size + more, 2 * bytes.length));
+      grow(more);
     }
+  }
+
+  /** Apart, so that the compiler inlines its callers. */
+  private void grow(int more) {
+    bytes = Arrays.copyOf(bytes, Math.max(size + more, 2 * bytes.length));
   }
 }

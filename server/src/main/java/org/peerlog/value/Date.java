@@ -11,6 +11,12 @@ public final class Date extends Value {
   private static final long LAST = LocalDate.of(9999, 12, 31).toEpochDay();
   private static final Pattern WRITTEN = Pattern.compile("\\d{4}-\\d{2}-\\d{2}");
 
+  private static final int WRITTEN_BYTES = 10;
+  private static final int MARCH_OF_YEAR_0 = (int) LocalDate.of(0, 3, 1).toEpochDay();
+  private static final int DAYS_IN_400_YEARS = 146_097;
+  private static final int DAYS_IN_4_YEARS = 1461;
+  private static final int DAYS_IN_5_MONTHS = 153;
+
   private final int epochDay;
 
   private Date(int epochDay) {
@@ -60,19 +66,31 @@ public final class Date extends Value {
 
   /** Writes what {@link #toString} gives, with no string made. */
   public void writeTo(ByteWriter out) {
-    write(epochDay, out);
+    out.reserve(WRITTEN_BYTES);
+    write(epochDay, out.array(), out.size());
+    out.advance(WRITTEN_BYTES);
   }
 
-  /** As {@link #writeTo}, for the date so many days after 1970-01-01. */
-  public static void write(int epochDay, ByteWriter out) {
-    LocalDate day = LocalDate.ofEpochDay(epochDay);
-    out.putFixedInt(twoDigits(day.getYear() / 100) << 16 | twoDigits(day.getYear() % 100));
-    out.putFixedInt('-' << 24 | twoDigits(day.getMonthValue()) << 8 | '-');
-    out.putByte('0' + day.getDayOfMonth() / 10).putByte('0' + day.getDayOfMonth() % 10);
+  /** As {@link #writeTo}, for the date so many days after 1970-01-01. It makes no object at all. */
+  public static void write(int epochDay, byte[] out, int at) {
+    // Years are taken to begin in March, so that a leap day is the last of its year.
+    int quarters = 4 * (epochDay - MARCH_OF_YEAR_0) + 3;
+    int inCentury = (quarters % DAYS_IN_400_YEARS) | 3;
+    int dayOfYear = inCentury % DAYS_IN_4_YEARS / 4;
+    int sinceMarch = (5 * dayOfYear + 2) / DAYS_IN_5_MONTHS;
+    int nextYear = sinceMarch / 10;
+    int year = quarters / DAYS_IN_400_YEARS * 100 + inCentury / DAYS_IN_4_YEARS + nextYear;
+    twoDigits(year / 100, out, at);
+    twoDigits(year % 100, out, at + 2);
+    out[at + 4] = '-';
+    twoDigits(sinceMarch + 3 - 12 * nextYear, out, at + 5);
+    out[at + 7] = '-';
+    twoDigits(dayOfYear - (DAYS_IN_5_MONTHS * sinceMarch + 2) / 5 + 1, out, at + 8);
   }
 
-  private static int twoDigits(int number) {
-    return ('0' + number / 10) << 8 | ('0' + number % 10);
+  private static void twoDigits(int number, byte[] out, int at) {
+    out[at] = (byte) ('0' + number / 10);
+    out[at + 1] = (byte) ('0' + number % 10);
   }
 
   @Override

@@ -25,6 +25,14 @@ public final class Pack {
 
   private static final Text EMPTY = Value.of("");
 
+  /** The days from 1997 to 2243 have five digits, and so fill a word. Here all five are 0. */
+  private static final long USUAL_DATE = 0x00_64_3030303030_3BL;
+
+  private static final long DIGIT_BITS = 0x00_00_0F0F0F0F0F_00L;
+
+  /** Added to a digit's value, it carries only if that is over 9. */
+  private static final long DIGIT_MARGINS = 0x00_00_0606060606_00L;
+
   private Pack() {}
 
   /** The packed rows, or their number if they do not fit in a text. */
@@ -123,6 +131,22 @@ public final class Pack {
    * only if what is left is a pack too.
    */
   public static int dropLastDate(Row pack) {
+    if (pack.length() >= Long.BYTES) {
+      long word = (long) ByteReader.LONGS.get(pack.bytes(), pack.to() - Long.BYTES);
+      long digits = word ^ USUAL_DATE;
+      if (((digits | (digits + DIGIT_MARGINS)) & ~DIGIT_BITS) == 0) {
+        pack.wrap(pack.bytes(), pack.from(), pack.to() - Long.BYTES);
+        int days = 0;
+        for (int shift = 5 * Byte.SIZE; shift > 0; shift -= Byte.SIZE) {
+          days = 10 * days + (byte) (digits >>> shift);
+        }
+        return days;
+      }
+    }
+    return dropUnusualDate(pack);
+  }
+
+  private static int dropUnusualDate(Row pack) {
     byte[] bytes = pack.bytes();
     int stop = pack.to() - 1;
     int mark = stop - 2;

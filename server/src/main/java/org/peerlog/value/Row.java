@@ -142,6 +142,11 @@ public final class Row {
     return new Row(bytes, start, skip(start, count));
   }
 
+  /** The place after the value that begins at that place of the array. */
+  public int after(int at) {
+    return isShortText(at) ? at + bytes[at] : afterOtherValue(at);
+  }
+
   /** Whether that column holds this one value. */
   public boolean hasAt(int column, Row value) {
     int start = skip(from, column);
@@ -165,17 +170,30 @@ public final class Row {
 
   /** Whether this row's bytes stand at that place, where there must be room for them. */
   public boolean isAt(byte[] array, int at) {
-    int length = length();
-    if (length < Long.BYTES || length > 3 * Long.BYTES) {
-      return Arrays.equals(bytes, from, to, array, at, at + length);
+    return areEqual(bytes, from, array, at, length());
+  }
+
+  /** Whether so many bytes are the same at those two places. */
+  public static boolean areEqual(byte[] one, int from, byte[] other, int at, int length) {
+    if (length < Long.BYTES || length > 4 * Long.BYTES) {
+      return areUnusualEqual(one, from, other, at, length);
     }
-    // Most rows are this short, and three overlapping words cover them.
-    int middle = (length - Long.BYTES) / 2;
+    // Most rows are this short, and four overlapping words cover them.
     int last = length - Long.BYTES;
-    return ((word(bytes, from) ^ word(array, at))
-            | (word(bytes, from + middle) ^ word(array, at + middle))
-            | (word(bytes, from + last) ^ word(array, at + last)))
+    int second = Math.min(Long.BYTES, last);
+    int third = last - second;
+    return ((word(one, from) ^ word(other, at))
+            | (word(one, from + second) ^ word(other, at + second))
+            | (word(one, from + third) ^ word(other, at + third))
+            | (word(one, from + last) ^ word(other, at + last)))
         == 0;
+  }
+
+  private static boolean areUnusualEqual(byte[] one, int from, byte[] other, int at, int length) {
+    if (length < Long.BYTES && from + Long.BYTES <= one.length && at + Long.BYTES <= other.length) {
+      return ((word(one, from) ^ word(other, at)) & ((1L << (Byte.SIZE * length)) - 1)) == 0;
+    }
+    return Arrays.equals(one, from, from + length, other, at, at + length);
   }
 
   /** Orders two rows of one width as their values are ordered, from the left. */
@@ -241,7 +259,7 @@ public final class Row {
   private int skip(int start, int values) {
     int at = start;
     for (int i = 0; i < values; i++) {
-      at = isShortText(at) ? at + bytes[at] : afterOtherValue(at);
+      at = after(at);
     }
     return at;
   }

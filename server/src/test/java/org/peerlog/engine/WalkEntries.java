@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.peerlog.engine.wire.WalkEntry;
-import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Row;
 
@@ -26,8 +25,12 @@ public final class WalkEntries {
   private WalkEntries() {}
 
   public static List<Entry> read(byte[] bytes) {
+    return read(new Row(bytes, 0, bytes.length));
+  }
+
+  public static List<Entry> read(Row run) {
     List<Entry> entries = new ArrayList<>();
-    for (var in = new ByteReader(bytes); in.remaining() > 0; ) {
+    for (var in = run.reader(); in.remaining() > 0; ) {
       int flags = in.getByte();
       entries.add(
           new Entry(

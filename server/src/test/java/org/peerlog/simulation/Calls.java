@@ -39,10 +39,13 @@ final class Calls {
   void sent(int from, Message message) {
     switch (message) {
       case Message.Work work -> note(work, work.id(), from, calleesIn(work.batch()));
-      case Message.Visit visit -> note(visit, visit.id(), from, peersIn(visit.calls()));
+      case Message.Visit visit ->
+          note(visit, visit.id(), from, peersIn(WalkEntries.read(visit.calls())));
       case Message.Report report -> {
         note(report, 0, from, calleesIn(report.batch()));
-        report.visited().forEach(each -> note(report, 0, from, peersIn(each.entries())));
+        report
+            .visited()
+            .forEach(each -> note(report, 0, from, peersIn(WalkEntries.read(each.entries()))));
       }
       case Message.Finish finish when finish.mayRetry() -> finishedAttempts.add(finish.attempt());
       default -> {}
@@ -52,7 +55,9 @@ final class Calls {
   /** An open call of the origin's own site may wait for its round until the deadline. */
   void sentToSelf(int node, Message message) {
     if (message instanceof Message.Report report) {
-      report.visited().forEach(each -> note(report, 0, node, peersIn(each.entries())));
+      report
+          .visited()
+          .forEach(each -> note(report, 0, node, peersIn(WalkEntries.read(each.entries()))));
     }
   }
 
@@ -105,10 +110,8 @@ final class Calls {
         .add(new Sent(message.attempt(), id, from, callees));
   }
 
-  private static Set<Integer> peersIn(byte[] entries) {
-    return WalkEntries.read(entries).stream()
-        .map(WalkEntries.Entry::peer)
-        .collect(Collectors.toSet());
+  private static Set<Integer> peersIn(List<WalkEntries.Entry> entries) {
+    return entries.stream().map(WalkEntries.Entry::peer).collect(Collectors.toSet());
   }
 
   private static Set<Integer> calleesIn(byte[] batch) {

@@ -195,7 +195,12 @@ public final class RowBuffer {
       replace(taken++, null);
       return rows;
     }
-    var rows = new RowBlock(last.toArray(), last.size(), lastCount);
+    // A long answer that trickles would need a new block each time.
+    var rows = new RowBlock(full.isEmpty() ? last.array() : last.toArray(), last.size(), lastCount);
+    if (full.isEmpty()) {
+      memory.release(2L * last.array().length);
+      last = new ByteWriter(0);
+    }
     last.clear();
     lastCount = 0;
     return rows;

@@ -207,8 +207,14 @@ public final class Reporter {
             forOrigin,
             relayed,
             progress.paths,
-            contents.visited(),
+            node == originNode ? copies(contents.visited()) : contents.visited(),
             contents.rows()));
+  }
+
+  /** A report to another node is encoded at once, but one to this node waits as it is. */
+  private static List<Message.Visited> copies(List<Message.Visited> replies) {
+    replies.replaceAll(Message.Visited::copy);
+    return replies;
   }
 
   private int[] waitingLevels(int sequence, Inquiries inquiries) {

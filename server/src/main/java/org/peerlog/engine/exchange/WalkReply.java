@@ -29,7 +29,9 @@ public final class WalkReply {
   /** Most replies are written and sent in one slice, so a thread's replies can share one buffer. */
   private static final ThreadLocal<@Nullable ByteWriter> SPARE = new ThreadLocal<>();
 
-  private static final int LARGEST_SPARE_BYTES = 64 << 10;
+  private static final int LARGEST_SPARE_BYTES = 512 << 10;
+
+  private static final int KEPT_OPEN_CALL_INTS = 32;
 
   private final CallHeader header;
   private final long tag;
@@ -38,7 +40,7 @@ public final class WalkReply {
   private ByteWriter entries = new ByteWriter(0);
 
   /** For each open call, the place of its entry and then its caller. */
-  private IntArrayList openCalls = new IntArrayList();
+  private final IntArrayList openCalls = new IntArrayList(KEPT_OPEN_CALL_INTS);
 
   private int reservedFor;
 
@@ -107,15 +109,19 @@ public final class WalkReply {
     return entries.size() == 0;
   }
 
-  /** Empties it, and gives its memory back. */
+  /**
+   * Empties it, and gives its memory back. The result is valid until this thread next writes a
+   * reply.
+   */
   Message.Visited take() {
-    var visited = new Message.Visited(header.addressDigest(), tag, entries.toArray());
+    var visited = new Message.Visited(header.addressDigest(), tag, entries.asRow());
     if (entries.array().length <= LARGEST_SPARE_BYTES) {
       entries.clear();
       SPARE.set(entries);
     }
     entries = new ByteWriter(0);
-    openCalls = new IntArrayList();
+    openCalls.clear();
+    openCalls.trim(KEPT_OPEN_CALL_INTS);
     memory.release(COPIES * reservedFor);
     reservedFor = 0;
     return visited;

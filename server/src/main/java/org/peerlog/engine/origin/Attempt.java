@@ -437,14 +437,13 @@ final class Attempt {
 
   /** Returns false if that node has reached all those subgoals by itself. */
   private boolean visit(BatchRelay.Outgoing to, DueCalls due, byte[] neededTerms) {
-    IntSet peers = new IntOpenHashSet();
+    var peers = new IntArrayList();
     byte[] calls = due.take(requireNonNull(subgoals), peers);
     if (peers.isEmpty()) {
       return false;
     }
     long message = nextId++;
-    ledger.produce(
-        context.node(), Message.Produced.of(message, to.node, 0, new IntArrayList(peers)));
+    ledger.produce(context.node(), Message.Produced.of(message, to.node, 0, peers));
     nodes.add(to.node);
     WalkStart start = requireNonNull(walk).start;
     send(

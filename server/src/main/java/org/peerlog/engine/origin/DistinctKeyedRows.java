@@ -2,6 +2,7 @@ package org.peerlog.engine.origin;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.peerlog.engine.api.KeyedRows;
 import org.peerlog.memory.MemoryAccount;
@@ -18,20 +19,37 @@ import org.peerlog.value.SecretSeed;
 final class DistinctKeyedRows {
   private static final long NO_ROW = 0;
   private static final long ORDINARY_ROWS = 2;
+  private static final long KEY_BYTES = Long.BYTES + 1;
 
-  /** By key. */
-  final FoundRows found;
+  /** A shorter array grows faster, since copying it costs more than its memory does. */
+  private static final int SMALL_KEYS = 4096;
 
   private final MemoryAccount memory;
 
   /** By key, one of the two constants, or else a hash, which is odd. */
   private long[] firstRows = {};
 
-  private int given;
+  /** The keys whose rows a forgotten walk gave, and the present one has not found. */
+  private final BitSet lackedByWalk = new BitSet(0);
+
+  /** Those of them that the present attempt's tables have not found either. */
+  private final BitSet lacked = new BitSet(0);
 
   DistinctKeyedRows(MemoryAccount memory) {
     this.memory = memory;
-    this.found = new FoundRows(memory);
+  }
+
+  void startAttempt() {
+    lacked.clear();
+    lacked.or(lackedByWalk);
+  }
+
+  /** Later attempts will not go on with the walk, and so must find its rows again. */
+  void forgetWalk() {
+    for (int key = 0; key < firstRows.length; key++) {
+      lackedByWalk.set(key, (firstRows[key] & 1) != 0);
+    }
+    lacked.or(lackedByWalk);
   }
 
   /** Returns whether this row of the walk is the key's first, and so is to be given by its key. */
@@ -39,9 +57,7 @@ final class DistinctKeyedRows {
     if (firstRowOf(key) != NO_ROW) {
       return false;
     }
-    found.add(key, /* isOfWalk= */ true);
     firstRows[key] = hashOf(rest);
-    given++;
     return true;
   }
 
@@ -60,7 +76,10 @@ final class DistinctKeyedRows {
         if (first == NO_ROW) {
           firstRows[number[0]] = ORDINARY_ROWS;
         } else if (first == hashOf(view[0].wrap(row.bytes(), restFrom, row.to()))) {
-          found.add(number[0], areOfWalk);
+          lacked.clear(number[0]);
+          if (areOfWalk) {
+            lackedByWalk.clear(number[0]);
+          }
           continue;
         }
       }
@@ -71,13 +90,13 @@ final class DistinctKeyedRows {
 
   /** Whether the present attempt has found every row that earlier ones did. */
   boolean areAllOfThisAttempt() {
-    return found.count() == given;
+    return lacked.isEmpty();
   }
 
   private long firstRowOf(int key) {
     if (key >= firstRows.length) {
-      int length = Math.max(64, key + key / 2);
-      memory.reserve((long) Long.BYTES * (length - firstRows.length));
+      int length = Math.max(64, key < SMALL_KEYS ? 3 * key : key + key / 2);
+      memory.reserve(KEY_BYTES * (length - firstRows.length));
       firstRows = Arrays.copyOf(firstRows, length);
     }
     return firstRows[key];

@@ -1,14 +1,13 @@
 package org.peerlog.engine.origin;
 
 import static java.util.Objects.requireNonNull;
+import static org.peerlog.value.Invariants.check;
 
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.KeyedRows;
-import org.peerlog.engine.collection.SpillingRowSet;
 import org.peerlog.engine.table.WalkStart;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Route;
@@ -32,6 +31,8 @@ final class PulledWalk {
 
   private static final int FREE_EXPANSION_BYTES = 1 << 20;
 
+  private static final int NOT_ROUTED = Integer.MIN_VALUE;
+
   final WalkStart start;
   final byte[] shape;
 
@@ -42,10 +43,15 @@ final class PulledWalk {
   private final Listener listener;
   private final boolean needsEveryOwnRow;
 
-  /** By peer, the last node that named a new subgoal there. */
-  private final Int2IntMap callers = new Int2IntOpenHashMap();
+  /** By peer: the node that the route gives, once it has been needed. */
+  private final int[] nodes;
 
-  private final int[] numbers = new int[SpillingRowSet.GROUP];
+  /** By peer, the last node that named a new subgoal there. */
+  private final int[] callers;
+
+  private final EntryGroup group = new EntryGroup();
+  private final Row binding = new Row();
+  private final Row answers = new Row();
   private boolean isAbandoned;
 
   interface Listener extends WalkRows.Sink {
@@ -77,9 +83,13 @@ final class PulledWalk {
     this.subgoals = subgoals;
     this.directory = directory;
     this.route = route;
+    nodes = new int[directory.peerIdLimit()];
+    callers = new int[nodes.length];
+    Arrays.fill(nodes, NOT_ROUTED);
+    Arrays.fill(callers, route.originNode());
     KeyedRows keyed =
         start.shape().bindingWidth() + 1 == KeyedRows.KEY_COLUMNS ? listener.keyedRows() : null;
-    this.rows = new WalkRows(start, keyed, memory, listener);
+    this.rows = new WalkRows(start, keyed, directory, memory, listener);
     this.listener = listener;
     this.needsEveryOwnRow = listener.needsEveryOwnRow();
     isAbandoned = !subgoals.startAttempt(shape);
@@ -103,17 +113,18 @@ final class PulledWalk {
     if (visited.tag() != start.tag()) {
       throw new MalformedException("a reply to a walk that was never begun");
     }
-    byte[] bytes = visited.entries();
-    long allowance = FREE_EXPANSION_BYTES + (long) MOST_EXPANSION * bytes.length;
+    long allowance = FREE_EXPANSION_BYTES + (long) MOST_EXPANSION * visited.entries().length();
     try {
-      var entry = new WalkEntry(bytes, bytes.length, start.shape().bindingWidth());
-      for (int count; !isAbandoned && (count = subgoals.numberNext(entry, numbers)) > 0; ) {
-        for (int i = 0; i < count && !isAbandoned && entry.next(); i++) {
-          if (entry.has(WalkEntry.ANSWERED)) {
-            allowance -= rows.bytesOnceJoined(entry.binding(), entry.answers());
+      var cursor = new WalkEntry(visited.entries(), start.shape().bindingWidth());
+      while (!isAbandoned && group.read(cursor) && findNodesOfGroup()) {
+        subgoals.number(group);
+        for (int i = 0; i < group.size() && !isAbandoned; i++) {
+          group.binding(i, binding);
+          if ((group.flags(i) & WalkEntry.ANSWERED) != 0) {
+            allowance -= rows.bytesOnceJoined(binding, group.answers(i, answers));
           }
-          if (allowance >= 0 && directory.peer(entry.peer()) instanceof Peer peer) {
-            take(sender, entry, numbers[i], peer);
+          if (allowance >= 0) {
+            take(sender, i);
           } else {
             isAbandoned = true;
           }
@@ -133,8 +144,11 @@ final class PulledWalk {
   void visitUntaken() {
     subgoals.forEachUntaken(
         (subgoal, number) -> {
-          Peer peer = requireNonNull(directory.peer(subgoal.reader().getInt()));
-          makeDue(callerOf(peer.id()), peer, route.nodeOf(peer), subgoal, number);
+          int peer = subgoal.reader().getInt();
+          check(findNodeOf(peer), "the peer of a subgoal has left");
+          if (subgoals.makeDue(number)) {
+            listForVisit(callerOf(peer), peer, subgoal, number);
+          }
         });
   }
 
@@ -160,59 +174,79 @@ final class PulledWalk {
 
   private void makeOwnRow(Row subgoal) {
     ByteReader in = subgoal.reader();
-    Peer peer = requireNonNull(directory.peer(in.getInt()));
+    int peer = in.getInt();
     rows.reached(in.getRow(new Row()), peer);
   }
 
   /** The node on whose word that peer is visited. */
   int callerOf(int peer) {
-    return callers.getOrDefault(peer, route.originNode());
+    return peer >= 0 && peer < callers.length ? callers[peer] : route.originNode();
   }
 
-  private void take(int sender, WalkEntry entry, int number, Peer peer) {
-    int node = route.nodeOf(peer);
-    int done =
-        (entry.has(WalkEntry.CALLED) ? WalkEntry.CALL : 0)
-            | (entry.has(WalkEntry.ANSWERED) ? WalkEntry.OFFER : 0);
-    int wanted = (entry.flags() & WalkSubgoals.BOTH) | done;
+  /** Abandons the walk if a peer is not in the directory. */
+  private boolean findNodesOfGroup() {
+    for (int i = 0; i < group.size(); i++) {
+      isAbandoned |= !findNodeOf(group.peer(i));
+    }
+    return !isAbandoned;
+  }
 
+  /** Returns false if the peer is not in the directory. */
+  private boolean findNodeOf(int id) {
+    if (id < nodes.length && nodes[id] != NOT_ROUTED) {
+      return true;
+    }
+    if (!(directory.peer(id) instanceof Peer peer)) {
+      return false;
+    }
+    nodes[id] = route.nodeOf(peer);
+    return true;
+  }
+
+  /** The binding and the answers must be those of that entry of the group. */
+  private void take(int sender, int entry) {
+    int flags = group.flags(entry);
+    int peer = group.peer(entry);
+    int number = group.numbers[entry];
+    int done =
+        ((flags & WalkEntry.CALLED) != 0 ? WalkEntry.CALL : 0)
+            | ((flags & WalkEntry.ANSWERED) != 0 ? WalkEntry.OFFER : 0);
+    int wanted = (flags & WalkSubgoals.BOTH) | done;
+    boolean isKept = (flags & WalkEntry.KEPT) != 0;
     if (needsEveryOwnRow
         && (wanted & WalkEntry.OFFER) != 0
         && !subgoals.isWanted(number, WalkEntry.OFFER)) {
-      rows.reached(entry.binding(), peer);
+      rows.reached(binding, peer);
     }
     subgoals.advance(number, wanted, 0, 0);
-    if (node == sender) {
-      if (entry.has(WalkEntry.REFUSED)) {
+    if (nodes[peer] == sender) {
+      if ((flags & WalkEntry.REFUSED) != 0) {
         isAbandoned = true;
-        listener.refused(peer);
+        listener.refused(requireNonNull(directory.peer(peer)));
       }
-      int taken = entry.has(WalkEntry.KEPT) ? wanted : done;
-      if (entry.has(WalkEntry.ANSWERED) && !subgoals.isDone(number, WalkEntry.OFFER)) {
-        if (!needsEveryOwnRow && entry.answers().length() == 0) {
-          rows.reached(entry.binding(), peer);
+      int taken = isKept ? wanted : done;
+      if ((done & WalkEntry.OFFER) != 0 && !subgoals.isDone(number, WalkEntry.OFFER)) {
+        if (!needsEveryOwnRow && answers.length() == 0) {
+          rows.reached(binding, peer);
         }
-        if (!rows.answered(number, entry.binding(), peer, entry.answers())) {
+        if (!rows.answered(number, binding, peer, answers)) {
           done &= ~WalkEntry.OFFER;
         }
       }
       subgoals.advance(number, wanted, taken, done);
     }
-    if (!entry.has(WalkEntry.KEPT)) {
-      makeDue(sender, peer, node, entry.subgoal(), number);
+    if (!isKept && subgoals.makeDue(number)) {
+      listForVisit(sender, peer, group.subgoal(entry, binding), number);
     }
   }
 
-  private void makeDue(int caller, Peer peer, int node, Row subgoal, int number) {
-    if (!subgoals.makeDue(number)) {
-      return;
-    }
-    callers.put(peer.id(), caller);
-    if (node == Route.NOWHERE) {
+  private void listForVisit(int caller, int peer, Row subgoal, int number) {
+    callers[peer] = caller;
+    if (nodes[peer] == Route.NOWHERE) {
       var _ = subgoals.takeForVisit(number);
-      listener.unreachable(caller, peer);
+      listener.unreachable(caller, requireNonNull(directory.peer(peer)));
     } else {
-      listener.due(node, subgoal, number);
+      listener.due(nodes[peer], subgoal, number);
     }
   }
 }

@@ -183,7 +183,7 @@ final class ResultCollector {
 
   void startAttempt() {
     rows.startAttempt();
-    keyedRows.found.startAttempt();
+    keyedRows.startAttempt();
   }
 
   /**
@@ -224,7 +224,7 @@ final class ResultCollector {
 
   void forgetWalk() {
     rows.forgetWalk();
-    keyedRows.found.forgetWalk();
+    keyedRows.forgetWalk();
   }
 
   private void give(List<Row> fresh, AnswerListener listener) {

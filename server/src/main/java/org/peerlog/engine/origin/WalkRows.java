@@ -3,7 +3,7 @@ package org.peerlog.engine.origin;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.directory.Peer;
+import org.peerlog.directory.Directory;
 import org.peerlog.engine.api.KeyedRows;
 import org.peerlog.engine.table.WalkStart;
 import org.peerlog.engine.wire.BatchWriter;
@@ -31,6 +31,7 @@ final class WalkRows {
   private final WalkStart start;
   private final boolean isNegated;
   private final int answerWidth;
+  private final Directory directory;
   private final MemoryAccount memory;
   private final Sink sink;
 
@@ -42,6 +43,7 @@ final class WalkRows {
 
   private final ByteWriter joined = new ByteWriter(0);
   private final Row answer = new Row();
+  private final Row name = new Row();
   private final Row view = new Row();
   private final ByteReader answers = answer.reader();
   private final ByteWriter block = new ByteWriter(0);
@@ -66,8 +68,14 @@ final class WalkRows {
   /**
    * @param keyed null unless it numbers the subgoals
    */
-  WalkRows(WalkStart start, @Nullable KeyedRows keyed, MemoryAccount memory, Sink sink) {
+  WalkRows(
+      WalkStart start,
+      @Nullable KeyedRows keyed,
+      Directory directory,
+      MemoryAccount memory,
+      Sink sink) {
     this.start = start;
+    this.directory = directory;
     this.memory = memory;
     this.sink = sink;
     isNegated = start.shape().continuation().negated();
@@ -81,7 +89,7 @@ final class WalkRows {
   }
 
   /** Makes the row that the first call's answer has by itself, if it has one. */
-  void reached(Row binding, Peer peer) {
+  void reached(Row binding, int peer) {
     if (start.alone() instanceof Projection alone) {
       joined.clear();
       project(alone, join(binding, peer, Row.EMPTY, joined));
@@ -93,7 +101,7 @@ final class WalkRows {
    *
    * @throws MalformedException unless the answers are those of the second call
    */
-  boolean answered(int subgoal, Row binding, Peer peer, Row all) {
+  boolean answered(int subgoal, Row binding, int peer, Row all) {
     if (isNegated) {
       return all.length() > 0 || addJoined(binding, peer, Row.EMPTY, /* isOnly= */ true);
     }
@@ -143,13 +151,13 @@ final class WalkRows {
         && sink.rowByKey(subgoal, answer);
   }
 
-  private Row join(Row binding, Peer peer, Row second, ByteWriter out) {
+  private Row join(Row binding, int peer, Row second, ByteWriter out) {
     int from = out.size();
-    out.putRaw(binding).putValue(peer.name()).putRaw(second);
+    out.putRaw(binding).putRaw(directory.encodedNameOf(peer, name)).putRaw(second);
     return view.wrap(out.array(), from, out.size());
   }
 
-  private boolean addJoined(Row binding, Peer peer, Row second, boolean isOnly) {
+  private boolean addJoined(Row binding, int peer, Row second, boolean isOnly) {
     int from = block.size();
     joined.clear();
     Row row = join(binding, peer, second, constants == null ? joined : block.putRaw(constants));

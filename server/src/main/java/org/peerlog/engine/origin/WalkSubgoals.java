@@ -38,7 +38,7 @@ final class WalkSubgoals {
   /** If there is one, it numbers the subgoals, and the set above stays empty. */
   private @Nullable KeyedSubgoals keyed;
 
-  private final List<Row> group = new ArrayList<>();
+  private final List<Row> views = new ArrayList<>();
   private byte[] states = {};
   private int untaken;
   private int unanswered;
@@ -71,17 +71,20 @@ final class WalkSubgoals {
     keyed = numbering;
   }
 
-  /**
-   * Numbers the subgoals of the next few entries, without moving the cursor, and returns how many.
-   *
-   * @param numbers has room for a {@link SpillingRowSet#GROUP}
-   */
-  int numberNext(WalkEntry cursor, int[] numbers) {
-    int count = cursor.peekSubgoals(group, numbers.length);
+  /** Fills in the group's numbers. Its peers must be in the directory. */
+  void number(EntryGroup group) {
+    int count = group.size();
+    int[] numbers = group.numbers;
     if (keyed != null) {
-      count = keyed.number(group, count, numbers);
+      keyed.number(group);
     } else {
-      subgoals.addAll(group, 0, count, numbers);
+      for (int i = 0; i < count; i++) {
+        if (i == views.size()) {
+          views.add(new Row());
+        }
+        group.subgoal(i, views.get(i));
+      }
+      subgoals.addAll(views, 0, count, numbers);
       for (int i = 0; i < count; i++) {
         numbers[i] = RowSet.numberOf(numbers[i]);
       }
@@ -95,7 +98,6 @@ final class WalkSubgoals {
       memory.reserve(more);
       states = Arrays.copyOf(states, states.length + more);
     }
-    return count;
   }
 
   boolean isWanted(int number, int part) {
@@ -173,8 +175,9 @@ final class WalkSubgoals {
   }
 
   private void set(int number, int state) {
-    untaken += Integer.signum(untakenParts(state)) - Integer.signum(untakenParts(states[number]));
-    int news = state & ~states[number];
+    int before = states[number];
+    untaken += Integer.signum(untakenParts(state)) - Integer.signum(untakenParts(before));
+    int news = state & ~before;
     unanswered +=
         Integer.bitCount(news & WalkEntry.OFFER)
             - Integer.bitCount(news & (WalkEntry.OFFER << DONE_SHIFT));

@@ -9,6 +9,7 @@ import org.peerlog.store.LossAges;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.MalformedException;
+import org.peerlog.value.Row;
 
 /**
  * Messages to frames and back. Every frame starts with its query's id, by which a node picks the
@@ -235,7 +236,7 @@ public final class Codec {
     encodePathNotes(report.paths());
     out.putVarint(report.visited().size());
     for (Message.Visited each : report.visited()) {
-      out.putLong(each.addressDigest()).putLong(each.tag()).putBytes(each.entries());
+      out.putLong(each.addressDigest()).putLong(each.tag()).putRow(each.entries());
     }
   }
 
@@ -274,6 +275,9 @@ public final class Codec {
             () ->
                 new Message.Produced(
                     site + in.getVarint(), in.getInt(MAX_NODE), in.getInt(MAX_LEVEL), in.getInt()));
+    if (entries.size() < 2) {
+      return entries;
+    }
     List<Message.Produced> messages = new ArrayList<>(entries.size());
     for (int from = 0, to; from < entries.size(); from = to) {
       Message.Produced first = entries.get(from);
@@ -383,8 +387,16 @@ public final class Codec {
         in.getBytes(),
         sealedBatches(in),
         pathNotes(in),
-        list(in, () -> new Message.Visited(in.getLong(), in.getLong(), in.getBytes())),
+        list(in, () -> visited(in)),
         List.of());
+  }
+
+  /** Entries that are most of their frame stay in it. */
+  private static Message.Visited visited(ByteReader in) {
+    var visited = new Message.Visited(in.getLong(), in.getLong(), in.getRow(new Row()));
+    return 2L * visited.entries().length() > visited.entries().bytes().length
+        ? visited
+        : visited.copy();
   }
 
   private static List<Message.SealedBatch> sealedBatches(ByteReader in) {
@@ -393,8 +405,12 @@ public final class Codec {
   }
 
   private static <T> List<T> list(ByteReader in, Supplier<T> item) {
-    List<T> items = new ArrayList<>();
-    for (int left = in.getCount(); left > 0; left--) {
+    int count = in.getCount();
+    if (count == 0) {
+      return List.of();
+    }
+    List<T> items = new ArrayList<>(count);
+    for (int left = count; left > 0; left--) {
       items.add(item.get());
     }
     return items;

@@ -111,7 +111,15 @@ public sealed interface Message {
    * @param addressDigest of the return address under which it was done
    * @param entries a run of {@link WalkEntry}s
    */
-  record Visited(long addressDigest, long tag, byte[] entries) {}
+  record Visited(long addressDigest, long tag, Row entries) {
+    public Visited(long addressDigest, long tag, byte[] entries) {
+      this(addressDigest, tag, new Row(entries, 0, entries.length));
+    }
+
+    public Visited copy() {
+      return new Visited(addressDigest, tag, entries.copy());
+    }
+  }
 
   /** From the origin, as a later attempt starts: the versions that were seen of your peers. */
   record VersionPins(
@@ -183,7 +191,7 @@ public sealed interface Message {
         total += sealedBatch.memoryBytes();
       }
       for (Visited each : visited) {
-        total += ENTRY_BYTES + each.entries.length;
+        total += ENTRY_BYTES + each.entries.bytes().length;
       }
       for (Failure failure : failures) {
         total += failure.missing.memoryBytes();

@@ -1,6 +1,5 @@
 package org.peerlog.engine.wire;
 
-import java.util.List;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.MalformedException;
@@ -46,8 +45,12 @@ public final class WalkEntry {
   private int peer;
 
   public WalkEntry(byte[] bytes, int length, int bindingWidth) {
-    this.bytes = bytes;
-    this.in = new ByteReader(bytes, 0, length);
+    this(new Row(bytes, 0, length), bindingWidth);
+  }
+
+  public WalkEntry(Row entries, int bindingWidth) {
+    this.bytes = entries.bytes();
+    this.in = entries.reader();
     this.bindingWidth = bindingWidth;
   }
 
@@ -85,29 +88,6 @@ public final class WalkEntry {
   /** A varint that ends in a needless zero would let one subgoal pass for two. */
   private boolean isPadded(int from, int to) {
     return to - from > 1 && bytes[to - 1] == 0;
-  }
-
-  /**
-   * Points views at the {@link #subgoal}s of the next entries, which are not checked yet, and
-   * returns how many. The list is made longer as needed.
-   */
-  public int peekSubgoals(List<Row> views, int most) {
-    var ahead = new ByteReader(bytes, in.position(), in.position() + in.remaining());
-    int count = 0;
-    for (; count < most && ahead.remaining() > 0; count++) {
-      boolean hasAnswers = (ahead.getByte() & ANSWERED) != 0;
-      int from = ahead.position();
-      var _ = ahead.getInt();
-      ahead.skip(ahead.getInt());
-      if (count == views.size()) {
-        views.add(new Row());
-      }
-      views.get(count).wrap(bytes, from, ahead.position());
-      if (hasAnswers) {
-        ahead.skip(ahead.getInt());
-      }
-    }
-    return count;
   }
 
   public int flags() {

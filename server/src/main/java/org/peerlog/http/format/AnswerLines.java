@@ -37,12 +37,22 @@ public final class AnswerLines {
   // Rows are nearly all of an answer, so they are written without the generator.
   private static final byte[] FIRST_ROW = "{\"rows\":[[".getBytes(US_ASCII);
   private static final byte[] FIRST_ROW_OF_DOCUMENT = "[".getBytes(US_ASCII);
-  private static final byte[] DATE_OPENING = "{\"date\":\"".getBytes(US_ASCII);
-  private static final byte[] NEXT_ROW = ",[".getBytes(US_ASCII);
+  private static final byte[] DATE = "{\"date\":\"0000-00-00\"},".getBytes(US_ASCII);
+  private static final int DATE_OFFSET = 9;
+  private static final short END_OF_TEXT = ',' << Byte.SIZE | '"';
   private static final byte[] END_OF_ROWS = "]}\n".getBytes(US_ASCII);
 
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle PAIRS =
+      MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /** With its quotes, its comma, and what the last word may write beyond it. */
+  private static final int LONGEST_PLAIN_VALUE = Byte.MAX_VALUE + 2 * Long.BYTES;
+
+  /** Enough for most verdicts. */
+  private static final int SPARE_BYTES = 2 << 10;
+
   private static final long EACH_BYTE = 0x0101010101010101L;
 
   private final Memory written = new Memory();
@@ -81,24 +91,26 @@ public final class AnswerLines {
 
   /** Makes room for them all at once. JSON is about half as long again as the rows are. */
   public void rows(RowBlock rows) {
-    written.bytes.reserve(rows.length() + rows.length() * 3 / 4);
-    rows.forEach(this::row);
+    written.bytes.reserve(rows.length() + rows.length() * 3 / 4 + SPARE_BYTES);
+    var row = new Row();
+    for (var all = new ByteReader(rows.bytes(), 0, rows.length()); all.remaining() > 0; ) {
+      row(all.getRow(row));
+    }
   }
 
   public void row(Row row) {
     ByteWriter out = written.bytes;
-    byte[] opening = inRows ? NEXT_ROW : isDocument ? FIRST_ROW_OF_DOCUMENT : FIRST_ROW;
-    out.putRaw(opening, 0, opening.length);
-    inRows = true;
-    for (int at = plainTexts(row, row.from()); at < row.to(); at = plainTexts(row, in.position())) {
+    if (inRows) {
+      out.putByte(',').putByte('[');
+    } else {
+      written.put(isDocument ? FIRST_ROW_OF_DOCUMENT : FIRST_ROW);
+      inRows = true;
+    }
+    for (int at = plainValues(row, row.from());
+        at < row.to();
+        at = plainValues(row, in.position())) {
       in.wrap(row).skip(at - row.from());
-      if (in.isAtDate()) {
-        written.put(DATE_OPENING);
-        Date.write(in.getEpochDay(), out);
-        out.putByte('"').putByte('}');
-      } else {
-        value(in.getValue());
-      }
+      value(in.getValue());
       out.putByte(',');
     }
     out.truncate(out.size() - Integer.signum(row.length())); // The last comma.
@@ -106,32 +118,50 @@ public final class AnswerLines {
   }
 
   /**
-   * Writes short texts that need no escapes, each with a comma after it, and returns the place of
-   * the first other value. They are checked and copied eight bytes at a time.
+   * Writes dates, and short texts that need no escapes, each with a comma after it. Returns the
+   * place of the first other value. Texts are checked and copied eight bytes at a time.
    */
-  private int plainTexts(Row row, int from) {
+  private int plainValues(Row row, int from) {
     ByteWriter out = written.bytes;
     byte[] bytes = row.bytes();
+    byte[] text = out.array();
+    int size = out.size();
     int at = from;
-    // A short text's first byte is the length of the whole value; see ByteWriter.
-    while (at < row.to() && bytes[at] > 0 && at + bytes[at] + Long.BYTES <= bytes.length) {
-      int length = bytes[at] - 1;
-      out.reserve(length + 2 * Long.BYTES);
-      byte[] text = out.array();
-      int start = out.size() + 1;
-      for (int done = 0; done < length; done += Long.BYTES) {
-        long word = (long) WORDS.get(bytes, at + 1 + done);
-        if (plainBytes(word) < Math.min(Long.BYTES, length - done)) {
-          return at;
-        }
-        WORDS.set(text, start + done, word);
+    values:
+    for (int end = row.to(); at < end; ) {
+      if (size + LONGEST_PLAIN_VALUE > text.length) {
+        out.advance(size - out.size());
+        out.reserve(LONGEST_PLAIN_VALUE);
+        text = out.array();
       }
-      text[start - 1] = '"';
-      text[start + length] = '"';
-      text[start + length + 1] = ',';
-      out.advance(length + 3);
-      at += length + 1;
+      // A short text's first byte is the length of the whole value; see ByteWriter.
+      int length = bytes[at] - 1;
+      if (length >= 0 && at + length + Long.BYTES < bytes.length) {
+        int done = 0;
+        do {
+          long word = (long) WORDS.get(bytes, at + 1 + done);
+          if (plainBytes(word) < Math.min(Long.BYTES, length - done)) {
+            break values;
+          }
+          WORDS.set(text, size + 1 + done, word);
+          done += Long.BYTES;
+        } while (done < length);
+        text[size] = '"';
+        PAIRS.set(text, size + 1 + length, END_OF_TEXT);
+        size += length + 3;
+        at += length + 1;
+        continue;
+      }
+      in.wrap(row).skip(at - row.from());
+      if (!in.isAtDate()) {
+        break;
+      }
+      System.arraycopy(DATE, 0, text, size, DATE.length);
+      Date.write(in.getEpochDay(), text, size + DATE_OFFSET);
+      size += DATE.length;
+      at = in.position();
     }
+    out.advance(size - out.size());
     return at;
   }
 
@@ -306,7 +336,7 @@ public final class AnswerLines {
 
   /** Gives its array away instead of copying it. */
   private static final class Memory extends OutputStream {
-    private ByteWriter bytes = new ByteWriter(4 << 10);
+    private ByteWriter bytes = new ByteWriter(256);
 
     @Override
     public void write(int next) {

@@ -24,7 +24,7 @@ class WalkSubgoalsTest {
       var subgoals = new WalkSubgoals(memory);
       assertThat(subgoals.startAttempt(SHAPE)).isTrue();
       Map<Row, Integer> undone = new HashMap<>();
-      var number = new int[1];
+      var group = new EntryGroup();
       for (int part = 0; part < 200_000; part++) {
         byte[] entry =
             WalkEntry.write(
@@ -33,9 +33,10 @@ class WalkSubgoalsTest {
                     part % 400,
                     Row.of(Value.of("part number " + part)))
                 .toArray();
-        assertThat(subgoals.numberNext(new WalkEntry(entry, entry.length, 1), number)).isOne();
+        assertThat(group.read(new WalkEntry(entry, entry.length, 1))).isTrue();
+        subgoals.number(group);
         int done = part % 4;
-        subgoals.advance(number[0], WalkSubgoals.BOTH, WalkSubgoals.BOTH, done);
+        subgoals.advance(group.numbers[0], WalkSubgoals.BOTH, WalkSubgoals.BOTH, done);
         if (done != WalkSubgoals.BOTH) {
           undone.put(new Row(entry, 1, entry.length), WalkSubgoals.BOTH & ~done);
         }
