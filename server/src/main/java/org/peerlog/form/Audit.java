@@ -2,7 +2,9 @@ package org.peerlog.form;
 
 import static org.peerlog.form.Evidence.BLANK;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -162,19 +164,27 @@ final class Audit implements Findings {
 
   private IntStream due(long days) {
     memory.reserve(3L * Long.BYTES * parts.size()); // For the sort.
-    return parts
-        .listed()
-        .mapToLong(
-            part -> {
-              Outcome outcome = judgement.judge(part);
-              long day =
-                  outcome.lastDay() instanceof Date last ? last.epochDay() : Integer.MIN_VALUE;
-              boolean isDue = outcome.result() == Result.FINDING || day - judgement.today() <= days;
-              return isDue ? day << Integer.SIZE | part : Long.MAX_VALUE;
-            })
-        .filter(place -> place != Long.MAX_VALUE)
-        .sorted()
-        .mapToInt(place -> (int) place);
+    var passing = new BitSet();
+    var places = new LongArrayList();
+    for (int part = parts.nextListed(0); part >= 0; part = parts.nextListed(part + 1)) {
+      int likeness = judgement.likeness(part);
+      boolean isFinding = false;
+      long day;
+      if (likeness >= 0 && passing.get(likeness)) {
+        day = judgement.lastDayOfOnlyCertificate(part);
+      } else {
+        Outcome outcome = judgement.judge(part);
+        day = outcome.lastDay() instanceof Date last ? last.epochDay() : Integer.MIN_VALUE;
+        isFinding = outcome.result() == Result.FINDING;
+        if (likeness >= 0 && outcome.result() == Result.PASS) {
+          passing.set(likeness);
+        }
+      }
+      if (isFinding || day - judgement.today() <= days) {
+        places.add(day << Integer.SIZE | part);
+      }
+    }
+    return places.longStream().sorted().mapToInt(place -> (int) place);
   }
 
   private Value[] dueRow(int part, Outcome outcome) {

@@ -3,9 +3,9 @@ package org.peerlog.form;
 import java.util.BitSet;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.engine.api.KeyedRows;
 import org.peerlog.engine.collection.RowSet;
 import org.peerlog.memory.MemoryAccount;
+import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Row;
 import org.peerlog.value.Value;
 
@@ -18,7 +18,7 @@ import org.peerlog.value.Value;
  * during a query may give a part both a full and a sparse dossier, which count as one if they
  * agree.
  */
-final class Dossiers implements KeyedRows {
+final class Dossiers extends PartRows {
   // The kinds of a dossier's rows that hold something; see language.DossierRules.
   static final int SUMMARY = 0;
   private static final int LOOSE_EVIDENCE = 1;
@@ -27,10 +27,8 @@ final class Dossiers implements KeyedRows {
   /** In place of a pack: the origin asks for these rows itself. */
   static final Row WITHHELD = Row.of(Value.of(-1));
 
-  private static final Row KIND = Row.of(Value.of(EvidenceQuery.DOSSIER));
   private static final Value NO_LOOSE_ROWS = Value.of(0);
 
-  final Parts parts;
   final EvidenceRows evidence;
   final Bills bills;
   final Holders holders;
@@ -47,13 +45,14 @@ final class Dossiers implements KeyedRows {
   private final Row column = new Row();
   private final RowSet roots;
   private final RowSet packsOfStandards;
+  private final ByteWriter makerAndPack = new ByteWriter(0);
   private final PackReader packs = new PackReader();
   private final ObjIntConsumer<Row> addLine;
 
   Dossiers(EvidenceQuery query, MemoryAccount memory) {
+    super(new Parts(memory));
     this.memory = memory;
     looksAhead = query.withinDays() != null;
-    parts = new Parts(memory);
     evidence = new EvidenceRows(memory);
     bills = new Bills(parts, memory);
     holders = new Holders(memory);
@@ -94,7 +93,7 @@ final class Dossiers implements KeyedRows {
             part,
             PackReader.isPack(column) && packs.read(part, column, Bills.COLUMNS, addLine) >= 0);
         if (looksAhead) {
-          addStandards(parts.row(part).dropFirst(1), column.nextIn(dossier, 1));
+          addStandards(parts.encodedMakerOf(part), column.nextIn(dossier, 1));
         }
       }
       case LOOSE_EVIDENCE -> {
@@ -104,21 +103,6 @@ final class Dossiers implements KeyedRows {
       case LOOSE_LINE -> addLooseLine(part, dossier.columns(1, Bills.COLUMNS));
       default -> {} // The query has acted on it.
     }
-  }
-
-  @Override
-  public Row kind() {
-    return KIND;
-  }
-
-  @Override
-  public void number(Row[] keys, int count, int[] numbers) {
-    parts.numberAll(keys, count, numbers);
-  }
-
-  @Override
-  public Row key(int number) {
-    return parts.row(number);
   }
 
   /** Whether a part's second summary is of the other kind, and has the same evidence. */
@@ -153,7 +137,9 @@ final class Dossiers implements KeyedRows {
 
   /** Each of an undated maker's parts brings the same pack. */
   private void addStandards(Row maker, Row cell) {
-    if (PackReader.isPack(cell) && RowSet.isNew(packsOfStandards.add(0, maker.concat(cell)))) {
+    makerAndPack.clear();
+    if (PackReader.isPack(cell)
+        && RowSet.isNew(packsOfStandards.add(0, makerAndPack.putRaw(maker).putRaw(cell).asRow()))) {
       int count = packs.read(0, cell, 1, (standard, _) -> standards.addMakers(maker, standard));
       standards.expectMakers(maker, Value.of(count));
       outlook.addUndated(maker);

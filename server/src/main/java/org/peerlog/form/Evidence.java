@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.value.Date;
+import org.peerlog.value.Row;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
@@ -41,6 +42,9 @@ record Evidence(Value status, Value basis, Value count, Value standard, Value fr
 
   /** A part that has a bill and is listed as raw too, as remelted scrap may be. */
   private static final Text BILL_AND_RAW = Value.of("bill and raw");
+
+  private static final Row ENCODED_RAW = Row.of(RAW);
+  private static final Row ENCODED_BILL_AND_RAW = Row.of(BILL_AND_RAW);
 
   private static final Set<String> PLAIN_FINDINGS =
       Set.of("no certificate", "not listed by its maker");
@@ -113,6 +117,10 @@ record Evidence(Value status, Value basis, Value count, Value standard, Value fr
 
   static boolean meansRaw(Value basis) {
     return basis.equals(RAW) || basis.equals(BILL_AND_RAW);
+  }
+
+  static boolean meansRaw(Row basis) {
+    return basis.equals(ENCODED_RAW) || basis.equals(ENCODED_BILL_AND_RAW);
   }
 
   /** What a form's {@code Basis} column shows. */

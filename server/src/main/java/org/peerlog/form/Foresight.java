@@ -37,6 +37,15 @@ record Foresight(
     return forMaker != null && forMaker.compareTo(forOrigin) < 0 ? forMaker : forOrigin;
   }
 
+  /**
+   * Whether, in a complete answer, a part with one certificate passes for as long as that holds.
+   */
+  boolean restsOnCertificates(int part, Parts parts) {
+    return standards.areMakersKnown(part)
+        && !(outlook.isAnyDated()
+            && (outlook.isDated(origin) || outlook.isDated(parts.makerOf(part))));
+  }
+
   /** Judges a part that passes today on each coming day, if its certificates alone can't tell. */
   Outcome lookAhead(int part, Value maker, Outcome passed, List<Evidence> all, boolean isComplete) {
     if (!isComplete && !(outlook.isKnownUndated(maker) && outlook.isKnownUndated(origin))) {

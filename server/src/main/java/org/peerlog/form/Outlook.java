@@ -57,8 +57,12 @@ final class Outlook {
     undated.add(0, member);
   }
 
+  boolean isAnyDated() {
+    return dated.size() > 0;
+  }
+
   boolean isDated(Value member) {
-    return dated.size() > 0 && dated.find(0, Row.of(member)) >= 0;
+    return isAnyDated() && dated.find(0, Row.of(member)) >= 0;
   }
 
   /**

@@ -127,6 +127,10 @@ final class Parts {
     return all.row(part, into);
   }
 
+  Row encodedMakerOf(int part) {
+    return all.row(part).dropFirst(1);
+  }
+
   Value nameOf(int part) {
     return reader.wrap(all.row(part, view)).getValue();
   }

@@ -3,7 +3,6 @@ package org.peerlog.form;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.math.BigDecimal;
@@ -22,6 +21,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.api.KeyedRows;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.collection.Chains;
 import org.peerlog.engine.collection.RowSet;
@@ -34,6 +34,8 @@ import org.peerlog.value.Value;
  * Adds up how many of each part one product needs, from the lines of all the bills that it reaches.
  * A line begins with an assembly, its maker, a part, its maker, the quantity and the supplier.
  *
+ * <p>The product is the first part. A part counts as reached once its dossier has come.
+ *
  * <p>A part's total is the sum, over the lines that list it, of the line's quantity times the total
  * of the line's assembly. So a part is finished only after all its assemblies, and a sub-assembly
  * that two branches share counts for both. A part on a loop, or inside one that is, is never
@@ -45,7 +47,7 @@ import org.peerlog.value.Value;
  * <p>Every part must be raw, or be bought only from non-members, or have a bill that leads to such
  * a part. Any other could contain anything, and so then no part has a total.
  */
-final class QuantityTotals implements Summary {
+final class QuantityTotals extends PartRows implements Summary {
   /** For a total of any length, a few ints, and a place in the sort. */
   private static final int PART_BYTES = 192;
 
@@ -65,13 +67,9 @@ final class QuantityTotals implements Summary {
   private final boolean needsDossiers;
   private final PackReader packs = new PackReader();
 
-  /** The product is the first. A part counts as reached once its dossier has come. */
-  private final Parts parts;
-
   private final BitSet inside = new BitSet();
   private final BitSet raw = new BitSet();
 
-  /** One buyer's word that it has a part from a non-member says nothing of another's line. */
   private final BitSet fromMembers = new BitSet();
 
   // Lines are numbered as they come.
@@ -81,6 +79,18 @@ final class QuantityTotals implements Summary {
   private final Ints components;
   private final Ints quantityNumbers;
   private int lines;
+
+  /** The last lines' parts, which are still to be numbered. */
+  private final Parts.Group group;
+
+  // By line. One buyer's word that it has a part from a non-member says nothing of another's line.
+  private final BitSet linesFromNonMembers = new BitSet();
+  private final BitSet linesWithNobodyToAsk = new BitSet();
+
+  private final Row cell = new Row();
+  private final Row column = new Row();
+  private final ObjIntConsumer<Row> addBasis = this::addBasis;
+  private final ObjIntConsumer<Row> addLine = this::addLine;
 
   private final LineUnits units;
 
@@ -111,10 +121,11 @@ final class QuantityTotals implements Summary {
       boolean needsDossiers,
       Predicate<Value> isMember,
       MemoryAccount memory) {
+    super(new Parts(memory));
     this.isMember = isMember;
     this.memory = memory;
     this.needsDossiers = needsDossiers;
-    parts = new Parts(memory);
+    group = parts.new Group();
     units = new LineUnits(parts, memory);
     linesIn = new Chains(memory);
     linesFor = new Chains(memory);
@@ -151,25 +162,30 @@ final class QuantityTotals implements Summary {
       case TotalsQuery.BASIS -> addBasis(row.columns(3, 1), part);
       case TotalsQuery.LINE -> addLine(row.columns(3, LINE_COLUMNS), part);
       case TotalsQuery.UNIT -> units.add(row.columns(3, LineUnits.COLUMNS), part);
-      default -> addDossier(new Row().wrap(row).dropFirst(3), part);
+      default -> add(part, new Row().wrap(row).dropFirst(3));
     }
   }
 
-  private void addDossier(Row dossier, int part) {
+  @Override
+  public @Nullable KeyedRows keyedRows() {
+    return needsDossiers ? this : null;
+  }
+
+  @Override
+  public void add(int part, Row dossier) {
     int kind = dossier.leadingSmallNumber();
     if (kind == Dossiers.LOOSE_LINE) {
       addLine(dossier.columns(1, LINE_COLUMNS), part);
     } else if (kind == LOOSE_UNIT) {
       units.add(dossier.columns(1, LineUnits.COLUMNS), part);
     } else if (kind == Dossiers.SUMMARY) {
-      Row bases = dossier.columns(1, 1);
-      Row bill = dossier.columns(2, 1);
-      if (!bill.equals(Dossiers.WITHHELD)) {
+      column.wrap(dossier).keepFirst(1).nextIn(dossier, 1);
+      if (!dossier.hasAt(2, Dossiers.WITHHELD)) {
         withFullDossier.set(part);
-        var _ = read(part, bases, 1, this::addBasis);
+        var _ = read(part, column, 1, addBasis);
       }
-      if (read(part, bill, LINE_COLUMNS, this::addLine)
-          && read(part, dossier.columns(3, 1), LineUnits.COLUMNS, units::add)) {
+      if (read(part, column.nextIn(dossier, 1), LINE_COLUMNS, addLine)
+          && read(part, column.nextIn(dossier, 1), LineUnits.COLUMNS, units::add)) {
         parts.reach(part);
       }
     }
@@ -181,35 +197,48 @@ final class QuantityTotals implements Summary {
   }
 
   private void addBasis(Row basis, int part) {
-    if (Evidence.meansRaw(basis.reader().getValue())) {
+    if (Evidence.meansRaw(basis)) {
       raw.set(part);
     }
   }
 
   private void addLine(Row line, int assembly) {
-    int part = parts.number(line.columns(0, 2));
-    Row quantity = line.columns(2, 1);
-    int added = distinctQuantities.add(0, quantity);
+    int maker = line.after(line.from());
+    int quantity = line.after(maker);
+    int supplier = line.after(quantity);
+    int number = lines + group.size();
+    int added = distinctQuantities.add(0, cell.wrap(line.bytes(), quantity, supplier));
     if (RowSet.isNew(added)) {
-      quantities.add(quantity.reader().getValue());
-      memory.reserve((long) QUANTITY_BYTES + quantity.length());
+      quantities.add(cell.reader().getValue());
+      memory.reserve((long) QUANTITY_BYTES + cell.length());
     }
-    assemblies.set(lines, assembly);
-    components.set(lines, part);
-    quantityNumbers.set(lines++, RowSet.numberOf(added));
+    assemblies.set(number, assembly);
+    quantityNumbers.set(number, RowSet.numberOf(added));
     linesIn.add(assembly);
-    linesFor.add(part);
-    if (line.columns(3, 1).equals(line.columns(1, 1))) {
-      fromMembers.set(part);
-      return;
+    if (!line.hasAt(3, cell.wrap(line.bytes(), maker, quantity))) {
+      Value[] cells = line.values(LINE_COLUMNS);
+      units.setSupplier(number, cells[3]);
+      linesFromNonMembers.set(number, !isMember.test(cells[3]));
+      linesWithNobodyToAsk.set(
+          number, cells[1].equals(Value.of(TotalsQuery.NON_MEMBER + cells[3])));
     }
-    Value[] cells = line.values(LINE_COLUMNS);
-    units.setSupplier(lines - 1, cells[3]);
-    if (isMember.test(cells[3])) {
-      fromMembers.set(part);
+    if (group.add(line.bytes(), line.from(), quantity)) {
+      numberLines();
     }
-    if (cells[1].equals(Value.of(TotalsQuery.NON_MEMBER + cells[3]))) {
-      parts.reach(part); // There is nobody to ask.
+  }
+
+  private void numberLines() {
+    int count = group.numberAll();
+    for (int i = 0; i < count; i++, lines++) {
+      int part = group.number(i);
+      components.set(lines, part);
+      linesFor.add(part);
+      if (!linesFromNonMembers.get(lines)) {
+        fromMembers.set(part);
+      }
+      if (linesWithNobodyToAsk.get(lines)) {
+        parts.reach(part);
+      }
     }
   }
 
@@ -219,13 +248,14 @@ final class QuantityTotals implements Summary {
     if (!missing.isEmpty()) {
       return Stream.empty();
     }
+    numberLines();
     memory.reserve((long) PART_BYTES * parts.size());
     findInside();
     @Nullable BigDecimal[] totals = addUp();
     int unknown = withUnknownContents();
     int[] shown =
         all().filter(part -> part > 0 || unfinishedLines.get(0) > 0 || unknown == 0).toArray();
-    IntArrays.mergeSort(shown, parts::compare);
+    NameOrder.sort(parts, shown);
     return IntStream.of(shown)
         .mapToObj(
             part ->
@@ -344,10 +374,11 @@ final class QuantityTotals implements Summary {
     if (soFar == null || times == null || !(each instanceof Numeric quantity)) {
       return null;
     }
-    if (quantity.toBigDecimal().signum() < 0) {
+    BigDecimal factor = quantity.toBigDecimal();
+    if (factor.signum() < 0) {
       return null; // Or one supplier could cancel what another's bill needs.
     }
-    BigDecimal more = times.multiply(quantity.toBigDecimal(), WORKING_DIGITS);
+    BigDecimal more = times.multiply(factor, WORKING_DIGITS);
     return more.signum() == 0
         ? soFar
         : soFar.signum() == 0 ? more : soFar.add(more, WORKING_DIGITS);
@@ -360,6 +391,9 @@ final class QuantityTotals implements Summary {
     int digits = total.precision() - total.scale();
     if (Math.abs(digits) >= MOST_DIGITS) {
       return digits < 0 ? Value.of(0) : null;
+    }
+    if (total.scale() == 0 && digits < MOST_DIGITS - 1) {
+      return Value.of(total.longValue());
     }
     return Numeric.exactly(total.setScale(Numeric.MAX_PLACES, RoundingMode.HALF_EVEN));
   }

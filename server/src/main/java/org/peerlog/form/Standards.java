@@ -70,6 +70,6 @@ final class Standards {
   }
 
   private int makerOf(int part) {
-    return makers.find(0, parts.row(part).dropFirst(1));
+    return makers.find(0, parts.encodedMakerOf(part));
   }
 }

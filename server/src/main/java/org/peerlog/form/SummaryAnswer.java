@@ -231,7 +231,7 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
   /** A dossier shows that its part was reached. */
   @Override
   public boolean needsEveryOwnRow() {
-    return !(summary instanceof Findings);
+    return summary.keyedRows() == null;
   }
 
   @Override

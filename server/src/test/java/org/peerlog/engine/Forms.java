@@ -17,7 +17,6 @@ import org.peerlog.directory.Directory;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.directory.Peer;
 import org.peerlog.fairness.Asker;
-import org.peerlog.form.Findings;
 import org.peerlog.form.Form;
 import org.peerlog.form.Summary;
 import org.peerlog.language.Program;
@@ -105,7 +104,7 @@ final class Forms {
     Peers.Answer answer = peers.start(form.queryFor(originsRules), false, false);
     var memory = new MemoryBudget(1 << 28).open(new Asker(0, "auditor"));
     Summary summary = requireNonNull(form.summary(Value.of("a"), Dates.TODAY, memory));
-    answer.needsEveryOwnRow = !(summary instanceof Findings);
+    answer.needsEveryOwnRow = summary.keyedRows() == null;
     answer.keyedRows = summary.keyedRows();
     peers.finish(answer);
     answer.cells.forEach(row -> summary.add(Row.of(row.toArray(Value[]::new))));
