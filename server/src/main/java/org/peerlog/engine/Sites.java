@@ -353,7 +353,9 @@ final class Sites {
       return false;
     }
     try {
-      slot.turns.defer(sender, bytes, requireNonNull(slot.memory), apply);
+      // The frame may have been compressed.
+      int entries = report.visited().stream().mapToInt(each -> each.entries().length()).sum();
+      slot.turns.defer(sender, Math.max(bytes, entries), requireNonNull(slot.memory), apply);
     } catch (MemoryLimitException e) {
       outOfMemory(slot, e);
       finisher.finishAt(sender, slot.query, slot.attempt);

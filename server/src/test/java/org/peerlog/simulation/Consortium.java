@@ -76,7 +76,9 @@ final class Consortium {
     }
     return new Directory(
         1,
-        IntStream.range(0, nodes).mapToObj(id -> new NodeAddress(id, "n" + id, "", 0, "")).toList(),
+        IntStream.range(0, nodes)
+            .mapToObj(id -> new NodeAddress(id, "n" + id, "host" + id / 3, 0, ""))
+            .toList(),
         peers);
   }
 

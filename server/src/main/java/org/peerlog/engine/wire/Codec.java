@@ -51,6 +51,7 @@ public final class Codec {
   private static final List<Missing.Reason> REASONS = List.of(Missing.Reason.values());
 
   private final ByteWriter out = new ByteWriter(4096);
+  private final CompressedEntries compressor = new CompressedEntries();
 
   public static long queryOf(byte[] frame) {
     return new ByteReader(frame).getLong();
@@ -62,6 +63,13 @@ public final class Codec {
   }
 
   public byte[] encode(Message message) {
+    return encode(message, /* mayCompress= */ false);
+  }
+
+  /**
+   * @param mayCompress see {@link CompressedEntries}
+   */
+  public byte[] encode(Message message, boolean mayCompress) {
     out.clear();
     out.putLong(message.query()).putLong(message.attempt());
     for (int i = 0; i < LoadNote.BYTES; i++) {
@@ -98,7 +106,7 @@ public final class Codec {
         out.putByte(BRIEFING).putBytes(versionPins.terms()).putVarint(versionPins.millisLeft());
         encodeVersions(versionPins.versions());
       }
-      case Message.Report report -> encodeReport(report);
+      case Message.Report report -> encodeReport(report, mayCompress);
       case Message.Notice notice -> NoticeCodec.write(notice, out.putByte(NOTICE));
       case Message.Check _ -> out.putByte(CHECK);
       case Message.Renew _ -> out.putByte(RENEW);
@@ -198,7 +206,7 @@ public final class Codec {
     };
   }
 
-  private void encodeReport(Message.Report report) {
+  private void encodeReport(Message.Report report, boolean mayCompress) {
     out.putByte(REPORT).putLong(report.site()).putVarint(report.sequence());
     put(report.criticalPath());
     out.putVarint(report.consumed().length);
@@ -236,7 +244,9 @@ public final class Codec {
     encodePathNotes(report.paths());
     out.putVarint(report.visited().size());
     for (Message.Visited each : report.visited()) {
-      out.putLong(each.addressDigest()).putLong(each.tag()).putRow(each.entries());
+      boolean compresses = mayCompress && report.visited().size() == 1;
+      out.putLong(each.addressDigest()).putLong(each.tag());
+      out.putRow(compresses ? compressor.compress(each.entries()) : each.entries());
     }
   }
 
@@ -387,16 +397,24 @@ public final class Codec {
         in.getBytes(),
         sealedBatches(in),
         pathNotes(in),
-        list(in, () -> visited(in)),
+        visited(in),
         List.of());
   }
 
-  /** Entries that are most of their frame stay in it. */
-  private static Message.Visited visited(ByteReader in) {
-    var visited = new Message.Visited(in.getLong(), in.getLong(), in.getRow(new Row()));
-    return 2L * visited.entries().length() > visited.entries().bytes().length
-        ? visited
-        : visited.copy();
+  private static List<Message.Visited> visited(ByteReader in) {
+    List<Message.Visited> views =
+        list(in, () -> new Message.Visited(in.getLong(), in.getLong(), in.getRow(new Row())));
+    if (views.size() != 1) {
+      return views.isEmpty() ? views : views.stream().map(Message.Visited::copy).toList();
+    }
+    Message.Visited only = views.getFirst();
+    Row entries = only.entries();
+    if (CompressedEntries.isCompressed(entries)) {
+      return List.of(
+          new Message.Visited(only.addressDigest(), only.tag(), CompressedEntries.expand(entries)));
+    }
+    // Entries that are most of their frame stay in it.
+    return 2L * entries.length() > entries.bytes().length ? views : List.of(only.copy());
   }
 
   private static List<Message.SealedBatch> sealedBatches(ByteReader in) {
