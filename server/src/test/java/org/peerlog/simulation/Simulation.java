@@ -158,6 +158,9 @@ final class Simulation {
   static Coverage runWithWalks(long seed, boolean hasLiar, boolean hasOutages, boolean tracing) {
     var run = new Simulation(seed, Workload::drawForWalks, /* proving= */ false, tracing);
     run.hasOutages = hasOutages;
+    if (seed % 4 == 3) { // Rounds are then narrow, if the nodes are few and close.
+      run.network.nodes.forEach(node -> node.busyPercent = () -> 60);
+    }
     Liar liar = hasLiar ? run.addLiar(seed, Liar.Lie.IN_WALKS) : null;
     Coverage coverage = run.run();
     return liar == null ? coverage : coverage.plus(Coverage.ofLies(run.audits, liar));

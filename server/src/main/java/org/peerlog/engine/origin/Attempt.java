@@ -118,6 +118,9 @@ final class Attempt {
     this.directory = context.directory();
     this.paths = new PathRelay(route, directory);
     this.startedAt = context.nowMillis();
+    batchRelay.narrowRoundsUntil(
+        startedAt + context.pullPolicy().narrowMillis(context.load(), directory.nodes().size()),
+        context.node());
     this.probes =
         new StallProbes(
             context, ledger, deadline, node -> send(node, new Message.Check(query, id)));

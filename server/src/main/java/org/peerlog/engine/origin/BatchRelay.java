@@ -48,6 +48,12 @@ final class BatchRelay {
   /** Links do not say when they have drained, so a bundle that is held back looks this often. */
   private static final long CONGESTION_RETRY_MILLIS = 10;
 
+  /** A narrow round goes to one in so many of the nodes that are due. */
+  private static final int NARROW_SHARE = 5;
+
+  /** With more to send, the work outweighs the frames, and should be done side by side. */
+  private static final int NARROW_ROUND_BYTES = 32 << 10;
+
   private static final long NO_BEAT = Long.MIN_VALUE;
 
   private static final long NOT_PAUSED = Long.MIN_VALUE;
@@ -68,6 +74,9 @@ final class BatchRelay {
 
   private long heldBackBytes;
   private long retryAt = Long.MAX_VALUE;
+  private long narrowUntil = Long.MIN_VALUE;
+  private int freeNode;
+
   private boolean isWide;
   private int lastRoundNodes;
   private long leftAt;
@@ -113,6 +122,15 @@ final class BatchRelay {
   BatchRelay(Beat beat, boolean isNetworkSlow) {
     this.beat = beat;
     this.isNetworkSlow = isNetworkSlow;
+  }
+
+  /**
+   * Until that time, a small round goes to only some of the nodes that are due. What those call
+   * joins what waits for the others, so there are more rounds, but fewer frames.
+   */
+  void narrowRoundsUntil(long time, int originNode) {
+    narrowUntil = time;
+    freeNode = originNode;
   }
 
   /** For each report, even one without sealed batches. */
@@ -285,17 +303,47 @@ final class BatchRelay {
 
   private List<Outgoing> takeRound(long now) {
     List<Outgoing> leaving = new ArrayList<>(full);
-    leaving.addAll(gathering.values());
+    leaving.addAll(isNarrow(now) ? narrowRound() : gathering.values());
+    for (Outgoing bundle : leaving) {
+      gathering.remove(bundle.node);
+      bytes -= bundle.bytes;
+    }
     isWide =
-        2 * sources >= 3 * leaving.size() || (leaving.size() >= WIDE_ROUND_NODES && !isNetworkSlow);
+        !gathering.isEmpty()
+            || 2 * sources >= 3 * leaving.size()
+            || (leaving.size() >= WIDE_ROUND_NODES && !isNetworkSlow);
     beginRound(leaving, now);
     nextBeat = NO_BEAT;
-    gathering.clear();
+    if (!gathering.isEmpty()) {
+      givesUpAt = Math.min(givesUpAt, narrowUntil);
+    }
     full.clear();
     wasHeldUp = false;
     sources = 0;
-    bytes = 0;
     return leaving;
+  }
+
+  private boolean isNarrow(long now) {
+    if (now >= narrowUntil || bytes > NARROW_ROUND_BYTES || !started.isEmpty()) {
+      return false;
+    }
+    for (Outgoing bundle : gathering.values()) {
+      if (!bundle.letters.isEmpty()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * A visit to the origin's own node takes no frame. Otherwise those go that have waited longest.
+   */
+  private List<Outgoing> narrowRound() {
+    if (gathering.get(freeNode) instanceof Outgoing own) {
+      return List.of(own);
+    }
+    return new ArrayList<>(gathering.values())
+        .subList(0, Math.ceilDiv(gathering.size(), NARROW_SHARE));
   }
 
   private void beginRound(List<Outgoing> leaving, long now) {

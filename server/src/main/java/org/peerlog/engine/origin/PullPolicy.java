@@ -32,6 +32,11 @@ public final class PullPolicy {
 
   private static final int FEW_NODES = 16;
 
+  private static final int NARROWING_LOAD = 50;
+
+  /** Narrow rounds can add no more than this to a query's wait. */
+  private static final long NARROW_MILLIS = 150;
+
   /** The weight of one frame's news in the mean load of the other nodes. */
   private static final double FRAME_WEIGHT = 1.0 / 256;
 
@@ -64,6 +69,14 @@ public final class PullPolicy {
 
   boolean isNetworkSlow() {
     return roundTripMillis >= SLOW_NETWORK_MILLIS;
+  }
+
+  /** For how long an attempt that begins now should trade its wait for fewer frames. */
+  long narrowMillis(int ownLoad, int nodes) {
+    boolean isBusy = Math.max(ownLoad, othersLoad) >= NARROWING_LOAD;
+    return isBusy && nodes <= FEW_NODES && roundTripMillis < SLOW_NETWORK_MILLIS
+        ? NARROW_MILLIS
+        : 0;
   }
 
   boolean hasManyQueries() {

@@ -159,6 +159,30 @@ class BatchRelayTest {
     assertThat(relay.dueAt()).isEqualTo(AT_ONCE);
   }
 
+  @Test
+  void aNarrowRoundLetsItsCallsJoinThoseThatWait() {
+    relay.narrowRoundsUntil(150, ORIGIN);
+    report(99, 0, 1, 2, ORIGIN);
+    assertThat(send(relay, 0)).extracting(each -> each.node).containsExactly(ORIGIN);
+    report(ORIGIN, 0, 2);
+    assertThat(send(relay, 0)).extracting(each -> each.node).containsExactly(1);
+    assertThat(relay.isWide()).isTrue();
+    report(1, 1, 2);
+
+    assertThat(send(relay, 1)).extracting(each -> each.sealedBatches.size()).containsExactly(3);
+    assertThat(relay.memoryBytes()).isZero();
+  }
+
+  @Test
+  void aSilentNodeHoldsUpTheOthersOnlyWhileRoundsAreNarrow() {
+    relay.narrowRoundsUntil(150, ORIGIN);
+    report(99, 140, 1, 2, 3, 4);
+    assertThat(send(relay, 140)).hasSize(1);
+
+    assertThat(relay.dueAt()).isEqualTo(150);
+    assertThat(send(relay, 150)).hasSize(3);
+  }
+
   private static List<BatchRelay.Outgoing> send(BatchRelay from, long now) {
     return from.takeDue(now, _ -> false);
   }

@@ -30,6 +30,16 @@ class PullPolicyTest {
     assertThat(policy.choose(ownLoad, nodes, 0).isDirect()).isEqualTo(isDirect);
   }
 
+  @ParameterizedTest
+  @CsvSource({"12, 1, 60, true", "12, 1, 20, false", "12, 40, 60, false", "100, 1, 60, false"})
+  void roundsAreNarrowOnlyAmongAFewBusyNodesThatAreClose(
+      int nodes, int roundTripMillis, int load, boolean areNarrow) {
+    assertThat(policy.narrowMillis(load, nodes)).isZero();
+    policy.firstReply(roundTripMillis);
+
+    assertThat(policy.narrowMillis(load, nodes) > 0).isEqualTo(areNarrow);
+  }
+
   @Test
   void aBurstIsPulledBeforeAnyNodeSaysThatItIsBusy() {
     policy.firstReply(40);
