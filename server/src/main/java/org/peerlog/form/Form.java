@@ -55,8 +55,12 @@ public final class Form {
   /** The name of its first text parameter, if it has one. */
   private final @Nullable String subject;
 
-  private final String query;
   private final @Nullable EvidenceQuery evidence;
+
+  /** See {@link #shapeFor}. */
+  private final String shape;
+
+  private final String shapeWithoutWaivers;
 
   /**
    * @param name a saved query's id. With {@code .query} after it, the form is that query as it is
@@ -87,7 +91,37 @@ public final class Form {
             .findFirst()
             .orElse(null);
     evidence = has("judge") ? evidenceQuery(filled(this::constantOf)) : null;
-    query = text(true, this::constantOf);
+    UnaryOperator<String> term = each -> each.equals(subject) ? Query.SUBJECT : constantOf(each);
+    shape = text(true, term);
+    shapeWithoutWaivers = evidence == null ? shape : text(false, term);
+  }
+
+  private Form(Form like, Map<String, Value> values) {
+    this.values = values;
+    name = like.name;
+    saved = like.saved;
+    members = like.members;
+    template = like.template;
+    subject = like.subject;
+    shape = like.shape;
+    shapeWithoutWaivers = like.shapeWithoutWaivers;
+    evidence = like.evidence == null ? null : evidenceQuery(filled(this::constantOf));
+  }
+
+  /**
+   * This form with those values, without writing its text again. Null if more than its subject
+   * differs.
+   */
+  public @Nullable Form withSubjectOf(Map<String, Value> others, Directory directory) {
+    if (!directory.equals(members) || !others.keySet().equals(values.keySet())) {
+      return null;
+    }
+    for (Map.Entry<String, Value> each : others.entrySet()) {
+      if (!each.getKey().equals(subject) && !each.getValue().equals(values.get(each.getKey()))) {
+        return null;
+      }
+    }
+    return new Form(this, others);
   }
 
   public String name() {
@@ -96,7 +130,7 @@ public final class Form {
 
   /** What the engine is asked at a peer with the standard rules. */
   public String query() {
-    return query;
+    return text(true, this::constantOf);
   }
 
   /** What the engine is asked at a peer with these rules. */
@@ -117,8 +151,7 @@ public final class Form {
 
   /** As {@link #queryFor}, but the same for every subject, and before {@link #withFreeNames}. */
   public String shapeFor(Program program) {
-    return text(
-        hasWaivers(program), each -> each.equals(subject) ? Query.SUBJECT : constantOf(each));
+    return hasWaivers(program) ? shape : shapeWithoutWaivers;
   }
 
   public @Nullable Text subject() {

@@ -44,6 +44,12 @@ public record QueryRequest(
   private static final String EXAMPLE =
       "{\"query\": \"?- part(P).\", \"deadline_ms\": 10000, \"as_of\": {\"acme\": 7}}";
 
+  /** A form's text is written only when it is needed. */
+  @Override
+  public String query() {
+    return form == null ? query : form.query();
+  }
+
   /** The text to ask at a peer with these rules. */
   public String queryFor(Program program) {
     return form == null ? query : form.queryFor(program);
@@ -88,7 +94,7 @@ public record QueryRequest(
     if (formName != null && query == null) {
       Form form = forms.apply(formName, parameters);
       return new QueryRequest(
-          form.query(), form, Map.of(), deadline, asOf, notBefore, today, profile, toSign, row);
+          "", form, Map.of(), deadline, asOf, notBefore, today, profile, toSign, row);
     }
     if (query == null || formName != null) {
       throw in.invalid(

@@ -6,6 +6,7 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,9 @@ public final class QueryChecker {
   private final JsonNode savedQueries;
   private final Supplier<Directory> directory;
 
+  /** By name, so there are at most three for each saved query. */
+  private final Map<String, Form> lastForms = new ConcurrentHashMap<>();
+
   /**
    * @param checked null if the version can't be read yet
    */
@@ -76,8 +80,14 @@ public final class QueryChecker {
   }
 
   private Form form(String name, Map<String, Value> values) {
+    if (lastForms.get(name) instanceof Form last
+        && last.withSubjectOf(values, directory.get()) instanceof Form form) {
+      return form;
+    }
     try {
-      return new Form(savedQueries, name, values, directory.get());
+      var form = new Form(savedQueries, name, values, directory.get());
+      lastForms.put(name, form);
+      return form;
     } catch (IllegalArgumentException e) {
       throw Refusal.invalid(String.valueOf(e.getMessage()));
     }

@@ -23,6 +23,7 @@ import org.peerlog.value.Value;
 
 class KeptShapesTest {
   private static final ObjectMapper JSON = new ObjectMapper();
+  private static final Directory NOBODY = new Directory(1, List.of(), List.of());
 
   private final Program rules = Program.parse(StandardRules.text());
   private final KeptShapes shapes = KeptShapes.of(rules);
@@ -48,6 +49,26 @@ class KeptShapesTest {
     List<Query> first = formsAbout("K-1");
     assertThat(formsAbout("K-2"))
         .zipSatisfy(first, (one, other) -> assertThat(one).isSameAs(other));
+  }
+
+  @Test
+  void aFormIsTakenOverOnlyForAnotherSubjectUnderTheSameDirectory() throws IOException {
+    Form first = expiring("K-1");
+    Map<String, Value> values = Map.of("part", Value.of("K-2"), "days", Value.of(90));
+
+    Form second = requireNonNull(first.withSubjectOf(values, NOBODY));
+
+    assertThat(second.subject()).isEqualTo(Value.of("K-2"));
+    assertThat(second.queryFor(rules)).isEqualTo(expiring("K-2").queryFor(rules));
+    assertThat(first.withSubjectOf(Map.of("part", Value.of("K-2"), "days", Value.of(9)), NOBODY))
+        .isNull();
+    assertThat(first.withSubjectOf(Map.of("part", Value.of("K-2")), NOBODY)).isNull();
+    assertThat(first.withSubjectOf(values, new Directory(2, List.of(), List.of()))).isNull();
+  }
+
+  private static Form expiring(String part) throws IOException {
+    return requireNonNull(
+        request(Map.of("form", "expiring", "parameters", Map.of("part", part, "days", 90))).form());
   }
 
   private List<Query> formsAbout(String part) throws IOException {
@@ -99,10 +120,9 @@ class KeptShapesTest {
   private static QueryRequest request(Map<String, Object> body) throws IOException {
     try (var in = Form.class.getResourceAsStream("/standard/saved-queries.json")) {
       JsonNode saved = JSON.readTree(in);
-      var nobody = new Directory(1, List.of(), List.of());
       return QueryRequest.read(
           JSON.writeValueAsString(body).getBytes(UTF_8),
-          (name, values) -> new Form(saved, name, values, nobody));
+          (name, values) -> new Form(saved, name, values, NOBODY));
     }
   }
 }
