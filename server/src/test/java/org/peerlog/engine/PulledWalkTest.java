@@ -339,6 +339,26 @@ class PulledWalkTest {
     assertThat(answer.verdict().missing()).isEmpty();
   }
 
+  @Test
+  void aPeerWhoseFirstVisitWaitsForItsRoundIsNamedAtTheDeadline() {
+    var peers =
+        new Peers(
+            OPEN + "bom(top, wing, b). bom(top, rib, c). status(top, good).",
+            OPEN + "bom(wing, spar, d). status(wing, good).",
+            OPEN + "bom(none, none, c). status(rib, good).",
+            OPEN + "bom(none, none, d). status(spar, bad).");
+    peers.tamper(
+        message -> note(message instanceof Message.Visit visit ? widened(visit) : message));
+    peers.hold((_, to) -> to / 2 == C);
+    Peers.Answer answer = peers.start(AUDIT, false, false);
+    peers.pass(7);
+    peers.skip(60_000);
+
+    assertThat(peers.finish(answer).missing())
+        .containsExactlyInAnyOrder("c deadline", "d deadline");
+    assertThat(visitedPeers()).doesNotContain(D);
+  }
+
   private List<Integer> visitedPeers() {
     return sent.stream()
         .filter(Message.Visit.class::isInstance)

@@ -119,7 +119,10 @@ final class Attempt {
     this.paths = new PathRelay(route, directory);
     this.startedAt = context.nowMillis();
     batchRelay.narrowRoundsUntil(
-        startedAt + context.pullPolicy().narrowMillis(context.load(), directory.nodes().size()),
+        startedAt
+            + context
+                .pullPolicy()
+                .narrowMillis(context.load(), directory.nodes().size(), millisLeft()),
         context.node());
     this.probes =
         new StallProbes(
@@ -362,6 +365,16 @@ final class Attempt {
             debts.putIfAbsent(peer, new Debt(peer, node, true, true, null));
           }
         });
+    if (isForVerdict && walk instanceof PulledWalk pulled) {
+      // A peer that has answered, and only waits for its next visit to leave, owes nothing.
+      pulled
+          .calledPeers()
+          .filter(peer -> !results.hasVersionOf(peer))
+          .forEach(
+              peer ->
+                  debts.putIfAbsent(
+                      peer, new Debt(peer, pulled.callerOf(peer), false, false, null)));
+    }
     return debts.values();
   }
 

@@ -72,9 +72,10 @@ public final class PullPolicy {
   }
 
   /** For how long an attempt that begins now should trade its wait for fewer frames. */
-  long narrowMillis(int ownLoad, int nodes) {
+  long narrowMillis(int ownLoad, int nodes, long millisLeft) {
+    boolean hasTime = millisLeft >= 10 * NARROW_MILLIS;
     boolean isBusy = Math.max(ownLoad, othersLoad) >= NARROWING_LOAD;
-    return isBusy && nodes <= FEW_NODES && roundTripMillis < SLOW_NETWORK_MILLIS
+    return isBusy && hasTime && nodes <= FEW_NODES && roundTripMillis < SLOW_NETWORK_MILLIS
         ? NARROW_MILLIS
         : 0;
   }

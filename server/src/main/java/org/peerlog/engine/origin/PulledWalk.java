@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.peerlog.value.Invariants.check;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
@@ -116,7 +117,7 @@ final class PulledWalk {
     long allowance = FREE_EXPANSION_BYTES + (long) MOST_EXPANSION * visited.entries().length();
     try {
       var cursor = new WalkEntry(visited.entries(), start.shape().bindingWidth());
-      while (!isAbandoned && group.read(cursor) && findNodesOfGroup()) {
+      while (!isAbandoned && group.read(cursor) && findNodesOfGroup(sender)) {
         subgoals.number(group);
         for (int i = 0; i < group.size() && !isAbandoned; i++) {
           group.binding(i, binding);
@@ -145,7 +146,7 @@ final class PulledWalk {
     subgoals.forEachUntaken(
         (subgoal, number) -> {
           int peer = subgoal.reader().getInt();
-          check(findNodeOf(peer), "the peer of a subgoal has left");
+          check(findNodeOf(peer, route.originNode()), "the peer of a subgoal has left");
           if (subgoals.makeDue(number)) {
             listForVisit(callerOf(peer), peer, subgoal, number);
           }
@@ -178,21 +179,26 @@ final class PulledWalk {
     rows.reached(in.getRow(new Row()), peer);
   }
 
+  /** The peers that this attempt's walk has led to, whether or not their visits have left. */
+  IntStream calledPeers() {
+    return IntStream.range(0, nodes.length).filter(peer -> nodes[peer] >= 0);
+  }
+
   /** The node on whose word that peer is visited. */
   int callerOf(int peer) {
     return peer >= 0 && peer < callers.length ? callers[peer] : route.originNode();
   }
 
   /** Abandons the walk if a peer is not in the directory. */
-  private boolean findNodesOfGroup() {
+  private boolean findNodesOfGroup(int sender) {
     for (int i = 0; i < group.size(); i++) {
-      isAbandoned |= !findNodeOf(group.peer(i));
+      isAbandoned |= !findNodeOf(group.peer(i), sender);
     }
     return !isAbandoned;
   }
 
   /** Returns false if the peer is not in the directory. */
-  private boolean findNodeOf(int id) {
+  private boolean findNodeOf(int id, int caller) {
     if (id < nodes.length && nodes[id] != NOT_ROUTED) {
       return true;
     }
@@ -200,6 +206,7 @@ final class PulledWalk {
       return false;
     }
     nodes[id] = route.nodeOf(peer);
+    callers[id] = caller;
     return true;
   }
 

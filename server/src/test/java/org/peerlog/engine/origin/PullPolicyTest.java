@@ -34,10 +34,11 @@ class PullPolicyTest {
   @CsvSource({"12, 1, 60, true", "12, 1, 20, false", "12, 40, 60, false", "100, 1, 60, false"})
   void roundsAreNarrowOnlyAmongAFewBusyNodesThatAreClose(
       int nodes, int roundTripMillis, int load, boolean areNarrow) {
-    assertThat(policy.narrowMillis(load, nodes)).isZero();
+    assertThat(policy.narrowMillis(load, nodes, 30_000)).isZero();
     policy.firstReply(roundTripMillis);
 
-    assertThat(policy.narrowMillis(load, nodes) > 0).isEqualTo(areNarrow);
+    assertThat(policy.narrowMillis(load, nodes, 30_000) > 0).isEqualTo(areNarrow);
+    assertThat(policy.narrowMillis(load, nodes, 1000)).isZero();
   }
 
   @Test
