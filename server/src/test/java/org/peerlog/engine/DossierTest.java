@@ -17,6 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.directory.Directory;
+import org.peerlog.directory.NodeAddress;
 import org.peerlog.fairness.Asker;
 import org.peerlog.form.Form;
 import org.peerlog.form.Summary;
@@ -278,6 +280,28 @@ class DossierTest {
     assertThat(
             new Forms(BUYER, narrow, MAKES_ANYTHING).ask("quantities", "part", "wing").of("cog-1"))
         .containsExactly("no total: at least 2, but cog-777 from c was not reached");
+  }
+
+  @Test
+  void dossiersCrossToAnotherHostInFewerBytes() {
+    String maker = RULES + made("gearbox") + THOUSAND;
+    var together = new Forms(BUYER, maker, MAKES_ANYTHING);
+    var apart = new Forms(BUYER, maker, MAKES_ANYTHING);
+    apart.peers.useDirectoryAt(
+        _ -> true,
+        old ->
+            new Directory(
+                2,
+                old.nodes().stream()
+                    .map(node -> new NodeAddress(node.id(), node.name(), node.name(), 0, ""))
+                    .toList(),
+                old.peers()));
+
+    assertThat(apart.ask("upstream", "part", "wing"))
+        .isEqualTo(together.ask("upstream", "part", "wing"));
+    String audit = "?- source(wing, P, M), form__dossier@M(P, K, A, B, C, D, E, F).";
+    assertThat(apart.peers.asAuditor(audit).verdict().stats().bytes())
+        .isLessThan(together.peers.asAuditor(audit).verdict().stats().bytes() / 2);
   }
 
   @Test

@@ -710,7 +710,9 @@ final class Peers {
       if (to < 2 && lacksOrigin.test(node)) {
         return; // It has no address for that node.
       }
-      byte[] frame = new Codec().encode(tamper.apply(Codec.decode(honest)));
+      Message message = Codec.decode(honest);
+      boolean wasCompressed = honest.length < new Codec().encode(message).length;
+      byte[] frame = new Codec().encode(tamper.apply(message), wasCompressed);
       LoadNote.writeBusyPercent(frame, LoadNote.busyPercentOf(honest));
       heard.get(to / 2).append(new String(frame, ISO_8859_1));
       Runnable delivery = () -> engines.get(to).receive(node, frame);

@@ -21,7 +21,7 @@ final class CompressedEntries {
   private static final int LEAST_BYTES = 1200;
 
   private static final int MOST_BYTES = 256 << 10;
-  private static final int MOST_EXPANSION = 8;
+  private static final int MOST_EXPANSION = 32;
 
   /** Plain Java with every access checked, since the bytes may be hostile. */
   private static final LZ4Factory LZ4 = LZ4Factory.safeInstance();
