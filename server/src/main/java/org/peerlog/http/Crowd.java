@@ -1,7 +1,7 @@
 package org.peerlog.http;
 
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntSupplier;
 
 /**
  * Decides which queries one event loop refuses without reading them. A loop that can't read queries
@@ -13,12 +13,6 @@ import org.jspecify.annotations.Nullable;
  * a node's slow first query.
  */
 final class Crowd implements UnreadRefusals.Policy {
-  /** Admission's refusal stands for this long, for a token that it keeps refusing. */
-  private static final long REPEAT_MILLIS = 50;
-
-  private static final int FEW_REFUSALS = 8;
-  private static final long RETRY_MILLIS = 1000;
-
   /** A query needs several rounds of the loop, and its reply may wait as long in each. */
   private static final long LATE_MILLIS = 300;
 
@@ -31,6 +25,12 @@ final class Crowd implements UnreadRefusals.Policy {
 
   private static final long CATCH_UP_MILLIS = 100;
 
+  /** Those who were refused come back, so a crowd lasts this long after its last refusal. */
+  private static final long RETURN_MILLIS = 1500;
+
+  private final IntSupplier connections;
+  private final RefusedTokens refusedTokens = new RefusedTokens();
+
   /** How many late queries each sender has had. Senders are not checked yet, so there are many. */
   private final int[] lateBySender = new int[4096];
 
@@ -38,33 +38,37 @@ final class Crowd implements UnreadRefusals.Policy {
   private int senders;
   private long behindSince;
   private long lastLateAt;
+  private long lastsUntil = Long.MIN_VALUE;
 
-  /** By sender, for those that admission has lately refused. */
-  private final @Nullable Refusals[] refusalsBySender = new Refusals[4096];
-
-  private record Refusals(int sender, int count, long lastAt) {}
+  /**
+   * @param connections how many clients have one open
+   */
+  Crowd(IntSupplier connections) {
+    this.connections = connections;
+  }
 
   @Override
   public boolean refuses(int sender, long waitedMillis, long now) {
-    return isInACrowd(sender, waitedMillis, now)
-        || (refusalsOf(sender) instanceof Refusals last
-            && last.count >= FEW_REFUSALS
-            && now - last.lastAt < REPEAT_MILLIS);
+    if (isInACrowd(sender, waitedMillis, now)) {
+      lastsUntil = now + RETURN_MILLIS;
+      return true;
+    }
+    return refusedTokens.refuses(sender, now);
+  }
+
+  @Override
+  public void wasRead(int sender, double tookMillis, long now) {
+    refusedTokens.wasRead(sender, tookMillis, now);
   }
 
   @Override
   public void wasRefused(int sender, long now) {
-    int earlier =
-        refusalsOf(sender) instanceof Refusals last && now - last.lastAt < RETRY_MILLIS
-            ? Math.min(last.count, FEW_REFUSALS)
-            : 0;
-    refusalsBySender[Math.floorMod(sender, refusalsBySender.length)] =
-        new Refusals(sender, earlier + 1, now);
+    refusedTokens.wasRefused(sender, now);
   }
 
-  private @Nullable Refusals refusalsOf(int sender) {
-    Refusals last = refusalsBySender[Math.floorMod(sender, refusalsBySender.length)];
-    return last != null && last.sender == sender ? last : null;
+  @Override
+  public void wasAnswered(int sender, long now) {
+    refusedTokens.wasAnswered(sender, now);
   }
 
   private boolean isInACrowd(int sender, long waitedMillis, long now) {
@@ -72,7 +76,7 @@ final class Crowd implements UnreadRefusals.Policy {
       return false;
     }
     // If this one was waiting already at the last, the loop has only stalled, and not caught up.
-    if (late > 0 && now - waitedMillis > lastLateAt) {
+    if (late > 0 && now - waitedMillis > Math.max(lastLateAt, lastsUntil)) {
       Arrays.fill(lateBySender, 0);
       late = 0;
       senders = 0;
@@ -83,6 +87,13 @@ final class Crowd implements UnreadRefusals.Policy {
     senders += own == 1 ? 1 : 0;
     boolean isModest =
         4L * own * senders < late || (senders <= FEW_SENDERS && own <= FEW_OF_ONE_SENDER);
-    return late > FEW_QUERIES && now - behindSince > CATCH_UP_MILLIS && !isModest;
+    return isFarBehind(now) && !isModest;
+  }
+
+  /** A new JVM can't afford to count a crowd by reading it, so its connections stand for it. */
+  private boolean isFarBehind(long now) {
+    return now - behindSince > CATCH_UP_MILLIS
+        && (late > FEW_QUERIES
+            || (late > FEW_OF_ONE_SENDER && connections.getAsInt() > FEW_QUERIES));
   }
 }

@@ -45,8 +45,14 @@ final class UnreadRefusals extends ChannelDuplexHandler {
      */
     boolean refuses(int sender, long waitedMillis, long now);
 
+    /** The loop has spent that long on part of a query. */
+    default void wasRead(int sender, double tookMillis, long now) {}
+
     /** A query that was read has got 429. */
     default void wasRefused(int sender, long now) {}
+
+    /** A query has got 200. */
+    default void wasAnswered(int sender, long now) {}
   }
 
   private final Policy policy;
@@ -74,7 +80,11 @@ final class UnreadRefusals extends ChannelDuplexHandler {
       }
     }
     if (!isRefusing) {
+      long began = System.nanoTime();
       context.fireChannelRead(part);
+      if (isQuery) {
+        policy.wasRead(sender, (System.nanoTime() - began) / 1e6, nowMillis());
+      }
     } else if (part instanceof HttpContent content) {
       content.release();
       if (content instanceof LastHttpContent) {
@@ -86,8 +96,12 @@ final class UnreadRefusals extends ChannelDuplexHandler {
 
   @Override
   public void write(ChannelHandlerContext context, Object part, ChannelPromise written) {
-    if (isQuery && part instanceof HttpResponse head && head.status().code() == 429) {
-      policy.wasRefused(sender, nowMillis());
+    if (isQuery && part instanceof HttpResponse head) {
+      if (head.status().equals(HttpResponseStatus.TOO_MANY_REQUESTS)) {
+        policy.wasRefused(sender, nowMillis());
+      } else if (head.status().equals(HttpResponseStatus.OK)) {
+        policy.wasAnswered(sender, nowMillis());
+      }
     }
     var _ = context.write(part, written);
   }

@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 class CrowdTest {
   private static final int MODEST = 255;
 
-  private final Crowd crowd = new Crowd();
+  private int connections = 1;
+  private final Crowd crowd = new Crowd(() -> connections);
   private double now = 1_000_000;
   private double longestWait;
   private int refused;
@@ -78,6 +79,47 @@ class CrowdTest {
   }
 
   @Test
+  void readingManyTokensThatAdmissionKeepsRefusingTakesATenthOfTheLoop() {
+    flood(1000);
+    assertThat(flood(10_000)).isBetween(800.0, 1200.0);
+  }
+
+  @Test
+  void aTokenThatGetsAnswersIsReadBesideThoseThatAdmissionKeepsRefusing() {
+    for (int round = 0; round < 3; round++) {
+      crowd.wasRefused(MODEST, (long) now);
+      crowd.wasRefused(MODEST, (long) now);
+      crowd.wasAnswered(MODEST, (long) now);
+      flood(900);
+      crowd.wasRead(1, 100, (long) now);
+      assertThat(crowd.refuses(MODEST, 0, (long) now)).isFalse();
+    }
+  }
+
+  @Test
+  void aCrowdThatComesBackIsNotReadAgainToCountIt() {
+    serve(now - 1000, 100, 1, 5, _ -> 1);
+    now += 1000;
+    refused = 0;
+    serve(now - 500, 100, 0, 5, _ -> 1);
+    assertThat(refused).isEqualTo(100);
+  }
+
+  @Test
+  void aNewNodeWithManyConnectionsReadsOnlyAFewOfACrowd() {
+    connections = 60;
+    serve(60, 1, 40, query -> query % 20);
+    assertThat(longestWait).isLessThan(700);
+  }
+
+  @Test
+  void manyIdleConnectionsDoNotMakeACrowdOfWhatCameDuringAPause() {
+    connections = 2000;
+    serve(now - 2000, 200, 10, 0.2, _ -> 1);
+    assertThat(refused).isZero();
+  }
+
+  @Test
   void whatCameDuringAPauseIsNotRefused() {
     for (int pause = 0; pause < 3; pause++) {
       double began = now;
@@ -93,6 +135,22 @@ class CrowdTest {
     now += 1000;
     serve(began, 100, 50, 10, _ -> 1);
     assertThat(refused).isZero();
+  }
+
+  /** Returns the time spent reading the queries of 100 tokens, all of which are refused. */
+  private double flood(long millis) {
+    double reading = 0;
+    double end = now + millis;
+    for (int query = 0; now < end; query++) {
+      now += 0.2;
+      if (!crowd.refuses(query % 100, 0, (long) now)) {
+        now++;
+        reading++;
+        crowd.wasRefused(query % 100, (long) now);
+        crowd.wasRead(query % 100, 1, (long) now);
+      }
+    }
+    return reading;
   }
 
   private void serve(int queries, double gapMillis, double readMillis, IntUnaryOperator senders) {

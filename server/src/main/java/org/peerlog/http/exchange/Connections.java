@@ -89,6 +89,10 @@ public final class Connections {
     return open.get(((ConnectionBase) connection).channel());
   }
 
+  public int count() {
+    return open.size();
+  }
+
   public void dropAll() {
     open.values().forEach(Client::drop);
   }
