@@ -70,7 +70,7 @@ That was not built. The roll call gives `Keyrings` what it lacks, a stamp and on
 
 - An answer would carry up to 8 MiB of lists, twice, on a lane and a thread that hold up writes.
 - Tokens live in two folders that go back apart from the store, so the store's stamp does not vouch for them. They need a stamp of their own, or must be asked for at every start.
-- About twenty mended bugs rest on the present waits, and no simulation covers tokens. Write that first.
+- About twenty mended bugs rest on the present waits, and no simulation covered tokens. [There is one now](token-simulation.md).
 
 [B246](bugs/B246-two-old-lists-revive-a-token.md) was mended directly, by the design's rule that a replica's revocations count at a new primary. B224 is the loss of both copies of a token, and stays open.
 

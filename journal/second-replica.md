@@ -72,7 +72,7 @@ The aim was 0.8 ms of CPU. In a profile of one node, the store's append took 34%
 
 ## Tokens did not move onto the roll call
 
-[Its three obstacles](roll-call.md#what-did-not-go) stand, and there is still no simulation of tokens. `Keyrings` needed only two rules for a second replica: a primary sees both lists before it sends its own, and counts who has confirmed. B224 stays open.
+[Its three obstacles](roll-call.md#what-did-not-go) stood, and there was no [simulation of tokens](token-simulation.md) yet. `Keyrings` needed only two rules for a second replica: a primary sees both lists before it sends its own, and counts who has confirmed. B224 stays open.
 
 ## Formats
 

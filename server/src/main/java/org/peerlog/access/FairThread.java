@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * <p>Invariant: the executor holds at most one turn, and tasks wait in the fair queue. So however
  * many one asker has queued, they hold up neither the others' nor a repeated task.
  */
-final class FairThread implements AutoCloseable {
+final class FairThread implements TokenThread {
   private static final Logger LOG = LoggerFactory.getLogger(FairThread.class);
   private static final Duration HALF_LIFE = Duration.ofSeconds(1);
   private static final Duration LONGEST_CLOSING = Duration.ofSeconds(5);
@@ -36,10 +36,8 @@ final class FairThread implements AutoCloseable {
             Thread.ofPlatform().name(name).daemon().factory());
   }
 
-  /**
-   * @throws RejectedExecutionException once it is closed
-   */
-  synchronized void execute(Asker asker, Runnable work) {
+  @Override
+  public synchronized void execute(Asker asker, Runnable work) {
     if (isClosed) {
       throw new RejectedExecutionException("the thread is closed");
     }
@@ -49,7 +47,8 @@ final class FairThread implements AutoCloseable {
     }
   }
 
-  void repeat(Runnable work, Duration pause) {
+  @Override
+  public void repeat(Runnable work, Duration pause) {
     var _ = executor.scheduleWithFixedDelay(work, 0, pause.toMillis(), TimeUnit.MILLISECONDS);
   }
 

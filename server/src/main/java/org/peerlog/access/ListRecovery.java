@@ -36,8 +36,11 @@ final class ListRecovery {
     var revoked = new HashSet<>(alsoRevoked);
     if (takeover.formerPrimaries().isEmpty()) {
       before.forEach(token -> revoked.remove(token.sha256()));
-    } else if (before.stream().anyMatch(token -> revoked.contains(token.sha256()))) {
-      exchange.keyring.merge(revoking(revoked, before));
+    } else {
+      revoked.addAll(revokedIn(list)); // Whoever signed it.
+      if (before.stream().anyMatch(token -> revoked.contains(token.sha256()))) {
+        exchange.keyring.merge(revoking(revoked, before));
+      }
     }
     if (list != null && !hasAll(before, list.tokens())) {
       var trusted = new ArrayList<>(takeover.formerPrimaries());
@@ -77,15 +80,15 @@ final class ListRecovery {
    */
   private static List<Token> withRevocationsOf(
       @Nullable SignedTokens replicasList, List<Token> tokens, List<Token> own) {
-    var revoked = new HashSet<String>();
-    if (replicasList != null) {
-      replicasList.tokens().stream()
-          .filter(Token::revoked)
-          .map(Token::sha256)
-          .forEach(revoked::add);
-    }
+    var revoked = new HashSet<>(revokedIn(replicasList));
     own.forEach(token -> revoked.remove(token.sha256()));
     return revoking(revoked, tokens);
+  }
+
+  private static List<String> revokedIn(@Nullable SignedTokens list) {
+    return list == null
+        ? List.of()
+        : list.tokens().stream().filter(Token::revoked).map(Token::sha256).toList();
   }
 
   private static List<Token> revoking(Set<String> revoked, List<Token> tokens) {
@@ -102,8 +105,10 @@ final class ListRecovery {
   }
 
   static boolean isInDoubt(TokenExchange exchange, Takeover takeover, @Nullable SignedTokens list) {
+    // A newcomer's is left over, perhaps from an earlier term of the last primary.
+    SignedTokens held = exchange.isNewcomer ? null : exchange.keyring.primarysList();
     return list != null
         && (exchange.keyring.tokens().isEmpty() || !exchange.isCurrent)
-        && takeover.isInDoubt(list, exchange.keyring.primarysList(), exchange.subject());
+        && takeover.isInDoubt(list, held, exchange.subject());
   }
 }

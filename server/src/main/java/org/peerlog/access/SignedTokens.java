@@ -35,6 +35,13 @@ record SignedTokens(List<Token> tokens, byte[] signer, byte[] signature) {
     return subject + " farewell";
   }
 
+  /**
+   * What a former primary signs its last list for, if it had taken the tokens over in that term.
+   */
+  static String completeSubject(String subject) {
+    return subject + " complete";
+  }
+
   static SignedTokens sign(String subject, List<Token> tokens, KeyPair node) {
     byte[] signature = Keys.sign(node.getPrivate(), statement(subject, tokens));
     return new SignedTokens(tokens, node.getPublic().getEncoded(), signature);

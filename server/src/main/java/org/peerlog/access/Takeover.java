@@ -50,8 +50,13 @@ final class Takeover {
   private volatile List<String> formerPrimaries;
   private final List<String> earlierPrimaries;
 
-  /** The keys of the copies that the owner has seen to have the peer's tokens. */
-  private final List<String> seenComplete;
+  /**
+   * The keys of the copies that the owner has seen to have the peer's tokens, and the last
+   * primary's if it says so itself.
+   */
+  private final Set<String> seenComplete;
+
+  private final String lastPrimary;
 
   private boolean isMarked;
   private boolean isMarkedInNodeFolder;
@@ -72,7 +77,7 @@ final class Takeover {
     this.inNodeFolder = inNodeFolder;
     History history = placement.history();
     placementMillis = placement.signedAtMillis();
-    seenComplete = seenUnderTheLatestPlacement(history.completeCopies());
+    seenComplete = new HashSet<>(seenUnderTheLatestPlacement(history.completeCopies()));
     long sinceMillis =
         inNodeFolder.isDeposed() ? ownersWord(placement) : sinceMillis(placement, recordedMillis);
     isMarkedInNodeFolder = isMarkedSince(inNodeFolder, sinceMillis);
@@ -83,9 +88,11 @@ final class Takeover {
     isMarked =
         isFinished || isMarkedSince(inData, sinceMillis) || (sinceMillis == 0 && inData.exists());
     List<String> named = isMarked ? List.of() : history.formerPrimaries();
-    String last = predecessor(placement, predecessor);
+    lastPrimary = predecessor(placement, predecessor);
     formerPrimaries =
-        named.stream().filter(key -> key.equals(last) || history.trustsEarlierPrimaries()).toList();
+        named.stream()
+            .filter(key -> key.equals(lastPrimary) || history.trustsEarlierPrimaries())
+            .toList();
     earlierPrimaries = named.stream().filter(key -> !formerPrimaries.contains(key)).toList();
   }
 
@@ -170,8 +177,15 @@ final class Takeover {
 
   /** The list that a former primary has sent with its answer. */
   void takeLastList(String key, SignedTokens list, String subject) {
-    if (formerPrimaries.contains(key) && list.isSignedByOneOf(List.of(key), subject)) {
+    if (!formerPrimaries.contains(key)) {
+      return;
+    }
+    boolean isComplete = list.isSignedByOneOf(List.of(key), SignedTokens.completeSubject(subject));
+    if (isComplete || list.isSignedByOneOf(List.of(key), subject)) {
       lastLists.put(key, list);
+    }
+    if (isComplete && key.equals(lastPrimary)) {
+      seenComplete.add(key);
     }
   }
 
@@ -187,7 +201,7 @@ final class Takeover {
         : List.of();
   }
 
-  /** The last tokens of a former primary that the owner has seen to have taken over. */
+  /** The last tokens of a former primary that is known to have taken over. */
   List<Token> lastTokensThatWereSeen() {
     return seenComplete.stream()
         .flatMap(key -> Stream.ofNullable(lastLists.get(key)))

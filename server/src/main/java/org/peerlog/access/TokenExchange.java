@@ -73,6 +73,9 @@ final class TokenExchange {
 
   boolean hasOfferedInStep;
 
+  /** Whether the term began with this node not known to have the peer's tokens. */
+  boolean isNewcomer;
+
   /** In this term. */
   volatile boolean heardFromPartner;
 

@@ -38,6 +38,10 @@ public final class SimulatedAuthority {
     return register.movesOf(PEER);
   }
 
+  public Register register() {
+    return register;
+  }
+
   /** The owner signs, and the authority does not hear of it. */
   void sign(int primary, int replica, List<String> keys, OwnerChoices choices) {
     Placement.Host first = host(primary, keys);

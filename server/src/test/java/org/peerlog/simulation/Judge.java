@@ -270,8 +270,14 @@ record Judge(
     long since = audit.askedAt - (scheduler.now() - audit.askedAt) - 5 * Scheduler.MILLISECOND;
     boolean hasCrashed =
         peer.nodes().stream().anyMatch(node -> network.nodes.get(node).crashedAt >= since);
+    // Writes go on without one of two replicas, so it is enough that it can't be asked.
+    boolean hasLostAReplica =
+        peer.nodes().stream()
+            .filter(peer::maySkip)
+            .map(network.nodes::get)
+            .anyMatch(node -> node.suspect || node.wasLongSilentSince(since));
     return requireNonNull(audit.verdict).stats().attempts() > 1
-        && (hasCrashed || peer.hasThreeCopies() || tuning.isShortOfMemory())
+        && (hasCrashed || hasLostAReplica || tuning.isShortOfMemory())
         && consortium.history(peer).wasWrittenSince(since / Scheduler.MILLISECOND);
   }
 

@@ -77,7 +77,6 @@
  * </ul>
  *
  * <p>With {@code --three-copies}, most peers have a second replica, and a write often skips one.
- * Any retry may then find a written peer's first version gone, so nothing checks how rare that is.
  *
  * <p>Storage, replication, the transport and worker threads are simple models here, or absent. The
  * liar is truthful about its own peers, and its frames are well formed. Nothing checks that {@code
