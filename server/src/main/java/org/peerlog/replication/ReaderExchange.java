@@ -44,7 +44,7 @@ final class ReaderExchange {
   void sendReaders(Consumer<ReplicationMessage> partners) {
     List<OpenQuery> queries = keepOwn(/* mayWaitForEntry= */ false);
     if (!queries.isEmpty()) {
-      partners.accept(new ReplicationMessage.Readers(queries));
+      partners.accept(new ReplicationMessage.Readers(copy.readable(), queries));
     }
     sendLosses(partners, /* isMeeting= */ false);
   }
@@ -76,7 +76,9 @@ final class ReaderExchange {
 
   void take(Reconciliation from, ReplicationMessage.Readers theirs) {
     if (hasMissedNoWrite(from)) {
-      host.keepVersionFor(theirs.queries(), copy.readable(), /* mayWaitForEntry= */ false);
+      // One of two replicas may have lost a Show, while writes went on with the other.
+      long version = copy.isWhole() ? copy.readable() : Math.max(copy.readable(), theirs.version());
+      host.keepVersionFor(theirs.queries(), version, /* mayWaitForEntry= */ false);
     }
   }
 

@@ -110,7 +110,8 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
           case Welcome welcome -> put(out.putByte(WELCOME), welcome);
           case Show(long version) -> out.putByte(SHOW).putVarint(version);
           case Shown(long version) -> out.putByte(SHOWN).putVarint(version);
-          case Readers(List<OpenQuery> queries) -> putQueries(out.putByte(READERS), queries);
+          case Readers(long version, List<OpenQuery> queries) ->
+              putQueries(out.putByte(READERS).putVarint(version), queries);
           case KeptVersions(Map<OpenQuery, Long> versions) ->
               put(out.putByte(KEPT_VERSIONS), versions);
           case ReaderLosses(long version, List<ReaderLoss> losses) ->
@@ -198,7 +199,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
       case WELCOME -> welcome(in);
       case SHOW -> new Show(number(in));
       case SHOWN -> new Shown(number(in));
-      case READERS -> new Readers(queries(in));
+      case READERS -> new Readers(number(in), queries(in));
       case KEPT_VERSIONS -> new KeptVersions(versions(in));
       case READER_LOSSES -> new ReaderLosses(number(in), losses(in));
       case FORGET -> new Forget(forgotten(in));

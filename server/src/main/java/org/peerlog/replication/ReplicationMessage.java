@@ -125,8 +125,10 @@ sealed interface ReplicationMessage {
   /** The sender has this order on its disk. The replica answers the primary's with its own. */
   record Forget(Forgotten order) implements ReplicationMessage {}
 
-  /** The queries that have read the sender's latest version, and are not over. */
-  record Readers(List<OpenQuery> queries) implements ReplicationMessage {}
+  /**
+   * The queries that have read the sender's copy, whose latest version is this, and are not over.
+   */
+  record Readers(long version, List<OpenQuery> queries) implements ReplicationMessage {}
 
   /** By query. They are for a copy that has not been serving, and so may lack some. */
   record KeptVersions(Map<OpenQuery, Long> versions) implements ReplicationMessage {}

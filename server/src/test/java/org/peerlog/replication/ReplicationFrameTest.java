@@ -51,7 +51,7 @@ class ReplicationFrameTest {
           new ReplicationMessage.ReaderLosses(
               300, List.of(new ReaderLoss(true, -1, 5000, -1), new ReaderLoss(false, 7, 0, 299))),
           new ReplicationMessage.Readers(
-              List.of(new OpenQuery(7, 0, 1), new OpenQuery(Long.MIN_VALUE, 300, 2))),
+              7, List.of(new OpenQuery(7, 0, 1), new OpenQuery(Long.MIN_VALUE, 300, 2))),
           new ReplicationMessage.Call(-3),
           new ReplicationMessage.Present(
               "key1",

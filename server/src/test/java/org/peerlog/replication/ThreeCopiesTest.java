@@ -142,6 +142,20 @@ class ThreeCopiesTest {
   }
 
   @Test
+  void aReplicaThatHasLostAShowKeepsNoOldVersionForALaterQuery() {
+    PlacedPeer.Link link = peer.link(0, 2);
+    link.isStalled = true;
+    write();
+    link.frames.removeIf(
+        frame -> ReplicationFrame.decode(frame).message() instanceof ReplicationMessage.Show);
+    assertThat(peer.read(0)).isCompletedWithValue(true);
+    write();
+    link.isStalled = false;
+    peer.deliverAll();
+    assertThat(peer.node(2).keptVersions.values()).containsExactly(2L);
+  }
+
+  @Test
   void aLargeWriteEndsThoughAReplicaHangsInTheMiddleOfIt() {
     peer.linksOf(2).forEach(link -> link.isStalled = true);
     var write = peer.write(0, 5);
