@@ -10,9 +10,10 @@
  *       member first, and refuses new sites of a token that holds much.
  *   <li>Their effect on admission: All that one node has sent or originated counts as one member's,
  *       so it can't make a node refuse others' queries for want of memory.
- *   <li>{@code Sites.slots}, their timers, and their places in {@code RunQueue}: 4 kB of each
+ *   <li>{@code SiteSlots.slots}, their timers, and their places in {@code RunQueue}: 4 kB of each
  *       site's account.
- *   <li>{@code Sites.failed}, {@code FinishedAttempts}: 1,024 and 16,384; the oldest is forgotten.
+ *   <li>{@code SiteSlots.failed}, {@code FinishedAttempts}: 1,024 and 16,384; the oldest is
+ *       forgotten.
  *   <li>{@code SiteScheduler}, deferred reports: the account of the origin's site.
  *   <li>{@code TriedRoutes.tried}: 16 routes for each query; older attempts count as having used
  *       every copy.

@@ -1,7 +1,6 @@
 package org.peerlog.plan;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.memory.MemoryLimitException;
@@ -39,11 +38,13 @@ public final class Projection {
       columns[i] = operands.get(i) instanceof Operand.Slot(int column) ? column : CONSTANT;
       constants[i] = columns[i] == CONSTANT ? Row.of(operands.get(i).in(Value.NONE)) : Row.EMPTY;
     }
-    constantBytes = Arrays.stream(constants).mapToInt(Row::length).sum();
+    int bytes = 0;
     boolean follows = true;
     for (int i = 0; i < columns.length; i++) {
       follows &= columns[0] >= 0 && columns[i] == columns[0] + i;
+      bytes += constants[i].length();
     }
+    constantBytes = bytes;
     isRange = follows;
     runs = runsOf(columns, constants);
   }

@@ -332,7 +332,7 @@ class LyingMemberTest {
       peers.node(HONEST).work();
     }
 
-    assertThat(peers.node(HONEST).footprint().sites()).isEqualTo(Sites.MOST_FAILED_SITES);
+    assertThat(peers.node(HONEST).footprint().sites()).isEqualTo(SiteSlots.MOST_FAILED_SITES);
     assertIncompleteOr("1");
     assertThat(answer.missing()).isEmpty();
   }

@@ -5,7 +5,8 @@
  *
  * <p>Start at {@link org.peerlog.engine.evaluation.Evaluator}. It looks in the {@code
  * ExpansionCache}, and otherwise has the {@code Interpreter} write into an {@code
- * ExpansionBuilder}. This is the only part of the engine in which values are objects; everywhere
- * else a row stays in its encoded form.
+ * ExpansionBuilder}. A walk starts at {@code RecordFinder} instead, whose {@code Solver} runs each
+ * plan as a compiled {@code Routine}. This is the only part of the engine in which values are
+ * objects; everywhere else a row stays in its encoded form.
  */
 package org.peerlog.engine.evaluation;

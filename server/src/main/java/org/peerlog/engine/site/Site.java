@@ -292,7 +292,7 @@ public final class Site {
 
   /** The peer to name if this site is too big or broken. */
   public int busiestPeer() {
-    return agenda.busiestPeer(router.lastCallee());
+    return agenda.busiestPeer(router.lastCallee);
   }
 
   /** The peer to name if memory runs out. */

@@ -7,7 +7,7 @@
  *
  * <ol>
  *   <li>The {@link org.peerlog.engine.site.Site} takes its message from the queue.
- *   <li>The {@code CallRouter} reads it from the batch. {@code LocalPeers} pins the callee's
+ *   <li>A {@code BatchReceiver} reads it from the batch. {@code LocalPeers} pins the callee's
  *       version, and {@code Subqueries} checks its exports and finds the {@code table.Subquery} for
  *       the call.
  *   <li>The subquery queues it. When its turn comes, its {@code table.GoalTable} has the {@code
