@@ -41,3 +41,8 @@ This graph has 23,600 loops, and 35,000 audits had not taught them all. Origins 
 - On a quarter of the machines an upload was dropped as silent, and two small writes timed out. Busy virtual threads starved the others on one core.
 - Six peers' bills were refused, because two of their millions of numbers differed only in where a zero stood.
 - Hash indexes were built only once audits came. That filled each core for a minute, some time in the first four, and admission took it for load.
+
+## The second question
+
+Admission has since been replaced by booking, which had met 100 origins only in simulation. Does it hold on real machines, in an overload, a burst, a restart and the night? What did cheaper misses, compressed replies and early indexes gain there?
+And would longer beats, at origins or at busy nodes, save enough packets to be worth their wait? The same machines and data answer that.
