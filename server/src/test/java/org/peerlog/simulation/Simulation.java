@@ -141,6 +141,8 @@ final class Simulation {
     Function<Dice, Workload> workloads = seed % 2 == 0 ? Workload::draw : Workload::drawForWalks;
     var run =
         new Simulation(seed, workloads, /* proving= */ false, /* learnsPaths= */ false, 3, tracing);
+    // A node that has started within a few milliseconds of a query may have crashed during it.
+    run.scheduler.runUntil(SECOND, () -> false);
     for (Peer peer : run.peers()) {
       if (peer.hasThreeCopies()) {
         History history = run.consortium.history(peer);
