@@ -228,6 +228,15 @@ class Books:
         if self.chance(0.5):
             yield "approval", part, self.expiry()
 
+    def spares(self, name: str) -> Iterable[Fact]:
+        """They are in no product. They make a sync so large that it is saved in pieces."""
+        for serial in range(25_000):
+            if self.peer in CERTIFIERS:
+                yield "approval", f"{name}-{serial}", self.expiry()
+            else:
+                yield self.line(f"{name}-{serial}", "A4")
+                yield "certificate", f"{name}-{serial}", "AS9100", self.expiry(), ALWAYS
+
     def practices(self, _: str) -> Iterable[Fact]:
         if self.peer in MAKERS and self.chance(0.5):
             names = [name for name in PRACTICES if name not in CERTIFIERS] + [self.rng.choice(CERTIFIERS)]

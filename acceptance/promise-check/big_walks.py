@@ -1,4 +1,4 @@
-"""A scenario whose audits have up to 50,000 parts, and its judge. See big_graph.py and big_oracle.py."""
+"""Scenarios whose audits have up to 50,000 parts, and their judge. See big_graph.py and big_oracle.py."""
 
 import base64
 import itertools
@@ -23,6 +23,7 @@ Event = dict[str, Any]
 
 DEADLINE = 20.0
 SHORT_DEADLINE = 6.0  # of the queries that are meant to end during an outage
+DAY_SECONDS = 40
 SOURCE = "source($part, X, M)"
 QUERIES = {
     "audit": f"?- {SOURCE}, status@M(X, S).",
@@ -155,9 +156,40 @@ class Clients:
             pass
 
 
+class NightlyClients(Clients):
+    """Nodes build hash index files only while nothing is loaded. Those must then stay right through a night."""
+
+    def __init__(self, rig: Rig) -> None:
+        super().__init__(rig)
+        self.spares = {"w00": [("spares", "S")], "w03": [("spares", "long" * 40)], "c0": [("spares", "S")]}
+
+    def load(self, peer: str) -> None:
+        super().load(peer)
+        self.write(peer, "sync", self.spares.get(peer, []))
+
+    def keep_writing(self, peer: str) -> None:
+        books, next_night = self.books[peer], self.rig.now() + DAY_SECONDS
+        while not self.rig.stopping.wait(books.rng.uniform(0, 5)):
+            if self.rig.now() < next_night:
+                self.write(peer, "facts", books.some_slots(books.rng.randint(1, 20)))
+            else:
+                self.write(peer, "sync", books.some_slots(len(books.many) // 5) + self.spares.get(peer, []))
+                next_night += DAY_SECONDS
+
+
 def big_walks(rig: Rig, seconds: float) -> None:
     """Audits and forms of up to 50,000 parts, with certifiers and loops, beside writes, syncs and faults."""
-    clients = Clients(rig)
+    audit_among_faults(rig, seconds, Clients(rig))
+
+
+def big_nights(rig: Rig, seconds: float) -> None:
+    """As `big-walks`, but all members sync at the same times, some by 100,000 rows, and not between those."""
+    audit_among_faults(rig, seconds, NightlyClients(rig))
+    files = [file for node in rig.nodes for file in rig.machines.data(node).glob("peers/[wc]*/hashed/*")]
+    rig.log("evidence", of="hash_index_files", count=len(files))
+
+
+def audit_among_faults(rig: Rig, seconds: float, clients: Clients) -> None:
     rig.populate()
     rig.each(clients.load, MEMBERS)
     threads = [rig.spawn(clients.keep_writing, peer) for peer in MEMBERS]
