@@ -29,6 +29,21 @@ class ModesTest {
 
   private static final String REACH_EACH = "item(2). item(3). item(9). ?- item(Y), reach(0, Y).";
 
+  @Test
+  void aRefusalThatIsTriedAgainAsWrittenIsInNoVerdict() {
+    var peers =
+        new Peers(
+            "",
+            REACH + "next(0, 1, c).",
+            REACH + ".mode reach(+, +). next(1, 2, d).",
+            REACH + "next(2, 3, d).");
+    peers.hold((_, to) -> to / 2 == 3);
+
+    assertThat(peers.asOwner(REACH_EACH.replace("reach(", "reach@b(")).missing())
+        .isNotEmpty()
+        .allMatch(each -> each.startsWith("d "));
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

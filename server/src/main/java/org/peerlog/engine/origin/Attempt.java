@@ -53,6 +53,7 @@ final class Attempt {
   final long id;
   final Route route;
   final long startedAt;
+  final boolean isAsWritten;
   final StallProbes probes;
 
   private final CoordinatorContext context;
@@ -114,6 +115,7 @@ final class Attempt {
     this.firstId = context.freshId();
     this.nextId = firstId;
     this.route = terms.route();
+    this.isAsWritten = terms.asWritten();
     this.pulling = terms.pulling();
     this.directory = context.directory();
     this.paths = new PathRelay(route, directory);

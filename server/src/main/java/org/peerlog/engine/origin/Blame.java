@@ -61,7 +61,7 @@ final class Blame {
     }
     for (Missing each : attempt.missing()) {
       // A call that fitted no mode is tried again as it was written.
-      if (!isAbsence(each) && (attempt.isSettled() || each.reason() != Missing.Reason.NO_MODE)) {
+      if (!isAbsence(each) && (attempt.isAsWritten || each.reason() != Missing.Reason.NO_MODE)) {
         refusals.add(each);
       }
     }
