@@ -32,8 +32,11 @@ import org.peerlog.value.Row;
  * when they are needed.
  */
 public final class SitePaths {
-  /** A deep query asks for mappings at one hop in so many, since one mapping covers a chain. */
-  private static final int HOPS_PER_MAPPING = 4;
+  /**
+   * A deep query asks for mappings at one hop in so many, since one mapping covers a chain. It is
+   * odd, since a pulled call takes two.
+   */
+  private static final int HOPS_PER_MAPPING = 3;
 
   private static final int MOST_MAPPINGS = 32;
   private static final int MOST_MAPPINGS_PER_HOP = 8;
