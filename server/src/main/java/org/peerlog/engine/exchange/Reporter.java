@@ -30,6 +30,12 @@ public final class Reporter {
   /** A step of a chain sends no more batches than this, and would only lose time at the origin. */
   private static final int CHAIN_BATCHES = 2;
 
+  /**
+   * Among many nodes, a site that is woken more often is where calls merge. Direct calls from there
+   * would cost the origin more time in reports than they save it in hops.
+   */
+  private static final int DIRECT_REPORTS = 2;
+
   private final long query;
   private final long attempt;
   private final byte[] terms;
@@ -50,6 +56,7 @@ public final class Reporter {
   private long messagesSent;
   private long bytesSent;
   private boolean isInWideRound;
+  private boolean isDirect;
 
   /**
    * The state of the site's evaluation at the time of a report.
@@ -81,6 +88,7 @@ public final class Reporter {
       boolean mayRelay,
       Pulling pulling) {
     this.pulling = pulling;
+    this.isDirect = pulling.isDirect();
     this.query = first.query();
     this.attempt = first.attempt();
     this.terms = first.terms();
@@ -123,13 +131,14 @@ public final class Reporter {
    * {@link #send}. A visit from the origin's own node is as direct as a batch would be.
    */
   public void routeOpenCalls(Outbox outbox, Route route, Directory directory) {
+    isDirect &= reports < DIRECT_REPORTS || directory.nodes().size() <= Pulling.FEW_NODES;
     int mostNodes = node == originNode ? 0 : mostDirectNodes();
     outbox.sendOpenCallsDirectly(mostNodes, pulling.directPeers(), route, directory);
   }
 
   /** What is for more nodes than this goes by way of the origin, open or sealed. */
   private int mostDirectNodes() {
-    if (pulling.isDirect()) {
+    if (isDirect) {
       return Integer.MAX_VALUE;
     }
     return isInWideRound ? 0 : CHAIN_BATCHES;

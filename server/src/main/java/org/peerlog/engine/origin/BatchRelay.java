@@ -45,6 +45,9 @@ final class BatchRelay {
   /** A round of this many leaves at once, and a bundle of this many takes no more. */
   private static final int MOST_BYTES = 1 << 20;
 
+  /** Bundles of this mean size would save hardly a packet by waiting for a slow network. */
+  private static final long FULL_BUNDLE_BYTES = 4096;
+
   /** Links do not say when they have drained, so a bundle that is held back looks this often. */
   private static final long CONGESTION_RETRY_MILLIS = 10;
 
@@ -237,7 +240,9 @@ final class BatchRelay {
   /** When the last round is over, whether or not there is anything for the next. */
   long roundEndsAt() {
     int stragglers = isNetworkSlow && !isOnChain ? lastRoundNodes / STRAGGLERS : 0;
-    boolean isReady = awaited.size() <= stragglers || bytes > MOST_BYTES;
+    boolean fillsPackets =
+        isNetworkSlow && bytes > FULL_BUNDLE_BYTES * Math.max(LARGE_ROUND_NODES, gathering.size());
+    boolean isReady = awaited.size() <= stragglers || bytes > MOST_BYTES || fillsPackets;
     return isReady ? Long.MIN_VALUE : givesUpAt;
   }
 

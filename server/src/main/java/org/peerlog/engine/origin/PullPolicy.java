@@ -1,5 +1,7 @@
 package org.peerlog.engine.origin;
 
+import static org.peerlog.engine.wire.Pulling.FEW_NODES;
+
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -29,8 +31,6 @@ public final class PullPolicy {
 
   /** Among a few nodes, direct calls merge well enough until the nodes are nearly full. */
   private static final int BUSY_LOAD_AMONG_FEW = 70;
-
-  private static final int FEW_NODES = 16;
 
   private static final int NARROWING_LOAD = 50;
 

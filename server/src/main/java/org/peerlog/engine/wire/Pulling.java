@@ -8,13 +8,16 @@ import org.peerlog.value.ByteWriter;
 /**
  * The origin's choice of which of an attempt's calls go by way of itself.
  *
- * @param isDirect whether all calls go straight to their callees, and not only those of thin chains
+ * @param isDirect whether calls go straight to their callees, and not only those of thin chains
  * @param areHopsCheap whether the network is known to be fast, so that few paths are worth checking
  * @param directPeers those that only their true callers call, since they have refused a visit
  */
 public record Pulling(boolean isDirect, boolean areHopsCheap, IntSet directPeers) {
   private static final int DIRECT = 1;
   private static final int CHEAP_HOPS = 2;
+
+  /** Among so few nodes, direct calls still merge well. */
+  public static final int FEW_NODES = 16;
 
   /** Only thin chains go directly. */
   public static final Pulling USUAL = new Pulling(false, false, IntSet.of());

@@ -183,6 +183,19 @@ class BatchRelayTest {
     assertThat(send(relay, 150)).hasSize(3);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 5000, true", "true, 3000, false", "false, 5000, false"})
+  void largeBundlesDoNotWaitForASlowNetwork(boolean isSlow, int bytes, boolean leaves) {
+    relay = new BatchRelay(beat, isSlow);
+    sendRoundTo(NODES);
+    List<Message.SealedBatch> batches =
+        IntStream.range(0, NODES)
+            .mapToObj(node -> new Message.SealedBatch(node, nextId++, new byte[bytes]))
+            .toList();
+    relay.receive(0, batches, CriticalPath.START, 1);
+    assertThat(send(relay, 1)).hasSize(leaves ? NODES : 0);
+  }
+
   private static List<BatchRelay.Outgoing> send(BatchRelay from, long now) {
     return from.takeDue(now, _ -> false);
   }
