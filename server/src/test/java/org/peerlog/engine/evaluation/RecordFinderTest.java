@@ -118,6 +118,20 @@ class RecordFinderTest {
   }
 
   @Test
+  void aShortListHasItsOwnFactsAtVersionsBeforeAndAfterTheOneThatWasSurveyed() {
+    add("revoked", "bolt");
+    write(
+        new Write.Facts(
+            Map.of("revoked", fact("bolt")), Map.of("revoked", fact("nut")), OptionalLong.empty()));
+    long surveyed = store.lastVersion();
+    assertThat(answers(query(surveyed), "valid", "bolt")).containsExactly("[ISO]");
+
+    assertThat(answers(query(surveyed - 1), "valid", "bolt")).isEmpty();
+    add("revoked", "bolt");
+    assertThat(answers(query(surveyed + 1), "valid", "bolt")).isEmpty();
+  }
+
+  @Test
   void aWriteOfAnotherPartLeavesARecordInUse() {
     var _ = answers(query(store.lastVersion()), "valid", "bolt");
     add("certificate", "nut", "ISO");
