@@ -90,7 +90,8 @@ public final class TableCheck {
 
   /** A merge may have deleted the table. Other errors, such as too many open files, may pass. */
   private static @Nullable RocksDBException damageOf(Database database, Path table, boolean ofLog) {
-    return firstError(List.of(table)) instanceof RocksDBException e
+    return !isSoundOnDisk(table)
+            && firstError(List.of(table)) instanceof RocksDBException e
             && StoreHealth.isDamage(e)
             && tablesOf(database, ofLog).contains(table)
         ? e
@@ -99,15 +100,34 @@ public final class TableCheck {
 
   private static @Nullable RocksDBException firstError(List<Path> tables) {
     for (Path table : tables) {
-      try (var options = new Options();
-          var reader = new SstFileReader(options)) {
-        reader.open(table.toString());
-        reader.verifyChecksum();
+      try {
+        verify(table, /* bypassesCache= */ false);
       } catch (RocksDBException e) {
         return e;
       }
     }
     return null;
+  }
+
+  /**
+   * Reads past the page cache, from which the tables would push the hash index files. False proves
+   * nothing, since some file systems can't be read so.
+   */
+  private static boolean isSoundOnDisk(Path table) {
+    try {
+      verify(table, /* bypassesCache= */ true);
+      return true;
+    } catch (RocksDBException _) {
+      return false;
+    }
+  }
+
+  private static void verify(Path table, boolean bypassesCache) throws RocksDBException {
+    try (var options = new Options().setUseDirectReads(bypassesCache);
+        var reader = new SstFileReader(options)) {
+      reader.open(table.toString());
+      reader.verifyChecksum();
+    }
   }
 
   private static List<Path> tablesOf(Database database, boolean ofLog) {
