@@ -26,15 +26,17 @@ public final class Hints {
 
   /** What is counted for the metrics. */
   public enum Event {
-VISITS("Subgoals that were read to learn chains"),
-MAPPINGS("Subgoals from which the learning of a chain began"),
-FRAMES("Frames that were sent to learn chains"),
-CHECKS("Links of learnt chains that queries have checked"),
-STARTS("Checked links that queries then used");
+    VISITS("Subgoals that were read to learn chains"),
+    MAPPINGS("Subgoals from which the learning of a chain began"),
+    FRAMES("Frames that were sent to learn chains"),
+    CHECKS("Links of learnt chains that queries have checked"),
+    STARTS("Checked links that queries then used");
 
-public final String description;
+    public final String description;
 
-Event(String description) { this.description = description; }
+    Event(String description) {
+      this.description = description;
+    }
   }
 
   private final PathSettings settings;

@@ -70,9 +70,11 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
     MemoryBudget memory = settings.memory();
     quota = links.quota();
     var cache = new ExpansionCache(settings.cacheBytes(), SecretSeed.VALUE);
-    FunctionCounter.builder("peerlog.query.cache.hits", cache.hits, LongAdder::sum).description("Subgoals whose result was in the cache")
+    FunctionCounter.builder("peerlog.query.cache.hits", cache.hits, LongAdder::sum)
+        .description("Subgoals whose result was in the cache")
         .register(metrics);
-    FunctionCounter.builder("peerlog.query.cache.misses", cache.misses, LongAdder::sum).description("Subgoals that had to be worked out")
+    FunctionCounter.builder("peerlog.query.cache.misses", cache.misses, LongAdder::sum)
+        .description("Subgoals that had to be worked out")
         .register(metrics);
     var context =
         new SiteContext(
@@ -93,7 +95,10 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
       workers.add(
           new Worker(i, context, links, jobs, admissions, i == 0 ? null : workers.getFirst()));
     }
-    malformed = Counter.builder("peerlog.query.frames.malformed").description("Frames from other nodes that could not be read").register(metrics);
+    malformed =
+        Counter.builder("peerlog.query.frames.malformed")
+            .description("Frames from other nodes that could not be read")
+            .register(metrics);
     bundles =
         Counter.builder("peerlog.query.bundles")
             .description("Frames of sealed batches that an origin has sorted for this node")
@@ -114,12 +119,15 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
     Gauge.builder("peerlog.paths.links", hints, Hints::size)
         .description("Subgoals on this node that are known to lie on long chains")
         .register(metrics);
-    Gauge.builder("peerlog.paths.memory", hints, Hints::memoryBytes).description("Memory that the learnt chains take")
+    Gauge.builder("peerlog.paths.memory", hints, Hints::memoryBytes)
+        .description("Memory that the learnt chains take")
         .baseUnit("bytes")
         .register(metrics);
     for (Hints.Event event : Hints.Event.values()) {
       String name = "peerlog.paths." + event.name().toLowerCase(Locale.ROOT);
-      FunctionCounter.builder(name, hints, each -> each.count(event)).description(event.description).register(metrics);
+      FunctionCounter.builder(name, hints, each -> each.count(event))
+          .description(event.description)
+          .register(metrics);
     }
   }
 

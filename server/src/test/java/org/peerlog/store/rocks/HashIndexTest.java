@@ -314,11 +314,16 @@ class HashIndexTest {
     try (RocksStores stores = stores(32 << 20)) {
       Store store = loaded(stores.open(root.resolve("loaded")));
       awaitFileBuiltAhead(store);
+      Fixtures.install(store, RULES + " .index s(v).");
       change(store, List.of(), rows(IntStream.range(KEYS, 10 * KEYS), LOADED));
       awaitFileBuiltAhead(store);
       Store rebuilt = stores.open(root.resolve("rebuilt"));
       Fixtures.replace(rebuilt, store, 1 << 20);
       awaitFileBuiltAhead(rebuilt);
+      var snapshot = (RocksSnapshot) Fixtures.latest(rebuilt);
+      assertThat(Fixtures.indexes(snapshot, "s"))
+          .map(snapshot::hashIndexOf)
+          .containsExactly(fileOf(rebuilt), fileOf(rebuilt));
       assertThat(Fixtures.read(Fixtures.latest(rebuilt), "s", name(KEYS))).hasSize(1);
     }
   }

@@ -137,7 +137,7 @@ public final class HashIndexes {
 
   /**
    * Once the node's loads have ceased, builds what queries would otherwise call for when they need
-   * the core themselves: the files that are worn out, and each relation's first index.
+   * the core themselves: the files that are worn out, and the indexes that have none.
    *
    * @param leastBytes less than this is left until it is read
    */
@@ -154,10 +154,9 @@ public final class HashIndexes {
   private boolean chooseAhead(long leastBytes) {
     Set<Integer> live = new HashSet<>();
     Set<Integer> wanted = new HashSet<>();
-    Set<String> relations = new HashSet<>();
     for (StoredIndex index : indexesAt.apply(feed.lastVersion())) {
       live.add(index.id());
-      if (relations.add(index.relation()) && fileOf(index) == null) {
+      if (fileOf(index) == null) {
         wanted.add(index.id());
       }
     }
