@@ -1,5 +1,6 @@
 package org.peerlog.replication;
 
+import org.peerlog.directory.Roster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -177,8 +178,9 @@ class ThreeCopiesTest {
     assertThat(write).isCompletedWithValue(2L);
   }
 
-  @Test
-  void aLeftOverFolderThatEndsInAnUnconfirmedWriteDoesNotStopTheServingCopy() {
+  @ParameterizedTest(name = "it is killed while it is being filled: {0}")
+  @ValueSource(booleans = {false, true})
+  void aLeftOverFolderThatEndsInAnUnconfirmedWriteDoesNotStopTheServingCopy(boolean isKilled) {
     move(List.of(0, 1), false);
     peer.pass(Replicator.UNSAVED_TICKS);
     peer.link(0, 1).isStalled = true;
@@ -193,7 +195,16 @@ class ThreeCopiesTest {
     write();
 
     peer.node(0).replaceDisk(leftOver);
-    move(List.of(1, 0), false);
+    peer.place(List.of(1, 0), false);
+    SimulatedNode returning = peer.node(0);
+    returning.diskHazard =
+        () -> {
+          if (isKilled && new Epochs(returning.store(), Standing.WRITTEN).stamp() == Roster.NO_STAMP) {
+            returning.diskHazard = () -> {};
+            throw new SimulatedNode.Crash();
+          }
+        };
+    assertThat(peer.heal()).isTrue();
     assertThat(unconfirmed).isNotDone();
     assertThat(peer.node(0).disk().content()).containsExactly("w1", "w3");
   }
