@@ -38,15 +38,14 @@ final class Replica extends Replicator {
     switch (message) {
       case ReplicationMessage.Entries(List<Entry> entries, _) when current.phase == Phase.OPEN -> {
         for (Entry entry : entries) {
-          // One of two replicas may have joined an epoch that the other opened.
-          if (entry.epoch() != current.id && !hasThreeCopies) {
+          if (!mayBeOpen(entry.epoch(), current)) {
             throw new MalformedException("a write came from another epoch");
           }
         }
         current.catchUpReceiver.take(entries, Map.of());
       }
       case ReplicationMessage.NextPart(Part part) when current.phase == Phase.OPEN -> {
-        if (part.epoch() != current.id || current.catchUpReceiver.hasEntries()) {
+        if (!mayBeOpen(part.epoch(), current) || current.catchUpReceiver.hasEntries()) {
           throw new MalformedException("a part of a write came out of turn");
         }
         store.appendPart(part);
@@ -70,6 +69,11 @@ final class Replica extends Replicator {
       case ReplicationMessage.Forget(Forgotten order) -> forget(current, order);
       default -> handleCommon(current, message);
     }
+  }
+
+  /** One of two replicas may have joined an epoch that the other opened. */
+  private boolean mayBeOpen(long epoch, Reconciliation current) {
+    return epoch == current.id || hasThreeCopies;
   }
 
   private boolean needsEntriesSynced(ReplicationMessage message) {

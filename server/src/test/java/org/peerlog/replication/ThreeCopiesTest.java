@@ -1,6 +1,5 @@
 package org.peerlog.replication;
 
-import org.peerlog.directory.Roster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -11,6 +10,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.directory.Roster;
 import org.peerlog.replication.SimulatedStore.Image;
 import org.peerlog.replication.ThreeCopiesSimulation.Outcome;
 
@@ -157,6 +157,15 @@ class ThreeCopiesTest {
   }
 
   @Test
+  void bothReplicasTakeALargeWriteAndStayInStep() {
+    var write = peer.write(0, 5);
+    peer.deliverAll();
+    assertThat(write).isCompletedWithValue(2L);
+    assertThat(peer.node(0).status().others())
+        .allMatch(replica -> replica.paired() && replica.versionsBehind() == 0);
+  }
+
+  @Test
   void aLargeWriteEndsThoughAReplicaHangsInTheMiddleOfIt() {
     peer.linksOf(2).forEach(link -> link.isStalled = true);
     var write = peer.write(0, 5);
@@ -199,11 +208,13 @@ class ThreeCopiesTest {
     SimulatedNode returning = peer.node(0);
     returning.diskHazard =
         () -> {
-          if (isKilled && new Epochs(returning.store(), Standing.WRITTEN).stamp() == Roster.NO_STAMP) {
+          if (isKilled
+              && new Epochs(returning.store(), Standing.WRITTEN).stamp() == Roster.NO_STAMP) {
             returning.diskHazard = () -> {};
             throw new SimulatedNode.Crash();
           }
         };
+    assertThat(peer.heal()).isEqualTo(!isKilled);
     assertThat(peer.heal()).isTrue();
     assertThat(unconfirmed).isNotDone();
     assertThat(peer.node(0).disk().content()).containsExactly("w1", "w3");
