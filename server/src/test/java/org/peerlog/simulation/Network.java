@@ -200,7 +200,7 @@ final class Network {
   }
 
   final List<SimulatedNode> nodes = new ArrayList<>();
-  final long latency;
+  long latency;
   double lossRate;
   @Nullable Liar liar;
   @Nullable KeyWatch keyWatch;

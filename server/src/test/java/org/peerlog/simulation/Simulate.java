@@ -59,6 +59,9 @@ final class Simulate implements Callable<Integer> {
   @Option(names = "--busy", description = "Have nodes be busy at random; goes with --paths.")
   boolean busy;
 
+  @Option(names = "--far", description = "Put the nodes far apart, for walks and paths.")
+  boolean far;
+
   @Option(names = "--outages", description = "Take whole peers away, and make deadlines short.")
   boolean outages;
 
@@ -114,6 +117,9 @@ final class Simulate implements Callable<Integer> {
     if (threeCopies) {
       return Simulation.runWithThreeCopies(seed, trace);
     }
+    if (far) {
+      return Simulation.runFarApart(seed, trace);
+    }
     if (consults) {
       return Simulation.runWithForgedConsults(seed, trace);
     }
@@ -155,6 +161,7 @@ final class Simulate implements Callable<Integer> {
             + (threeCopies ? " --three-copies" : "")
             + (consults ? " --consults" : "")
             + (outages ? " --outages" : "")
+            + (far ? " --far" : "")
             + (busy ? " --busy" : "")
             + (modes ? " --modes" : "")
             + (liar ? " --liar" : "")

@@ -129,6 +129,26 @@ final class Simulation {
     return run.run();
   }
 
+  /**
+   * Round trips take over 10 ms, so calls go directly and rounds keep another pace. Even seeds
+   * learn paths, and odd ones ask pulled walks. Every third has busy nodes.
+   */
+  static Coverage runFarApart(long seed, boolean tracing) {
+    boolean hasPaths = seed % 2 == 0;
+    Simulation run =
+        hasPaths
+            ? toLearnPaths(seed, Workload::drawForPaths, tracing)
+            : new Simulation(seed, Workload::drawForWalks, /* proving= */ false, tracing);
+    run.network.latency += SECOND / 150;
+    if (hasPaths) {
+      run.learnAndSpoilPaths(seed);
+    }
+    if (seed % 3 == 0) {
+      run.network.nodes.forEach(node -> node.busyPercent = () -> 80);
+    }
+    return run.run();
+  }
+
   /** Peers go away and come back, and every deadline is near, so that many verdicts name them. */
   static Coverage runWithOutages(long seed, boolean tracing) {
     var run = new Simulation(seed, Workload::draw, /* proving= */ false, tracing);

@@ -84,6 +84,18 @@ class SimulationTest {
 
   @Test
   @Tag("long")
+  void everyPromiseHoldsWhenNodesAreFarApart() {
+    Coverage coverage =
+        LongStream.range(0, 60)
+            .parallel()
+            .mapToObj(seed -> Simulation.runFarApart(seed, false))
+            .reduce(Coverage.NONE, Coverage::plus);
+
+    assertThat(coverage.counts().get("queries")).isGreaterThan(60);
+  }
+
+  @Test
+  @Tag("long")
   void aVerdictAtTheDeadlineNamesThoseWhoOweAnAnswerAndNoOthers() {
     Coverage coverage =
         LongStream.range(0, 100)
