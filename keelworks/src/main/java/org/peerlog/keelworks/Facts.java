@@ -62,9 +62,7 @@ public final class Facts {
     switch (relation) {
       case PART -> graph.parts(peer, programme, part -> part(part).end());
       case PRODUCT -> {
-        if (world.hasStandardRules() && programme == 0) {
-          Portfolios.productsOf(world, peer).forEach((long part) -> part(part).end());
-        } else if (peer == SupplyGraph.PRODUCT_MAKER && programme == 0) {
+        if (peer == SupplyGraph.PRODUCT_MAKER && programme == 0) {
           graph.products(part -> part(part).end());
         }
       }

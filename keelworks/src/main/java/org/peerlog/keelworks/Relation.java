@@ -36,8 +36,8 @@ public enum Relation {
   boolean isLoadedAt(Keelworks world, int peer) {
     Practice practice = world.practice(peer);
     return switch (this) {
-      case PART, PRODUCT, BOM -> true;
-      case SOLD -> !world.hasStandardRules();
+      case PART, BOM -> true;
+      case PRODUCT, SOLD -> !world.hasStandardRules();
       case ROUTING -> practice.routing();
       case SUBSTITUTE -> world.keepsSubstitutesApart(peer);
       case CERTIFICATE -> practice.certifier() == null;

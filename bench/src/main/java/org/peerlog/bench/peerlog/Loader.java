@@ -12,8 +12,10 @@ import org.peerlog.client.StandardRules;
 import org.peerlog.keelworks.AddedRules;
 import org.peerlog.keelworks.Facts;
 import org.peerlog.keelworks.Keelworks;
+import org.peerlog.keelworks.Portfolios;
 import org.peerlog.keelworks.Practice;
 import org.peerlog.keelworks.Relation;
+import org.peerlog.keelworks.graph.Parts;
 
 /**
  * Streams one peer's rules and facts from the generator. The last write records its own version in
@@ -45,6 +47,9 @@ public final class Loader {
     var last = new Changes().add("loaded", version + 1).ifVersion(version);
     if (AddedRules.acceptsSuccessors(world, peer)) {
       last.add("superseded", "OLD-A", "OLD-B").add("superseded", "OLD-B", "OLD-C");
+    }
+    if (world.hasStandardRules()) {
+      Portfolios.productsOf(world, peer).forEach((long id) -> last.add("product", Parts.name(id)));
     }
     // Real members buy from non-members, so the rules must find `outside` in use.
     owner.write(world.hasStandardRules() ? last.add("outside", "Fasteners Inc.") : last);
