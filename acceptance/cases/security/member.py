@@ -124,6 +124,11 @@ def tag(n):
     return varint((n & 0xFFFFFFFF) + 1) + struct.pack(">I", n >> 32 & 0xFFFFFFFF)
 
 
+def load_note():
+    """With a clock that stood still, a member's frames would seem ever later, and the origin would answer 429."""
+    return (bytes(4) + (int(1000 * time.monotonic()) & 0xFFFF).to_bytes(2)).ljust(NOTE_BYTES, b"\0")
+
+
 def padded_pins(size):
     """So many bytes of pins, all for the first peer. The last one, which counts, asks for its latest version."""
     longest = b"\0\3" + 2 * varint(1 << 62)

@@ -19,7 +19,7 @@ import random
 import threading
 import time
 
-from member import BOUND, FAULT, IGNORED, REPORT, WORK, Attempt, Member, Reader, Refused, blob, date, entries, long, main, pack, require, row, running, tag, varint
+from member import BOUND, FAULT, IGNORED, REPORT, WORK, Attempt, Member, Reader, Refused, blob, date, entries, load_note, long, main, pack, require, row, running, tag, varint
 
 OUTDATED = 11
 GIVEN = BOUND, 0xFE  # The second is Adornment.FIXED.
@@ -88,8 +88,7 @@ class Site:
         self.withheld, self.began, self.cut_at = [], time.monotonic(), float("inf")
 
     def send(self, node, kind, body):
-        note = bytes(4) + (int(1000 * time.monotonic()) & 0xFFFF).to_bytes(2) + b"\0"
-        self.mal.send(node, self.attempt.frame(kind, body, note))
+        self.mal.send(node, self.attempt.frame(kind, body, load_note()))
 
     def new_message(self, node):
         with self.lock:

@@ -2,10 +2,9 @@
 
 import hashlib
 import random
-import time
 from dataclasses import dataclass
 
-from member import REPORT, VISIT, Attempt, Message, Reader, blob, goal, long, row, varint
+from member import NOTE_BYTES, REPORT, VISIT, Attempt, Message, Reader, blob, goal, load_note, long, row, varint
 
 CALL, OFFER, CALLED, ANSWERED, KEPT, REFUSED = (1 << bit for bit in range(6))
 
@@ -57,7 +56,7 @@ class Visit:
 
     def __init__(self, node: int, frame: bytes) -> None:
         r = Reader(frame)
-        query, attempt, _ = r.long(), r.long(), r.raw(8)
+        query, attempt, _ = r.long(), r.long(), r.raw(NOTE_BYTES + 1)
         self.node, self.id, self.attempt = node, r.long(), Attempt(query, attempt, r.blob())
         for _ in range(5):
             r.varint()
@@ -77,6 +76,4 @@ class Visit:
         consumed = varint(1) + long(self.node << 48 | self.id & (1 << 48) - 1)
         work = varint(1) + varint(peer) + varint(version) + bytes(4)
         body = long(random.getrandbits(40)) + bytes(4) + consumed + bytes(2) + work + bytes(9) + varint(1) + said
-        # With a clock that stood still, its frames would seem ever later, and the origin would answer 429.
-        note = bytes(4) + (int(1000 * time.monotonic()) & 0xFFFF).to_bytes(2) + b"\0"
-        return self.attempt.frame(REPORT, body, note)
+        return self.attempt.frame(REPORT, body, load_note())
