@@ -42,7 +42,7 @@ final class FormerLists {
     try {
       if (message.hashes() == null) {
         // Until this node knows of the move, it may take further revocations.
-        if (peer.livesOn(from)) {
+        if (peer.livesOn(from) && peer.primary() != node.id()) {
           node.links().send(from, answer(peer, message.question(), now.keyOf(from)).encode());
           node.links().flush();
         }

@@ -56,6 +56,16 @@ class HastyMovesTest {
   }
 
   @Test
+  void aPrimaryDoesNotAnswerItsSuccessorBeforeItKnowsOfTheMove() throws IOException {
+    peer.place(1, 2);
+    peer.machine(1).replaceData(Map.of());
+    peer.tell(1);
+    peer.deliverWhatWasSent();
+    peer.deliverWhatWasSent();
+    assertEveryTokenIsAsConfirmed();
+  }
+
+  @Test
   void aPrimaryThatWasInDoubtIsNotCompleteAsTheReplica() throws IOException {
     peer.place(1, 2);
     peer.place(2, 1);
