@@ -1,11 +1,8 @@
 # B194: a stranger's flood of connections delays honest clients' new ones
 
-- Status: open
+- Status: mended
 - Promises: P55
-- Tests: security/flood_delays_new_connections.py
-- Kind: overload
-- Symptom: A stranger who opens connections faster than a node takes them in delays other clients' new connections, by seconds or more.
-- Workaround: Keep connections open, and limit new ones for each address in a firewall.
+- Tests: security/flood_delays_new_connections.py, AcceptingTransportTest
 
 ## How it showed
 
@@ -19,7 +16,15 @@ and `AcceptPacer` takes them no faster than the event loops do, so that their me
 
 ## Fix
 
-**An attempt was made, and undone.** It had two parts.
+The port has two listening sockets (`AcceptQueues`), and a small BPF program tells Linux which one a new connection joins. The second is unused until one address has had 128 connections accepted in a second.
+That address then stays in the first queue, behind its own backlog, and everyone else moves to the empty one. Nothing is dropped or shut out, so a busy proxy that is taken for a flood loses nothing. A user who is not root may set that program.
+
+Two simpler designs were rejected on paper. Sending the flood to the second queue leaves the honest clients behind the 4,096 that came before it was seen. Hashing all addresses over many queues makes a flood from many addresses wait many times longer.
+Sockets that share a port would also share it with a second node of the same user, so a node first checks that the port is unused.
+
+**What is left:** a flood from more than 64 addresses, or spread so widely that none has 128 accepted in a second, delays new connections as before. So does one from the client's own address, and any on a system other than Linux. IPv6 was not tried.
+
+**An earlier attempt was undone.** It had two parts.
 
 - The accepting thread never waited. Connections waited unread in the node, where addresses took turns. When there was no room, the address with the most lost its newest.
   That was not enough: the case's four flooders then opened about 30,000 a second, which one thread could not close, and the kernel's queue was full again.
@@ -45,8 +50,9 @@ That tester also saw, with and without the attempt, that a flood which resets it
 
 ## Test
 
-The case `security/flood_delays_new_connections.py` is expected to fail. Its slowest request took 4.2 s, and 0.1 s in its control.
+In `security/flood_delays_new_connections.py`, on four cores of a busy machine, the slowest request took 0.3 and 0.4 s in two runs. Without the fix it reached the client's limit of 5 s.
+`AcceptingTransportTest` checks the order in which connections are served, and the check of the port.
 
 ## Cost
 
-None, since nothing has changed.
+One more socket, and a count for each new connection.

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
+import io.netty.channel.unix.UnixChannelOption;
 import io.netty.util.concurrent.EventExecutor;
 import io.vertx.core.impl.transports.EpollTransport;
 import io.vertx.core.impl.transports.NioTransport;
@@ -47,7 +48,8 @@ record AcceptingTransport(BiConsumer<Channel, Runnable> onAccept) implements Tra
         @Override
         public void configure(TcpConfig config, boolean isDomainSocket, ServerBootstrap server) {
           super.configure(config, isDomainSocket, server);
-          intercept(server);
+          server.option(UnixChannelOption.SO_REUSEPORT, true);
+          intercept(server, new AcceptQueues(server), new AcceptPacer());
         }
       };
     }
@@ -55,7 +57,7 @@ record AcceptingTransport(BiConsumer<Channel, Runnable> onAccept) implements Tra
       @Override
       public void configure(TcpConfig config, boolean isDomainSocket, ServerBootstrap server) {
         super.configure(config, isDomainSocket, server);
-        intercept(server);
+        intercept(server, new AcceptPacer());
       }
     };
   }
@@ -69,6 +71,7 @@ record AcceptingTransport(BiConsumer<Channel, Runnable> onAccept) implements Tra
    * leave before more requests are read. So a connection's room is given back only after the next
    * look. Otherwise a flood could push a client out before its request had been read.
    */
+  @ChannelHandler.Sharable
   private static final class AcceptPacer extends ChannelInboundHandlerAdapter {
     private static final int MOST_UNSEEN = 256;
 
@@ -92,8 +95,14 @@ record AcceptingTransport(BiConsumer<Channel, Runnable> onAccept) implements Tra
     var _ = loop.schedule(task, 0, TimeUnit.NANOSECONDS);
   }
 
-  private void intercept(ServerBootstrap server) {
-    server.handler(new AcceptPacer());
+  private void intercept(ServerBootstrap server, ChannelHandler... ofListeners) {
+    server.handler(
+        new ChannelInitializer<>() {
+          @Override
+          protected void initChannel(Channel listener) {
+            listener.pipeline().addLast(ofListeners);
+          }
+        });
     ChannelHandler vertx = server.config().childHandler();
     server.childHandler(
         new ChannelInitializer<>() {

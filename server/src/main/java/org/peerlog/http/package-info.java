@@ -8,6 +8,7 @@
  * <ul>
  *   <li>Open connections, and those that wait for a TLS handshake ({@code Connections}, {@code
  *       HandshakeQueue}): connections. Beyond that: whoever has the most loses one.
+ *   <li>Addresses that connect ({@code AcceptQueues}): those of one second, and 64 that flood.
  *   <li>A request's headers ({@code RequestDecoder}): 100, of 16 KiB together, and one request for
  *       each connection. Beyond that: refused.
  *   <li>Bytes sent ahead of a reply, or during a token's check: 32 KiB and 256 KiB. Beyond that:

@@ -3,24 +3,33 @@ package org.peerlog.http;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
+import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 /** In what order one event loop does its work. */
 class AcceptingTransportTest {
   /** Netty runs 64 tasks before it looks at its clock. */
   private static final int REPLIES = 100;
+
+  private static final int FLOOD = 1500;
 
   private final Vertx vertx =
       Vertx.builder()
@@ -70,6 +79,54 @@ class AcceptingTransportTest {
       hasNextCome.complete(true);
       assertThat(writtenBeforeNext.get(30, SECONDS)).isEqualTo(REPLIES);
     }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aClientAtAnotherAddressDoesNotWaitBehindAFloodOfConnections() throws Exception {
+    var seen = new AtomicInteger();
+    var isBusy = new CompletableFuture<Boolean>();
+    var haveAllCome = new CompletableFuture<Boolean>();
+    var seenBeforeHonest = new CompletableFuture<Integer>();
+    int port =
+        listen(
+            request -> {
+              isBusy.complete(true);
+              haveAllCome.orTimeout(30, SECONDS).join();
+              if ("/honest".equals(request.path())) {
+                seenBeforeHonest.complete(seen.get());
+              }
+              seen.incrementAndGet();
+            });
+
+    InetAddress node = InetAddress.getLoopbackAddress();
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      for (int i = 0; i < FLOOD; i++) {
+        sockets.add(new Socket(node, port, InetAddress.ofLiteral("127.0.0.2"), 0));
+        ask(sockets.getLast(), "/");
+        isBusy.get(30, SECONDS);
+      }
+      sockets.add(new Socket(node, port));
+      ask(sockets.getLast(), "/honest");
+      haveAllCome.complete(true);
+      assertThat(seenBeforeHonest.get(30, SECONDS)).isLessThan(FLOOD * 3 / 4);
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
+  void aPortIsInUseOnlyWhileAServerListensThere() throws Exception {
+    String host = InetAddress.getLoopbackAddress().getHostAddress();
+    HttpServer server = vertx.createHttpServer().requestHandler(_ -> {}).listen(0, host).await();
+    int port = server.actualPort();
+    assertThatThrownBy(() -> AcceptQueues.requireUnused(host, port))
+        .isInstanceOf(BindException.class);
+    server.close().await();
+    AcceptQueues.requireUnused(host, port);
   }
 
   private int listen(Handler<HttpServerRequest> handler) {
