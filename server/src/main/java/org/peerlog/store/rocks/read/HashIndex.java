@@ -154,6 +154,18 @@ public final class HashIndex implements AutoCloseable {
     }
   }
 
+  /** Brings the file into the page cache, far sooner than lookups would, a page at a time. */
+  void readThrough() {
+    var piece = ByteBuffer.allocate(1 << 20);
+    try {
+      for (long at = 0; channel.read(piece.clear(), at) > 0; ) {
+        at += piece.position();
+      }
+    } catch (IOException _) {
+      // It has been closed, or a lookup will find the damage.
+    }
+  }
+
   private byte[] readBin(int number) throws IOException {
     long from = mapped.getAtIndex(POSITION, number);
     long to = mapped.getAtIndex(POSITION, number + 1L);

@@ -86,6 +86,7 @@ public final class HashIndexes {
         }
       }
     }
+    files.forEach(file -> node.inBackground(file.layout().fileBytes(), file::readThrough));
     try (Stream<Path> found = Files.isDirectory(folder) ? Files.list(folder) : Stream.of()) {
       found
           .filter(file -> layouts().stream().noneMatch(kept -> file.endsWith(kept.fileName())))
