@@ -137,7 +137,7 @@ final class Audit implements Findings {
     String note = outcome.note();
     if (part == judgement.product()) {
       String warning = judgement.isComplete() ? "" : "the audit is incomplete";
-      note = Outcome.sentences(Stream.of(contents(), warning, note));
+      note = Outcome.sentences(List.of(contents(), warning, note));
     } else if (outcome.result() == Result.FINDING) {
       findingsInside++;
     }

@@ -50,6 +50,7 @@ public final class Form {
   private final JsonNode saved;
   private final Map<String, Value> values;
   private final Directory members;
+  private final MemberNames isMember;
   private final String template;
 
   /** The name of its first text parameter, if it has one. */
@@ -71,6 +72,7 @@ public final class Form {
     this.name = name;
     this.values = values;
     this.members = members;
+    isMember = new MemberNames(members);
     String id = SUFFIX.matcher(name).replaceFirst("");
     saved =
         savedQueries
@@ -101,6 +103,7 @@ public final class Form {
     name = like.name;
     saved = like.saved;
     members = like.members;
+    isMember = like.isMember;
     template = like.template;
     subject = like.subject;
     shape = like.shape;
@@ -205,7 +208,6 @@ public final class Form {
 
   /** Null if the form's rows are those of its query. */
   public @Nullable Summary summary(Text origin, Date today, MemoryAccount memory) {
-    Predicate<Value> isMember = new MemberNames(members);
     if (evidence == null) {
       return has("totals")
           ? new QuantityTotals(

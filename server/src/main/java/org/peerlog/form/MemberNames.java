@@ -11,13 +11,13 @@ import org.peerlog.value.Value;
 
 /**
  * Whether a supplier's name is a member's, in any spelling. A buyer may have listed Hydrax in
- * {@code outside} before hydrax joined.
+ * {@code outside} before hydrax joined. Safe for many threads.
  */
 final class MemberNames implements Predicate<Value> {
   private final Directory members;
 
   /** Made on first need, since most audits meet no other name than a member's own. */
-  private @Nullable Set<String> skeletons;
+  private volatile @Nullable Set<String> skeletons;
 
   MemberNames(Directory members) {
     this.members = members;
@@ -28,12 +28,14 @@ final class MemberNames implements Predicate<Value> {
     if (members.peer(name) != null) {
       return true;
     }
-    if (skeletons == null) {
-      skeletons =
+    Set<String> known = skeletons;
+    if (known == null) {
+      known =
           members.peers().stream()
               .map(peer -> Spelling.skeleton(peer.name().toString()))
               .collect(toSet());
+      skeletons = known;
     }
-    return skeletons.contains(Spelling.skeleton(name.toString()));
+    return known.contains(Spelling.skeleton(name.toString()));
   }
 }

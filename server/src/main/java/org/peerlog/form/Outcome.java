@@ -4,6 +4,7 @@ import static java.util.Comparator.comparing;
 import static java.util.stream.Collectors.joining;
 
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,9 +53,10 @@ record Outcome(
     String status =
         sentences(
             Stream.concat(
-                statuses.stream().filter(each -> !each.startsWith(Evidence.BOUGHT_OUTSIDE)),
-                Stream.of(suppliers.isEmpty() ? "" : Evidence.BOUGHT_OUTSIDE + suppliers)));
-    String note = sentences(all.stream().map(Outcome::note));
+                    statuses.stream().filter(each -> !each.startsWith(Evidence.BOUGHT_OUTSIDE)),
+                    Stream.of(suppliers.isEmpty() ? "" : Evidence.BOUGHT_OUTSIDE + suppliers))
+                .toList());
+    String note = sentences(all.stream().map(Outcome::note).toList());
     return new Outcome(
         Value.of(status), worst.basis, worst.lastDay, worst.result, note, worst.waiver);
   }
@@ -66,8 +68,10 @@ record Outcome(
   }
 
   /** Cut short if they would not fit in a text, as for a part with hundreds of suppliers. */
-  static String sentences(Stream<String> some) {
-    String all = some.filter(each -> !each.isEmpty()).distinct().collect(joining("; "));
+  static String sentences(List<String> some) {
+    var distinct = new LinkedHashSet<>(some);
+    distinct.remove("");
+    String all = String.join("; ", distinct);
     return SizeLimits.fits(Value.of(all)) ? all : all.substring(0, SizeLimits.TEXT_BYTES / 4) + "…";
   }
 

@@ -201,7 +201,7 @@ final class Portfolio implements Findings {
       Value[] row = finding.clone();
       row[AFFECTED] = Value.of(affected.size());
       row[PRODUCTS] = list;
-      row[NOTE] = Value.of(Outcome.sentences(Stream.of(row[NOTE].toString(), remark)));
+      row[NOTE] = Value.of(Outcome.sentences(List.of(row[NOTE].toString(), remark)));
       rows.add(row);
     }
     return rows;
@@ -225,7 +225,7 @@ final class Portfolio implements Findings {
       BLANK,
       BLANK,
       outcome.result().text(),
-      Value.of(Outcome.sentences(Stream.of(outcome.note())))
+      Value.of(Outcome.sentences(List.of(outcome.note())))
     };
   }
 }

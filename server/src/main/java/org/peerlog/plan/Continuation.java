@@ -23,16 +23,15 @@ import org.peerlog.value.Value;
  */
 public record Continuation(
     Goal goal, boolean negated, boolean optional, int width, Projection binding, int peerColumn) {
-  /** Null unless the plan is a query's body that begins with two such calls. */
-  public static @Nullable Continuation in(Plan plan) {
-    if (!plan.isQueryBody()
-        || plan.goal().evidence() != Evidence.NONE
-        || !(plan.roots()[0].step() instanceof Step.Call first)
+  /** Null unless a query's first step and its next are two such calls. */
+  static @Nullable Continuation after(Branch root) {
+    if (!(root.step() instanceof Step.Call first)
         || first.target().traced()
-        || first.match().comparedColumns().findAny().isPresent()) {
+        || !first.match().takesAll()
+        || root.next().length == 0) {
       return null;
     }
-    Branch[] next = plan.roots()[0].next();
+    Branch[] next = root.next();
     Branch last = next[next.length - 1];
     Step step = last.step();
     boolean optional =

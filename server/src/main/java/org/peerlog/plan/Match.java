@@ -1,5 +1,7 @@
 package org.peerlog.plan;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.peerlog.value.Value;
@@ -41,12 +43,23 @@ public record Match(Operands columns, int firstNew) {
 
   /** Matches this one's row and then the next step's, as one row. */
   public Match then(Match next) {
-    return new Match(
-        new Operands(Stream.concat(columns.stream(), next.columns.stream()).toList()), firstNew);
+    List<Operand> both = new ArrayList<>(columns);
+    both.addAll(next.columns);
+    return new Match(new Operands(both), firstNew);
   }
 
   public Stream<Operand> operands() {
     return comparedColumns().mapToObj(columns::get);
+  }
+
+  /** Whether every row agrees with every frame. */
+  boolean takesAll() {
+    for (int i = 0; i < columns.size(); i++) {
+      if (!columns.isSlot(i, firstNew + i)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public IntStream comparedColumns() {

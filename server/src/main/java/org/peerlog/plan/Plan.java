@@ -35,6 +35,7 @@ public final class Plan {
   private final boolean readsFacts;
   private final int shapeHash;
   private final long serial = SERIALS.incrementAndGet();
+  private final @Nullable Continuation continuation;
   private volatile @Nullable Object attachment;
 
   /**
@@ -87,6 +88,10 @@ public final class Plan {
     this.readsFacts = steps.readsFacts();
     this.shapeHash = (goal.hashCode() * 31 + frameSize) * 31 + calls.length;
     this.roots = steps.roots();
+    this.continuation =
+        isQueryBody() && goal.evidence() == Evidence.NONE && roots.length > 0
+            ? Continuation.after(roots[0])
+            : null;
   }
 
   /** What the evaluator has made of it, and keeps for as long as the plan lasts. */
@@ -112,6 +117,11 @@ public final class Plan {
   /** Whether it is a query's body, which is evaluated once, and whose answers are the rows. */
   public boolean isQueryBody() {
     return goal.relation().equals(QUERY) && !source.inBraces() && bindingWidth == 0;
+  }
+
+  /** Null unless it is a query's body that begins with two such calls. */
+  public @Nullable Continuation continuation() {
+    return continuation;
   }
 
   /** Whether it needs no other peer and no recursion, and so can be evaluated inline. */

@@ -54,9 +54,7 @@ public final class Projection {
    * does nothing more than give some of its columns.
    */
   public static @Nullable Projection toEmit(Match match, Branch[] next) {
-    if (match.comparedColumns().findAny().isPresent()
-        || next.length != 1
-        || !(next[0].step() instanceof Step.Emit emit)) {
+    if (!match.takesAll() || next.length != 1 || !(next[0].step() instanceof Step.Emit emit)) {
       return null;
     }
     List<Operand> operands = new ArrayList<>();

@@ -28,15 +28,17 @@ final class ResultCollector {
   /** A peer's counts here, and later in the verdict. A member may report peers that it made up. */
   private static final int PEER_BYTES = 256;
 
+  private static final int USUAL_PEERS = 96;
+
   private final MemoryAccount memory;
   private final DistinctRows rows;
   private final DistinctKeyedRows keyedRows;
   private final Doubts doubts;
 
   /** By peer. This kind of map stays fast if a member reports numbers that collide. */
-  private final Map<Integer, Share> shares = new LinkedHashMap<>();
+  private final Map<Integer, Share> shares = LinkedHashMap.newLinkedHashMap(USUAL_PEERS);
 
-  private final Set<Text> names = new HashSet<>();
+  private final Set<Text> names = HashSet.newHashSet(USUAL_PEERS);
 
   private long rowsDelivered;
   private long messages;
@@ -253,8 +255,8 @@ final class ResultCollector {
 
   Verdict verdict(
       List<Missing> missing, IntFunction<String> nameOf, int attempts, long elapsedMillis) {
-    Map<String, Long> versions = new LinkedHashMap<>();
-    Map<String, Verdict.Work> work = new LinkedHashMap<>();
+    Map<String, Long> versions = LinkedHashMap.newLinkedHashMap(shares.size());
+    Map<String, Verdict.Work> work = LinkedHashMap.newLinkedHashMap(shares.size());
     long factsRead = 0;
     long tuplesShipped = 0;
     for (Map.Entry<Integer, Share> entry : shares.entrySet()) {

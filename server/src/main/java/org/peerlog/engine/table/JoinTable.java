@@ -57,7 +57,7 @@ final class JoinTable extends CallTable {
               ? new QueryRows(step.match().width(), projection)
               : this;
     }
-    Continuation continuation = startsQuery ? Continuation.in(plan) : null;
+    Continuation continuation = startsQuery ? plan.continuation() : null;
     WalkShape shape =
         continuation == null || context.walks == null
             ? null
