@@ -1,10 +1,10 @@
-# B472: `expiring` outgrows its memory when makers use certifiers
+# B472: `expiring` outgrows its memory when makers' rules depend on the day
 
 - Status: open
 - Promises: P74
 - Tests: promise-check/big-walks
 - Kind: operations
-- Symptom: If many makers' rules depend on a certifier or on `today`, `expiring` can end with `limit` although its answer is small. On heaps of 384 MiB, that was seen for 13 days and about 6,000 parts.
+- Symptom: If many makers' own rules read `today` for more than a certificate's last day, `expiring` can end with `limit` although its answer is small. On heaps of 384 MiB, 2,000 such parts and 13 days can be too many.
 - Workaround: Ask for a shorter period, or give the asked node a larger heap.
 
 ## How it showed
@@ -16,3 +16,7 @@ The same nodes audit 45,000 parts with `upstream`. No row was wrong.
 
 Such a maker is asked for each part's evidence, and for each line of its bill, on each day of the period. One answer of 1,098 rows that did complete shipped 156,014 tuples.
 The memory was not profiled. A maker could send only the days on which something differs from the day before.
+
+## What was mended
+
+The two kinds of rule in that run are no longer asked about each day: see [certificates by own rules](../expiring-own-certificates.md). Any other rule that reads `today`, such as a recall from next week, still is.

@@ -14,7 +14,9 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.client.StandardRules;
+import org.peerlog.language.CertificateRules.Certifier;
 import org.peerlog.language.ast.Export;
 import org.peerlog.language.ast.Expression;
 import org.peerlog.language.ast.Literal;
@@ -67,8 +69,16 @@ final class DatedRules {
   /** The peer that such a call names may turn out to be this one. */
   private final Set<String> calledWithAPeer = new HashSet<>();
 
+  /** Calls to these are taken to give the same answers on every day. */
+  private final List<Certifier> steady;
+
   DatedRules(Program program) {
+    this(program, List.of());
+  }
+
+  private DatedRules(Program program, List<Certifier> steady) {
     this.program = program;
+    this.steady = steady;
     Map<String, List<String>> users = new HashMap<>();
     Deque<String> found = new ArrayDeque<>();
     for (Relation relation : program.relations()) {
@@ -99,6 +109,14 @@ final class DatedRules {
       if (mayBeCalled && hasTwin(relation.name(), relation.arity())) {
         Fuel.spend(10L + relation.arity(), RELATION_BYTES + TERM_BYTES * relation.arity());
         addTwin(relation, made);
+        if (!(relation.export() instanceof Export.Private)
+            || calledWithAPeer.contains(relation.name())) {
+          Fuel.spend(10, RELATION_BYTES);
+          String name = FormRelations.STEADY + relation.name();
+          Rule fact =
+              new Rule(number(name, null, dated.contains(relation.name()) ? 0 : 1), List.of());
+          made.add(new Relation(name, 1, null, List.of(fact), relation.export(), Modes.ANY));
+        }
       }
     }
     return made;
@@ -111,10 +129,26 @@ final class DatedRules {
     if (!(program.relation("accepted") instanceof Relation accepted)) {
       return Optional.empty();
     }
-    var answer = new Term.Constant(Value.of(datedness()));
-    var fact = new Rule(atom(FormRelations.IS_DATED, List.of(answer)), List.of());
+    List<Certifier> certifiers = CertificateRules.certifiersOf(program);
+    int ifSteady =
+        certifiers.isEmpty() ? datedness() : new DatedRules(program, certifiers).datedness();
+    List<Rule> rules = new ArrayList<>();
+    List<Literal> allAreSteady = new ArrayList<>();
+    if (!certifiers.isEmpty() && ifSteady < datedness()) {
+      Atom otherwise = number(FormRelations.IS_DATED, null, datedness());
+      for (Certifier each : certifiers) {
+        String name = FormRelations.STEADY + each.relation();
+        allAreSteady.add(number(name, each.peer(), 1));
+        rules.add(new Rule(otherwise, List.of(number(name, each.peer(), 0))));
+      }
+    }
+    rules.add(new Rule(number(FormRelations.IS_DATED, null, ifSteady), allAreSteady));
     return Optional.of(
-        new Relation(FormRelations.IS_DATED, 1, null, List.of(fact), accepted.export(), Modes.ANY));
+        new Relation(FormRelations.IS_DATED, 1, null, rules, accepted.export(), Modes.ANY));
+  }
+
+  private static Atom number(String relation, @Nullable Term peer, int value) {
+    return new Atom(relation, peer, List.of(new Term.Constant(Value.of(value))), NOWHERE);
   }
 
   /** See {@link FormRelations#IS_DATED}. */
@@ -132,9 +166,14 @@ final class DatedRules {
         : 1;
   }
 
-  /** Whether only standard rules make the relation itself depend on the day. */
+  /**
+   * Whether only standard rules, or the lapse of a certificate, make the relation itself depend on
+   * the day.
+   */
   private boolean isForeseeable(String name) {
-    return rulesOf(program, name).filter(this::isDated).allMatch(DatedRules::isStandard);
+    return rulesOf(program, name)
+        .filter(rule -> isDated(CertificateRules.withoutLapse(rule)))
+        .allMatch(DatedRules::isStandard);
   }
 
   boolean hasOnlyStandardRules(String name) {
@@ -172,7 +211,8 @@ final class DatedRules {
               return term;
             },
             atom -> {
-              if (atom.peer() != null) {
+              if (atom.peer() instanceof Term peer
+                  && !steady.contains(new Certifier(peer, atom.relation()))) {
                 causes.add(atom);
                 calledWithAPeer.add(atom.relation());
               }

@@ -27,6 +27,12 @@ public final class FormRelations {
   public static final String ON_DAY = PREFIX + "on_day__";
 
   /**
+   * Before a relation's name: has one row, which is 1 if that relation is the same on every day,
+   * and otherwise 0. It has that relation's export. The prefix is as long as {@link #ON_DAY}.
+   */
+  static final String STEADY = PREFIX + "steady__";
+
+  /**
    * Has one row. It is 0 if a part's certificates alone say on which days it passes at this peer,
    * and otherwise at least 1. It is 2 if {@code component} depends on the day, and 3 if {@code
    * source} has rules of its own that do. It is exported as {@code accepted} is.
@@ -64,7 +70,7 @@ public final class FormRelations {
 
   /** The names of the peer's own relations that this one shows. */
   public static List<String> writtenNames(String name) {
-    if (name.startsWith(ON_DAY) && !name.equals(ON_DAY)) {
+    if (isOfTwins(name) && name.length() > ON_DAY.length()) {
       return List.of(name.substring(ON_DAY.length()));
     }
     return DossierRules.SHOWN.getOrDefault(
@@ -86,9 +92,13 @@ public final class FormRelations {
 
   /** The set that has the relation of that name, if any does. */
   public static FormRelations of(Program written, String name) {
-    return name.startsWith(ON_DAY)
+    return isOfTwins(name)
         ? attached(written, Twins.class, FormRelations::twins).set
         : attached(written, FormRelations.class, FormRelations::others);
+  }
+
+  private static boolean isOfTwins(String name) {
+    return name.startsWith(ON_DAY) || name.startsWith(STEADY);
   }
 
   private static <T> T attached(Program written, Class<T> kind, Function<Program, T> derive) {
