@@ -56,3 +56,41 @@ A second, faster judge would have been a second copy of the rules. Instead the f
 A test judges 3,000 nearly good dossiers together and alone. Findings still take the slow way, and so does all of `expiring`.
 
 Small answers were already finished on the query's thread. The limit was not raised, since a list of findings is nearly as slow as it was.
+
+## A second pass
+
+On eight real nodes with writes, the origin's work on rows was by then only about an eighth of all CPU. The same loop was used, with one plan for all audits, and with `LocalWalk`'s work as 100. Three runs of one build gave 220, 227 and 231. Every other figure is one run, and all digests were equal.
+
+| | walk | rows | repeats | dossiers | judging | output | the origin | kB an audit, sites too |
+|---|---|---|---|---|---|---|---|---|
+| `upstream`, before | 63 | 11 | 11 | 62 | 42 | 34 | 226 | 3,229 |
+| after | 54 | 10 | 8 | 59 | 37 | 26 | 196 | 2,470 |
+| the plain query, before | 58 | 14 | 13 | | | 21 | 105 | 2,179 |
+| after | 55 | 12 | 15 | | | 17 | 99 | 1,965 |
+| `expiring`, before | 65 | 11 | 12 | 92 | 95 | 20 | 297 | 4,144 |
+| after | 52 | 11 | 8 | 86 | 35 | 18 | 211 | 2,436 |
+| `quantities`, before | 59 | 39 | 48 | 117 | 164 | 21 | 450 | 5,791 |
+| after | 52 | 11 | 6 | 74 | 87 | 21 | 252 | 2,390 |
+
+Each change shows in its own column:
+
+- **Walk:** entries are parsed once and in their frame, and a peer is routed once.
+- **Dossiers and judging:** a row of evidence is one long, and `expiring` judges alike parts once. `quantities` takes dossiers by number, and sorts by a few bytes of each name.
+- **Output:** one loop writes texts and dates.
+
+**We had guessed that tight loops over bytes would take `upstream` to a third, and they gained 13%.** What is left is three lookups a part, and a dozen steps of 20 to 40 ns. The JVM's default inlining changed nothing (232).
+To go further, a dossier's lines would have to stand for its calls, which the engine can't know. [Frames and bytes](frames-and-bytes.md) mattered more.
+
+## A million parts
+
+Six real nodes with 2 GiB heaps shared four cores, on a graph that is not Keelworks. Every answer was checked.
+
+| | seconds | CPU seconds of all nodes |
+|---|---|---|
+| `upstream`, 100,000 parts, three warm runs | 0.2 | 0.4 |
+| a million, nine tenths never asked before | 4.0 | 13 |
+| a million, three warm runs | 1.4, 1.1, 1.2 | 3.7, 2.9, 2.8 |
+| the same under the profiler | 2.2 | 5.3 |
+| the plain query, first and then warm | 2.7; 1.7, 1.2 | 6.5; 2.6, 2.3 |
+
+With nodes in use being killed, three audits were exact after 3 to 6 attempts, and moved 87 to 99 MB against 83. They took 44, 25 and 11 s, on cold JVMs and a machine with five times more work than cores.
