@@ -123,3 +123,69 @@ costs more than the compiler does. Still less inlining helps in the first second
 
 **The collector,** warm, with two workers a node and 45 audits a second: G1 cost 28.4 and 28.3 ms an audit, and the parallel collector beside it 29.9 and 26.2. That is no difference, so the
 JVM still chooses, except for [a heap below 1 GiB](isolation.md#a-second-look-with-delegation). The collectors' own threads took about 1% of the CPU in those runs.
+
+## A third look, on a quiet machine
+
+The form's profile was flat and seemed bound by memory, so we expected the collector, the young space or inlining to matter. They hardly do.
+
+Six like clusters ran side by side on 32 idle cores, one for each setting. Each had 4 nodes on 4 cores, 133 peers, 3.3 million facts, the standard rules, seed 4402, and `-Xmx3g -Xms2g` with two processors.
+They were restarted, and then took 75 `upstream` forms and 333 writes a second for 100 s. No answer was wrong. There were three rounds, on other cores each time. The scripts are in 4facec37 and a4184070.
+
+*Work* is the four nodes' CPU-seconds from 80 to 100 s, without the compilers. *Refused* counts audits, of about 7,500. The machine sped up from round to round, so **compare only cells in the same place of one block.**
+
+| setting | work | refused |
+|---|---|---|
+| **the defaults** (G1) | 49.1, 37.2, 37.7 | 2,379, 1,438, 1,236 |
+| parallel collector | 41.9, 36.7, 36.4 | 2,014, 1,407, 1,274 |
+| one processor: one worker, serial collector | 41.1, 37.0, 36.9 | 2,097, 1,473, 1,541 |
+| Java's own inlining limits | 54.0, 36.6, 36.0 | 4,085, 2,523, 2,072 |
+| no speculation (`PerMethodTrapLimit=0`) | 49.3, 41.1, 41.0 | 2,347, 1,623, 1,465 |
+| **the defaults** | 38.4, 37.2, 36.3 | 1,643, 1,451, 870 |
+| parallel collector, 48 MB of young space | 40.1, 39.4, 38.3 | 1,838, 1,546, 1,127 |
+| parallel collector, the whole heap touched first | 36.3, 36.5, 33.5 | 1,628, 1,182, 1,052 |
+| no compact object headers | 37.6, 35.7, 35.7 | 1,690, 1,093, 1,246 |
+| no C2 for the HTTP libraries, replication and planning | 41.2, 40.8, 39.8 | 1,591, 1,469, 949 |
+
+We changed none of these. Collecting takes about 1% of the CPU. The parallel collector's 2% is not worth full collections of a large heap, nor is the headers' 3% worth their memory.
+With Java's own inlining C2 had done twice the work by 100 s, and was far from finished, so its final gain is unknown. Huge pages were on throughout.
+
+**Compiling is what a new node lacks.** It needs about 17 CPU-seconds of C2 and 5 of C1, and on a busy core C2 gets a quarter of the time.
+
+### The cache's profiles are turned off
+
+In the first of those runs, trained nodes did a tenth *more* work than untrained ones. Java 25 waits 100 to 250 times longer than usual before it profiles a method that the training saw and did not optimize (`Tier0ProfileDelayFactor`, `Tier2ProfileDelayFactor`).
+A second run followed that up. A dash is a run that the driver gave up, apparently because it asked before the copies were open.
+
+| setting | work | refused | listens after, s |
+|---|---|---|---|
+| no cache | 33.5, 36.3, 31.9 | 2,116, 1,865, 1,272 | 9.7, 12.9, 12.7 |
+| the cache, with Java's delays | 40.5, 39.2, 33.9 | 2,042, 1,641, 915 | 7.3, 8.9, 8.1 |
+| delays of 1 and 250 | 37.4, 38.9, - | 1,948, 1,562, - | 7.4, 8.2, 7.1 |
+| delays of 1 and 25 | 34.2, 36.7, 32.4 | 1,880, 1,646, 883 | 7.4, 9.2, 7.0 |
+| no delays | 36.7, 36.9, 32.2 | 2,041, 1,660, 945 | 6.6, 9.4, 8.1 |
+| *the next block:* no delays | 36.3, -, 29.5 | 1,524, -, 963 | 9.2, 7.4, 8.2 |
+| delays of 1 and 5 | 36.1, 32.9, 29.2 | 1,306, 1,129, 655 | 9.7, 9.3, 6.9 |
+| **the cache's classes alone** (`-XX:-AOTReplayTraining`) | 35.1, 32.4, 29.4 | 1,425, 1,407, 919 | 7.9, 8.6, 8.9 |
+| no delays, more inlining (180, 1500 and 12) | 37.4, 32.0, - | 1,975, 1,280, - | 7.9, 7.2, 8.3 |
+| no delays, less inlining (70, 700 and 7) | 37.1, 34.4, 29.8 | 1,196, 1,093, 696 | 8.8, 9.8, 9.6 |
+| no delays, two threads for C2 | 34.9, 33.2, - | 1,744, 1,468, - | 8.3, 8.7, 8.3 |
+
+Short delays looked best there. But with profiles a node compiles much at once, and its first replies are later. These are single runs of the promise check's `restart`, with four nodes on two cores of a busy machine (seed 4434):
+
+| | replies over a second past the deadline | each of two rounds took, s |
+|---|---|---|
+| no cache | 521 | 41, 40 |
+| the cache, with Java's delays | 1,397 | 68, 51 |
+| no delays | 2,399 | 42, 66 |
+| **the cache's classes alone** | 265 | 32, 37 |
+
+An earlier pair, under the old admission, had 1,882 with profiles and 338 without. So nodes use only the classes. `AOTCompileEagerly` made it far worse.
+The training now covers forms, the standard rules, a restart and a crowd, for their classes. It asks a quarter as many questions, since nothing need get hot.
+
+### What a frame costs on a real machine
+
+A profile of one-core nodes, among 100 machines at 200 audits a second, gave these shares of the process's CPU. We left them all, since only fewer packets could save more than about 2%.
+
+| sending, in the kernel | TLS | reading, in the kernel | sleeping and waking | hand-offs to a worker's own thread | admission's ticker | all other tickers |
+|---|---|---|---|---|---|---|
+| 7.7% | 4.4% | 2.3% | 2.5% | about 1% | 1.1% | 0.6% |

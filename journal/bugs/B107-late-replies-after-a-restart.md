@@ -34,6 +34,19 @@ So with a core for each node, and both fixes, a task still waited for up to 2.8 
 
 Replies are in time while a node's loops can refuse requests as fast as they come. That was about 500 a second for each whole core in a node's first seconds, and [over 5,000](B119-goodput-falls-in-an-overload.md) once it was warm. We have not shown that a new node can't do better.
 
+### A third attempt
+
+A profile of the loop in `restart` showed that two thirds of its time went to queries that it read in full, even while its replies were seconds late. So we limited those, and did not build the refusal in `RequestDecoder`, which could save about a tenth.
+
+- A crowd lasts 1.5 s after its last refusal, so that each wave is not read again to count it. With over 32 connections open, 9 late queries make a crowd.
+- Tokens that admission keeps refusing share a tenth of the loop's time (`RefusedTokens`).
+- A trained node [ignores the cache's profiles](../jvm.md#the-caches-profiles-are-turned-off). That took the scenario's late replies from 1,397 to 265.
+
+**The first two showed no clear gain on real processes.** Two new nodes, on a core each of a busy machine, ran with and without them, and then changed places. With 200 clients each, 212 and 21 refusals took over a second, against 63 and 131.
+With 800 clients it was 665 and 1,083, against 336 and 1,910. Most came in the first seconds after the node listened. With half a core for each node, the scenario still counts about nine in ten of its admitted queries as missed, nearly all as late refusals.
+
+The next thing to try is a whole query through the engine before the node listens, since the first answers take 3 s. The loop also gets only a fifth of the node's time, beside the compilers.
+
 ## Test
 
 `acceptance/cases/run.py B107` runs that scenario, which CI expects to fail. The first case, `overload/crowd_at_restart.py`, had 17 of 4,000 replies late before these two fixes, and none after them (one run each).

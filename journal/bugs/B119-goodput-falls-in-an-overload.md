@@ -28,7 +28,9 @@ A first overload is worse, since the compiler then takes as much again. Admissio
 
 ## Fix
 
-None has been made. The next thing to try is a cheaper refusal, as for B107. While a refusal costs anything, some rate of requests leaves no time for answers, but nothing shows that ten times the capacity must be such a rate.
+Reading the queries of tokens that admission keeps refusing is limited to a tenth of each event loop (`RefusedTokens`). In two pairs of new one-core nodes under 800 clients each, which changed places,
+4,244 and 2,861 audits completed with that, and 5,071 and 1,794 without. That does not show a gain, and the clients' rate was bounded.
+ While a refusal costs anything, some rate of requests leaves no time for answers, but nothing shows that ten times the capacity must be such a rate.
 
 Half of the goodput was kept when the nodes had been through an overload before, and an audit cost over thirty times as much CPU as a refusal.
 

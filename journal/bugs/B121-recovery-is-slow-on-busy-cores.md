@@ -31,6 +31,9 @@ None was found. These were tried on ten empty nodes that shared two cores, with 
 
 So neither is enough there, and the quick compiler alone [costs half as much CPU again](../restart.md) for ever. The promise holds while the starts that share a core need well under 20 s of it together, which is about two on that machine.
 
+The training now includes a restart of a node that has data, and a node [uses only the cache's classes](../jvm.md#the-caches-profiles-are-turned-off). With a core each and 66 copies, trained nodes listened after 8 to 9 s, and others after 10 to 13 s.
+With half a core each, under a crowd, a round of `restart` still takes over 30 s. In that start the compilers had two fifths of the CPU, and parsing each copy's rules a fifth. Parsing equal rules once is the next thing to try.
+
 ## Test
 
 `acceptance/cases/run.py B121` runs `promises/recovery_is_slow_on_busy_cores.py`, which CI expects to fail. On the four cores that CI gives it, it sees the bug. But it used to report that it was not set up, because

@@ -41,7 +41,7 @@ import org.peerlog.node.Node;
 /**
  * A node's life in brief, for the JVM to learn from: a small consortium in this process starts, is
  * loaded, answers all kinds of question while its members write, loses a node and gets it back, and
- * meets a crowd. Only classes and profiles of methods are kept, so no answer depends on it.
+ * meets a crowd. Nodes use only the classes that it loads, so no answer depends on it.
  */
 final class TrainingRun {
   private static final int NODES = 4;
@@ -57,7 +57,7 @@ final class TrainingRun {
       "request.memory = 48MiB\nquery.cache = 16MiB\npaths.memory = 4MiB\nstore.memory = 48MiB\n";
 
   private static final int CLIENTS = 4;
-  private static final int QUESTIONS = 800;
+  private static final int QUESTIONS = 200;
   private static final int QUESTIONS_PER_CYCLE = 20;
   private static final int QUESTIONS_PER_FAULT = 40;
   private static final int CROWD = 200;
@@ -141,7 +141,6 @@ final class TrainingRun {
     }
   }
 
-  /** Most are the form that members ask most, since the compiler favours what it has seen often. */
   private void ask(Ask audit, int n) throws IOException {
     Guard guard = GUARDS.get(n / QUESTIONS_PER_CYCLE % GUARDS.size());
     Query query =
