@@ -23,6 +23,21 @@ A peer that the abandoned query had reached, but whose reply had not come, is no
 
 `LargePortfolioTest` rewrites a shared part's certificate throughout, and fails if the versions are not passed on.
 
+## Sharing the night with the day's audits
+
+On [100 machines](pulled-walks-on-100-machines.md), all 400 portfolios were asked at once beside 50 audits a second.
+
+| | audits refused | their median wait, s |
+|---|---|---|
+| the earlier admission control | 59% | 0.8 to 6, in the periods when half were served |
+| booking, with long work in the last lane | 87%, and all after the first 30 s | |
+| **the same, with `BulkBudget`** | 7% of 6,736, nearly all while one slow supplier was full | 0.4 to 1.1 |
+
+The simulation had refused none with the lane alone. It has one long query a node, and no network stack. On real machines the frames filled each core before any lane saw them, and rounds broke into ever smaller visits: in two minutes the parts done each second fell to a third, at the same rate of frames.
+
+Admitting fewer portfolios would not have done: eleven at once already kept some suppliers 80% busy. So each origin sends such calls at a fixed rate, which asks of the consortium about a quarter of the core that it brings.
+The limit starts only when over 16 nodes average 60% load, which one query can't cause, and it ends two minutes before the deadline. We did not try a rate that adapts.
+
 ## What is left
 
 `where-used` walks from all of a member's assemblies, and `why` works out the whole form again. Both still end with `limit` if that does not fit.

@@ -235,6 +235,8 @@ final class Attempt {
     if (repliesDueAt() <= now) {
       paths.takeReplies((node, letters) -> passOn(node, letters, now));
     }
+    batchRelay.reviewPacing(
+        millisLeft(), context.pullPolicy().areManyNodesBusy(directory.nodes().size()), now);
     for (BatchRelay.Outgoing each : batchRelay.takeDue(now, this::waitsForLink)) {
       boolean hasBundle = !each.sealedBatches.isEmpty() || !each.letters.isEmpty();
       if (hasBundle) {

@@ -57,6 +57,11 @@ final class BatchRelay {
   /** With more to send, the work outweighs the frames, and should be done side by side. */
   private static final int NARROW_ROUND_BYTES = 32 << 10;
 
+  /** A query is bulk work once it has made this much in calls, and while it has so long left. */
+  private static final int BULK_BYTES = 64 << 10;
+
+  private static final long PATIENT_MILLIS = 120_000;
+
   private static final long NO_BEAT = Long.MIN_VALUE;
 
   private static final long NOT_PAUSED = Long.MIN_VALUE;
@@ -75,6 +80,13 @@ final class BatchRelay {
   /** Bundles of earlier rounds whose links were congested. */
   private final List<Outgoing> heldBack = new ArrayList<>(0);
 
+  /** What is left of a round that goes a bundle at a time. The next round waits for it. */
+  private final List<Outgoing> paced = new ArrayList<>(0);
+
+  private boolean isPaced;
+  private long nextPacedAt;
+  private long pacedBytes;
+  private long sentBytes;
   private long heldBackBytes;
   private long retryAt = Long.MAX_VALUE;
   private long narrowUntil = Long.MIN_VALUE;
@@ -248,7 +260,17 @@ final class BatchRelay {
 
   /** When to call {@link #takeDue}, or {@link Long#MAX_VALUE} if there is nothing to send. */
   long dueAt() {
-    return Math.min(roundDueAt(), retryAt);
+    return Math.min(paced.isEmpty() ? roundDueAt() : nextPacedAt, retryAt);
+  }
+
+  /**
+   * Decides whether rounds go on leaving whole, or a bundle at a time by the {@link BulkBudget}.
+   */
+  void reviewPacing(long millisLeft, boolean areNodesBusy, long now) {
+    isPaced =
+        millisLeft > PATIENT_MILLIS
+            && sentBytes + bytes > BULK_BYTES
+            && beat.bulk.applies(areNodesBusy, now);
   }
 
   /** A bundle waits for a congested link, or one member could flood the link to another. */
@@ -257,8 +279,17 @@ final class BatchRelay {
       return List.of();
     }
     List<Outgoing> candidates = new ArrayList<>(heldBack);
-    if (roundDueAt() <= now && !waitsForBeat(now)) {
-      candidates.addAll(takeRound(now));
+    if (paced.isEmpty() && roundDueAt() <= now && !waitsForBeat(now)) {
+      long before = sentBytes;
+      (isPaced ? paced : candidates).addAll(takeRound(now));
+      pacedBytes = isPaced ? sentBytes - before : 0;
+      reserveNextPaced(now);
+    }
+    while (!paced.isEmpty() && (nextPacedAt <= now || !isPaced)) {
+      pacedBytes -= paced.getLast().bytes;
+      candidates.add(paced.removeLast());
+      givesUpAt = now + LONGEST_ROUND_MILLIS;
+      reserveNextPaced(now);
     }
     heldBack.clear();
     heldBackBytes = 0;
@@ -281,7 +312,13 @@ final class BatchRelay {
   }
 
   long memoryBytes() {
-    return bytes + heldBackBytes;
+    return bytes + pacedBytes + heldBackBytes;
+  }
+
+  private void reserveNextPaced(long now) {
+    if (isPaced && !paced.isEmpty()) {
+      nextPacedAt = beat.bulk.reserve(paced.getLast().bytes, now);
+    }
   }
 
   private void halfHaveReplied(long millis) {
@@ -312,6 +349,7 @@ final class BatchRelay {
     for (Outgoing bundle : leaving) {
       gathering.remove(bundle.node);
       bytes -= bundle.bytes;
+      sentBytes += bundle.bytes;
     }
     isWide =
         !gathering.isEmpty()

@@ -18,6 +18,8 @@ public final class Beat {
   /** An origin that has been idle may spend so much of its budget at once. */
   private static final long BURST_MILLIS = 250;
 
+  final BulkBudget bulk = new BulkBudget();
+
   /** By node, the last beat in which it was sent anything. */
   private final Int2LongMap lastBeats = new Int2LongOpenHashMap();
 

@@ -12,6 +12,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
+import org.peerlog.value.Row;
+import org.peerlog.value.Value;
 
 class BatchRelayTest {
   private static final long AT_ONCE = Long.MIN_VALUE;
@@ -194,6 +196,54 @@ class BatchRelayTest {
             .toList();
     relay.receive(0, batches, CriticalPath.START, 1);
     assertThat(send(relay, 1)).hasSize(leaves ? NODES : 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1200000, true, 100, 1",
+    "10000, true, 100, 50",
+    "1200000, false, 100, 50",
+    "1200000, true, 2, 50"
+  })
+  void onlyALargeQueryWithMinutesLeftIsPacedAndOnlyAmongBusyNodes(
+      long millisLeft, boolean areNodesBusy, int callsForEach, int leavingAtOnce) {
+    gatherCalls(relay, callsForEach);
+    relay.reviewPacing(millisLeft, areNodesBusy, 0);
+    assertThat(send(relay, 0)).hasSize(leavingAtOnce);
+  }
+
+  @Test
+  void pacedQueriesShareOneRateWhichOutlastsTheLoadAndLoseNoBundle() {
+    var other = new BatchRelay(beat, /* isNetworkSlow= */ true);
+    gatherCalls(relay, 600);
+    gatherCalls(other, 600);
+    long now = 0;
+    int bundles = 0;
+    for (; Math.min(relay.dueAt(), other.dueAt()) < Long.MAX_VALUE; now++) {
+      for (BatchRelay each : List.of(relay, other)) {
+        each.reviewPacing(1_200_000, /* areNodesBusy= */ now == 0, now);
+        bundles += send(each, now).size();
+      }
+    }
+    assertThat(bundles).isEqualTo(100);
+    assertThat(60_000_000 / now).as("calls a second").isBetween(3_000L, 4_000L);
+    assertThat(relay.memoryBytes() + other.memoryBytes()).isZero();
+  }
+
+  @Test
+  void theRestOfAPacedRoundLeavesOnceTheDeadlineIsNear() {
+    gatherCalls(relay, 100);
+    relay.reviewPacing(120_001, /* areNodesBusy= */ true, 0);
+    assertThat(send(relay, 0)).hasSize(1);
+    relay.reviewPacing(119_000, /* areNodesBusy= */ true, 1001);
+    assertThat(send(relay, 1001)).hasSize(49);
+  }
+
+  private static void gatherCalls(BatchRelay to, int forEachNode) {
+    Row subgoal = Row.of(Value.of("a-part-of-a-maker"));
+    for (int call = 0; call < 50 * forEachNode; call++) {
+      to.addCall(call % 50, subgoal, call, CriticalPath.START);
+    }
   }
 
   private static List<BatchRelay.Outgoing> send(BatchRelay from, long now) {
