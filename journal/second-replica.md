@@ -49,7 +49,8 @@ Two copies can lose writes in the same way: see [two bad disks](two-bad-disks.md
 - In the first 4,746 seeds, no storm without a move or a bad disk needed an operator, 2 of 1,187 with bad disks did, and a tenth of those with crashes in the middle of a move. Most of those were a former primary's unconfirmed write, which one signature gives up.
 - The promise check's `three-copies`, with six nodes on two busy cores: 13,740 writes and 4,572 complete answers, none lost, wrong or stale. The slowest of 4,123 writes beside a failed replica took 0.67 s. It had late replies and 429s, and the 401 above.
   In CI the slowest such write took 0.22 s, and the only violations were fifteen 429s.
-- With "a replica answers alone" planted in the jar, that scenario reported 59 stale replies. The engine's simulation (`--three-copies`) fails for it too.
+- With "a replica answers alone" planted in the jar, that scenario reported 59 stale replies. The engine's simulation (`--three-copies`) fails for it too, at seed 38.
+  It does not catch, in 1,900 seeds, a retry that trusts one replica for the other's readers; that case is scripted in `ReplicaReadsTest`.
   That simulation found [B460](bugs/B460-lone-replica-says-it-serves.md) at its first seed, and 65,000 new seeds of `ThreeCopiesSimulation` found [B465](bugs/B465-lost-show-keeps-a-stale-version.md) four times.
 
 ## A replica that fails amid a large write
