@@ -48,6 +48,7 @@ The design was first searched in a model of four machines, with up to three move
 - `MovesSimulation` ran seeds 200,000,000 to 200,099,999, each with every fault and again with one of the other four kinds of trouble, and half with stolen keys. None failed, after the mend in 6. Nor did the simulations of one pair, on the same seeds.
 - `tools/plant-bugs 'In a move'` takes out thirteen parts of the rule, and the simulation fails for each within 3,000 seeds. Two more survived 3,000: a former copy that answers under any placement, and a second answer from another process.
   Each needs several machines to go back in one roll call. `RollCallTest` fails for both.
+- With [the note of what a node has reached](two-bad-disks.md), seeds 300,100,000 to 300,199,999 ran each simulation of replication, with one kind of trouble for each seed of moves. None failed, after [B466](bugs/B466-interrupted-fill-ends-in-conflict.md) was mended.
 - `MovesTest` scripts the known stories, and the operator's cases run them on real nodes.
 
 ## What it costs

@@ -11,6 +11,8 @@
 At first 32 of 456 seeds failed. That was [B461](bugs/B461-left-over-list-revives-a-token.md), which revives a revoked token with no fault at all, and
 [B462](bugs/B462-replicas-list-passes-for-the-primarys.md), [B463](bugs/B463-second-signature-loses-the-tokens.md) and [B464](bugs/B464-emptied-survivor-amid-two-moves-loses-tokens.md), which lose tokens. Each needs a second placement before the first has settled. The first three are mended.
 
+With those mended, one of 2,022 seeds failed, which was the second form of B463.
+
 One alarm was false. The simulated owner made a token at a primary that was in doubt, which is the documented way to give the others up.
 
 It draws no liar, no third copy, no removal and no machine that goes back with its own folder. A model stands in for the roll call.

@@ -9,7 +9,7 @@
 
 ## How it showed
 
-`TokenSimulation`, in about one run in twenty. It still checks in such runs that no revoked token comes back.
+`TokenSimulation`, in a few runs of a hundred. It still checks in such runs that no revoked token comes back.
 
 ## Cause
 

@@ -383,8 +383,13 @@ class CopiesTest {
     await(() -> rack.copy(moved.primary(), moved).status().reason().contains("--go-on-from"));
     Copy primary = rack.copy(moved.primary(), moved);
     assertThat(rack.copy(former, ACME).status().serving()).isTrue();
-    assertThatThrownBy(() -> primary.write(add(0, 1)).join())
-        .hasMessageContaining("--former-is-off");
+    // Every try is refused, but for another reason until the two have met after the last restart.
+    await(
+        () ->
+            assertThatThrownBy(() -> primary.write(add(0, 1)).join())
+                .actual()
+                .toString()
+                .contains("--former-is-off"));
     assertThat(primary.formersHaveStopped().join()).isFalse();
 
     rack.reconnect(former);
