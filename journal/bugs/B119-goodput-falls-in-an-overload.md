@@ -30,6 +30,7 @@ A first overload is worse, since the compiler then takes as much again. Admissio
 
 Reading the queries of tokens that admission keeps refusing is limited to a tenth of each event loop (`RefusedTokens`). In two pairs of new one-core nodes under 800 clients each, which changed places,
 4,244 and 2,861 audits completed with that, and 5,071 and 1,794 without. That does not show a gain, and the clients' rate was bounded.
+In one run of `overload` since (seed 4435, four nodes on two cores), 2,593 audits completed at ten times the capacity, and 2,074 at the capacity. The bug was always rare, so that does not close it.
  While a refusal costs anything, some rate of requests leaves no time for answers, but nothing shows that ten times the capacity must be such a rate.
 
 Half of the goodput was kept when the nodes had been through an overload before, and an audit cost over thirty times as much CPU as a refusal.
