@@ -60,6 +60,7 @@ The slowest night spent 23 s comparing, and the primary's resident memory rose b
 The tables grew by 2 MiB a night, of 772.
 
 A load first yielded its virtual thread every 4 ms. On one core the scheduler often ran it again at once, so audits waited up to 2.5 s to be parsed. Parking for 50 µs instead brought their longest wait on a night of 2 million rows from 2.0 s to 0.1 s.
+That [failed with two loads at once](bugs/B480-uploads-starve-other-requests.md), so each now has a platform thread.
 
 A first sync of 20 million rows keeps other writes waiting for 98 s, and that is the design's weak point. With heaps of 192 MiB, on cores that other work shared, the sync succeeded but a waiting write got its 503. A way out that needs no change to the stamps: let other relations' writes take the versions in between, and record that readers
 of the load's own indexes must treat those versions as the one before the parts. Snapshots, hash indexes, sweeps and transfers would all have to honour that record.

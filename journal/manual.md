@@ -55,3 +55,5 @@ A model tried the manual as a new user would. It wrote ten questions before read
 | How do I learn that the night failed, and may the export pause? | the first found; the second was nowhere, and is added | 1 |
 | My audit is incomplete. What now? | only the API's table of reasons; added to the auditor's guide | 4 |
 | How do I show a regulator last month's audit? | found | 1 |
+
+The earlier pages on limits, storage, operations and security, and the changelog, were then read against the new ones. No upgrade step or format was found lost. Seven small limits were, and are back.
