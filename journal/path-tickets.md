@@ -86,7 +86,7 @@ Each is one run, on four cores of a machine whose load was over twice its cores.
 | another peer joins the answers | 22.9 | 6.5 | 6.0 |
 | `upstream`; `quantities` | 23.1; 42.8 | 6.2; 43.7 | 5.5; 5.5 |
 
-A query with a second call now takes either 4.5 or 5.5 round trips. We did not trace the extra one.
+A query with a second call now takes either 4.5 or 5.5 round trips. [The extra ones](wide-area.md#what-each-change-gained) were traced later.
 
 **The form on Keelworks, scaled down:** 400 peers on 8 nodes, 4 million facts, seed 4107, which we had not tuned on; 100 writes and 10 audits a second, 40 ms, default settings. No answer was wrong, and none of these runs had a refusal.
 Cells are p50 / p90 / p99 in ms. A p99 rests on three to six audits. *Cold* is the first 30 s after 15 s of small audits, and the JVMs were still compiling, so it overstates what the loops cost. *Learnt* is 45 s, after 30 s more at 20 audits a second.
