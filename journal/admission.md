@@ -1,5 +1,7 @@
 # Admission: the full node says so, and a draw decides who is refused
 
+The draw is still in use. [Booking](booking.md) has replaced the pace, the windows and the trial.
+
 ## The problem
 
 The promise is that overload refuses new queries and never makes admitted ones late. A query is *admitted* if it is not refused in its first second, and a later 429 is a *miss*.

@@ -1,8 +1,10 @@
 # Booking
 
+[Admission](admission.md) has the control that this replaced.
+
 ## The problem
 
-[Admission](admission.md) lets each origin judge by its own few queries, after it has started them. Only a hub sees all the demand. In a simulated burst at 400 nodes, over 1,100 of 2,000 audits miss.
+That control let each origin judge by its own few queries, after it has started them. Only a hub sees all the demand. In a simulated burst at 400 nodes, over 1,100 of 2,000 audits miss.
 
 ## The first version
 
@@ -31,7 +33,7 @@ On real processes, two one-core nodes on a busy machine. Each is one run, on the
 
 In the simulation, with pulled walks. Constants were tuned on seeds 111 to 120, 126 and 214, and no unseen seed has been run.
 
-| | the present control | booking |
+| | the old control | booking |
 |---|---|---|
 | 2,000 at once that need 40 s, 400 nodes: missed | 1,138 | **0 to 2** |
 | the same that need 6.7 s: served | 1,850 | **all** |
@@ -45,7 +47,7 @@ In the simulation, with pulled walks. Constants were tuned on seeds 111 to 120, 
 
 ## Why that version was not shipped
 
-It refuses some of a light load that the present control serves, and ten cases of `LoadTest` fail with it. It has met few of the tests on real processes. It also adds about 700 lines, where it was meant to remove 1,000.
+It refuses some of a light load that the old control serves, and ten cases of `LoadTest` fail with it. It has met few of the tests on real processes. It also adds about 700 lines, where it was meant to remove 1,000.
 
 ## What failed, and wrong guesses
 
@@ -59,6 +61,44 @@ It refuses some of a light load that the present control serves, and ten cases o
 | Admitting freely when a keeper is silent | 100 to 320 of a burst missed, since a slow keeper is silent too. The tighter rule is a likely cause of the refusals around a pause. |
 | One lane for starved and overdue sites | On one seed, none of a surge finished. So all five lanes are still there. |
 
-## What was shipped
+## The second version, which is shipped
 
-A query is refused before Vert.x sees it, with a body that is ready, if its event loop is far behind or admission keeps refusing its token (`UnreadRefusals`). Its gain was not measured by itself.
+It keeps that design. Each refusal was counted by its reason, which is now the metric `peerlog_query_refusals_total`, and the book's state was printed beside it. That found nearly every cause below.
+Figures are from the simulation unless they say otherwise. Several changes were often made between two runs, so a row gives the runs before and after, and not always that change alone.
+
+| what was seen | cause | change | afterwards |
+|---|---|---|---|
+| Up to 34 of 500 refused around a pause | A few huge audits made a backlog of 1.5 s, and the draw then held on for seconds | A backlog is first reported at 2.4 s, less the largest holder's work | none, on over 30 runs |
+| 1 or 2 refused in a pause | A silent keeper. The simulation gave admission no failure detector | It has one. A suspected keeper is not awaited | none |
+| Bystanders of a flood: 47 to 88% served | The flood's first 4 to 6 huge queries held the origin's core for 8 s. Their cost was also the bystander's price | A *hog* is a token of which nearly all is refused, and whose queries are costly or untried. It keeps one query, and gets a tenth of the time. Others are priced by their own work | 96 to 100% |
+| A flood's cap grew as its queries were withdrawn | A query that was cut short counted as a cheap one that had ended | It does not count | part of the row above |
+| A new token for each query made 5 to 11 miss elsewhere | Each name had a cap | A member's new tokens share an account for their first query | none missed |
+| 69 to 102 of a burst that needs 20 s missed | Once part was refused, the rest passed for a burst that fits whole | A cut stays, and leaves 40% if the queries need other nodes | 0 to 2 |
+| 393 of a burst that fits refused | Origins changed keepers as it began, and a new keeper has no price | How busy a node is, is a mean over 512 frames | none |
+| A full link: up to 19 missed | The origin with that link could not see its queue | Three witnesses can thin a crowd there. A link that has just been full reports short queues too. Walks are pulled under load | none missed; 87 to 106 a second |
+| A small origin just over its capacity: 28 missed in six runs | Its queue stood at 3 to 4 s with no refusal, until a huge audit came | Waiting that lasts 4 s is an overload, which is held to 18% of the deadline | 5 in 30 runs, or 0.06% |
+| Real: 13 of 19, then 8 of 12, large queries missed | They take turns, so none shows its size in 0.55 s | If many run long and none ends, each is taken to need 2 s | none of 6, in one run |
+| Real: 24 of a burst lost their memory | 1,674 ran at once | A node runs 2.4 s of booked work at a time, and the rest wait | |
+| Real: one token's overload left 253 a second of 314 to 384 | 200 ran at once, and the collector took a tenth of the core | Fewer start while the workers never rest. A fixed limit of that size gave the figure | 285 and 302 |
+| On 100 machines, with the old control: 59% of a light load refused beside 400 portfolios | Work that allows minutes counted as any other | It books only a minute's part, at its origin alone, and has a fifth of a busy worker | simulated: none of 1,600 refused |
+| A burst that nearly fitted was cut to 70% | The share fell from 80% to 40% in one step | It falls with the excess, to 30%, and never rises again in one burst | 94% or more |
+| 44 to 162 of a burst that needs 20 s missed | Origins had different keepers, so each book saw a part that nearly fitted | The same, and queries that have yet to start meet the draw again at 0.75 s. That left 60 on one seed. A node's load is now also sampled by time, and not by frame | none in 24 bursts |
+| On 100 machines: 12% refused at 200 a second, by the draw | Probably booked work that was only on the network, or short queues in links | Booked work counts only at a worker that is 90% busy | not measured there |
+| On 100 new JVMs: 119 of 500 missed | No book has a price, and no origin knows the hubs | Among many busy nodes, a young origin refuses while one of its queries is slow | simulated, the worst seed: 159 missed before, and 26 after |
+
+### What the design page asked for, and was not done
+
+- **Withdrawal stays, in two narrow cases,** at 0.75 s. One is the first queries of a flood or of a burst of huge ones. The other is a deadline under 3.2 s under load.
+  Without that, 5 to 50% of the admitted queries in the phases of the promise check's `storm` got 429 at their deadline, on a busy machine. A loop through 40 peers takes several times the mean, and a book knows only the mean.
+- **Rows are still held under load.** Otherwise every wrong estimate ends with `deadline`, which the interface forbids. A query that waits for a silent node is let go at once.
+- **The five lanes stay,** since each has a test that needs it. Twice the share for starved sites cut a small origin's misses only from 5 to 3 in 30 runs.
+- **The code grew,** by about 1,000 lines, where it was meant to shrink by as many. Prices, keepers and their choice are all new, and the draw is still needed.
+
+### What still fails
+
+- **On 100 machines at 40 ms,** before the last four rows: 1 of 6,163 missed at 3×, 196 of 4,490 at 10× on new TLS connections, and 4 of 684 in a burst of 2,000.
+- **New JVMs.** For its first seconds no origin knows the hubs, so a few per cent of the admitted still miss at 100 nodes. A lower threshold for the draw at nodes that are not yet keepers did not help, and got a light load refused.
+  Keeping the list of hubs across a restart is the next thing to try. On real processes most late refusals come before admission has seen the query ([B107](bugs/B107-late-replies-after-a-restart.md)).
+- **A burst that needs 40 s, at 400 nodes:** 0 to 163 of 2,000 miss, where 1,138 did. Answering 400 origins takes the simulated hub over 2 s, and those with a lone query go on without it. On some seeds most origins had voted for the wrong hub.
+- **Goodput at 40 ms** is 77 to 86% of the capacity on one graph, with the hub never idle. The capacity is measured on a near network, where an audit takes fewer frames.
+- **A hundred huge audits at once from many origins:** 65 to 97 miss, where about 70 did.

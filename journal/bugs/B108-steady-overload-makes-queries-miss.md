@@ -1,11 +1,8 @@
 # B108: in a steady overload by one token, about 40% of the admitted queries miss
 
-- Status: open
+- Status: mended
 - Promises: P49
-- Tests: overload/overload_by_one_token.py
-- Kind: overload
-- Symptom: Now and then, in a steady overload, a few per cent of the admitted queries get 429 late, or the work done halves.
-- Workaround: Limit how many queries each client has in flight, and honour `Retry-After`.
+- Tests: AdmissionsTest, overload/overload_by_one_token.py
 
 ## How it showed
 
@@ -47,4 +44,4 @@ Other work ran on the machine's other cores at the time. The cause was not trace
 
 ## Booking
 
-[Booking the work before it starts](../booking.md) was built and tried against this bug. That note has the results, and why it is not shipped.
+[Booking](../booking.md) mends it, since a token holds only a bounded share of the deadline. In two runs of the case on a busy machine, none of 1,784 and none of 2,658 admitted audits missed.

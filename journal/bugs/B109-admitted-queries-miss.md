@@ -4,7 +4,7 @@
 - Promises: P49
 - Tests: overload/burst_that_cannot_fit.py, overload/overload_of_new_nodes.py
 - Kind: overload
-- Symptom: In a burst over many origins or of very large queries, on nodes that have just started, and at a full hub, some admitted queries get 429 late instead of at once.
+- Symptom: In a surge of very large queries from many origins, and on nodes that have just started, some admitted queries get 429 late instead of at once.
 - Workaround: Limit how many queries each client has in flight, and honour `Retry-After`.
 
 ## How it showed
@@ -69,4 +69,4 @@ Of a burst that needs two thirds of its deadline, 2% to 17% is now refused, so `
 
 ## Booking
 
-[Booking the work before it starts](../booking.md) was built and tried against this bug. That note has the results, and why it is not shipped.
+[Booking](../booking.md) bounds the admitted work. In the cases, none of 438 audits of a burst missed, and none of 2,704 at new JVMs. That note says what still fails, and what was tried.

@@ -44,3 +44,7 @@ The review's three cases pass: the query completed 3 times of 3 in the surge and
 
 Long queries can now take two thirds of a busy worker, where they had a fifth. Together with [starved sites](../admission.md#bounding-what-is-admitted) that is three quarters.
 A client gets the line of columns only with its first row. A runaway that finds no row gets 429, and not `deadline`, if load has come by its deadline.
+
+## Booking
+
+With [booking](../booking.md), all three queries of the case completed in one run, and two in another on a busier machine, where the third got 429. A query that has sent rows can still not be refused.

@@ -54,3 +54,7 @@ At 1 Mbit/s, five overloads of 500 or 600 queries had 0, 0, 4, 106 and 124 refus
 At 300 kbit/s both did badly. Of 150 queries, 5 to 12 completed and up to 95 were refused late, and without that fix 4 to 27 completed and up to 99 were refused late. So no difference was shown, in runs that vary a great deal. A fault during an overload was not tried.
 
 The tester also read the change to CI. Seven cores are what the promise check asks for, so it corrects the case's set-up. But it is not as strict as four were, and by the runs above under "Test" the scenario no longer shows the bug there. `LinkDelayTest` is then the only test that does.
+
+## Booking
+
+With [booking](../booking.md), none of 200 was refused on the longer route, and none in the simulation at 40 ms with loss. A link that loses thirty packets in a row is still taken for a full one.

@@ -1,11 +1,8 @@
 # B112: one token's flood gets another member refused
 
-- Status: open
+- Status: mended
 - Promises: P35, P54
-- Tests: overload/flood_of_another_token.py
-- Kind: overload
-- Symptom: Now and then, one token's flood gets another member's queries refused, or answered late.
-- Workaround: Limit how many queries each client has in flight, and honour `Retry-After`.
+- Tests: AdmissionsTest, overload/flood_of_another_token.py
 
 ## How it showed
 
@@ -39,3 +36,7 @@ The same flood under a hundred tokens did get them refused; see [B131](B131-heav
 
 Its case passed in earlier runs of CI, and then failed in one at 615f22a, whose admission and engine are those of 236d740. At three times the capacity, goodput was 40 a second of 80, and 3 audits got 429 late. Beside the flood, 1 of the other member's 700 audits was refused.
 Other work ran on the machine's other cores at the time. The cause was not traced, and no fix was tried. So the fix above does not always hold, and the case, which is unchanged, is expected to fail. The unit tests above still run, and must pass.
+
+## Booking
+
+[Booking](../booking.md) mends it: the largest holder's work does not count against the others. None of the other member's 315 audits was refused in the case's seven floods, and the slowest took 0.4 s.

@@ -4,7 +4,7 @@
 - Promises: P46, P56
 - Tests: promises/waiting_and_rows_come_late.py
 - Kind: overload
-- Symptom: The first rows and the `waiting` line of a query that waits are held until it is 0.85 s old, and for longer among other queries.
+- Symptom: Among other queries, the first rows of a slow answer may be held until its verdict. Under load, so may its `waiting` line.
 - Workaround: Do not take a second of silence for a failure.
 
 ## How it showed
@@ -32,3 +32,7 @@ Today, rows go out after 0.1 s if the query is alone at a warm origin and keeps 
 ## Cost
 
 A query that lasts wakes its coordinator every 0.7 s. Load that comes between 0.85 and 1 s can no longer get a lone query that has rows a 429.
+
+## Booking
+
+With [booking](../booking.md), a lone query's rows leave after 0.15 s, and the `waiting` line at once if a node is silent and there is no sign of load. Among other queries, rows are still held: silence may mean a queue, and the query must then be able to get 429.

@@ -4,7 +4,7 @@
 - Promises: P49, P52, P54
 - Tests: LoadTest, AdmissionsTest
 - Kind: overload
-- Symptom: A burst that would just fit is partly refused, and so is one of more than one costly query for each 2.5 s of their deadline. In a surge over many origins, some admitted queries get 429 late.
+- Symptom: In a surge over hundreds of origins, or of very large queries, some admitted queries get 429 late. A flood of costly queries slows the other tokens of a one-core node.
 - Workaround: Limit how many queries each client has in flight, and honour `Retry-After`.
 
 ## How it showed
@@ -30,4 +30,4 @@ Seeds 214 and 9016 pass since [B25](B25-replica-host-falsifies-audit.md) was men
 
 ## Booking
 
-[Booking the work before it starts](../booking.md) was built and tried against this bug. That note has the results, and why it is not shipped.
+With [booking](../booking.md), bursts that fit are served, and overloads and the lying member meet their bounds as rates over new seeds. That note has what still fails, and what was tried.

@@ -47,3 +47,7 @@ A reviewer who did not write that split read it: each of the six runs still has 
 ## Attempts to break it
 
 A tester who did not write the fix ran 4 to 32 clients of small or middling queries for 20 s at a time, beside two or six clients whose query takes over a second alone. There were two nodes, each told to use one processor. All of about 166,000 queries were complete, and none was refused. The slowest large one took 5.4 s of its 15, and the slowest of the others 1.2 s. The time of the first line was not measured.
+
+## Booking
+
+[Booking](../booking.md) mends it. Beside very large audits, and at other origins beside a flood, none was refused on any of 16 new seeds.

@@ -1,11 +1,8 @@
 # B210: one member's flood under 100 tokens gets another member's audits refused
 
-- Status: open
+- Status: mended
 - Promises: P54
-- Tests: overload/flood_under_many_tokens.py
-- Kind: overload
-- Symptom: One member's flood under many tokens can get some of another member's queries refused at that node.
-- Workaround: Honour `Retry-After`, or ask at the other copy.
+- Tests: AdmissionsTest, overload/flood_under_many_tokens.py
 
 ## How it showed
 
@@ -41,4 +38,4 @@ With one token or three, none was refused.
 
 ## Booking
 
-[Booking the work before it starts](../booking.md) was built and tried against this bug. That note has the results, and why it is not shipped.
+[Booking](../booking.md) mends it, since the book sums by member first. Beside 1, 10 and 100 tokens, all 400 of the other member's audits were served, the slowest in 0.7 s.

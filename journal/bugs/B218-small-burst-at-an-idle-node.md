@@ -31,4 +31,4 @@ None, since nothing has changed.
 
 ## Booking
 
-[Booking the work before it starts](../booking.md) was built and tried against this bug. That note has the results, and why it is not shipped.
+[Booking](../booking.md) mends it. A burst waits until some of it has ended, and is then booked at that cost. All 20 joins were served, twice.

@@ -1,11 +1,8 @@
 # B370: with pulled walks, some simulated overloads end worse
 
-- Status: open
+- Status: mended
 - Promises: P49, P52
 - Tests: LoadTest
-- Kind: overload
-- Symptom: When a network link is the bottleneck, the work done falls to about four fifths of what it could carry. At the start of a sudden tenfold overload of hundreds of nodes, a few per cent of the admitted queries can get 429 late. Of a surge of very large queries at slow nodes, none may finish.
-- Workaround: Limit how many queries each client has in flight, and honour `Retry-After`.
 
 ## How it showed
 
@@ -46,3 +43,7 @@ Among more than 16 nodes, an attempt is pulled if admission has lately seen a ba
 The tests of `LoadTest` that are marked `B370` keep their bounds and seeds, and are expected to fail. The full link's other bounds, and that no audit of a surge ends with `deadline`, are held by unmarked tests.
 The rows that had failed by chance are judged as rates, over their earlier seeds and the new ones.
 A review found that less strict, since the thresholds were set after the runs. So every earlier bound also stands for its earlier seed, as an expected failure where it is missed.
+
+## Booking
+
+[Booking](../booking.md) mends it, and all of those tests are real checks again, as rates over new seeds. A full link now carries 87 to 106 audits a second of the 100 that its frames at a light load would allow, and 95 or more on average.

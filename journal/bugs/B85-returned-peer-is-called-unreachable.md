@@ -33,3 +33,7 @@ The promise holds if the work that has gathered for a peer fits in the time that
 ## Cost
 
 As for B84.
+
+## Booking
+
+[Booking](../booking.md) does not mend it: 23 of 55 ended with `deadline` in one run. A query that lacks a peer gives up its place, or an outage would get a light load refused.

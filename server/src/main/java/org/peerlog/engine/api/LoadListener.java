@@ -23,4 +23,7 @@ public interface LoadListener {
 
   /** A site has waited for a third of the query's time, and so may have sent no report. */
   default void starved() {}
+
+  /** Its last frames are about to leave, and can say that its places are free. */
+  default void ending() {}
 }

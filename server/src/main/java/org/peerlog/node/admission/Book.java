@@ -64,6 +64,7 @@ final class Book {
   private long reviewedAt;
   private volatile int sharedMillis;
   private volatile int largestMillis;
+  private boolean areWorkersFull;
   private boolean isLinkFull;
   private boolean hasHog;
   private long sharedUntil = Long.MIN_VALUE;
@@ -153,6 +154,7 @@ final class Book {
     }
     double idleMillis = Math.max(0, passed - busySinceReview);
     busyAt = 4 * idleMillis < passed ? now : busyAt;
+    areWorkersFull = 10 * idleMillis < passed;
     reviewedAt = now;
     busySinceReview = 0;
     foreign.cost.fadeToLastFew(passed);
@@ -232,6 +234,10 @@ final class Book {
         Math.min(
             WaitingList.OVERLOAD_MILLIS / 2.0,
             QUERIES_FOR_EACH_REFUSAL * origins * foreign.millisHere());
+  }
+
+  boolean areWorkersFull() {
+    return areWorkersFull;
   }
 
   boolean hasBeenBusySince(long time) {

@@ -18,6 +18,11 @@ import org.peerlog.engine.wire.LoadNote;
 final class Bookings {
   private static final long CHOICE_MILLIS = 250;
 
+  /** So few are all fairly busy at a light load, and each asks enough to learn its hubs soon. */
+  private static final int FEW_NODES = 48;
+
+  private static final int BUSY_PERCENT = 30;
+
   private final int here;
   private final Book book;
   private final WaitingList waiting;
@@ -141,8 +146,7 @@ final class Bookings {
       replies.clear();
     }
     for (Keeper keeper : everyKeeper) {
-      if ((keeper.hasNews() || keeper.hasQuestions())
-          && keeper.takeQuestion(now) instanceof BookingFrame.Ask ask) {
+      if (keeper.mayNeedAFrame() && keeper.takeQuestion(now) instanceof BookingFrame.Ask ask) {
         byte[] frame = ask.encode();
         keeper.tell(frame);
         host.send(keeper.neighbour.node, frame);
@@ -153,7 +157,19 @@ final class Bookings {
   }
 
   boolean hasNews() {
-    return everyKeeper.stream().anyMatch(keeper -> keeper.hasNews() || keeper.hasQuestions());
+    return everyKeeper.stream().anyMatch(Keeper::mayNeedAFrame);
+  }
+
+  /** Whether there are many other nodes, and they have mostly been busy. */
+  boolean areManyNodesBusy() {
+    var busy =
+        neighbours.values().stream()
+            .filter(Neighbour::hasSpoken)
+            .mapToDouble(each -> each.busyPercent)
+            .summaryStatistics();
+    return host.nodes() > FEW_NODES
+        && busy.getCount() > FEW_NODES / 3
+        && busy.getAverage() > BUSY_PERCENT;
   }
 
   boolean isAnyNodeSilent() {

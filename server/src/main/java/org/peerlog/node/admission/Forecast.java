@@ -12,7 +12,8 @@ import org.peerlog.engine.wire.LoadNote;
  *
  * <p>Invariant: a node has a backlog only if it has lately said so itself. Witnesses merely keep
  * that up to date, and it takes three of them. So no members can have an idle node taken for full,
- * and a lie about their own keeps queries from starting only if they are likely to need it.
+ * and a lie about their own keeps queries from starting only if they are likely to need it. The
+ * exception is this node's own link, which only witnesses can see: they can thin a crowd here.
  */
 final class Forecast {
   /** Every query tolerates a backlog of this share of its time. */

@@ -19,7 +19,7 @@ final class Keeper {
   /** While one question is unanswered, the queries of this long share the next. */
   private static final long GATHER_MILLIS = 200;
 
-  /** News that has found no frame to ride on for this long gets one of its own. */
+  /** A new count that has found no frame to ride on for this long gets one of its own. */
   private static final long NEWS_MILLIS = 1500;
 
   private record Asked(Ticket ticket, long claim) {}
@@ -44,7 +44,8 @@ final class Keeper {
   /** The offer's spare places are beyond so many. */
   private volatile int offeredBeyond;
 
-  private volatile long newsDueAt = Long.MAX_VALUE;
+  private volatile boolean hasNews;
+  private long newsDueAt = Long.MAX_VALUE;
   private long refusedAt = Long.MIN_VALUE;
   private long pausedUntil = Long.MIN_VALUE;
   private long refusedMillisLeft;
@@ -59,10 +60,7 @@ final class Keeper {
   }
 
   boolean isFull(long now) {
-    return hasLatelyRefused(now)
-        || (claimed > 0
-            && neighbour.itsOffer.bookedMillis()
-                >= WaitingList.STANDING_SHARE * Book.USUAL_DEADLINE_MILLIS);
+    return hasLatelyRefused(now) || (claimed > 0 && neighbour.saysItIsFull());
   }
 
   private boolean hasLatelyRefused(long now) {
@@ -168,15 +166,15 @@ final class Keeper {
 
   /** Needs no lock. */
   boolean hasNews() {
-    return newsDueAt != Long.MAX_VALUE;
+    return hasNews;
   }
 
   boolean isSlowToAnswer(long now) {
     return !asked.isEmpty() && now - askedAt > Admissions.TICK_MILLIS;
   }
 
-  boolean hasQuestions() {
-    return !asked.isEmpty() || !unasked.isEmpty();
+  boolean mayNeedAFrame() {
+    return newsDueAt != Long.MAX_VALUE || !asked.isEmpty() || !unasked.isEmpty();
   }
 
   void tell(byte[] frame) {
@@ -185,11 +183,12 @@ final class Keeper {
     ended -= reported;
     told = claimed;
     claims++;
+    hasNews = false;
     newsDueAt = Long.MAX_VALUE;
   }
 
   private void changed(long now) {
-    newsDueAt =
-        claimed == told && ended == 0 ? Long.MAX_VALUE : Math.min(newsDueAt, now + NEWS_MILLIS);
+    hasNews = claimed != told || ended > 0;
+    newsDueAt = claimed == told ? Long.MAX_VALUE : Math.min(newsDueAt, now + NEWS_MILLIS);
   }
 }

@@ -19,7 +19,7 @@ final class LinkDelay {
   /**
    * A link that has just been full shows short queues too, or it would be full and idle by turns.
    */
-  private static final int JITTER_IF_FULL_MILLIS = 10;
+  private static final int JITTER_IF_FULL_MILLIS = 40;
 
   private static final long FULL_MILLIS = 2000;
   private static final long SAMPLE_MILLIS = 100;

@@ -8,12 +8,14 @@ import org.peerlog.engine.wire.LoadNote;
  * so it has no lock: a stale value only makes a choice a little worse.
  */
 final class Neighbour {
-  /** So many that one large query does not make a node pass for a hub. */
-  private static final int REMEMBERED_FRAMES = 512;
+  /** One large query sends many frames from a node, and must not make it pass for a hub. */
+  private static final int SAMPLE_MILLIS = 400;
+
+  private static final int REMEMBERED_SAMPLES = 32;
 
   final int node;
 
-  /** A mean over its last frames. */
+  /** A mean over its last seconds. */
   float busyPercent;
 
   /** A copy that stands still while the nodes are sorted. */
@@ -32,16 +34,28 @@ final class Neighbour {
   /** Whether its link is lost, or it is slow to answer a probe. */
   volatile boolean isSilent;
 
-  private int frames;
+  private int samples;
+  private short sampledAt;
 
   Neighbour(int node) {
     this.node = node;
   }
 
+  boolean saysItIsFull() {
+    return itsOffer.bookedMillis() >= WaitingList.STANDING_SHARE * Book.USUAL_DEADLINE_MILLIS;
+  }
+
+  boolean hasSpoken() {
+    return samples > 0;
+  }
+
   void heard(byte[] frame) {
-    int busy = LoadNote.busyPercentOf(frame);
-    frames = Math.min(frames + 1, REMEMBERED_FRAMES);
-    busyPercent += (busy - busyPercent) / frames;
+    short sentAt = LoadNote.clockOf(frame);
+    if (samples == 0 || Math.abs((short) (sentAt - sampledAt)) >= SAMPLE_MILLIS) {
+      sampledAt = sentAt;
+      samples = Math.min(samples + 1, REMEMBERED_SAMPLES);
+      busyPercent += (LoadNote.busyPercentOf(frame) - busyPercent) / samples;
+    }
     itsHub = LoadNote.of(frame).heardOf();
     itsOffer = LoadNote.Offer.of(frame);
     if (keeper instanceof Keeper booked) {

@@ -4,6 +4,8 @@ package org.peerlog.node.admission;
 enum Reason {
   /** It lost the draw against the backlog of a node that it would probably need. */
   BACKLOG,
+  /** Its origin has just started, among busy nodes, and an earlier query there is slow. */
+  COLD,
   /** Its origin has no place for it. */
   ORIGIN_FULL,
   /** A keeper has no place for it, or has just had none for another. */

@@ -46,6 +46,8 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
   /** Whether its client is to be told of peers that it waits for. */
   volatile boolean isStalled;
 
+  volatile boolean hasMetAFullNode;
+
   // Guarded by the lock of admissions.
   @Nullable Ticket ticket;
   long startedAt;
@@ -96,9 +98,9 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
     return wasStarved || 3 * Math.max(lost, loadedMillis) > now - askedAt;
   }
 
-  /** Whether one node has spent a third of the time on it, so that it is in no long queue. */
+  /** Whether one node has spent a third of the time on it, and none that it needs is full. */
   boolean isWorkedOn(long now) {
-    return 3 * load.workedMillis() * admissions.workers() > now - startedAt;
+    return !hasMetAFullNode && 3 * load.workedMillis() * admissions.workers() > now - startedAt;
   }
 
   boolean hasSomethingToSend() {
@@ -160,6 +162,9 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
   @Override
   public void progress(int node, Load reported) {
     load = load.worst(reported);
+    if (!hasMetAFullNode && admissions.saysItIsFull(node)) {
+      hasMetAFullNode = true;
+    }
     if (nodes.add(node) && !isNoted && host.nowMillis() - askedAt > NOTED_MILLIS) {
       isNoted = true;
       admissions.hubs.neededSoFar(nodes);
@@ -179,6 +184,11 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
       countedMillis += more;
       admissions.workedLong(this, more);
     }
+  }
+
+  @Override
+  public void ending() {
+    admissions.ending(this);
   }
 
   @Override

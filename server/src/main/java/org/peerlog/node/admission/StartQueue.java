@@ -17,6 +17,9 @@ final class StartQueue {
   /** Beyond so much for all tokens, none runs more than an equal share of it. */
   private static final long ALL_MICROS = 2_400_000;
 
+  /** Workers that never rest need so many times fewer, and the collector then has less to copy. */
+  private static final int FEWER_IF_FULL = 6;
+
   /** However costly they are, since they may be waiting for other nodes. */
   private static final int FEWEST_FOR_A_WORKER = 8;
 
@@ -36,10 +39,10 @@ final class StartQueue {
   }
 
   /** The next that may start, which then counts as running until it has {@link #ended}. */
-  @Nullable RunningQuery poll(long now) {
+  @Nullable RunningQuery poll(boolean isNodeFull, long now) {
     RunningQuery next = waiting.poll(this::mayStart, now);
     if (next != null) {
-      next.startedWithMicros = weightOf(next.ticket());
+      next.startedWithMicros = weightOf(next.ticket(), isNodeFull);
       allMicros += next.startedWithMicros;
       runningMicros.addTo(next.asker, next.startedWithMicros);
     }
@@ -53,9 +56,12 @@ final class StartQueue {
   }
 
   /** Of a token's untried queries only a few start, since each may be far larger than its price. */
-  private long weightOf(Ticket ticket) {
+  private long weightOf(Ticket ticket, boolean isNodeFull) {
     Account account = ticket.account;
-    long known = Math.min(account.placeMicros, RUNNING_MICROS / FEWEST_FOR_A_WORKER / workers);
+    long most = RUNNING_MICROS / FEWEST_FOR_A_WORKER / workers;
+    long ifFull = Math.min(FEWER_IF_FULL * account.placeMicros, most / 4);
+    long priced = Math.max(account.placeMicros, isNodeFull ? ifFull : 0);
+    long known = account.isUntried() ? most : Math.min(priced, most);
     double untried = RUNNING_MICROS / (2.0 * workers + 4 * account.cost.justEnded);
     return ticket.isBeyondCap() ? Math.max(known, (long) untried) : known;
   }

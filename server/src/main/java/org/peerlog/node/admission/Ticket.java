@@ -117,7 +117,12 @@ final class Ticket {
     waiting.cancel(request);
     account.end(hasRun ? 1 : 0);
     book.hold(account, account.cost.open - (hasOwnPlace ? 1 : 0));
+    leaveKeepers(hasRun, now);
+  }
+
+  void leaveKeepers(boolean hasRun, long now) {
     bookedWith.forEach(keeper -> keeper.release(hasRun, now));
+    bookedWith.clear();
   }
 
   private void decidedHere(boolean hasPlace, long now) {

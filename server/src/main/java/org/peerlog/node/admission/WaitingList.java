@@ -21,7 +21,13 @@ final class WaitingList {
   /** For a burst that does not, if it needs no other node. */
   private static final double CUT_SHARE = 0.62;
 
-  /** For any other, whose prices are less sure, and for a queue that grows slowly. */
+  /** For one that needs other nodes, whose prices are less sure. */
+  private static final double SPREAD_SHARE = 0.3;
+
+  /** A burst that is cut only to this, or less deeply, is no overload. */
+  private static final double TRIMMED_SHARE = 0.5;
+
+  /** For a queue that has grown slowly. */
   private static final double SAFE_SHARE = 0.4;
 
   /** Up to this a place is given at once. */
@@ -84,8 +90,8 @@ final class WaitingList {
 
   private long calmAt;
 
-  /** When a burst was last cut. What is left of it might fit, and must not pass for a whole one. */
-  private long cutAt = Long.MIN_VALUE;
+  /** At which the present burst has been cut. What is left of it must not pass for a small one. */
+  private double cutShare = MOST_SHARE;
 
   private long decidedAt = Long.MIN_VALUE;
   private int lastRefusedMember;
@@ -105,7 +111,10 @@ final class WaitingList {
 
   void request(Request request, long now) {
     Account account = request.account;
-    calmAt = waiting.isEmpty() && now >= lastRefusalCountsUntil ? now : calmAt;
+    if (waiting.isEmpty() && now >= lastRefusalCountsUntil) {
+      calmAt = now;
+      cutShare = MOST_SHARE;
+    }
     request.isOpen = true;
     // Another origin's request may have been held for a while, to share a frame.
     request.madeAt = account.isForeign() ? request.dueAt - Ticket.DUE_MILLIS : now;
@@ -162,8 +171,9 @@ final class WaitingList {
   }
 
   /**
-   * Of a burst that fits, all is taken, and of one that does not, what surely fits. But one that is
-   * still arriving is probably the start of an overload, in which a long queue gains nothing.
+   * Of a burst that fits, all is taken. The further it is from that, the more margin is kept. But
+   * one that is still arriving is probably the start of an overload, in which a long queue gains
+   * nothing.
    */
   private void decideWhenDue(Request request, double ahead, double left, long now) {
     Account account = request.account;
@@ -185,10 +195,10 @@ final class WaitingList {
       boolean mayPass = now - calmAt < LASTING_MILLIS && !isOverloadedFor(account, now);
       conclude(request, mayPass && ahead <= SAFE_SHARE * left, now);
     } else {
-      double share = account.shape.isSpread ? SAFE_SHARE : CUT_SHARE;
-      boolean fits = holdings.all() <= share * left || (cutAt < calmAt && fitsWhole(left, now));
-      cutAt = fits ? cutAt : now;
-      conclude(request, fits, now);
+      double least = account.shape.isSpread ? SPREAD_SHARE : CUT_SHARE;
+      double share = Math.clamp(2 * MOST_SHARE - demandMillis(now) / left, least, MOST_SHARE);
+      cutShare = Math.min(share, cutShare);
+      conclude(request, holdings.all() <= cutShare * left, now);
     }
   }
 
@@ -222,11 +232,12 @@ final class WaitingList {
   }
 
   private boolean isOverloadComing(double millisLeft, long now) {
-    return comingMillis(now) > STANDING_SHARE * millisLeft && !fitsWhole(millisLeft, now);
+    return comingMillis(now) > STANDING_SHARE * millisLeft
+        && demandMillis(now) > MOST_SHARE * millisLeft;
   }
 
-  private boolean fitsWhole(double millisLeft, long now) {
-    return holdings.all() + holdings.wanted() + comingMillis(now) <= MOST_SHARE * millisLeft;
+  private double demandMillis(long now) {
+    return holdings.all() + holdings.wanted() + comingMillis(now);
   }
 
   private double comingMillis(long now) {
@@ -264,7 +275,12 @@ final class WaitingList {
     if (!hasPlace) {
       account.cost.refused++;
       account.overloadedUntil = now + OVERLOAD_MILLIS;
-      if (!account.isHogging()) {
+      boolean isOnlyTrimmed =
+          account.shape.isSpread
+              && cutShare > TRIMMED_SHARE
+              && cutShare < MOST_SHARE
+              && now - calmAt < BURST_MILLIS;
+      if (!account.isHogging() && !isOnlyTrimmed) {
         if (now < lastRefusalCountsUntil && account.asker.member() != lastRefusedMember) {
           overloadedUntil = now + OVERLOAD_MILLIS;
         }

@@ -3,6 +3,7 @@ package org.peerlog.node.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -18,6 +19,8 @@ import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.api.Wait;
 import org.peerlog.fairness.Asker;
+import org.peerlog.language.Program;
+import org.peerlog.language.Query;
 import org.peerlog.value.Row;
 
 /**
@@ -34,6 +37,7 @@ class AdmissionsTest {
   private final List<Client> clients = new ArrayList<>();
   private final List<Client> running = new ArrayList<>();
   private long now;
+  private long unreadMillis;
 
   /** Whether the queries take turns at the worker, and so all end together. */
   private boolean isShared;
@@ -344,6 +348,17 @@ class AdmissionsTest {
   }
 
   @Test
+  void aNewShapeForEachQueryLetsATokenStartNoMoreAtOnce() {
+    int started = 0;
+    for (int i = 0; i < 300; i++) {
+      Query query = Query.parse("p%d(1). ?- p%d(X).".formatted(i, i), Program.EMPTY);
+      var question = FakeAdmissionHost.question(new Asker(0, "greedy"), query, DEADLINE);
+      started += admissions.admit(question).toCompletableFuture().isDone() ? 1 : 0;
+    }
+    assertThat(started).isBetween(1, 10);
+  }
+
+  @Test
   void queriesThatAllowTwentyMinutesLeaveRoomForTheirTokensAudits() {
     isShared = true;
     serviceMillis = 60_000;
@@ -503,6 +518,16 @@ class AdmissionsTest {
     assertThat(client.refusals).isEqualTo(refusals);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {400, 1500})
+  void aQueryThatHasLainUnreadIsRefusedBeforeItsClientsDeadline(long millis) {
+    warmUp();
+    unreadMillis = millis;
+    Client client = run(100, 0.9);
+    assertThat(client.refusals).isOne();
+    assertThat(client.decidedAt).isLessThan(client.askedAt - millis + DEADLINE);
+  }
+
   @Test
   void aQueryThatHearsNothingIsLeftToNameThePeerThatFailed() {
     warmUp();
@@ -570,7 +595,9 @@ class AdmissionsTest {
     Asker asker = auditor instanceof Asker given ? given : new Asker(0, auditor.toString());
     var _ =
         admissions
-            .admit(FakeAdmissionHost.question(asker, millisLeft))
+            .admit(
+                FakeAdmissionHost.question(asker, millisLeft)
+                    .after(Duration.ofMillis(unreadMillis)))
             .thenAccept(
                 admission -> {
                   switch (admission) {

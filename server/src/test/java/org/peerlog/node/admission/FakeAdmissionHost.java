@@ -33,11 +33,15 @@ public final class FakeAdmissionHost implements Admissions.Host {
   private final SplittableRandom ids = new SplittableRandom(2);
 
   public static Question question(Asker asker, long millisLeft) {
+    return question(asker, QUERY, millisLeft);
+  }
+
+  static Question question(Asker asker, Query query, long millisLeft) {
     return new Question(
         new Peer(asker.member(), Value.of("acme"), 0, 1),
         asker.token(),
         false,
-        QUERY,
+        query,
         Map.of(),
         Dates.TODAY,
         Duration.ofMillis(millisLeft));

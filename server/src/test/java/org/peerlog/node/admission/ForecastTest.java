@@ -76,7 +76,7 @@ class ForecastTest {
   }
 
   @Test
-  void whatTheySayOfThisNodeRefusesNothingButIsASignThatItsLinkIsFull() {
+  void whatTheySayOfThisNodeIsASignThatItsLinkIsFullAndRefusesOnlyACrowd() {
     for (int query = 0; query < 20; query++) {
       hubs.needed(IntSet.of(0));
     }
@@ -85,6 +85,8 @@ class ForecastTest {
     }
     assertThat(hear(0, new LoadNote(0, 0, 0))).isZero();
     assertThat(forecast.hasSignOfLoad(now)).isTrue();
+    assertThat(forecast.refuses(-1, 10_000, /* hasCrowd= */ false, now)).isFalse();
+    assertThat(forecast.refuses(-1, 10_000, /* hasCrowd= */ true, now)).isTrue();
   }
 
   private long hear(int sender, LoadNote note) {
