@@ -67,7 +67,7 @@ class Partner(Member):
         raise NotSetUp(f"no frame of {kinds} came")
 
     def introduction(self):
-        return varint(self.placed[self.name]) + blob(self.key) + varint(0)
+        return varint(self.placed[self.name]) + blob(self.key) + varint(0) + position(0) + position(0) + varint(0)
 
     def meet(self, last=0):
         self.say(MEET, summary(position(last)) + self.introduction())
