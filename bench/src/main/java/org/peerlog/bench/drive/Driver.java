@@ -150,7 +150,7 @@ public final class Driver {
             exchange.due.nanos() / 1000,
             (exchange.sentNanos - due) / 1000,
             (exchange.endNanos - due) / 1000);
-    String node = target.nodeOf(exchange.due.ask().origin());
+    String node = target.nodeOf(exchange.due.ask().askedAt(world));
     return switch (exchange.reply) {
       case Reply.Miss(Outcome outcome, String why) ->
           new Sample(timing, node, outcome, why, 0, 0, 0, Work.NONE);
