@@ -46,3 +46,43 @@ This graph has 23,600 loops, and 35,000 audits had not taught them all. Origins 
 
 Admission has since been replaced by booking, which had met 100 origins only in simulation. Does it hold on real machines, in an overload, a burst, a restart and the night? What did cheaper misses, compressed replies and early indexes gain there?
 And would longer beats, at origins or at busy nodes, save enough packets to be worth their wait? The same machines and data answer that.
+
+## The second run
+
+The build was 8add92bb, trained, with numbers that could be changed in running nodes (a68dbc97, on the branch `beat-trials`). The seed and sizes were the same, on other machines. Every load went through.
+
+| what | round trip, ms | audits/s | refused | admitted that missed | served a second |
+|---|---|---|---|---|---|
+| the first 30 s | 2 | 50 | 34% | **121** | |
+| the next 30 s | 2 | 50 | none | none | |
+| after 2 minutes | 2 | 200 | 12% | 1 | 175 |
+| after 3.5 minutes, for 210 s | 40 | 130 | none of 26,990 | 1 | |
+| near the limit | 40 | 250 | 6% | 1 | 224 |
+| 3× | 40 | 700 | 65% | 1 of 6,163 | 216 |
+| 10×, on new connections | 40 | 2,300 | 91% | **196 of about 4,490** | **179** |
+| 2,000 at once, with 10 s | 40 | | 66% | 4 | |
+
+**Longer beats gain nothing.** During the run at 130 a second, each setting had 30 s. The nodes were still compiling, so CPU fell throughout. Compression had cut an audit from 545 kB to 320.
+
+| in order | cores busy | writes to sockets a second | p50, ms |
+|---|---|---|---|
+| as shipped | 43 | 68,000 | 411 |
+| no direct hops, here and in the next four | 41 | 65,000 | 365 |
+| a node wakes at most every 5 ms | 39 | 63,000 | 400 |
+| an origin's beat has a sixth of the packets | 35 | 58,000 | 345 |
+| neither | 37 | 63,000 | 360 |
+| a node wakes at most every 10 ms | 35 | 59,000 | 426 |
+| as shipped | 41 | 90,000 | 379 |
+
+Direct hops have since been bounded above 16 nodes.
+
+## The third run
+
+All nodes were restarted, untrained, on 15cfdee1 with [paced portfolios](sliced-portfolios.md#sharing-the-night-with-the-days-audits). Audits began 20 s later, at 50 a second and 40 ms. In their first 30 s, 45% were refused, and none in the next 90 s. In that run of 255 s, 192 admitted audits missed.
+The night followed, and took 749 s. It also taught the loops: p99 had stayed near 1.7 s through 70,000 audits, and was 946 ms after it. [The page of figures](../docs/performance.md#on-100-machines) has the rest.
+
+With the largest supplier paused at 150 a second, no answer was incomplete or refused, and the ten seconds around the pause had a p99 of 1,103 ms. 32 audits failed, 31 of them in a handshake that never ended, which we take for those asked at the paused node. The driver then counted a form at the wrong node, so it could not set them apart.
+
+## What this says of full size
+
+An audit there visits about 400 times and not 250, and four times the machines share it. By packets alone that gives about 550 a second, and not 2,000. The 20 larger machines should go to the largest suppliers and their replicas.

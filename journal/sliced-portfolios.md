@@ -31,8 +31,9 @@ On [100 machines](pulled-walks-on-100-machines.md), all 400 portfolios were aske
 |---|---|---|
 | the earlier admission control | 59% | 0.8 to 6, in the periods when half were served |
 | booking, with long work in the last lane | 87%, and all after the first 30 s | |
-| **the same, with `BulkBudget`** | 7% of 6,736, nearly all while one slow supplier was full | 0.4 to 1.1 |
+| **the same, with `BulkBudget`** | 7% in the first 135 s, nearly all while one slow supplier was full, and none in the next 300 s | 0.4 to 1.1 |
 
+Pacing made the portfolios take 749 s, where they had taken 377.
 The simulation had refused none with the lane alone. It has one long query a node, and no network stack. On real machines the frames filled each core before any lane saw them, and rounds broke into ever smaller visits: in two minutes the parts done each second fell to a third, at the same rate of frames.
 
 Admitting fewer portfolios would not have done: eleven at once already kept some suppliers 80% busy. So each origin sends such calls at a fixed rate, which asks of the consortium about a quarter of the core that it brings.
