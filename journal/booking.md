@@ -92,7 +92,7 @@ Figures are from the simulation unless they say otherwise. Several changes were 
   Without that, 5 to 50% of the admitted queries in the phases of the promise check's `storm` got 429 at their deadline, on a busy machine. A loop through 40 peers takes several times the mean, and a book knows only the mean.
 - **Rows are still held under load.** Otherwise every wrong estimate ends with `deadline`, which the interface forbids. A query that waits for a silent node is let go at once.
 - **The five lanes stay,** since each has a test that needs it. Twice the share for starved sites cut a small origin's misses only from 5 to 3 in 30 runs.
-- **The code grew,** by about 1,000 lines, where it was meant to shrink by as many. Prices, keepers and their choice are all new, and the draw is still needed.
+- **The code grew,** by about 1,250 lines, where it was meant to shrink by 1,000. Prices, keepers and their choice are all new, and the draw is still needed.
 
 ### On seeds that were not tuned on
 
