@@ -9,7 +9,7 @@
 
 ## How it showed
 
-In `tools/simulate --paths` with seed 701103, one of 18,900. No test runs that seed. See [the wide area](../wide-area.md).
+In `tools/simulate --paths` with seed 701103, one of 18,900. See [the wide area](../wide-area.md).
 
 ## Why it counts as a bug
 

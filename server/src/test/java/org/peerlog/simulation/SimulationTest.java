@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.peerlog.KnownBug;
 import org.peerlog.engine.api.Missing;
 
 class SimulationTest {
@@ -178,6 +179,12 @@ class SimulationTest {
     Coverage once = run(0, 30);
     assertThat(run(0, 30)).isEqualTo(once);
     assertThat(run(1, 31).fingerprint()).isNotEqualTo(once.fingerprint());
+  }
+
+  @Test
+  @KnownBug(id = "B474", cause = "The origin ignores the loss of a node that it has only checked.")
+  void aVersionThatWasOnlyCheckedOutlivesACrash() {
+    var _ = Simulation.runWithPaths(701_103, false, false, false);
   }
 
   private static Coverage run(long from, long to) {
