@@ -29,7 +29,7 @@ final class ListOffers {
   private static final Logger LOG = LoggerFactory.getLogger(Keyrings.class);
 
   /** How long a new token waits for a second replica, so that it works at once at all that run. */
-  private static final Duration SECOND_REPLICA_WAIT = Duration.ofMillis(500);
+  private static final Duration SECOND_REPLICA_WAIT = Duration.ofMillis(1500);
 
   private final TokenNode node;
   private final AwaitedCopies awaited;
@@ -160,8 +160,17 @@ final class ListOffers {
       if (hasNewKey) {
         offerAfresh(exchange); // The replica's list must bear the present primary's signature.
       } else if (!exchange.confirmedBy.containsAll(node.partnersOf(peer))) {
-        send(exchange, false, exchange.offer, other -> !exchange.confirmedBy.contains(other));
+        offerAgain(exchange, peer);
       }
+    }
+  }
+
+  /** Unless a probe finds a cut link lost, TCP may stay silent on it long after the cut. */
+  private void offerAgain(TokenExchange exchange, Peer peer) {
+    Predicate<Integer> isSilent = other -> !exchange.confirmedBy.contains(other);
+    send(exchange, false, exchange.offer, isSilent);
+    if (peer.livesOn(node.id())) {
+      node.partnersOf(peer).stream().filter(isSilent).forEach(node.links()::probe);
     }
   }
 

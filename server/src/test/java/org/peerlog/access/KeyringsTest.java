@@ -64,6 +64,14 @@ class KeyringsTest {
   }
 
   @Test
+  void aRevocationGetsPastAStalledConnection() {
+    copies.stall();
+    var _ = copies.at(0).revoke(ACME, dana.token());
+    TwoCopies.eventually(() -> isRevokedAt(1));
+    assertThat(isRevokedAt(0)).isTrue();
+  }
+
+  @Test
   void anOldDiskUndoesNoRevocationThoughTheReplicaIsNew() throws IOException {
     Path old = Files.createDirectories(folder.resolve("n0/old/tokens"));
     Files.copy(folder.resolve("n0/data/tokens/acme.json"), old.resolve("acme.json"));

@@ -48,6 +48,7 @@ public final class TwoCopies implements AutoCloseable {
   private final Map<Integer, Keyrings> running = new ConcurrentHashMap<>();
   private volatile Directory directory = DIRECTORY;
   private volatile boolean cut;
+  private volatile boolean isStalled;
   private final Map<Integer, KeyPair> keys = new ConcurrentHashMap<>();
   private final KeyPair ownersKey = Keys.generate();
   private volatile String history = Placement.NOBODY;
@@ -94,6 +95,11 @@ public final class TwoCopies implements AutoCloseable {
   public void cut(boolean isCut) {
     cut = isCut;
     running.forEach((node, keyrings) -> keyrings.restored(1 - node));
+  }
+
+  /** The connection carries nothing, and is dialled again only if it is probed. */
+  void stall() {
+    isStalled = true;
   }
 
   void stop(int node) {
@@ -322,10 +328,15 @@ public final class TwoCopies implements AutoCloseable {
     }
 
     @Override
+    public void probe(int node) {
+      isStalled = false;
+    }
+
+    @Override
     public void send(int node, byte[] frame) {
       onSend.accept(node);
       Keyrings receiver = running.get(node);
-      if (!cut && receiver != null) {
+      if (!cut && !isStalled && receiver != null) {
         receiver.received(from, frame);
       }
     }
