@@ -1,6 +1,6 @@
 # Speed on one machine, before pulled walks
 
-[The current figures](../docs/performance.md) replace these.
+[The current figures](../docs/performance.md) replace these. [The first comparison under the standard rules](results/one-machine/compare-standard-rules.txt) came between the two.
 
 On 12 cores, Peerlog holds p99 ≤ 1 s at about 560 audits a second. That is 3.6 times the rate of one central PostgreSQL, and under two thirds of the rate of an embedded Neo4j.
 **That was at cd15d9d. [Later fixes](#what-the-fixes-since-534a749-cost) have nearly halved that rate,** and the comparison has not been repeated.
