@@ -15,7 +15,7 @@ Once an answer had begun, `AnswerStream` put a verdict of its own in place of th
 ## Fix
 
 It adds its own entry to the engine's verdict. A client whose token has been revoked is told no more than before.
-If the answer is cut short before the engine has given any verdict, there are still no versions.
+If the answer was cut short before the engine had given any verdict, there were still no versions: see [B500](B500-rows-without-their-versions.md).
 
 ## Test
 

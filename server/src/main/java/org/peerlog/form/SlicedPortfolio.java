@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Missing;
@@ -78,6 +79,7 @@ public final class SlicedPortfolio implements Queries.Admitted {
   @Override
   public void start(Queries.Client listener) {
     client = listener;
+    listener.began(() -> running instanceof Slice slice ? slice.withEarlier() : Verdict.EMPTY);
     run(whole);
   }
 
@@ -142,6 +144,8 @@ public final class SlicedPortfolio implements Queries.Admitted {
     /** Whether it is being summed up, or has been given up. Only one of the two may happen. */
     private final AtomicBoolean isDecided = new AtomicBoolean();
 
+    private final Verdict earlier = soFar;
+    private volatile Supplier<Verdict> own = () -> Verdict.EMPTY;
     private boolean isSummedUp;
     private double fullness;
 
@@ -151,6 +155,10 @@ public final class SlicedPortfolio implements Queries.Admitted {
       room.onRevoked(() -> Thread.startVirtualThread(this::lostItsMemory));
       portfolio = (Portfolio) request.summary(room);
       query = request.summed(new SliceSummary(portfolio, planner, this::rowsWithout), admitted);
+    }
+
+    Verdict withEarlier() {
+      return earlier.followedBy(own.get());
     }
 
     void stop() {
@@ -230,6 +238,11 @@ public final class SlicedPortfolio implements Queries.Admitted {
       } else {
         askNext(busy.retryAfter());
       }
+    }
+
+    @Override
+    public void began(Supplier<Verdict> ofSlice) {
+      own = ofSlice;
     }
 
     @Override

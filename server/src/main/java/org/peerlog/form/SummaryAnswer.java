@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.KeyedRows;
@@ -68,6 +69,11 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
   public void cancel() {
     isDropped = true;
     query.cancel();
+  }
+
+  @Override
+  public void began(Supplier<Verdict> soFar) {
+    client().began(soFar);
   }
 
   @Override

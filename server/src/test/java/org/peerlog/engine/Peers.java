@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -114,7 +115,14 @@ final class Peers {
     /** Each notice as "peer reason", joined by commas. */
     final List<String> notices = new ArrayList<>();
 
+    Supplier<Verdict> soFar = () -> Verdict.EMPTY;
+
     private @Nullable Verdict verdict;
+
+    @Override
+    public void began(Supplier<Verdict> ofQuery) {
+      soFar = ofQuery;
+    }
 
     @Override
     public boolean mayBeRefused() {

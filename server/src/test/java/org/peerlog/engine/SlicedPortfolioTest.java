@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,7 @@ class SlicedPortfolioTest {
     assertThat(run.rows).containsExactlyInAnyOrderElementsOf(forms.ask(name, days).rows());
     assertThat(verdict.stats().rows()).isEqualTo(run.rows.size());
     assertThat(run.pins).hasSizeGreaterThan(1).containsOnly(verdict.versions());
+    assertThat(run.versionsAtRows).allMatch(verdict.versions()::equals);
   }
 
   @ParameterizedTest
@@ -84,7 +86,9 @@ class SlicedPortfolioTest {
   private static final class Run implements SlicedPortfolio.Request, Queries.Client {
     final List<List<String>> rows = new ArrayList<>();
     final List<Map<String, Long>> pins = new ArrayList<>();
+    final List<Map<String, Long>> versionsAtRows = new ArrayList<>();
 
+    private Supplier<Verdict> soFar = () -> Verdict.EMPTY;
     private final Forms forms;
     private final Form form;
     private final IntFunction<@Nullable Reason> failure;
@@ -122,6 +126,7 @@ class SlicedPortfolioTest {
           Peers.Answer answer = forms.peers.start(text, false, false);
           answer.needsEveryOwnRow = client.needsEveryOwnRow();
           answer.keyedRows = client.keyedRows();
+          client.began(answer.soFar);
           forms.peers.finish(answer);
           client.rows(answer.cells.stream().map(row -> Row.of(row.toArray(Value[]::new))).toList());
           long products = answer.cells.stream().filter(row -> row.getFirst().equals(ROOT)).count();
@@ -157,7 +162,13 @@ class SlicedPortfolioTest {
     }
 
     @Override
+    public void began(Supplier<Verdict> ofQuery) {
+      soFar = ofQuery;
+    }
+
+    @Override
     public void rows(List<Row> some) {
+      versionsAtRows.add(soFar.get().versions());
       some.forEach(row -> rows.add(Stream.of(row.values()).map(Value::toString).toList()));
     }
 

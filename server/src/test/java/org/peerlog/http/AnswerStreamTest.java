@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Scanner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Verdict;
@@ -55,6 +58,12 @@ class AnswerStreamTest {
           Map.of(),
           COMPLETE.stats(),
           Map.of());
+
+  /** Of a query that is still running. */
+  private static final Verdict SO_FAR =
+      new Verdict(List.of(), Map.of("smelt", 3L), COMPLETE.stats(), Map.of());
+
+  private static final String VERSIONS_SO_FAR = "\"versions\":{\"smelt\":3}";
 
   private static final Value PADDING = Value.of("x".repeat(100));
 
@@ -448,6 +457,60 @@ class AnswerStreamTest {
       JsonNode verdict = last(api.query("{\"query\": \"?- e(N, T).\", \"deadline_ms\": 1}").get());
       assertThat(verdict.at("/missing/0/reason").asText()).isEqualTo("deadline");
       assertThat(api.asked().cancelled()).isTrue();
+    }
+  }
+
+  @Test
+  void aVerdictInPlaceOfALateEngineHasTheVersionsOfItsRowsAndThePeersThatAreDown()
+      throws Exception {
+    try (var api = new TestApi(folder, ROOMY)) {
+      api.onStart =
+          listener -> {
+            listener.began(() -> SO_FAR);
+            listener.rows(List.of(Row.of(Value.of(1), PADDING)));
+            listener.waiting(
+                List.of(
+                    new Wait("forge", Wait.Reason.UNREACHABLE),
+                    new Wait("mill", Wait.Reason.SLOW)));
+          };
+      JsonNode verdict = last(api.query("{\"query\": \"?- e(N, T).\", \"deadline_ms\": 1}").get());
+      assertThat(verdict.get("versions")).isEqualTo(parse("{\"smelt\": 3}"));
+      assertThat(verdict.get("missing").findValuesAsText("peer")).containsExactly("acme", "forge");
+      assertThat(verdict.get("missing").findValuesAsText("reason"))
+          .containsExactly("deadline", "unreachable");
+      assertThat(verdict.at("/stats/attempts").asInt()).isEqualTo(SO_FAR.stats().attempts());
+    }
+  }
+
+  @Test
+  void anAnswerThatFillsItsMemoryHasTheVersionsOfItsRows() throws Exception {
+    try (var api = new TestApi(folder, ROOMY, 3 << 20);
+        Socket laggard = api.connectAndQuery()) {
+      TestApi.Asked asked = api.asked();
+      asked.listener().began(() -> SO_FAR);
+      produce(asked, 200_000);
+      assertThat(new String(laggard.getInputStream().readAllBytes(), UTF_8))
+          .contains("filled its memory", VERSIONS_SO_FAR);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aRevokedTokenGetsVersionsOnlyIfItHasHadRows(int rows) throws Exception {
+    try (var api = new TestApi(folder, ROOMY)) {
+      JsonNode dana = api.asOwner("POST /tokens", "{\"name\": \"dana\"}").json();
+      String request = requestFor(api, QUERY).replace(api.tokens.owner, dana.get("token").asText());
+      try (Socket client = api.connect(request);
+          var reply = new Scanner(client.getInputStream(), UTF_8)) {
+        TestApi.Asked asked = api.asked();
+        asked.listener().began(() -> SO_FAR.withMissing(UNREACHABLE.missing()));
+        produce(asked, rows);
+        assertThat(reply.findWithinHorizon(rows == 0 ? "columns" : "\"rows\"", 0)).isNotNull();
+        api.asOwner("DELETE /tokens/" + dana.get("id").asText(), "");
+        assertThat(reply.findWithinHorizon("\"status\".*", 0))
+            .contains("the token was revoked", rows == 0 ? "\"versions\":{}" : VERSIONS_SO_FAR)
+            .doesNotContain("unreachable");
+      }
     }
   }
 

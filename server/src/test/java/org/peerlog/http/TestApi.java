@@ -33,6 +33,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.peerlog.access.Issuer;
 import org.peerlog.access.Role;
 import org.peerlog.access.Token;
@@ -78,6 +79,8 @@ final class TestApi implements AutoCloseable {
 
   /** Runs on the event loop. */
   volatile Runnable onAdmit = () -> {};
+
+  volatile Consumer<Queries.Client> onStart = _ -> {};
 
   private final BlockingQueue<Asked> asked = new LinkedBlockingQueue<>();
   private final int port;
@@ -244,6 +247,7 @@ final class TestApi implements AutoCloseable {
                 if (!isOnProvisionalAdmission) {
                   listener.confirmed();
                 }
+                onStart.accept(listener);
                 asked.add(new Asked(question, listener, cancelled));
               }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.RejoinedRows;
 import org.peerlog.engine.api.AnswerListener;
@@ -36,11 +37,18 @@ final class Audit implements AnswerListener {
 
   @Nullable Verdict verdict;
 
+  /** What a client would have had, if its answer had been cut short after one batch of rows. */
+  record Cut(Set<List<Value>> rows, Verdict soFar) {}
+
+  @Nullable Cut cut;
+
   /** It was cancelled, or its node crashed, so no verdict is owed. */
   boolean abandoned;
 
   private final Consumer<Audit> onVerdict;
   private final KeyedRows keyed = new RejoinedRows(this);
+  private Supplier<Verdict> soFar = () -> Verdict.EMPTY;
+  private int batches;
 
   Audit(
       long id,
@@ -91,6 +99,11 @@ final class Audit implements AnswerListener {
   }
 
   @Override
+  public void began(Supplier<Verdict> ofQuery) {
+    soFar = ofQuery;
+  }
+
+  @Override
   public void rows(List<Row> found) {
     require(verdict == null, "rows came after the verdict");
     if (question.wantsProof()) {
@@ -105,6 +118,9 @@ final class Audit implements AnswerListener {
       List<Value> row = List.of(each.values());
       require(row.size() == width, "a row of the wrong width", row);
       require(rows.add(row), "a row came twice", row);
+    }
+    if (batches++ == Math.floorMod(id, 7)) {
+      cut = new Cut(Set.copyOf(rows), soFar.get());
     }
   }
 

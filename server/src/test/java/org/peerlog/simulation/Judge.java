@@ -62,7 +62,12 @@ record Judge(
     Map<Text, PeerState> states = statesAt(audit, verdict);
     // A liar may make a call that an honest caller would be denied, and so add to a failed query.
     if (liar == null || verdict.isComplete()) {
-      checkRows(audit, verdict, states);
+      checkRows(audit, audit.rows, verdict.isComplete(), states);
+    }
+    if (liar == null
+        && audit.cut instanceof Audit.Cut cut
+        && !cut.soFar().versions().equals(verdict.versions())) {
+      checkRows(audit, cut.rows(), /* areAll= */ false, statesAt(audit, cut.soFar()));
     }
     if ((liar == null || liar.hasOnlyForgedReplies(audit.id))
         && consortium.workload instanceof LongChains chains) {
@@ -205,7 +210,8 @@ record Judge(
   }
 
   /** A peer that the verdict does not list is unknown to the oracle, so no row may rest on it. */
-  private static void checkRows(Audit audit, Verdict verdict, Map<Text, PeerState> states) {
+  private static void checkRows(
+      Audit audit, Set<List<Value>> rows, boolean areAll, Map<Text, PeerState> states) {
     Question question = audit.question;
     for (Set<List<Value>> truth :
         NaiveFixpoint.solve(
@@ -214,9 +220,9 @@ record Judge(
             question.isOwner(),
             question.query(),
             question.today())) {
-      audit.require(truth.containsAll(audit.rows), "rows are not true", less(audit.rows, truth));
+      audit.require(truth.containsAll(rows), "rows are not true", less(rows, truth));
       audit.require(
-          !verdict.isComplete() || audit.rowsAndImpliedOwnRows().containsAll(truth),
+          !areAll || audit.rowsAndImpliedOwnRows().containsAll(truth),
           "a complete answer lacks rows",
           less(truth, audit.rows));
     }

@@ -1,6 +1,7 @@
 package org.peerlog.engine.api;
 
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.value.Row;
 
@@ -16,6 +17,15 @@ public interface AnswerListener {
   void rows(List<Row> rows);
 
   void verdict(Verdict verdict);
+
+  /**
+   * Comes before any row, for a listener that may have to end the answer without the engine.
+   *
+   * @param soFar gives the costs, and the versions that every row given until then rests on. It
+   *     names no missing peer before the query has ended, so the listener must add its own reason.
+   *     Any thread may call it, even while the worker is stuck
+   */
+  default void began(Supplier<Verdict> soFar) {}
 
   /**
    * A query may make a row of each answer of its first call, and others with a second call. If this

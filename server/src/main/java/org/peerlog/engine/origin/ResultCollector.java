@@ -35,7 +35,10 @@ final class ResultCollector {
   private final DistinctKeyedRows keyedRows;
   private final Doubts doubts;
 
-  /** By peer. This kind of map stays fast if a member reports numbers that collide. */
+  /**
+   * By peer. This kind of map stays fast if a member reports numbers that collide. It changes under
+   * its own lock, since any thread may ask for a {@link #verdict}.
+   */
   private final Map<Integer, Share> shares = LinkedHashMap.newLinkedHashMap(USUAL_PEERS);
 
   private final Set<Text> names = HashSet.newHashSet(USUAL_PEERS);
@@ -131,7 +134,9 @@ final class ResultCollector {
   private boolean hasReturned(int peer, Share share, Directory directory) {
     if (share.name == null && directory.peer(peer) instanceof Peer known) {
       if (!names.add(known.name())) {
-        shares.remove(peer);
+        synchronized (shares) {
+          shares.remove(peer);
+        }
         restoredPeer = OptionalInt.of(peer);
         return true;
       }
@@ -149,7 +154,9 @@ final class ResultCollector {
     if (share == null) {
       memory.reserve(PEER_BYTES);
       share = new Share(version, epoch, witness);
-      shares.put(peer, share);
+      synchronized (shares) {
+        shares.put(peer, share);
+      }
     }
     return share;
   }
@@ -253,19 +260,22 @@ final class ResultCollector {
     return versions;
   }
 
+  /** Another thread than the worker's may see costs that are a little out of date. */
   Verdict verdict(
       List<Missing> missing, IntFunction<String> nameOf, int attempts, long elapsedMillis) {
     Map<String, Long> versions = LinkedHashMap.newLinkedHashMap(shares.size());
     Map<String, Verdict.Work> work = LinkedHashMap.newLinkedHashMap(shares.size());
     long factsRead = 0;
     long tuplesShipped = 0;
-    for (Map.Entry<Integer, Share> entry : shares.entrySet()) {
-      Share share = entry.getValue();
-      String name = share.name == null ? nameOf.apply(entry.getKey()) : share.name.toString();
-      versions.put(name, share.version);
-      work.put(name, new Verdict.Work(share.factsRead, share.tuplesShipped));
-      factsRead += share.factsRead;
-      tuplesShipped += share.tuplesShipped;
+    synchronized (shares) {
+      for (Map.Entry<Integer, Share> entry : shares.entrySet()) {
+        Share share = entry.getValue();
+        String name = share.name == null ? nameOf.apply(entry.getKey()) : share.name.toString();
+        versions.put(name, share.version);
+        work.put(name, new Verdict.Work(share.factsRead, share.tuplesShipped));
+        factsRead += share.factsRead;
+        tuplesShipped += share.tuplesShipped;
+      }
     }
     return new Verdict(
         missing,

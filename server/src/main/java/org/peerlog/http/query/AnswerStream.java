@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
@@ -42,7 +43,8 @@ import org.slf4j.LoggerFactory;
  * costs one hand-over and one write.
  *
  * <p>Invariant: the engine's verdict is sent only after every row before it. If any row is dropped,
- * the client gets an incomplete verdict or none.
+ * the client gets an incomplete verdict or none. Every verdict has the versions that the rows
+ * before it rest on, whoever ends the answer.
  */
 final class AnswerStream implements Queries.Client {
 
@@ -93,6 +95,8 @@ final class AnswerStream implements Queries.Client {
   private Wake wake = Wake.NOT_PLANNED;
   private @Nullable List<Wait> waiting;
   private @Nullable Verdict verdict;
+  private Supplier<Verdict> soFar = () -> Verdict.EMPTY;
+  private List<Wait> awaited = List.of();
 
   /** Whether there has been a row, or word of a peer that is awaited. */
   private volatile boolean hasHadNews;
@@ -186,6 +190,13 @@ final class AnswerStream implements Queries.Client {
   }
 
   @Override
+  public synchronized void began(Supplier<Verdict> ofQuery) {
+    if (hearsEngine()) {
+      soFar = ofQuery;
+    }
+  }
+
+  @Override
   public void rows(List<Row> rows) {
     add(rows.size(), () -> unsent.addAll(rows, this), () -> rows.forEach(format::found));
   }
@@ -226,6 +237,7 @@ final class AnswerStream implements Queries.Client {
   @Override
   public synchronized void waiting(List<Wait> peers) {
     waiting = peers;
+    awaited = peers;
     hasHadNews |= !peers.isEmpty();
     sendSoon();
   }
@@ -440,27 +452,39 @@ final class AnswerStream implements Queries.Client {
   }
 
   /**
-   * If the engine has given a verdict, its versions and the peers that it names still hold. There
-   * may be no memory for a long list, so only its start is kept, with those that are down first.
+   * The versions that the query has read, and the peers that it is known to lack, still hold. There
+   * may be no memory for a long list, so only its start is kept, with those that are down first. A
+   * client that has lost its token is told only what its rows rest on.
    */
   private void abandon(Missing.Reason reason, String detail) {
-    Verdict own = unfinished(call, reason, detail, rowsSent);
-    Verdict reached;
+    Supplier<Verdict> source;
+    List<Wait> overdue;
     synchronized (this) {
-      reached = verdict;
+      source = verdict instanceof Verdict given ? () -> given : soFar;
+      overdue = reason == Missing.Reason.DEADLINE ? awaited : List.of();
     }
-    if (reached == null || reason == Missing.Reason.DENIED) {
-      cutShort(own);
-      return;
-    }
+    boolean isDenied = reason == Missing.Reason.DENIED;
+    Verdict reached = isDenied && rowsSent == 0 ? Verdict.EMPTY : source.get();
+    Verdict own = unfinished(call, reason, detail);
     List<Missing> missing = new ArrayList<>(own.missing());
-    reached.missing().stream()
-        .filter(each -> each.reason() != Missing.Reason.BUSY)
-        .sorted(Comparator.comparing(each -> !each.isUnreachable()))
-        .limit(FEW_MISSING)
-        .forEach(missing::add);
-    cutShort(
-        new Verdict(missing, reached.versions(), reached.stats().withRows(rowsSent), Map.of()));
+    if (!isDenied) {
+      Stream.concat(reached.missing().stream(), unreachableAmong(overdue, reached))
+          .filter(each -> each.reason() != Missing.Reason.BUSY)
+          .sorted(Comparator.comparing(each -> !each.isUnreachable()))
+          .limit(FEW_MISSING)
+          .forEach(missing::add);
+    }
+    Verdict.Stats stats = reached.equals(Verdict.EMPTY) ? own.stats() : reached.stats();
+    cutShort(new Verdict(missing, reached.versions(), stats.withRows(rowsSent), Map.of()));
+  }
+
+  /** None if the engine has already said who is down. */
+  private static Stream<Missing> unreachableAmong(List<Wait> peers, Verdict reached) {
+    return reached.missing().stream().anyMatch(Missing::isUnreachable)
+        ? Stream.empty()
+        : peers.stream()
+            .filter(each -> each.reason() == Wait.Reason.UNREACHABLE)
+            .map(each -> new Missing(each.peer(), Missing.Reason.UNREACHABLE, "no copy answers"));
   }
 
   /** Ends with an incomplete verdict, in place of the rows that are left. */
@@ -497,6 +521,8 @@ final class AnswerStream implements Queries.Client {
       state = State.ENDED;
       isRunning = verdict == null;
       verdict = null; // A stalled connection keeps this stream alive.
+      soFar = () -> Verdict.EMPTY;
+      awaited = List.of();
     }
     vertx.cancelTimer(deadlineTimer);
     vertx.cancelTimer(clientTimer);
@@ -516,9 +542,9 @@ final class AnswerStream implements Queries.Client {
   }
 
   /** The verdict on a query that the origin itself ended, or never began. */
-  static Verdict unfinished(Call call, Missing.Reason reason, String detail, long rows) {
+  static Verdict unfinished(Call call, Missing.Reason reason, String detail) {
     var stats =
-        new Verdict.Stats(rows, 0, 0, 0, 0, 0, 0, 0, 0, call.exchange().sinceArrival().toMillis());
+        new Verdict.Stats(0, 0, 0, 0, 0, 0, 0, 0, 0, call.exchange().sinceArrival().toMillis());
     var missing = new Missing(call.peer().name().toString(), reason, detail);
     return new Verdict(List.of(missing), Map.of(), stats, Map.of());
   }

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.KeyedRows;
@@ -152,6 +153,11 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
   @Override
   public boolean expectsLoad() {
     return admissions.hasLatelySeenLoad();
+  }
+
+  @Override
+  public void began(Supplier<Verdict> soFar) {
+    requireNonNull(client).began(soFar);
   }
 
   @Override

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.KnownBug;
+import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Load;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Verdict;
@@ -118,6 +119,12 @@ class AdmissionsTest {
     boolean wasServed() {
       return wasAdmitted() && refusals == 0;
     }
+  }
+
+  @Test
+  void noEventOfAnAnswerIsLostToADefaultMethod() {
+    assertThat(RunningQuery.class.getMethods())
+        .noneMatch(method -> method.getDeclaringClass() == AnswerListener.class);
   }
 
   @Test
