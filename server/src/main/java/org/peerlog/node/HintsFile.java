@@ -1,16 +1,17 @@
 package org.peerlog.node;
 
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import org.peerlog.engine.path.Hints;
 import org.peerlog.process.Failures;
 import org.peerlog.value.MalformedException;
@@ -24,6 +25,7 @@ import org.slf4j.LoggerFactory;
 final class HintsFile implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(HintsFile.class);
   private static final long SAVE_SECONDS = 30;
+  private static final int BUFFER_BYTES = 64 << 10;
 
   /** Is part of the checksum, so that a file in another format counts as damaged. */
   private static final int FORMAT = 3;
@@ -57,8 +59,10 @@ final class HintsFile implements AutoCloseable {
     try {
       byte[] bytes = Files.readAllBytes(file);
       byte[] encoded = Arrays.copyOf(bytes, Math.max(0, bytes.length - Integer.BYTES));
+      CRC32C crc = newChecksum();
+      crc.update(encoded);
       if (!Arrays.equals(
-          checksum(encoded), Arrays.copyOfRange(bytes, encoded.length, bytes.length))) {
+          bytesOf(crc), Arrays.copyOfRange(bytes, encoded.length, bytes.length))) {
         throw new IOException("it is damaged, or from another release");
       }
       hints.load(encoded);
@@ -73,10 +77,8 @@ final class HintsFile implements AutoCloseable {
       return;
     }
     Path draft = file.resolveSibling(file.getFileName() + ".new");
-    byte[] encoded = hints.encode();
     try {
-      Files.write(draft, encoded);
-      Files.write(draft, checksum(encoded), StandardOpenOption.APPEND);
+      write(draft);
       Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
       savedChanges = changes;
     } catch (IOException e) {
@@ -84,10 +86,23 @@ final class HintsFile implements AutoCloseable {
     }
   }
 
-  private static byte[] checksum(byte[] bytes) {
+  private void write(Path draft) throws IOException {
+    CRC32C crc = newChecksum();
+    try (var out = new CheckedOutputStream(new BufferedOutputStream(Files.newOutputStream(draft), BUFFER_BYTES), crc)) {
+      for (var pieces = hints.encode().iterator(); pieces.hasNext(); ) {
+        out.write(pieces.next());
+      }
+      out.write(bytesOf(crc));
+    }
+  }
+
+  private static CRC32C newChecksum() {
     var crc = new CRC32C();
     crc.update(FORMAT);
-    crc.update(bytes);
+    return crc;
+  }
+
+  private static byte[] bytesOf(CRC32C crc) {
     return ByteBuffer.allocate(Integer.BYTES).putInt((int) crc.getValue()).array();
   }
 }

@@ -182,14 +182,14 @@ final class SimulatedNode implements EngineHost, Links, Seals {
 
   /** Two crashes in three leave the file of hints. Without it, the node names its links anew. */
   private void restartHints() {
-    byte[] saved = hints.encode();
+    var saved = hints.encode();
     hints =
         PathForgeries.hints(
             pathSettings,
             (long) incarnation << 32 | id,
             () -> scheduler.now() / Scheduler.MILLISECOND);
     if ((id + incarnation) % 3 != 0) {
-      hints.load(saved);
+      saved.forEach(hints::load);
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.wire.SubgoalId;
 import org.peerlog.value.ByteReader;
@@ -123,19 +124,20 @@ public final class Hints {
     return counter(event).sum();
   }
 
-  /** Queries are held up only while the links are listed. */
-  public byte[] encode() {
-    var out = new ByteWriter(4096);
+  /**
+   * In small pieces, since a hub's links take tens of megabytes. Queries are held up only while the
+   * links are listed.
+   */
+  public Stream<byte[]> encode() {
     List<byte[]> links;
     synchronized (this) {
       links = List.copyOf(byName.values());
     }
-    links.forEach(out::putBytes);
-    return out.toArray();
+    return links.stream().map(link -> new ByteWriter(16 + link.length).putBytes(link).toArray());
   }
 
   /**
-   * @param encoded by this node, and known to be undamaged
+   * @param encoded whole pieces that this node has encoded, and that are known to be undamaged
    */
   public synchronized void load(byte[] encoded) {
     var in = new ByteReader(encoded);
@@ -208,7 +210,7 @@ public final class Hints {
       return;
     }
     var fresh = new long[2 * Integer.highestOneBit(byName.size())];
-    byName.values().forEach(each -> mark(decode(each).subgoal(), fresh));
+    byName.values().forEach(each -> mark(Link.subgoalOf(each), fresh));
     filtered = byName.size();
     filter = fresh;
   }

@@ -100,6 +100,12 @@ public record Link(
         : null;
   }
 
+  static Call subgoalOf(byte[] encoded) {
+    var in = new ByteReader(encoded);
+    LinkKey.readFrom(in);
+    return Call.readFrom(in);
+  }
+
   static Link readFrom(ByteReader in) {
     LinkKey key = LinkKey.readFrom(in);
     Call subgoal = Call.readFrom(in);
