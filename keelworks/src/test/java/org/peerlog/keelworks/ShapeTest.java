@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -148,6 +149,30 @@ class ShapeTest {
     assertThat(subjects(Audits.Subjects.FRESH))
         .doesNotHaveDuplicates()
         .doesNotContainAnyElementsOf(warmUp);
+  }
+
+  @Test
+  void everyLoopOfEveryProgrammeHasOneAuditToTeachIt() {
+    var world = new Keelworks(3, new Scale(400, 40_000_000));
+    List<Long> scrap = new ArrayList<>();
+    for (int peer = 0; peer < 400; peer++) {
+      for (int programme = 0; programme < 2; programme++) {
+        world
+            .graph()
+            .parts(
+                peer,
+                programme,
+                part -> {
+                  if (SupplyGraph.onLoop(part) && SupplyGraph.isScrap(part)) {
+                    scrap.add(part);
+                  }
+                });
+      }
+    }
+    assertThat(Audits.onEveryLoop(world))
+        .map(Ask::subject)
+        .hasSizeGreaterThan(400)
+        .containsExactlyInAnyOrderElementsOf(scrap);
   }
 
   private static List<Long> subjects(Audits.Subjects kind) {

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -142,6 +144,11 @@ public final class SupplyGraph {
 
   public long hubFastener(int programme, int number) {
     return fasteners.hub(programme, number);
+  }
+
+  /** The first part of each of a programme's recycling loops. */
+  public LongStream loopStarts(int programme) {
+    return IntStream.range(0, loops.count()).mapToLong(loop -> loops.link(programme, loop, 0));
   }
 
   /** A part of the great loop that is one cycle. */
