@@ -61,8 +61,7 @@ final class HintsFile implements AutoCloseable {
       byte[] encoded = Arrays.copyOf(bytes, Math.max(0, bytes.length - Integer.BYTES));
       CRC32C crc = newChecksum();
       crc.update(encoded);
-      if (!Arrays.equals(
-          bytesOf(crc), Arrays.copyOfRange(bytes, encoded.length, bytes.length))) {
+      if (!Arrays.equals(bytesOf(crc), Arrays.copyOfRange(bytes, encoded.length, bytes.length))) {
         throw new IOException("it is damaged, or from another release");
       }
       hints.load(encoded);
@@ -88,7 +87,9 @@ final class HintsFile implements AutoCloseable {
 
   private void write(Path draft) throws IOException {
     CRC32C crc = newChecksum();
-    try (var out = new CheckedOutputStream(new BufferedOutputStream(Files.newOutputStream(draft), BUFFER_BYTES), crc)) {
+    try (var out =
+        new CheckedOutputStream(
+            new BufferedOutputStream(Files.newOutputStream(draft), BUFFER_BYTES), crc)) {
       for (var pieces = hints.encode().iterator(); pieces.hasNext(); ) {
         out.write(pieces.next());
       }

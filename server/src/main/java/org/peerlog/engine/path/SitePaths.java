@@ -38,6 +38,9 @@ public final class SitePaths {
    */
   private static final int HOPS_PER_MAPPING = 3;
 
+  /** Once it has had its first chances. Each further mapping of a loop sends news all round it. */
+  private static final int HOPS_PER_LATER_MAPPING = 9;
+
   private static final int MOST_MAPPINGS = 32;
   private static final int MOST_MAPPINGS_PER_HOP = 8;
 
@@ -104,8 +107,8 @@ public final class SitePaths {
 
   /** Describes the message whose calls come next, and so many hops lie behind it. */
   public void beginMessage(int hops, int bytes, long query) {
-    boolean isDeep = 2L * hops / 3 >= hints.settings().deep();
-    deepCallsLeft = isDeep && (hops + query) % HOPS_PER_MAPPING == 0 ? MOST_MAPPINGS_PER_HOP : 0;
+    int spacing = isDeep(hops - 2 * HOPS_PER_MAPPING) ? HOPS_PER_LATER_MAPPING : HOPS_PER_MAPPING;
+    deepCallsLeft = isDeep(hops) && (hops + query) % spacing == 0 ? MOST_MAPPINGS_PER_HOP : 0;
     skipsCalls = areHopsCheap() && bytes > THIN_MESSAGE_BYTES;
   }
 
@@ -279,6 +282,10 @@ public final class SitePaths {
         }
       }
     }
+  }
+
+  private boolean isDeep(int hops) {
+    return 2L * hops / 3 >= hints.settings().deep();
   }
 
   private boolean areHopsCheap() {

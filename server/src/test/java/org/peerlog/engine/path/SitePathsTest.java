@@ -6,12 +6,15 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.directory.Peer;
@@ -114,6 +117,22 @@ class SitePathsTest {
     assertThat(LongStream.range(0, 5000)).allMatch(part -> paths.mayBeOnChain(0, binding(part)));
     assertThat(LongStream.range(5000, 105_000).filter(part -> paths.mayBeOnChain(0, binding(part))))
         .hasSizeLessThan(1500);
+  }
+
+  @ParameterizedTest(name = "a call takes {0} hops")
+  @ValueSource(ints = {1, 2})
+  void aLoopIsMappedFromOneOfItsFirstDeepCallsAndFromFewLaterOnes(int hopsPerCall) {
+    for (long query = -9; query <= 9; query++) {
+      List<Integer> mapped = new ArrayList<>();
+      for (int call = 0; call < 42; call++) {
+        paths.beginMessage(18 + hopsPerCall * call, 100, query);
+        if (paths.mayBeOnChain(0, binding(call))) {
+          mapped.add(call);
+        }
+      }
+      assertThat(mapped).hasSizeBetween(4, 6);
+      assertThat(mapped.getFirst()).isLessThan(3);
+    }
   }
 
   private @Nullable Row hintFor(long part) {
