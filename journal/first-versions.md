@@ -61,3 +61,28 @@ and judges that no version is later than the peer's at its first receipt. Its wr
 With two copies, writes stop when one dies, so the origin's `Hold` has a whole restart in which to arrive. With three they go on at once. In the promise check's `three-copies`, a query was routed to a replica while
 its primary was in reach, the replica was killed, and the retry ended with `version_gone`. So an attempt that reads a peer at another node's replica now sends the primary its `Hold` as it starts.
 A primary that the origin has lost gets none, and such a retry can still be incomplete.
+
+## Checks of paths
+
+A check of a [learnt link](path-tickets.md) reads a peer for the query, so it is a receipt. But checks are outside the ledger, and the loss of a node that was only checked ends no attempt. So nothing above doubted the version that it read after a restart ([B474](bugs/B474-checked-version-lost-in-a-crash.md)).
+A hint must cost only time, so we first use everybody who may know the version.
+
+1. **The survivor.** It already got its `Hold` while an attempt ran. It now gets one also while the query awaits an absent peer, and when both copies come back.
+2. **The origin.** It keeps the versions that checks have reported, from one attempt to the next. They are in no verdict unless a call reaches that peer. Before, such a query ended with `version_gone` though its origin had been told the version.
+3. **Nobody.** A site says how long ago its node last forgot readers of an earlier version. If that was after the attempt first sent it checks, the origin drops its replies, or starts over if the node has been called too. The retry then doubts the version as any retry does.
+   An attempt that settled counts as given up for the nodes that it sent checks.
+
+The site's figure is one number at the end of a report, present only if the loss is more recent than the query's allowed time. A reader of wire 17 ignores it, and the recorded frames are unchanged.
+With three copies, a replica answers no check in a retry for a peer that is not pinned, since it can't know what the other replica read. A test showed a later version being adopted that way.
+
+**One case is left in which a hint costs an answer.** A node that was sent checks dies, the origin's word reaches neither copy before the next write, the origin has no report of that peer's version, and the query then calls it.
+Without the hint the answer would have been complete. It is B22's proof again: the check may or may not have arrived, and no complete answer is right in both runs. The peer that is named was really called, and no row is wrong.
+Letters are sealed, so this holds for any peer on that node.
+
+| rejected | why |
+|---|---|
+| A check is no receipt | It is in the disclosure log, and pins the version whenever the node stays up |
+| Read the version of the loss, which the survivor knows | If the check never arrived, that is earlier than the first receipt. It is the first rejection above |
+| Start over whenever a checked node is lost | A stale path to a dead node would cost an attempt, and an origin that saw no loss would still be wrong |
+| A `Hold` with every check | Two more frames for each partner of each checked node, in every query on a loop, and the `Hold` can be late too. Not measured |
+| A node answers no checks for a while after it starts, so that reports need no new number | The while is the query's allowed time, which may be a day |

@@ -1,11 +1,8 @@
 # B474: a version that was only checked for a learnt path is lost in a crash
 
-- Status: open
+- Status: mended
 - Promises: P14
-- Tests: SimulationTest
-- Kind: operations
-- Symptom: If a node checks a learnt loop for a query and then crashes, and its peer is written before the query calls it, the answer uses the newer version. The answer is exact at the versions that it names.
-- Workaround: None is needed to repeat or verify the answer. Give `as_of` to fix a version in advance.
+- Tests: CheckedVersionTest, SimulationTest
 
 ## How it showed
 
@@ -18,4 +15,14 @@ A client can't tell the difference: the answer has every write that was acknowle
 
 ## Cause
 
-The origin ignores the loss of a node that it has only checked, so it does not ask the other copy to hold the version.
+An attempt outlives a node that it has only checked, and a version was doubted only after an attempt had been given up.
+The origin did ask the other copy to hold the version when it saw the loss. In this seed it saw none before the write.
+
+## Fix
+
+The surviving copy holds the version, or the origin has it from the check's report. If neither does, and the peer has been written and is then called, the verdict is incomplete and names it, as it now does in this seed.
+See [the journal of first versions](../first-versions.md#checks-of-paths).
+
+## Test
+
+Ten of the sixteen cases of `CheckedVersionTest` failed before the fix. Eight were complete at the later version, and two were incomplete though the origin had been told the first.

@@ -73,10 +73,9 @@ final class KeptVersions {
     private @Nullable MemoryAccount memory;
     private TimerQueue.@Nullable Timer expiry;
 
-    private Entry(Key key, int firstSender, Snapshots snapshots) {
+    private Entry(Key key, FirstVersions versions) {
       this.key = key;
-      this.versions =
-          new FirstVersions(snapshots, new OpenQuery(key.query, key.originNode, firstSender));
+      this.versions = versions;
     }
   }
 
@@ -96,13 +95,18 @@ final class KeptVersions {
 
   /** For a site that is opening, and that pays for the versions until it {@link #leave}s. */
   Entry join(long query, int originNode, int sender) {
-    Entry entry =
-        entries.computeIfAbsent(
-            new Key(query, originNode), key -> new Entry(key, sender, snapshots));
+    Entry entry = entries.computeIfAbsent(new Key(query, originNode), key -> newEntry(key, sender));
     entry.sites++;
 
     stopWaiting(entry);
     return entry;
+  }
+
+  private Entry newEntry(Key key, int firstSender) {
+    var query = new OpenQuery(key.query, key.originNode, firstSender);
+    long knownSince = forgotAt;
+    return new Entry(
+        key, new FirstVersions(snapshots, query, () -> clockMillis.getAsLong() - knownSince));
   }
 
   /** For a site that has closed, and has given its memory back. */

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.peerlog.KnownBug;
 import org.peerlog.engine.api.Missing;
 
 class SimulationTest {
@@ -182,8 +181,7 @@ class SimulationTest {
   }
 
   @Test
-  @KnownBug(id = "B474", cause = "The origin ignores the loss of a node that it has only checked.")
-  void aVersionThatWasOnlyCheckedOutlivesACrash() {
+  void noLaterVersionReplacesOneThatWasOnlyCheckedBeforeACrash() {
     var _ = Simulation.runWithPaths(701_103, false, false, false);
   }
 

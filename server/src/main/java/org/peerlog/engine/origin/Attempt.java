@@ -2,6 +2,8 @@ package org.peerlog.engine.origin;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -70,6 +72,10 @@ final class Attempt {
   private final Pulling pulling;
   private final IntSet nodes = new IntLinkedOpenHashSet();
   private final IntSet checkedNodes = new IntLinkedOpenHashSet(0);
+
+  /** When each node was first sent checks, alone or with batches. */
+  private final Int2LongMap checkedAt = new Int2LongLinkedOpenHashMap(0);
+
   private final MissingPeers missing = new MissingPeers();
   private final Map<Integer, Debt> absent = new LinkedHashMap<>();
 
@@ -174,7 +180,9 @@ final class Attempt {
     batchRelay.receive(node, report.sealedBatches(), report.criticalPath(), context.nowMillis());
     batchRelay.noteProduced(node, report.produced(), context.nowMillis());
     while (ledger.applyNext() instanceof Ledger.Applied(int sender, Message.Report applied)) {
-      if (!results.add(sender, applied, context.directory())
+      boolean mayBeTooNew = followsLostCheck(sender, applied);
+      if ((mayBeTooNew && involves(sender))
+          || !results.add(sender, applied, context.directory())
           || !paths.adopt(applied.paths(), this::adopt)) {
         return false;
       }
@@ -201,7 +209,9 @@ final class Attempt {
         }
       }
       takeVisited(sender, applied);
-      paths.receive(sender, applied.paths(), batchRelay::addLetter);
+      if (!mayBeTooNew) {
+        paths.receive(sender, applied.paths(), batchRelay::addLetter);
+      }
       results.deliver(applied.rows(), listener);
       load.progress(sender, applied.criticalPath().load());
     }
@@ -218,6 +228,13 @@ final class Attempt {
           new Message.Release(query, id, message, release.level(), release.throughReport()));
     }
     return true;
+  }
+
+  /** Whether that node may have checked a link at an earlier version, and have forgotten it. */
+  private boolean followsLostCheck(int node, Message.Report report) {
+    return checkedAt.containsKey(node)
+        && TriedRoutes.isSince(
+            checkedAt.get(node), report.paths().lossMillis(), context.nowMillis());
   }
 
   long wakesAt() {
@@ -241,6 +258,9 @@ final class Attempt {
       boolean hasBundle = !each.sealedBatches.isEmpty() || !each.letters.isEmpty();
       if (hasBundle) {
         (each.sealedBatches.isEmpty() ? checkedNodes : nodes).add(each.node);
+      }
+      if (!each.letters.isEmpty()) {
+        checkedAt.putIfAbsent(each.node, now);
       }
       // The loss of a node that was only checked ends no attempt, so it may have restarted since.
       boolean hasTerms = ledger.hasHeardFrom(each.node) && !checkedNodes.contains(each.node);
@@ -312,6 +332,19 @@ final class Attempt {
   /** Whether the node has been sent checks, and as far as is known nothing else. */
   boolean hasOnlyChecked(int node) {
     return checkedNodes.contains(node) && !nodes.contains(node);
+  }
+
+  boolean hasSentChecks() {
+    return !checkedAt.isEmpty();
+  }
+
+  /** Checks are outside the ledger, so these nodes may have read more than they have reported. */
+  IntSet nodesSentChecks() {
+    return checkedAt.keySet();
+  }
+
+  Collection<Message.CheckedVersion> checkedVersions() {
+    return paths.versions();
   }
 
   boolean involves(int node) {

@@ -1,6 +1,8 @@
 package org.peerlog.engine.origin;
 
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,6 +44,9 @@ final class ResultCollector {
   private final Map<Integer, Share> shares = LinkedHashMap.newLinkedHashMap(USUAL_PEERS);
 
   private final Set<Text> names = HashSet.newHashSet(USUAL_PEERS);
+
+  /** By peer, what the checks of earlier attempts read. Only a call makes it the query's. */
+  private final Map<Integer, Message.CheckedVersion> firstChecked = new HashMap<>(0);
 
   private long rowsDelivered;
   private long messages;
@@ -91,12 +96,14 @@ final class ResultCollector {
    */
   boolean add(int node, Message.Report report, Directory directory) {
     for (Message.PeerWork work : report.peers()) {
-      if (!work.losses().equals(LossAges.NONE)
-          && !hasVersionOf(work.peer())
-          && directory.peer(work.peer()) instanceof Peer peer
-          && doubts.about(peer, node, work) instanceof DoubtedVersion doubt) {
-        doubted = doubt;
-        return false;
+      if (!work.losses().equals(LossAges.NONE) && !hasVersionOf(work.peer())) {
+        if (firstChecked.get(work.peer()) instanceof Message.CheckedVersion first) {
+          shareOf(first.peer(), first.version(), first.epoch(), Route.NOWHERE).isConfirmed = true;
+        } else if (directory.peer(work.peer()) instanceof Peer peer
+            && doubts.about(peer, node, work) instanceof DoubtedVersion doubt) {
+          doubted = doubt;
+          return false;
+        }
       }
       Share share = shareOf(work.peer(), work.version(), work.epoch(), node);
       if (hasReturned(work.peer(), share, directory) || share.version != work.version()) {
@@ -114,6 +121,19 @@ final class ResultCollector {
     bytes += report.bytes();
     criticalPath = criticalPath.longest(report.criticalPath());
     return true;
+  }
+
+  /** For a later attempt to read, should the copies have forgotten them by then. */
+  void keepChecked(Collection<Message.CheckedVersion> versions) {
+    for (Message.CheckedVersion each : versions) {
+      if (!hasVersionOf(each.peer()) && firstChecked.putIfAbsent(each.peer(), each) == null) {
+        memory.reserve(Message.ENTRY_BYTES);
+      }
+    }
+  }
+
+  boolean hasCheckedVersions() {
+    return !firstChecked.isEmpty();
   }
 
   /** Makes the version of a check one of the query's. Returns false if it has another already. */

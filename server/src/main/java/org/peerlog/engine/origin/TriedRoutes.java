@@ -2,6 +2,7 @@ package org.peerlog.engine.origin;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -14,7 +15,8 @@ import org.peerlog.store.LossAges;
 
 /**
  * Which copies may have read a query without its origin hearing of it: any on the route of an
- * attempt that was given up with work outstanding, or that is still running.
+ * attempt that was given up with work outstanding, or that is still running; and any on a node that
+ * was sent checks.
  *
  * <p>Invariant: a version is doubted if such a copy has forgotten readers of an earlier one since
  * that attempt began. Each node measures by its own clock, and a frame's delay only adds to the
@@ -27,9 +29,26 @@ final class TriedRoutes {
   /** Three clocks may each have rounded down. */
   private static final long ROUNDING_MILLIS = 3;
 
-  private record Tried(Route route, Directory directory, long startedAt) {
+  /**
+   * @param onlyNodes null if any node may have read unheard
+   */
+  private record Tried(
+      Route route, Directory directory, long startedAt, @Nullable IntSet onlyNodes) {
+    /** {@link Route#NOWHERE} if no copy may have been read unheard. */
+    int nodeOf(Peer peer) {
+      int node = route.nodeOf(peer);
+      return onlyNodes == null || onlyNodes.contains(node) ? node : Route.NOWHERE;
+    }
+
     boolean uses(int peer, int node) {
-      return directory.peer(peer) instanceof Peer placed && route.nodeOf(placed) == node;
+      return directory.peer(peer) instanceof Peer placed && nodeOf(placed) == node;
+    }
+
+    boolean covers(Tried later) {
+      return route.equals(later.route)
+          && directory.equals(later.directory)
+          && (onlyNodes == null
+              || (later.onlyNodes != null && onlyNodes.containsAll(later.onlyNodes)));
     }
   }
 
@@ -42,21 +61,23 @@ final class TriedRoutes {
   private boolean isLastRunning;
 
   void began(Route route, Directory directory, long now) {
-    tried.add(new Tried(route, directory, now));
+    tried.add(new Tried(route, directory, now, null));
     isLastRunning = true;
   }
 
-  /** A settled attempt has reported every version that it read. */
-  void ended(boolean isSettled) {
+  /** A settled attempt has reported every version that it read, but for those of checks. */
+  void ended(boolean isSettled, IntSet checkedNodes) {
     isLastRunning = false;
     Tried last = tried.removeLast();
-    if (isSettled
-        || tried.stream()
-            .anyMatch(
-                each -> each.route.equals(last.route) && each.directory.equals(last.directory))) {
+    if (isSettled && checkedNodes.isEmpty()) {
       return;
     }
-    tried.add(last);
+    Tried unheard =
+        isSettled ? new Tried(last.route, last.directory, last.startedAt, checkedNodes) : last;
+    if (tried.stream().anyMatch(each -> each.covers(unheard))) {
+      return;
+    }
+    tried.add(unheard);
     if (tried.size() > MOST_ROUTES) {
       unlistedSince = Math.min(unlistedSince, tried.removeFirst().startedAt);
     }
@@ -80,10 +101,10 @@ final class TriedRoutes {
     }
     for (Tried each : abandoned()) {
       if (each.directory.peer(peer.id()) instanceof Peer then
-          && each.route.nodeOf(then) != Route.NOWHERE) {
-        long age = lossAge(then, each.route.nodeOf(then), peer, node, losses);
+          && each.nodeOf(then) != Route.NOWHERE) {
+        long age = lossAge(then, each.nodeOf(then), peer, node, losses);
         if (isSince(each.startedAt, age, now)) {
-          doubted.addWitness(each.route.nodeOf(then), each.startedAt);
+          doubted.addWitness(each.nodeOf(then), each.startedAt);
         }
       }
     }

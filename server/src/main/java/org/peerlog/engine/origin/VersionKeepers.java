@@ -77,7 +77,7 @@ final class VersionKeepers {
 
   /** At a node that is back, or is starting. */
   void holdVersionsAt(int node) {
-    if (triedRoutes.hasAbandoned() && startingNodes.add(node)) {
+    if (startingNodes.add(node)) {
       List<Integer> peers = triedRoutes.peersToHoldAt(node, context.directory(), this::isUnpinned);
       hold(peers.isEmpty() ? Int2ObjectMaps.emptyMap() : Int2ObjectMaps.singleton(node, peers));
     }

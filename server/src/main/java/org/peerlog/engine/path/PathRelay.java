@@ -3,6 +3,7 @@ package org.peerlog.engine.path;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -79,6 +80,11 @@ public final class PathRelay {
       }
     }
     return true;
+  }
+
+  /** All that have been reported, whether or not a site has followed their replies. */
+  public Collection<Message.CheckedVersion> versions() {
+    return versions.values();
   }
 
   public boolean hasNews() {

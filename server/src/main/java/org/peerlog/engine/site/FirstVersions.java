@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.IntSets;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Snapshots;
@@ -31,6 +32,7 @@ public final class FirstVersions {
 
   private final Snapshots snapshots;
   private final QueryReader reader;
+  private final LongSupplier knownMillis;
   private final Int2ObjectMap<First> byPeer = new Int2ObjectOpenHashMap<>(4);
 
   /** Those that were not serving when they were held, and that have the query as a reader. */
@@ -44,9 +46,15 @@ public final class FirstVersions {
   /** Those that a site has not waited for, and whose confirmation is still under way. */
   private List<Peer> confirming = List.of();
 
-  public FirstVersions(Snapshots snapshots, OpenQuery query) {
+  public FirstVersions(Snapshots snapshots, OpenQuery query, LongSupplier knownMillis) {
     this.snapshots = snapshots;
     this.reader = new QueryReader(query);
+    this.knownMillis = knownMillis;
+  }
+
+  /** Whatever the query has first read on this node within so long is noted here. */
+  long knownMillis() {
+    return knownMillis.getAsLong();
   }
 
   /** See {@link Snapshots#confirmLatest}. */

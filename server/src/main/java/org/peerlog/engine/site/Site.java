@@ -261,7 +261,7 @@ public final class Site {
               latePeers.isEmpty() ? List.of(busiestPeer()) : latePeers,
               criticalPath,
               millisLeft,
-              notes);
+              notes.withLoss(peers.takeLossMillis()));
       reporter.routeOpenCalls(outbox, terms.route(), directory);
       reporter.send(outbox, inquiries, progress, sink);
       paths.askForMappings(sink);

@@ -248,6 +248,9 @@ public final class Codec {
       out.putLong(each.addressDigest()).putLong(each.tag());
       out.putRow(compresses ? compressor.compress(each.entries()) : each.entries());
     }
+    if (report.paths().lossMillis() != LossAges.NEVER) {
+      out.putVarint(report.paths().lossMillis()); // It is rare, so most reports end without it.
+    }
   }
 
   private void encodeVersions(List<Message.Version> versions) {
@@ -381,6 +384,12 @@ public final class Codec {
                         in.getString(),
                         REASONS.get(in.getInt(REASONS.size() - 1)),
                         in.getString())));
+    long messages = in.getVarint();
+    long bytes = in.getVarint();
+    byte[] batch = in.getBytes();
+    List<Message.SealedBatch> sealedBatches = sealedBatches(in);
+    Message.PathNotes paths = pathNotes(in);
+    List<Message.Visited> visited = visited(in);
     return new Message.Report(
         query,
         attempt,
@@ -392,12 +401,12 @@ public final class Codec {
         waiting,
         peers,
         failures,
-        in.getVarint(),
-        in.getVarint(),
-        in.getBytes(),
-        sealedBatches(in),
-        pathNotes(in),
-        visited(in),
+        messages,
+        bytes,
+        batch,
+        sealedBatches,
+        in.remaining() > 0 ? paths.withLoss(in.getInt()) : paths,
+        visited,
         List.of());
   }
 

@@ -350,13 +350,30 @@ public sealed interface Message {
    *
    * @param versions those that checks have pinned. They are not yet the query's.
    * @param reliedOn the peers whose replies the site has followed, so that their versions now are
+   * @param lossMillis how long ago this node, before the site opened, last forgot readers of an
+   *     earlier version than one that the site has just read; or {@link LossAges#NEVER}
    */
   record PathNotes(
       List<Letter> checks,
       List<Letter> replies,
       List<CheckedVersion> versions,
-      List<Integer> reliedOn) {
+      List<Integer> reliedOn,
+      long lossMillis) {
     public static final PathNotes NONE = new PathNotes(List.of(), List.of(), List.of(), List.of());
+
+    public PathNotes(
+        List<Letter> checks,
+        List<Letter> replies,
+        List<CheckedVersion> versions,
+        List<Integer> reliedOn) {
+      this(checks, replies, versions, reliedOn, LossAges.NEVER);
+    }
+
+    public PathNotes withLoss(long millis) {
+      return millis == lossMillis
+          ? this
+          : new PathNotes(checks, replies, versions, reliedOn, millis);
+    }
 
     long memoryBytes() {
       long total = (long) ENTRY_BYTES * (versions.size() + reliedOn.size());
