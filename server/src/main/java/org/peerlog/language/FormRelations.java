@@ -45,6 +45,9 @@ public final class FormRelations {
   /** The dossiers that this peer gives in full. */
   private final Set<String> open = new HashSet<>();
 
+  /** Those that its exports and modes would let it give in full. */
+  private final Set<String> allowed = new HashSet<>();
+
   private record Twins(FormRelations set) {}
 
   private FormRelations(Program written, Stream<Relation> derived, int skipped) {
@@ -88,6 +91,18 @@ public final class FormRelations {
       return DossierRules.fallbackOf(name);
     }
     return name.equals(DossierRules.RECALL) ? DossierRules.DOSSIER : name;
+  }
+
+  /**
+   * The same, where an earlier version is read. The newest rules decide only what may be shown:
+   * whether they are dated has no bearing on that version's answers.
+   */
+  public static String allowedBy(String name, Program newest) {
+    return !DossierRules.SHOWN.containsKey(name)
+            || newest.relation(name) != null
+            || of(newest, name).allowed.contains(name)
+        ? name
+        : DossierRules.fallbackOf(name);
   }
 
   /** The set that has the relation of that name, if any does. */
@@ -138,9 +153,12 @@ public final class FormRelations {
 
   private static FormRelations others(Program written) {
     var dated = new DatedRules(written);
-    Set<String> open =
+    List<String> allowed =
         DossierRules.SHOWN.keySet().stream()
             .filter(name -> DossierRules.isOpen(name, written))
+            .toList();
+    Set<String> open =
+        allowed.stream()
             .filter(name -> !name.equals(DossierRules.OUTLOOK) || dated.datedness() == 0)
             .filter(
                 name ->
@@ -151,6 +169,7 @@ public final class FormRelations {
         Stream.concat(DossierRules.of(written, open).stream(), dated.isDatedRelation().stream());
     var made = new FormRelations(written, derived, 0);
     made.open.addAll(open);
+    made.allowed.addAll(allowed);
     return made;
   }
 }

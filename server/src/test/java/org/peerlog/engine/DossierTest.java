@@ -12,13 +12,17 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.KnownBug;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.NodeAddress;
+import org.peerlog.engine.wire.FaultCause;
+import org.peerlog.engine.wire.Message;
 import org.peerlog.fairness.Asker;
 import org.peerlog.form.Form;
 import org.peerlog.form.Summary;
@@ -229,6 +233,55 @@ class DossierTest {
       }
     }
     assertThat(complete).isPositive();
+  }
+
+  @Test
+  void datedRulesThatComeAndGoDuringAFormCostItNoAnswer() {
+    assertThatRetriesComplete(
+        "expiring", rules -> rules + "certified(P) :- part(P), today < 2001-01-01.");
+  }
+
+  @Test
+  @KnownBug(id = "B473", cause = "The retry gets full dossiers, and so lacks the sparse ones.")
+  void anExportThatIsWidenedDuringAFormCostsItNoAnswer() {
+    assertThatRetriesComplete(
+        "upstream",
+        rules -> rules.replace("source, component,", "source,") + ".export component to a.");
+  }
+
+  /**
+   * The first attempt meets changed rules at b, and the second meets those of its version again.
+   */
+  private static void assertThatRetriesComplete(String form, UnaryOperator<String> change) {
+    String maker =
+        assembly("gearbox", "shaft", "c") + made("pin") + "bom(pin, rod, c, 1)." + raw("ore");
+    String other = assembly("shaft", "pin", "b") + made("rod") + "bom(rod, ore, b, 1).";
+    String[] asked =
+        form.equals("expiring")
+            ? new String[] {"part", "wing", "days", "3"}
+            : new String[] {"part", "wing"};
+    Forms.Result expected = new Forms(BUYER, maker, other).ask(form, asked);
+
+    for (int moment = 0; moment < 12; moment++) {
+      var forms = new Forms(BUYER, maker, other);
+      var reportsLeft = new AtomicInteger(moment);
+      forms.peers.supersede('b', change.apply(maker));
+      forms.peers.tamper(
+          message -> {
+            if (message instanceof Message.Report report
+                && !report.peers().isEmpty()
+                && reportsLeft.getAndDecrement() == 0) {
+              forms.peers.supersede('b', maker);
+              var cause = new FaultCause.Outdated(report.peers().getFirst().peer());
+              return new Message.Fault(report.query(), report.attempt(), cause);
+            }
+            return message;
+          });
+      Forms.Result found = forms.ask(form, asked);
+
+      assertThat(found.missing()).as("after %d reports", moment).isEmpty();
+      assertThat(found.rows()).containsExactlyInAnyOrderElementsOf(expected.rows());
+    }
   }
 
   /** As when one attempt reaches a part by the walk, and the next by the tables. */

@@ -102,7 +102,7 @@ public final class Exports {
       return false;
     }
     if (FormRelations.answering(relation, older).equals(relation)
-        && !FormRelations.answering(relation, newer).equals(relation)) {
+        && !FormRelations.allowedBy(relation, newer).equals(relation)) {
       return true;
     }
     return !(newer.callable(relation) instanceof Relation now

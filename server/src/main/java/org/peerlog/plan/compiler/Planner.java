@@ -194,14 +194,19 @@ public final class Planner {
    * modes. Exports are for the caller to check.
    */
   public @Nullable Plan planForOutsider(Goal goal, Program current) {
-    return current.equals(program) || fits(goal, current)
-        ? plan(answering(answering(goal, program), current))
-        : null;
+    if (!current.equals(program) && !fits(goal, current)) {
+      return null;
+    }
+    Goal own = answering(goal, program);
+    return plan(renamed(own, FormRelations.allowedBy(own.relation(), current)));
   }
 
   /** See {@link FormRelations#answering}. */
   private static Goal answering(Goal goal, Program rules) {
-    String name = FormRelations.answering(goal.relation(), rules);
+    return renamed(goal, FormRelations.answering(goal.relation(), rules));
+  }
+
+  private static Goal renamed(Goal goal, String name) {
     return name.equals(goal.relation()) ? goal : new Goal(name, goal.adornment(), goal.evidence());
   }
 
