@@ -86,5 +86,6 @@ No seed had round trips long enough for direct calls, so `--far` is new. All 17 
 | 741f004e: `--paths`; with `--liar` | 3,272; 3,411 | seed 701103; none |
 | 741f004e: `--far` | 5,448 | seed 701004 |
 
-**Seed 701103 is not mended.** A node checked a link and crashed before it reported. The origin ignores the loss of a node that it has only checked. That peer was then written, and its first real call read the newer version.
+**Seed 701103 is [B474](bugs/B474-checked-version-lost-in-a-crash.md).** A node checked a link and crashed before it reported. The origin ignores the loss of a node that it has only checked. That peer was then written, and its first real call read the newer version.
 The verdict names that version, but it is later than the one at the check. In seed 701004, the last `Finish` was still on a slow link when the simulation demanded that all be freed.
+It had waited 400 ms for a packet to share, so the network had looked quiet. The simulation now lets frames that were sent by its limit arrive.

@@ -102,6 +102,7 @@ final class Network {
       }
       long arrival = scheduler.now() + slowness * delay();
       lastArrival = reorders ? arrival : Math.max(arrival, lastArrival);
+      latestArrival = Math.max(latestArrival, lastArrival);
       carry(frame, passage, lastArrival - scheduler.now());
       if (dice.chance(duplicateRate)) {
         carry(frame, passage, lastArrival - scheduler.now() + echo());
@@ -201,6 +202,10 @@ final class Network {
 
   final List<SimulatedNode> nodes = new ArrayList<>();
   long latency;
+
+  /** By when every frame that has been sent so far will have arrived once. */
+  long latestArrival;
+
   double lossRate;
   @Nullable Liar liar;
   @Nullable KeyWatch keyWatch;

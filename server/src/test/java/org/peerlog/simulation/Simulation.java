@@ -470,6 +470,9 @@ final class Simulation {
     do {
       scheduler.runUntil(scheduler.now() + SECOND, () -> false);
     } while (scheduler.now() < limit && !network.nodes.stream().allMatch(SimulatedNode::isEmpty));
+    // A Finish may have waited for a packet to share, and then have taken a slow link.
+    scheduler.runUntil(
+        network.latestArrival, () -> network.nodes.stream().allMatch(SimulatedNode::isEmpty));
     for (SimulatedNode node : network.nodes) {
       if (!node.isEmpty()) {
         throw new AssertionError("n" + node.id + " still holds " + node.footprint());
