@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.peerlog.KnownBug;
 import org.peerlog.engine.api.Missing;
 
 class SimulationTest {
@@ -183,6 +184,12 @@ class SimulationTest {
   @Test
   void noLaterVersionReplacesOneThatWasOnlyCheckedBeforeACrash() {
     var _ = Simulation.runWithPaths(701_103, false, false, false);
+  }
+
+  @Test
+  @KnownBug(id = "B441", cause = "A replica can't tell whether writes have skipped the other.")
+  void aRetryAtTheLastOfThreeCopiesKeepsTheVersionOfAnUnwrittenPeer() {
+    var _ = Simulation.runWithThreeCopies(851_128, false);
   }
 
   private static Coverage run(long from, long to) {
