@@ -193,6 +193,22 @@ class DossierTest {
     assertThat(peers.heardBy('a')).contains("certified").doesNotContain("secret_cog");
   }
 
+  @Test
+  void anOutlookOfAnEarlierVersionLosesItsLinesThoughNewerRulesAreDated() {
+    String dated = "certified(P) :- part(P), today < 2001-01-01.";
+    var peers = new Peers("", MAKER + raw("shim"), ".export next. next(gearbox).");
+    peers.supersede('b', MAKER + dated);
+    peers.hold((_, to) -> to == 4);
+    String query = "r(shim). r(P) :- next@c(P). ?- r(P), form__outlook@b(P, K, A, B, C, D, E, F).";
+    var answer = peers.start(query, false, false);
+    peers.pass(20);
+    assertThat(answer.rows()).hasSize(1);
+    peers.supersede('b', NARROW + dated);
+    peers.release();
+    assertThat(peers.finish(answer).rows()).anyMatch(row -> row.startsWith("gearbox"));
+    assertThat(peers.heardBy('a')).contains("certified").doesNotContain("secret_cog");
+  }
+
   /** The newest rules decide which kind of dossier a maker gives, whatever version is read. */
   @ParameterizedTest
   @CsvSource({"expiring, false", "expiring, true", "upstream, true", "quantities, true"})

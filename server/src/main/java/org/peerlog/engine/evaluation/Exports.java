@@ -101,7 +101,7 @@ public final class Exports {
         || was.export() instanceof Export.Private) {
       return false;
     }
-    if (FormRelations.answering(relation, older).equals(relation)
+    if (FormRelations.allowedBy(relation, older).equals(relation)
         && !FormRelations.allowedBy(relation, newer).equals(relation)) {
       return true;
     }
