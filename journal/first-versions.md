@@ -70,7 +70,7 @@ A hint must cost only time, so we first use everybody who may know the version.
 1. **The survivor.** It already got its `Hold` while an attempt ran. It now gets one also while the query awaits an absent peer, and when both copies come back.
 2. **The origin.** It keeps the versions that checks have reported, from one attempt to the next. They are in no verdict unless a call reaches that peer. Before, such a query ended with `version_gone` though its origin had been told the version.
 3. **Nobody.** A site says how long ago its node last forgot readers of an earlier version. If that was after the attempt first sent it checks, the origin drops its replies, or starts over if the node has been called too. The retry then doubts the version as any retry does.
-   An attempt that settled counts as given up for the nodes that it sent checks.
+   An attempt that settled counts as given up for the nodes that it sent checks, from the first check on.
 
 The site's figure is one number at the end of a report, present only if the loss is more recent than the query's allowed time. A reader of wire 17 ignores it, and the recorded frames are unchanged.
 With three copies, a replica answers no check in a retry for a peer that is not pinned, since it can't know what the other replica read. A test showed a later version being adopted that way.

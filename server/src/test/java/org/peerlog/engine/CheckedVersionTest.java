@@ -20,6 +20,7 @@ import org.peerlog.engine.wire.Message;
  * query comes back to m only when y has answered.
  */
 class CheckedVersionTest {
+  private static final int B = 2 * ('b' - 'a');
   private static final int C = 2 * ('c' - 'a');
   private static final int M = 2 * ('m' - 'a');
   private static final int Y = 2 * ('y' - 'a');
@@ -151,6 +152,31 @@ class CheckedVersionTest {
   }
 
   @Test
+  void aRestartBeforeTheChecksWereSentCostsALaterAttemptNothing() {
+    peers.origin().lost(Y);
+    peers.origin().lost(Y + 1);
+    peers.hold((_, to) -> to == B);
+    Peers.Answer answer = peers.start(QUERY.formatted(BY_A_CALL), true, false);
+    peers.pass(20);
+    peers.restartUnnoticed(M);
+    peers.write();
+    peers.pass(20);
+    peers.tamper(CheckedVersionTest::withoutCheckOfM);
+    peers.release(B);
+    peers.hold((_, to) -> to == C);
+    peers.pass(40);
+    peers.release();
+    peers.pass(10);
+    peers.tamper(message -> message);
+    assertThat(peers.hints(M).count(Hints.Event.CHECKS)).isOne();
+    assertThat(answer.notices).containsExactly("y unreachable");
+    peers.origin().restored(Y);
+
+    assertThat(finish(answer).missing()).isEmpty();
+    assertThat(answer.verdict().versions()).containsEntry("m", 2L);
+  }
+
+  @Test
   void theSurvivorKeepsTheVersionOfACheckWhileTheQueryAwaitsAnotherPeer() {
     peers.origin().lost(Y);
     peers.origin().lost(Y + 1);
@@ -181,11 +207,7 @@ class CheckedVersionTest {
   }
 
   private Peers.Answer askUntilChecked(String wayBack, boolean isHeard) {
-    peers.tamper(
-        message ->
-            !isHeard && message instanceof Message.Report report && hasCheckOfM(report)
-                ? new Message.Renew(0, 0) // In effect, it is lost.
-                : message);
+    peers.tamper(message -> isHeard ? message : withoutCheckOfM(message));
     peers.hold((_, to) -> to == C || to == Y);
     Peers.Answer answer = peers.start(QUERY.formatted(wayBack), true, false);
     peers.pass(40);
@@ -195,6 +217,12 @@ class CheckedVersionTest {
     peers.tamper(message -> message);
     assertThat(peers.hints(M).count(Hints.Event.CHECKS)).isOne();
     return answer;
+  }
+
+  private static Message withoutCheckOfM(Message message) {
+    return message instanceof Message.Report report && hasCheckOfM(report)
+        ? new Message.Renew(0, 0) // In effect, it is lost.
+        : message;
   }
 
   private static boolean hasCheckOfM(Message.Report report) {

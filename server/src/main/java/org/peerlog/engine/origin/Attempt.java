@@ -339,8 +339,8 @@ final class Attempt {
   }
 
   /** Checks are outside the ledger, so these nodes may have read more than they have reported. */
-  IntSet nodesSentChecks() {
-    return checkedAt.keySet();
+  Int2LongMap checkedAt() {
+    return checkedAt;
   }
 
   Collection<Message.CheckedVersion> checkedVersions() {

@@ -1,8 +1,8 @@
 package org.peerlog.engine.origin;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -30,14 +30,18 @@ final class TriedRoutes {
   private static final long ROUNDING_MILLIS = 3;
 
   /**
-   * @param onlyNodes null if any node may have read unheard
+   * @param onlyNodes those that may have read unheard, and since when; null if any may have
    */
   private record Tried(
-      Route route, Directory directory, long startedAt, @Nullable IntSet onlyNodes) {
+      Route route, Directory directory, long startedAt, @Nullable Int2LongMap onlyNodes) {
     /** {@link Route#NOWHERE} if no copy may have been read unheard. */
     int nodeOf(Peer peer) {
       int node = route.nodeOf(peer);
-      return onlyNodes == null || onlyNodes.contains(node) ? node : Route.NOWHERE;
+      return onlyNodes == null || onlyNodes.containsKey(node) ? node : Route.NOWHERE;
+    }
+
+    long usedAt(int node) {
+      return onlyNodes == null ? startedAt : onlyNodes.get(node);
     }
 
     boolean uses(int peer, int node) {
@@ -48,7 +52,8 @@ final class TriedRoutes {
       return route.equals(later.route)
           && directory.equals(later.directory)
           && (onlyNodes == null
-              || (later.onlyNodes != null && onlyNodes.containsAll(later.onlyNodes)));
+              || (later.onlyNodes != null
+                  && onlyNodes.keySet().containsAll(later.onlyNodes.keySet())));
     }
   }
 
@@ -66,14 +71,14 @@ final class TriedRoutes {
   }
 
   /** A settled attempt has reported every version that it read, but for those of checks. */
-  void ended(boolean isSettled, IntSet checkedNodes) {
+  void ended(boolean isSettled, Int2LongMap checkedAt) {
     isLastRunning = false;
     Tried last = tried.removeLast();
-    if (isSettled && checkedNodes.isEmpty()) {
+    if (isSettled && checkedAt.isEmpty()) {
       return;
     }
     Tried unheard =
-        isSettled ? new Tried(last.route, last.directory, last.startedAt, checkedNodes) : last;
+        isSettled ? new Tried(last.route, last.directory, last.startedAt, checkedAt) : last;
     if (tried.stream().anyMatch(each -> each.covers(unheard))) {
       return;
     }
@@ -102,9 +107,9 @@ final class TriedRoutes {
     for (Tried each : abandoned()) {
       if (each.directory.peer(peer.id()) instanceof Peer then
           && each.nodeOf(then) != Route.NOWHERE) {
-        long age = lossAge(then, each.nodeOf(then), peer, node, losses);
-        if (isSince(each.startedAt, age, now)) {
-          doubted.addWitness(each.nodeOf(then), each.startedAt);
+        int used = each.nodeOf(then);
+        if (isSince(each.usedAt(used), lossAge(then, used, peer, node, losses), now)) {
+          doubted.addWitness(used, each.usedAt(used));
         }
       }
     }
