@@ -62,6 +62,10 @@ With two copies, writes stop when one dies, so the origin's `Hold` has a whole r
 its primary was in reach, the replica was killed, and the retry ended with `version_gone`. So an attempt that reads a peer at another node's replica now sends the primary its `Hold` as it starts.
 A primary that the origin has lost gets none, and such a retry can still be incomplete.
 
+A write may skip a replica and so pass its readers by, with no loss recorded. So each of three copies also reports for how long it has served the version that a retry reads. A replica reads only once it has every acknowledged write, so an attempt that began later can't have read an earlier version.
+At first only the primary spoke, and it gave the age of its last write. That [doubted the very version that it held](bugs/B441-retry-at-the-last-of-three-copies.md). `VersionAges` keeps the times of at least 2,048 versions, and an older one seems younger than it is.
+A write between the attempt's start and the arrival of its `Hold` still makes the held version doubtful, and rightly: the replica may have read the one before.
+
 ## Checks of paths
 
 A check of a [learnt link](path-tickets.md) reads a peer for the query, so it is a receipt. But checks are outside the ledger, and the loss of a node that was only checked ends no attempt. So nothing above doubted the version that it read after a restart ([B474](bugs/B474-checked-version-lost-in-a-crash.md)).
@@ -73,7 +77,7 @@ A hint must cost only time, so we first use everybody who may know the version.
    An attempt that settled counts as given up for the nodes that it sent checks, from the first check on.
 
 The site's figure is one number at the end of a report, present only if the loss is more recent than the query's allowed time. A reader of wire 17 ignores it, and the recorded frames are unchanged.
-With three copies, a replica answers no check in a retry for a peer that is not pinned, since it can't know what the other replica read. A test showed a later version being adopted that way.
+With three copies, a retry's check is not answered for an unpinned peer that was written within the query's allowed time, since a skipped replica may have read an earlier version. A test showed a later version being adopted that way.
 
 **One case is left in which a hint costs an answer.** A node that was sent checks dies, the origin's word reaches neither copy before the next write, the origin has no report of that peer's version, and the query then calls it.
 Without the hint the answer would have been complete. It is B22's proof again: the check may or may not have arrived, and no complete answer is right in both runs. The peer that is named was really called, and no row is wrong.

@@ -1,17 +1,24 @@
-# B441: a retry at the last of three copies is incomplete though the peer was not written
+# B441: a retry that has lost one of two replicas is incomplete without need
 
-- Status: open
+- Status: mended
 - Promises: P34
-- Tests: SimulationTest
-- Kind: operations
-- Symptom: If a query loses a peer's primary and then one of its two replicas, it can end with `version_gone` though the other replica answers and nobody has written to the peer.
-- Workaround: Ask again.
+- Tests: ReplicaReadsTest, TwoReplicasTest, SimulationTest
 
 ## How it showed
 
-`tools/simulate --three-copies` calls that verdict unjust in seeds 850593 and 851128, two of 2,107. Both fail without the fix of B474 too. Only the second was traced.
+`tools/simulate --three-copies` called a `version_gone` unjust in seed 851128. The query lost a peer's primary and then one replica. The other answered, and nobody had written to the peer.
+
+Reading the code showed a second form. A query was routed to a replica, and the primary held its version. The peer was written and the replica died. The retry read the held version, and still ended with `version_gone`.
 
 ## Cause
 
-From the trace and the code, and not confirmed by a fix: `TriedRoutes.lossAge` assumes that writes have skipped the lost replica, unless the primary says otherwise. The origin must then ask that replica what it read, and can't.
-A replica that has confirmed that it is up to date could say how long ago the peer was last written, as the primary does.
+Writes may skip one of two replicas, so the origin must know whether the lost one could have read an earlier version. Only the primary said anything, and it gave the age of its last write, whichever version was being read.
+The test of the held version passed because its stand-in for a copy gave no age at all.
+
+## Fix
+
+Each of three copies gives the age of the version that the retry reads. See [the journal of first versions](../first-versions.md#with-three-copies).
+
+## Test
+
+Seed 851128 failed before the fix. So did `aPrimaryThatIsOnlySuspectedKeepsTheVersionForARetry`, once its stand-in gave what a real primary did.

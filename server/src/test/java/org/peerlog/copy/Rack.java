@@ -191,7 +191,7 @@ final class Rack implements AutoCloseable {
   private Moves sign(Peer peer, boolean isOff, @Nullable LogPlace goOnFrom) {
     long now = directory.serial() + 1;
     List<Roster> history = histories.computeIfAbsent(peer.name(), _ -> new ArrayList<>());
-    List<String> keys = List.of("key" + peer.primary(), "key" + peer.replica());
+    List<String> keys = peer.nodes().stream().map(node -> "key" + node).toList();
     history.add(new Roster(now, now, keys, isOff, goOnFrom));
     return new Moves(now, isOff ? now : 0, List.of()).withHistory(history);
   }

@@ -14,22 +14,22 @@ public final class ReaderTrio {
 
   private final LongSupplier clockMillis;
   private final Readers[] copies = new Readers[3];
+  private final VersionAges[] ages = new VersionAges[3];
   private final long[] shown = new long[3];
   private final boolean[] isInStep = new boolean[3];
   private final boolean[] isServing = new boolean[3];
   private long shiftMillis = -DAY_MILLIS;
-  private long writtenAtMillis;
 
   /** All have been in step at this version for a day. */
   public ReaderTrio(LongSupplier clockMillis, long version) {
     this.clockMillis = () -> clockMillis.getAsLong() + shiftMillis;
     for (int index = 0; index < 3; index++) {
       copies[index] = new Readers(this.clockMillis);
-      shown[index] = version;
+      ages[index] = new VersionAges(this.clockMillis);
+      show(index, version);
     }
     join(1);
     join(2);
-    writtenAtMillis = this.clockMillis.getAsLong();
     shiftMillis = 0;
   }
 
@@ -50,10 +50,13 @@ public final class ReaderTrio {
   }
 
   public LossAges lossesBefore(int index, long version, int originNode) {
-    LossAges ages = copies[index].losses().before(version, originNode);
-    return index == 0
-        ? new LossAges(ages.ownMillis(), clockMillis.getAsLong() - writtenAtMillis)
-        : ages;
+    LossAges losses = copies[index].losses().before(version, originNode);
+    return losses.withTwoReplicas(ages[index].millisOf(version));
+  }
+
+  private void show(int index, long version) {
+    shown[index] = version;
+    ages[index].serve(version, /* keepsEarlier= */ true);
   }
 
   /**
@@ -64,12 +67,11 @@ public final class ReaderTrio {
     List<Integer> replicas = IntStream.of(1, 2).filter(this::isInStep).boxed().toList();
     sendReaders(faster, List.of(0));
     sendReaders(0, replicas);
-    shown[0] = version + 1;
+    show(0, version + 1);
     if (isInStep[3 - faster]) {
       sendReaders(3 - faster, List.of(0));
     }
-    replicas.forEach(replica -> shown[replica] = version + 1);
-    writtenAtMillis = clockMillis.getAsLong();
+    replicas.forEach(replica -> show(replica, version + 1));
   }
 
   private void sendReaders(int from, List<Integer> receivers) {
@@ -89,6 +91,7 @@ public final class ReaderTrio {
   /** That copy forgets its readers. A primary meets both replicas at once. */
   public void restart(int index) {
     copies[index] = new Readers(clockMillis);
+    ages[index] = new VersionAges(clockMillis);
     isServing[index] = false;
     isInStep[index] = false;
     if (index == 0) {
@@ -100,7 +103,8 @@ public final class ReaderTrio {
   public void join(int replica) {
     introduce(0, replica);
     introduce(replica, 0);
-    shown[replica] = shown[0];
+    show(0, shown[0]);
+    show(replica, shown[0]);
     isInStep[replica] = true;
     isServing[replica] = true;
     isServing[0] = true;

@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.copy.ReaderPair;
 import org.peerlog.copy.Readers;
+import org.peerlog.copy.VersionAges;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.directory.Peer;
@@ -85,6 +86,7 @@ final class Peers {
   private long nowMillis;
   private long latestVersion = 1;
   private long oldestVersion = 1;
+  private final VersionAges versionAges = new VersionAges(() -> nowMillis);
   private final Map<Integer, Long> epochs = new HashMap<>();
   private final Set<Integer> restoredPeers = new HashSet<>();
   private final Set<List<Integer>> probes = new HashSet<>();
@@ -198,6 +200,8 @@ final class Peers {
    */
   Peers withSecondReplicaOfB(Map<Integer, CompletableFuture<Boolean>> outcomes) {
     confirmations = outcomes;
+    versionAges.serve(latestVersion, /* keepsEarlier= */ true);
+    skip(1000);
     int second = outcomes.keySet().stream().filter(node -> node != 3).findAny().orElseThrow();
     List<Peer> placed =
         directory.peers().stream()
@@ -539,6 +543,7 @@ final class Peers {
   void write() {
     readers.values().forEach(pair -> pair.beforeWrite(latestVersion));
     latestVersion++;
+    versionAges.serve(latestVersion, /* keepsEarlier= */ true);
   }
 
   void dropKeptVersions(int node) {
@@ -610,7 +615,8 @@ final class Peers {
 
     @Override
     public LossAges lossesBefore(Peer peer, long version, int originNode) {
-      return readers(node).losses().before(version, originNode);
+      LossAges ages = readers(node).losses().before(version, originNode);
+      return peer.hasThreeCopies() ? ages.withTwoReplicas(versionAges.millisOf(version)) : ages;
     }
   }
 

@@ -67,6 +67,21 @@ class ReplicaReadsTest {
   }
 
   @Test
+  void aRetryAtTheLastCopyIsCompleteIfThePeerWasOnlyWrittenBeforeTheAsking() {
+    List.of(at3, at4).forEach(outcome -> outcome.complete(true));
+    peers.write();
+    peers.pass(20);
+    peers.hold((from, to) -> from == 4 || to == 2);
+    peers.origin().lost(2);
+    Peers.Answer answer = ask();
+    peers.origin().lost(4);
+
+    assertThat(peers.finish(answer).missing()).isEmpty();
+    assertThat(answer.verdict().stats().attempts()).isEqualTo(2);
+    assertThat(answer.verdict().versions()).containsEntry("b", 2L);
+  }
+
+  @Test
   void aPrimaryThatIsOnlySuspectedKeepsTheVersionForARetry() {
     List.of(at3, at4).forEach(outcome -> outcome.complete(true));
     peers.hold((_, to) -> to == 3 || to == 4);

@@ -187,9 +187,14 @@ class SimulationTest {
   }
 
   @Test
-  @KnownBug(id = "B441", cause = "A replica can't tell whether writes have skipped the other.")
   void aRetryAtTheLastOfThreeCopiesKeepsTheVersionOfAnUnwrittenPeer() {
     var _ = Simulation.runWithThreeCopies(851_128, false);
+  }
+
+  @Test
+  @KnownBug(id = "B510", cause = "A replica that is behind dates a loss by its own old version.")
+  void aRetryAtAReplicaThatHasJustCaughtUpKeepsTheVersionOfAnUnwrittenPeer() {
+    var _ = Simulation.runWithThreeCopies(850_593, false);
   }
 
   private static Coverage run(long from, long to) {

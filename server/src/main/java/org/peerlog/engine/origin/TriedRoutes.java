@@ -100,8 +100,7 @@ final class TriedRoutes {
   @Nullable DoubtedVersion doubt(Peer peer, int node, Message.PeerWork work, long now) {
     LossAges losses = work.losses();
     var doubted = new DoubtedVersion(work);
-    if (unlistedSince != Long.MAX_VALUE
-        && (peer.maySkip(node) || isSince(unlistedSince, losses.eitherMillis(), now))) {
+    if (unlistedSince != Long.MAX_VALUE && isSince(unlistedSince, losses.eitherMillis(), now)) {
       doubted.addWitness(Route.NOWHERE, unlistedSince);
     }
     for (Tried each : abandoned()) {
@@ -118,10 +117,9 @@ final class TriedRoutes {
 
   /** How long ago the copy that was used may have lost a reader, as far as the reporter knows. */
   private static long lossAge(Peer then, int used, Peer peer, int reporter, LossAges losses) {
-    if (then.maySkip(used)
-        && used != reporter
-        && !(then.equals(peer) && reporter == peer.primary())) {
-      return 0; // Writes may have gone on without it, and only the primary says when.
+    if (then.maySkip(used) && used != reporter) {
+      // Writes may have gone on without it, and only one of three copies says when.
+      return losses.hasTwoReplicas() ? losses.skippedMillis() : 0;
     }
     if (!then.equals(peer)) {
       return losses.eitherMillis();

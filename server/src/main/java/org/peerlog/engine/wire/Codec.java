@@ -16,6 +16,10 @@ import org.peerlog.value.Row;
  * worker.
  */
 public final class Codec {
+  // The flags of one peer's work in a report.
+  private static final int HAS_LOSSES = 1;
+  private static final int HAS_TWO_REPLICAS = 2;
+
   /** Nodes' ids are packed into keys beside other things. */
   public static final int MAX_NODE = 0xFFFF;
 
@@ -270,12 +274,14 @@ public final class Codec {
           .putVarint(work.epoch())
           .putVarint(work.factsRead())
           .putVarint(work.tuplesShipped());
-      if (work.losses().equals(LossAges.NONE)) {
-        out.putByte(0);
-      } else {
-        out.putByte(1)
-            .putVarint(work.losses().ownMillis())
-            .putVarint(work.losses().partnersMillis());
+      LossAges losses = work.losses();
+      boolean hasLosses = !losses.equals(LossAges.NONE);
+      out.putByte((hasLosses ? HAS_LOSSES : 0) | (losses.hasTwoReplicas() ? HAS_TWO_REPLICAS : 0));
+      if (hasLosses) {
+        out.putVarint(losses.ownMillis()).putVarint(losses.partnersMillis());
+      }
+      if (losses.hasTwoReplicas()) {
+        out.putVarint(losses.skippedMillis());
       }
     }
   }
@@ -313,16 +319,22 @@ public final class Codec {
   }
 
   private static List<Message.PeerWork> peerWork(ByteReader in) {
-    return list(
-        in,
-        () ->
-            new Message.PeerWork(
-                in.getInt(),
-                in.getVarint(),
-                in.getVarint(),
-                in.getVarint(),
-                in.getVarint(),
-                in.getInt(1) == 0 ? LossAges.NONE : new LossAges(in.getInt(), in.getInt())));
+    return list(in, () -> workOfOnePeer(in));
+  }
+
+  private static Message.PeerWork workOfOnePeer(ByteReader in) {
+    int peer = in.getInt();
+    long version = in.getVarint();
+    long epoch = in.getVarint();
+    long factsRead = in.getVarint();
+    long tuplesShipped = in.getVarint();
+    int flags = in.getInt(HAS_LOSSES | HAS_TWO_REPLICAS);
+    LossAges losses =
+        (flags & HAS_LOSSES) == 0 ? LossAges.NONE : new LossAges(in.getInt(), in.getInt());
+    if ((flags & HAS_TWO_REPLICAS) != 0) {
+      losses = losses.withTwoReplicas(in.getInt());
+    }
+    return new Message.PeerWork(peer, version, epoch, factsRead, tuplesShipped, losses);
   }
 
   private void encodePathNotes(Message.PathNotes notes) {

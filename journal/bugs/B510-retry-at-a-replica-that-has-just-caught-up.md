@@ -1,0 +1,19 @@
+# B510: a retry at a replica that has just caught up is incomplete without need
+
+- Status: open
+- Promises: P34
+- Tests: SimulationTest
+- Kind: operations
+- Symptom: If a query loses one of a peer's three copies while another restarts or catches up, it can end with `version_gone` though nobody has written to the peer since the asking.
+- Workaround: Ask again.
+
+## How it showed
+
+`tools/simulate --three-copies` calls that verdict unjust in seed 850593. A write had skipped one replica. The primary then restarted during a query, whose retry went to that replica.
+
+## Cause
+
+A serving copy takes its own version for the one that its partner's lost readers had read. A replica that is behind so names too early a version, and the one that it catches up to is doubted.
+Likewise, a copy counts a version's age from when it began to serve it, which after a restart or a catch-up is later than the write.
+
+Both err towards doubt. To mend them, the primary would have to give the version of each loss, and the age of its own version, when two copies meet.

@@ -1,0 +1,43 @@
+package org.peerlog.copy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.peerlog.directory.Peer;
+import org.peerlog.store.LossAges;
+import org.peerlog.store.Write;
+import org.peerlog.value.Value;
+
+class TwoReplicasTest {
+  private static final Peer ACME = new Peer(1, Value.of("acme"), 0, 1, 2);
+
+  @Test
+  void eachCopyTellsARetryTheAgeOfTheVersionThatItReads(@TempDir Path folder) {
+    try (var rack = new Rack(ACME)) {
+      ACME.nodes().forEach(node -> rack.start(node, folder.resolve("n" + node)));
+      ACME.nodes().forEach(node -> Rack.await(() -> rack.copy(node, ACME).status().paired()));
+      long held = save(rack, Rack.RULES);
+      ACME.nodes().forEach(node -> Rack.await(() -> ageOf(rack, node, held) >= 100));
+      long latest = save(rack, Rack.add(0, 1));
+
+      for (int node : ACME.nodes()) {
+        long younger = ageOf(rack, node, latest);
+        assertThat(ageOf(rack, node, held)).isBetween(younger + 100, LossAges.NEVER - 1);
+      }
+    }
+  }
+
+  private static long save(Rack rack, Write write) {
+    long version = rack.copy(ACME.primary(), ACME).write(write).join();
+    for (int node : ACME.nodes()) {
+      Rack.await(() -> rack.copy(node, ACME).status().version() == version);
+    }
+    return version;
+  }
+
+  private static long ageOf(Rack rack, int node, long version) {
+    return rack.node(node).lossesBefore(ACME, version, /* originNode= */ 5).skippedMillis();
+  }
+}
