@@ -7,6 +7,7 @@ import static org.peerlog.engine.Forms.assembly;
 import static org.peerlog.engine.Forms.made;
 import static org.peerlog.engine.Forms.raw;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -206,6 +207,7 @@ class DossierTest {
     peers.supersede('b', NARROW + dated);
     peers.release();
     assertThat(peers.finish(answer).rows()).anyMatch(row -> row.startsWith("gearbox"));
+    assertThat(answer.missing()).containsExactly("b denied");
     assertThat(peers.heardBy('a')).contains("certified").doesNotContain("secret_cog");
   }
 
@@ -253,22 +255,30 @@ class DossierTest {
 
   @Test
   void datedRulesThatComeAndGoDuringAFormCostItNoAnswer() {
-    assertThatRetriesComplete(
-        "expiring", rules -> rules + "certified(P) :- part(P), today < 2001-01-01.");
+    String dated = "certified(P) :- part(P), today < 2001-01-01.";
+    assertThat(missingAfterRetries("expiring", rules -> rules + dated)).isEmpty();
   }
 
   @Test
   @KnownBug(id = "B473", cause = "The retry gets full dossiers, and so lacks the sparse ones.")
   void anExportThatIsWidenedDuringAFormCostsItNoAnswer() {
-    assertThatRetriesComplete(
-        "upstream",
-        rules -> rules.replace("source, component,", "source,") + ".export component to a.");
+    assertThat(missingAfterRetries("upstream", DossierTest::narrowed)).isEmpty();
+  }
+
+  @Test
+  void aVerdictNamesTheMakerWhoseExportsChangedBetweenAttempts() {
+    assertThat(missingAfterRetries("upstream", DossierTest::narrowed)).containsOnly("b denied");
+  }
+
+  private static String narrowed(String rules) {
+    return rules.replace("source, component,", "source,") + ".export component to a.";
   }
 
   /**
    * The first attempt meets changed rules at b, and the second meets those of its version again.
+   * Each complete answer must be right.
    */
-  private static void assertThatRetriesComplete(String form, UnaryOperator<String> change) {
+  private static List<String> missingAfterRetries(String form, UnaryOperator<String> change) {
     String maker =
         assembly("gearbox", "shaft", "c") + made("pin") + "bom(pin, rod, c, 1)." + raw("ore");
     String other = assembly("shaft", "pin", "b") + made("rod") + "bom(rod, ore, b, 1).";
@@ -277,6 +287,7 @@ class DossierTest {
             ? new String[] {"part", "wing", "days", "3"}
             : new String[] {"part", "wing"};
     Forms.Result expected = new Forms(BUYER, maker, other).ask(form, asked);
+    List<String> missing = new ArrayList<>();
 
     for (int moment = 0; moment < 12; moment++) {
       var forms = new Forms(BUYER, maker, other);
@@ -295,9 +306,12 @@ class DossierTest {
           });
       Forms.Result found = forms.ask(form, asked);
 
-      assertThat(found.missing()).as("after %d reports", moment).isEmpty();
-      assertThat(found.rows()).containsExactlyInAnyOrderElementsOf(expected.rows());
+      missing.addAll(found.missing());
+      if (found.missing().isEmpty()) {
+        assertThat(found.rows()).containsExactlyInAnyOrderElementsOf(expected.rows());
+      }
     }
+    return missing;
   }
 
   /** As when one attempt reaches a part by the walk, and the next by the tables. */

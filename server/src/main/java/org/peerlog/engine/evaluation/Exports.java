@@ -189,9 +189,13 @@ public final class Exports {
   }
 
   private static @Nullable Plan planForOutsider(PeerContext peer, Goal goal) {
-    return hasCurrentRules(peer)
-        ? peer.planner.plan(goal)
-        : peer.planner.planForOutsider(goal, peer.snapshot.currentProgram());
+    if (hasCurrentRules(peer)) {
+      return peer.planner.plan(goal);
+    }
+    Program current = peer.snapshot.currentProgram();
+    String own = FormRelations.answering(goal.relation(), peer.snapshot.program());
+    peer.isNarrowed |= !FormRelations.allowedBy(own, current).equals(own);
+    return peer.planner.planForOutsider(goal, current);
   }
 
   private static boolean hasCurrentRules(PeerContext peer) {

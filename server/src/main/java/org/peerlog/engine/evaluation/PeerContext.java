@@ -17,6 +17,7 @@ import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.plan.Operand;
 import org.peerlog.plan.Plan;
 import org.peerlog.plan.compiler.Planner;
+import org.peerlog.store.LossAges;
 import org.peerlog.store.Page;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.UnreadableException;
@@ -38,6 +39,9 @@ public final class PeerContext {
 
   /** Null until an inline call has proved costly. */
   @Nullable InlineResults inlineResults;
+
+  /** See {@link Message.PeerWork#isNarrowed}. */
+  boolean isNarrowed;
 
   private final Peer peer;
   private final int id;
@@ -146,7 +150,14 @@ public final class PeerContext {
   /** The work since the last report. */
   public Message.PeerWork takeWork() {
     var work =
-        new Message.PeerWork(id, snapshot.version(), unreportedEpoch, factsRead, tuplesShipped);
+        new Message.PeerWork(
+            id,
+            snapshot.version(),
+            unreportedEpoch,
+            factsRead,
+            tuplesShipped,
+            LossAges.NONE,
+            isNarrowed);
     unreportedEpoch = 0;
     factsRead = 0;
     tuplesShipped = 0;

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.StringJoiner;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -170,8 +171,14 @@ final class Blame {
             + " ask again");
   }
 
-  /** A row does not show whose word it rests on, so no other peer can be named. */
-  Missing retracted() {
+  /** A row does not show whose word it rests on, so a peer is named only on its own word. */
+  Missing retracted(OptionalInt narrowedPeer) {
+    if (narrowedPeer.isPresent()) {
+      return new Missing(
+          nameOf(narrowedPeer.getAsInt()),
+          Missing.Reason.DENIED,
+          "it changed its exports while the query ran; ask again");
+    }
     return new Missing(
         nameOf(originPeer),
         Missing.Reason.EVALUATION_ERROR,

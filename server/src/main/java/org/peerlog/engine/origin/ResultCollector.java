@@ -53,6 +53,7 @@ final class ResultCollector {
   private long bytes;
   private CriticalPath criticalPath = CriticalPath.START;
   private OptionalInt restoredPeer = OptionalInt.empty();
+  private OptionalInt narrowedPeer = OptionalInt.empty();
   private @Nullable DoubtedVersion doubted;
 
   private static final class Share {
@@ -114,6 +115,9 @@ final class ResultCollector {
         return false;
       }
       share.isConfirmed = share.isConfirmed || hosts(node, work.peer(), directory);
+      if (work.isNarrowed() && hosts(node, work.peer(), directory)) {
+        narrowedPeer = OptionalInt.of(work.peer());
+      }
       share.factsRead += work.factsRead();
       share.tuplesShipped += work.tuplesShipped();
     }
@@ -202,6 +206,11 @@ final class ResultCollector {
     return restoredPeer;
   }
 
+  /** The last peer to say that its newest exports have changed its answers. */
+  OptionalInt narrowedPeer() {
+    return narrowedPeer;
+  }
+
   /**
    * A message to or from the origin. One that stayed on its node has no bytes, and is not counted.
    */
@@ -217,7 +226,7 @@ final class ResultCollector {
 
   /**
    * Whether the present attempt has not found some row that the listener has had. At the same
-   * versions, honest peers give every row again.
+   * versions, honest peers give every row again, but for a {@link #narrowedPeer}.
    */
   boolean lacksEarlierRows() {
     return !rows.areAllOfThisAttempt() || !keyedRows.areAllOfThisAttempt();

@@ -19,6 +19,7 @@ public final class Codec {
   // The flags of one peer's work in a report.
   private static final int HAS_LOSSES = 1;
   private static final int HAS_TWO_REPLICAS = 2;
+  private static final int IS_NARROWED = 4;
 
   /** Nodes' ids are packed into keys beside other things. */
   public static final int MAX_NODE = 0xFFFF;
@@ -276,7 +277,10 @@ public final class Codec {
           .putVarint(work.tuplesShipped());
       LossAges losses = work.losses();
       boolean hasLosses = !losses.equals(LossAges.NONE);
-      out.putByte((hasLosses ? HAS_LOSSES : 0) | (losses.hasTwoReplicas() ? HAS_TWO_REPLICAS : 0));
+      out.putByte(
+          (hasLosses ? HAS_LOSSES : 0)
+              | (losses.hasTwoReplicas() ? HAS_TWO_REPLICAS : 0)
+              | (work.isNarrowed() ? IS_NARROWED : 0));
       if (hasLosses) {
         out.putVarint(losses.ownMillis()).putVarint(losses.partnersMillis());
       }
@@ -328,13 +332,14 @@ public final class Codec {
     long epoch = in.getVarint();
     long factsRead = in.getVarint();
     long tuplesShipped = in.getVarint();
-    int flags = in.getInt(HAS_LOSSES | HAS_TWO_REPLICAS);
+    int flags = in.getInt(HAS_LOSSES | HAS_TWO_REPLICAS | IS_NARROWED);
     LossAges losses =
         (flags & HAS_LOSSES) == 0 ? LossAges.NONE : new LossAges(in.getInt(), in.getInt());
     if ((flags & HAS_TWO_REPLICAS) != 0) {
       losses = losses.withTwoReplicas(in.getInt());
     }
-    return new Message.PeerWork(peer, version, epoch, factsRead, tuplesShipped, losses);
+    return new Message.PeerWork(
+        peer, version, epoch, factsRead, tuplesShipped, losses, (flags & IS_NARROWED) != 0);
   }
 
   private void encodePathNotes(Message.PathNotes notes) {

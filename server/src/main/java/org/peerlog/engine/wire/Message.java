@@ -406,15 +406,22 @@ public sealed interface Message {
   /**
    * @param epoch of the version, in a site's first report of the peer, and afterwards 0
    * @param losses given only in a retry, for a peer that the origin has not pinned
+   * @param isNarrowed whether its newest exports have made it show less than this version would
    */
   record PeerWork(
-      int peer, long version, long epoch, long factsRead, long tuplesShipped, LossAges losses) {
+      int peer,
+      long version,
+      long epoch,
+      long factsRead,
+      long tuplesShipped,
+      LossAges losses,
+      boolean isNarrowed) {
     public PeerWork(int peer, long version, long epoch, long factsRead, long tuplesShipped) {
-      this(peer, version, epoch, factsRead, tuplesShipped, LossAges.NONE);
+      this(peer, version, epoch, factsRead, tuplesShipped, LossAges.NONE, /* isNarrowed= */ false);
     }
 
     public PeerWork with(LossAges ages) {
-      return new PeerWork(peer, version, epoch, factsRead, tuplesShipped, ages);
+      return new PeerWork(peer, version, epoch, factsRead, tuplesShipped, ages, isNarrowed);
     }
   }
 
