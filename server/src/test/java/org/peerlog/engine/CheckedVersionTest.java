@@ -25,6 +25,9 @@ class CheckedVersionTest {
   private static final int M = 2 * ('m' - 'a');
   private static final int Y = 2 * ('y' - 'a');
 
+  /** A node whose peer no query reads, so that it keeps no version for one. */
+  private static final int UNUSED = 2 * ('z' - 'a') + 1;
+
   private static final String ENDS = ".export p, q, one. one(0). p(I, I). q(I, I).";
   private static final String MODES = ".mode p(+, ?). .mode q(+, ?).";
   private static final String LINK = " %1$s(I, X) :- %1$s@%2$c(I, X).";
@@ -37,7 +40,7 @@ class CheckedVersionTest {
 
   @BeforeEach
   void learnBothLoopsAndCutOne() {
-    var rules = new String[25];
+    var rules = new String[26];
     Arrays.fill(rules, MODES + ENDS);
     for (char peer = 'b'; peer <= 'x'; peer++) {
       int next = peer == 'x' ? 'b' : peer + 1;
@@ -192,7 +195,7 @@ class CheckedVersionTest {
   @Test
   void aRetryDoesNotTakeALaterVersionFromACheckAtTheOtherOfTwoReplicas() {
     var isUpToDate = CompletableFuture.completedFuture(true);
-    peers.withSecondReplicaOfB(Map.of(3, isUpToDate, Y + 1, isUpToDate));
+    peers.withSecondReplicaOfB(Map.of(3, isUpToDate, UNUSED, isUpToDate));
     peers.origin().lost(2);
     peers.hold((from, _) -> from == 3);
     Peers.Answer answer = peers.start("r(X) :- one@y(I), q@c(I, X). ?- r(X).", true, false);
@@ -200,7 +203,7 @@ class CheckedVersionTest {
     assertThat(peers.readers(3).list(1)).hasSize(1);
     peers.loseWhatIsHeld();
     peers.write();
-    peers.hints(3).links().forEach(peers.hints(Y + 1)::keep);
+    peers.hints(3).links().forEach(peers.hints(UNUSED)::keep);
     peers.origin().lost(3);
 
     assertThat(peers.finish(answer).missing()).containsExactly("b version_gone");
