@@ -28,7 +28,7 @@ The three tests and three cases of B174, B213 and B216 that turn back the replic
 
 ## Attempts to break it
 
-A tester who did not write the fix replaced a running primary on real nodes, and restarted the replica with a fault. The token was still lost if the replica's `data/` was restored from a backup (twice), if only its list there was missing, or if it went back to before the primary's last change of key. The second list was current, and was not used. Those forms are open, under [B224](B224-replaced-primary-and-old-machine-lose-a-token.md).
+A tester who did not write the fix replaced a running primary on real nodes, and restarted the replica with a fault. The token was still lost if the replica's `data/` was restored from a backup (twice), if only its list there was missing, or if it went back to before the primary's last change of key. The second list was current, and was not used. Those forms are [B530](B530-spare-list-is-not-used.md).
 The fix also let a revoked token work at the new primary, twice, where all tokens had been lost before. The primary was signed off, the list in `data/` was damaged, and the second list was an old one. That is [B239](B239-old-second-list-revives-a-token.md).
 
 The tester also took out the fixes of B174, B213 and B216 in turn. Each of the three changed tests then failed, and none of the three cases passed. But B213's case passes if only `Takeover.lastTokensOf` is taken out, since the fix of B232 covers for it. Its unit test fails.

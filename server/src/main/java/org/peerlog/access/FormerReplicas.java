@@ -39,6 +39,8 @@ final class FormerReplicas {
 
   /**
    * @param sinceMillis no copy that left then, or earlier, can have a later list of this node's
+   * @param hasOnlyItsOwnList whether it has held the peer throughout, and followed no other primary
+   *     since its mark. Then an earlier mark stands in for {@code sinceMillis}.
    * @param inStepAtMillis stands in for the mark in a folder that has none, such as one that an
    *     earlier release wrote
    */
@@ -46,16 +48,20 @@ final class FormerReplicas {
       TokenFile inData,
       TokenFile inNodeFolder,
       long sinceMillis,
+      boolean hasOnlyItsOwnList,
       long inStepAtMillis,
       long placedAtMillis)
       throws IOException {
     this.inData = inData;
     this.inNodeFolder = inNodeFolder;
-    this.sinceMillis = sinceMillis;
     ofData = inData.readHeard();
     ofNodeFolder = inNodeFolder.readHeard();
+    List<Mark> marks =
+        Stream.concat(Stream.ofNullable(ofData), Stream.ofNullable(ofNodeFolder)).toList();
+    long markedMillis = marks.stream().mapToLong(Mark::placedAtMillis).max().orElse(sinceMillis);
+    this.sinceMillis = hasOnlyItsOwnList ? Math.min(markedMillis, sinceMillis) : sinceMillis;
     start =
-        Stream.concat(Stream.ofNullable(ofData), Stream.ofNullable(ofNodeFolder))
+        marks.stream()
             .map(mark -> believed(mark, placedAtMillis))
             .max(Comparator.comparingLong(Mark::placedAtMillis))
             .orElse(believed(new Mark(inStepAtMillis, ""), placedAtMillis));

@@ -51,6 +51,7 @@ public final class Keyring {
   private boolean unsaved;
   private boolean isListInBothFolders;
   private volatile @Nullable SignedTokens primarysList;
+  private @Nullable SignedTokens spareList;
 
   /**
    * @param granted the tokens that `cluster init` made, which outlive the data folder
@@ -72,6 +73,7 @@ public final class Keyring {
       unsaved = true;
       primarysList = later;
     }
+    spareList = primarysList == null ? granted.readSound() : null;
   }
 
   /**
@@ -97,6 +99,12 @@ public final class Keyring {
   /** Whether it has that token, live or not. */
   public boolean knows(String secret) {
     return byHash.containsKey(Token.hash(secret));
+  }
+
+  boolean hasHeardOf(List<Token> tokens) {
+    return tokens.stream()
+        .map(Token::sha256)
+        .allMatch(hash -> byHash.containsKey(hash) || revoked.contains(hash));
   }
 
   /** By name. */
@@ -146,15 +154,28 @@ public final class Keyring {
   /** At the primary: a list from its time as a replica must not pass for its latest. */
   void forgetPrimarysList() throws IOException {
     if (primarysList != null) {
-      granted.deleteSigned();
       saved.deleteSigned();
       primarysList = null;
     }
   }
 
+  /** At the primary, once the tokens no longer depend on its data folder alone. */
+  void forgetSpareList() throws IOException {
+    granted.deleteSigned();
+    spareList = null;
+  }
+
   /** At the replica: the list that {@link #follow} last saved. */
   @Nullable SignedTokens primarysList() {
     return primarysList;
+  }
+
+  /**
+   * A primary's list that only the node's folder has. It is the latest if the data folder was lost,
+   * but of any age if the machine was rebuilt from a saved folder.
+   */
+  @Nullable SignedTokens spareList() {
+    return spareList;
   }
 
   /**
@@ -179,6 +200,7 @@ public final class Keyring {
       isListInBothFolders = false;
       saved.writeSigned(list);
       primarysList = list;
+      spareList = null;
       granted.writeSigned(list);
       isListInBothFolders = true;
     }

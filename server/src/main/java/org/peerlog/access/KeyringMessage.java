@@ -17,6 +17,7 @@ import org.peerlog.value.Text;
  *     for its own {@link FormerReplicas}
  * @param alsoRevoked from a replica that has yet to hear its primary: the hashes that it holds
  *     revoked, and the list does not
+ * @param spare a replica's {@link Keyring#spareList}, which is sent only after a list
  */
 record KeyringMessage(
     Text peer,
@@ -24,7 +25,8 @@ record KeyringMessage(
     boolean isFromPrimary,
     long offer,
     @Nullable SignedTokens list,
-    List<String> alsoRevoked) {
+    List<String> alsoRevoked,
+    @Nullable SignedTokens spare) {
   private static final int FORMAT = 3;
 
   // The bits of the byte of flags.
@@ -40,7 +42,7 @@ record KeyringMessage(
   /** With no revocation beside the list. */
   KeyringMessage(
       Text peer, boolean isReply, boolean isFromPrimary, long offer, @Nullable SignedTokens list) {
-    this(peer, isReply, isFromPrimary, offer, list, List.of());
+    this(peer, isReply, isFromPrimary, offer, list, List.of(), null);
   }
 
   byte[] encode() {
@@ -51,7 +53,10 @@ record KeyringMessage(
     } else {
       Revocations.putHashes(out.putByte(flags | ALSO_REVOKED).putLong(offer), alsoRevoked);
     }
-    return (list == null ? out : list.encode(out)).toArray();
+    if (list == null) {
+      return out.toArray();
+    }
+    return (spare == null ? list.encode(out) : spare.encode(list.encode(out))).toArray();
   }
 
   /**
@@ -73,6 +78,7 @@ record KeyringMessage(
         (flags & FROM_PRIMARY) != 0,
         offer,
         in.remaining() == 0 ? null : SignedTokens.decode(in),
-        alsoRevoked);
+        alsoRevoked,
+        in.remaining() == 0 ? null : SignedTokens.decode(in));
   }
 }

@@ -424,6 +424,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   private synchronized void finish(TokenExchange exchange, Takeover takeover) throws IOException {
     if (hosted.contains(exchange.peer) && exchange.equals(byPeer.get(exchange.peer))) {
       takeover.replicaHasOurList();
+      exchange.keyring.forgetSpareList();
     }
   }
 

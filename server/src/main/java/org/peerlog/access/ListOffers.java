@@ -66,11 +66,7 @@ final class ListOffers {
           return; // It will be offered again.
         }
         if (ListRecovery.takeBack(
-            exchange,
-            exchange.takeover,
-            list,
-            message.alsoRevoked(),
-            () -> noteListOf(from, exchange, peer))) {
+            exchange, exchange.takeover, message, () -> noteListOf(from, exchange, peer))) {
           offerAfresh(exchange);
         }
       } else if (list != null && !message.isReply() && !exchange.heardFromPartner) {
@@ -195,7 +191,8 @@ final class ListOffers {
               exchange.term.isPrimary(),
               offer,
               listOf(exchange, peer),
-              exchange.heardFromPartner ? List.of() : exchange.keyring.revokedBesidePrimarysList());
+              exchange.heardFromPartner ? List.of() : exchange.keyring.revokedBesidePrimarysList(),
+              exchange.spareList());
       partners.forEach(other -> node.links().send(other, message.encode()));
       askFormerCopies(exchange, peer);
       node.links().flush();

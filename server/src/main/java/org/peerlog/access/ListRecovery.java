@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,12 +20,12 @@ final class ListRecovery {
 
   /** Returns whether the replicas must be offered the list afresh. */
   static boolean takeBack(
-      TokenExchange exchange,
-      Takeover takeover,
-      @Nullable SignedTokens list,
-      List<String> alsoRevoked,
-      BooleanSupplier isLastList)
+      TokenExchange exchange, Takeover takeover, KeyringMessage message, BooleanSupplier isLastList)
       throws IOException {
+    SignedTokens list = message.list();
+    List<SignedTokens> spares =
+        Stream.concat(Stream.ofNullable(message.spare()), Stream.ofNullable(exchange.spareList()))
+            .toList();
     List<Token> before = exchange.keyring.list();
     boolean isFirst = !exchange.heardFromPartner;
     if (isInDoubt(exchange, takeover, list)) {
@@ -33,7 +34,7 @@ final class ListRecovery {
     }
     // Both of the replica's signed lists may be old. It is believed on what else is revoked for the
     // tokens that it could have withheld, and for all while a new primary takes them over.
-    var revoked = new HashSet<>(alsoRevoked);
+    var revoked = new HashSet<>(message.alsoRevoked());
     if (takeover.formerPrimaries().isEmpty()) {
       before.forEach(token -> revoked.remove(token.sha256()));
     } else {
@@ -57,7 +58,16 @@ final class ListRecovery {
       var last = new ArrayList<>(takeover.lastTokensOf(list, exchange.subject()));
       last.addAll(takeover.lastTokensOf(exchange.keyring.primarysList(), exchange.subject()));
       last.addAll(withRevocationsOf(list, takeover.lastTokensThatWereSeen(), before));
+      for (SignedTokens spare : spares) {
+        last.addAll(takeover.tokensOfSpare(spare, exchange.moves, exchange.subject()));
+      }
       exchange.keyring.merge(takeover.withRevocations(revoking(revoked, last)));
+    }
+    for (SignedTokens spare : spares) {
+      if (isInDoubt(exchange, takeover, spare) && !exchange.keyring.hasHeardOf(spare.tokens())) {
+        exchange.awaitOwnersWord();
+        return false;
+      }
     }
     if (!isLastList.getAsBoolean() && isFirst) {
       return false;

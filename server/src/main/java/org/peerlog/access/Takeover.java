@@ -209,6 +209,20 @@ final class Takeover {
         .toList();
   }
 
+  /**
+   * The tokens of a {@link Keyring#spareList}. It may lack any revocation, so they count only if
+   * its signer has answered, or has been waited for until its farewell.
+   */
+  List<Token> tokensOfSpare(SignedTokens spare, Moves moves, String subject) {
+    String key = Keys.sha256(spare.signer());
+    boolean wasAwaited =
+        !isOff(key, moves)
+            && moves.formerCopies().stream().anyMatch(copy -> copy.key().equals(key));
+    return (wasAwaited || answered.contains(key)) && spare.isSignedByOneOf(formerPrimaries, subject)
+        ? spare.tokens()
+        : List.of();
+  }
+
   /** The same tokens, and a tombstone for each that a former primary has said is revoked. */
   List<Token> withRevocations(List<Token> tokens) {
     return Stream.concat(tokens.stream(), revoked.stream().map(Token::tombstone)).toList();

@@ -63,12 +63,15 @@ record Terms(TokenNode node) {
     }
     TokenFile granted = TokenFile.of(node.folder(), placement.peer()).since(term.droppedAtMillis());
     TokenFile saved = TokenFile.of(node.data(), placement.peer()).since(term.droppedAtMillis());
+    Keyring keyring = kept != null ? kept : new Keyring(granted, saved);
+    boolean isNewcomer =
+        node.signers().moves().apply(peer).newcomer().equals(ownKey(peer, placement));
     var exchange =
         new TokenExchange(
             peer.name(),
             term,
             placement,
-            kept != null ? kept : new Keyring(granted, saved),
+            keyring,
             term.isPrimary()
                 ? new Takeover(
                     placement,
@@ -84,12 +87,12 @@ record Terms(TokenNode node) {
                     // The last primary's replica left just as this term began.
                     Math.max(
                         term.sinceMillis() - (term.isPrimary() ? 0 : 1), term.droppedAtMillis()),
+                    !isNewcomer && keyring.primarysList() == null && keyring.spareList() == null,
                     node.signers().inStepAtMillis().applyAsLong(peer),
                     placement.signedAtMillis())
                 : null);
     exchange.farewell = term.isPrimary() ? null : granted.readFarewell(term.name());
-    exchange.isNewcomer =
-        node.signers().moves().apply(peer).newcomer().equals(ownKey(peer, placement));
+    exchange.isNewcomer = isNewcomer;
     return exchange;
   }
 }

@@ -114,6 +114,11 @@ final class TokenExchange {
     return (term.isPrimary ? placement.replica() : placement.primary()).key();
   }
 
+  /** A newcomer's is left over from an earlier time. */
+  @Nullable SignedTokens spareList() {
+    return isNewcomer ? null : keyring.spareList();
+  }
+
   void heard() {
     heardFromPartner = true;
     isCurrent = true;

@@ -11,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -245,10 +244,10 @@ public final class TokenFile {
           ? null
           : list;
     }
-    return Arrays.equals(list.signer(), others.signer()) && list.isLaterThan(others) ? list : null;
+    return list.isLaterThan(others) ? list : null;
   }
 
-  private @Nullable SignedTokens readSound() throws IOException {
+  @Nullable SignedTokens readSound() throws IOException {
     return readSigned() instanceof SignedTokens list
             && list.isSignedByOneOf(List.of(Keys.sha256(list.signer())), subject)
         ? list

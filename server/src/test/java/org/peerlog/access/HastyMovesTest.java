@@ -78,11 +78,43 @@ class HastyMovesTest {
   }
 
   @Test
-  @KnownBug(id = "B464", cause = "only the last primary's list is taken")
   void anEarlierPrimaryMakesGoodASurvivorThatIsEmptiedAmidTwoMoves() throws IOException {
     peer.place(1, 2);
     peer.machine(1).replaceData(Map.of());
     peer.place(2, 1);
+    assertEveryTokenIsAsConfirmed();
+  }
+
+  @Test
+  void aSuccessorThatIsEmptiedBeforeItsReplicaHasTheListLosesNoToken() throws IOException {
+    peer.place(2, 1);
+    peer.place(1, 2);
+    peer.tell(1);
+    peer.tell(2);
+    peer.deliverWhatWasSent();
+    assertThat(peer.machine(1).describe()).endsWith("has no primary's list");
+    peer.machine(1).replaceData(Map.of());
+    assertEveryTokenIsAsConfirmed();
+  }
+
+  @Test
+  void aFormerReplicaMakesGoodAPrimaryThatIsEmptiedAmidTwoMoves() throws IOException {
+    peer.place(0, 3);
+    peer.machine(0).replaceData(Map.of());
+    peer.place(2, 0);
+    assertEveryTokenIsAsConfirmed();
+  }
+
+  @Test
+  @KnownBug(id = "B464", cause = "the list from its time as a replica passes for its latest")
+  void aFormerReplicaMakesGoodAPrimaryWhoseDataGoesBackToBeforeItsTerm() throws IOException {
+    Map<Path, byte[]> old = TokenMachine.tokenFilesIn(peer.machine(1).data);
+    peer.place(1, 0);
+    peer.calm();
+    peer.make(peer.machine(1));
+    peer.calm();
+    peer.place(2, 1);
+    peer.machine(1).replaceData(old);
     assertEveryTokenIsAsConfirmed();
   }
 

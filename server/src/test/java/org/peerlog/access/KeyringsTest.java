@@ -423,6 +423,47 @@ class KeyringsTest {
     assertThat(keyring(2).tokens()).contains(dana.token());
   }
 
+  @ParameterizedTest(name = "to node {0}, with the former primary signed off: {1}")
+  @CsvSource({"1, false", "2, false", "1, true", "2, true"})
+  void aListThatOutlivedItsDataFolderIsTakenOnlyWithItsSignersRevocations(
+      int primary, boolean isOff) throws IOException {
+    Token eli = Token.mint("eli", Role.AUDITOR, null).token();
+    assertThat(copies.at(0).add(ACME, dana.token()).join()).isTrue();
+    assertThat(copies.at(0).add(ACME, eli).join()).isTrue();
+    Path file = folder.resolve("n1/tokens/acme.json.signed");
+    byte[] earlier = Files.readAllBytes(file);
+    assertThat(copies.at(0).revoke(ACME, dana.token()).join()).isTrue();
+    String former = copies.placementOf(ACME).primary().key();
+    byte[] farewell = copies.stopWithFarewell(0, 1);
+    copies.stop(1);
+    Files.write(file, earlier);
+    copies.movePrimaryAndListTheFormer(primary, 3 - primary, true);
+    copies.newcomer = Keys.fingerprint(copies.keysOf(2).getPublic());
+    if (isOff) {
+      copies.signOff();
+    }
+    copies.restart(1, "empty");
+    copies.restart(2, "data");
+    if (!isOff) {
+      copies.at(primary).departed(former, farewell, () -> {});
+    }
+    TwoCopies.eventually(() -> copies.at(primary).isCurrent(ACME));
+    assertThat(keyring(primary).tokens()).doesNotContain(dana.token());
+    assertThat(keyring(primary).tokens().contains(eli)).isEqualTo(!isOff);
+  }
+
+  @Test
+  void aReplicaWhoseDataGoesBackToAnEarlierPrimaryStillHasTheLastList() throws IOException {
+    copyTree(folder.resolve("n1/data"), folder.resolve("n1/old"));
+    copies.movePrimary(3, 1, false);
+    copies.restart(3, "data");
+    awaitComplete(3);
+    assertThat(copies.at(3).add(ACME, dana.token()).join()).isTrue();
+    copies.stop(3);
+    loseThePrimaryAndRestartTheReplicaOn("old", 2);
+    assertThat(keyring(2).tokens()).contains(dana.token());
+  }
+
   @ParameterizedTest(name = "the owner has seen that it had the tokens: {0}")
   @ValueSource(booleans = {true, false})
   void aFormerPrimaryHandsOverItsTokensThoughTheReplicaHasNoList(boolean isSeen)
@@ -437,6 +478,7 @@ class KeyringsTest {
     var choices = new OwnerChoices(false, false, seen.subList(0, isSeen ? 2 : 1));
     copies.stop(1);
     copies.follow(owner.place("acme", copies.requestOf(2), copies.requestOf(1), choices), 2, 1);
+    Files.delete(folder.resolve("n1/tokens/acme.json.signed"));
     copies.restart(1, "empty");
     copies.restart(2, "data");
     TwoCopies.eventually(() -> copies.at(2).isCurrent(ACME));
@@ -461,6 +503,7 @@ class KeyringsTest {
     turnThePrimarysMachineBack();
     copies.follow(owner.place("acme", copies.requestOf(2), copies.requestOf(1), choices), 2, 1);
     copies.restart(0, "data");
+    Files.delete(folder.resolve("n1/tokens/acme.json.signed"));
     copies.restart(1, "empty");
     copies.restart(2, "data");
     TwoCopies.eventually(() -> copies.at(2).isCurrent(ACME));

@@ -15,8 +15,9 @@ public final class SampleTokenFrames {
     var list = SignedTokens.sign("acme", List.of(token), Keys.generate());
     return List.of(
         new KeyringMessage(Value.of("acme"), false, true, 7, list).encode(),
-        new KeyringMessage(Value.of("acme"), true, false, 8, null, List.of(token.sha256()))
-            .encode());
+        new KeyringMessage(Value.of("acme"), true, false, 8, null, List.of(token.sha256()), null)
+            .encode(),
+        new KeyringMessage(Value.of("acme"), true, false, 9, list, List.of(), list).encode());
   }
 
   public static byte[] encodeAgain(byte[] frame, Consumer<Object> onDecoded) {
