@@ -10,14 +10,10 @@ import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.internal.buffer.BufferInternal;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
@@ -56,11 +52,6 @@ final class AnswerStream implements Queries.Client {
 
   /** After so many parts, an answer waits for its turn on the event loop before each. */
   private static final int PARTS_AT_ONCE = 4;
-
-  /** A verdict with no more entries than this is held without being charged. */
-  private static final int FEW_MISSING = 1000;
-
-  private static final long NO_TIMER = -1;
 
   /** An answer moves down this list, and may skip any of it. */
   private enum State {
@@ -104,10 +95,8 @@ final class AnswerStream implements Queries.Client {
   // Confined to the event loop.
   private final HttpServerResponse response;
   private final Vertx vertx;
-  private long deadlineTimer = NO_TIMER;
-  private long clientTimer = NO_TIMER;
-  private long blockedAtNanos;
-  private long blockedNanos;
+  private final ReaderWatch reader;
+  private long deadlineTimer = ReaderWatch.NO_TIMER;
   private long rowsSent;
   private long partsSent;
 
@@ -151,6 +140,11 @@ final class AnswerStream implements Queries.Client {
     this.unsent = new RowBuffer(call.exchange().memory());
     this.response = call.exchange().response();
     this.vertx = call.exchange().loop().owner();
+    this.reader =
+        new ReaderWatch(
+            call.exchange(),
+            vertx,
+            () -> abandon(Missing.Reason.LIMIT, "the client stopped reading the answer"));
   }
 
   /** Call it on the event loop. */
@@ -245,7 +239,7 @@ final class AnswerStream implements Queries.Client {
   @Override
   public void verdict(Verdict reached) {
     MemoryLimitException lack = null;
-    if (reached.missing().size() > FEW_MISSING) {
+    if (reached.missing().size() > OwnVerdicts.FEW_MISSING) {
       try { // The query paid for this list until now, and a client may be slow to read it.
         call.exchange()
             .memory()
@@ -336,7 +330,7 @@ final class AnswerStream implements Queries.Client {
         return false;
       }
       if (response.writeQueueFull()) {
-        awaitClient();
+        reader.await(shared.patience());
         return false;
       }
       rows = unsent.take();
@@ -371,31 +365,8 @@ final class AnswerStream implements Queries.Client {
   }
 
   private void clientHasRead() {
-    blockedNanos += clientTimer == NO_TIMER ? 0 : System.nanoTime() - blockedAtNanos;
-    vertx.cancelTimer(clientTimer);
-    clientTimer = NO_TIMER;
+    reader.hasRead();
     sendSoon();
-  }
-
-  private void awaitClient() {
-    if (clientTimer == NO_TIMER) {
-      blockedAtNanos = System.nanoTime();
-      watchClient(shared.patience());
-    }
-  }
-
-  private void watchClient(Duration left) {
-    clientTimer =
-        vertx.setTimer(
-            Math.max(1, left.toMillis()),
-            _ -> {
-              Duration more = call.exchange().client().patienceLeftForReading();
-              if (more.isPositive()) {
-                watchClient(more);
-              } else {
-                abandon(Missing.Reason.LIMIT, "the client stopped reading the answer");
-              }
-            });
   }
 
   private void watchDeadline(Duration left) {
@@ -412,9 +383,9 @@ final class AnswerStream implements Queries.Client {
                   Missing.Reason.DEADLINE, "the origin was too busy to sum up by the deadline"));
     } else if (state == State.DRAINING && format.hasVerdict() && verdict instanceof Verdict due) {
       // A complete answer is not cut short for the time that its own client has taken to read it.
-      Duration excused = due.isComplete() ? Duration.ofNanos(blockedNanos) : Duration.ZERO;
+      Duration excused = due.isComplete() ? reader.timeAwaited() : Duration.ZERO;
       Duration left = deadline.plus(GRACE).plus(excused).minus(call.exchange().sinceArrival());
-      if (left.isPositive() || (due.isComplete() && clientTimer != NO_TIMER)) {
+      if (left.isPositive() || (due.isComplete() && reader.isAwaited())) {
         watchDeadline(left.isPositive() ? left : Duration.ofMillis(LINGER_MILLIS));
       } else if (unsent.hasFullBlock()) {
         stopThen(() -> cutShort(due.withUnsentRows(call.peer().name().toString(), rowsSent)));
@@ -451,11 +422,6 @@ final class AnswerStream implements Queries.Client {
     }
   }
 
-  /**
-   * The versions that the query has read, and the peers that it is known to lack, still hold. There
-   * may be no memory for a long list, so only its start is kept, with those that are down first. A
-   * client that has lost its token is told only what its rows rest on.
-   */
   private void abandon(Missing.Reason reason, String detail) {
     Supplier<Verdict> source;
     List<Wait> overdue;
@@ -463,28 +429,7 @@ final class AnswerStream implements Queries.Client {
       source = verdict instanceof Verdict given ? () -> given : soFar;
       overdue = reason == Missing.Reason.DEADLINE ? awaited : List.of();
     }
-    boolean isDenied = reason == Missing.Reason.DENIED;
-    Verdict reached = isDenied && rowsSent == 0 ? Verdict.EMPTY : source.get();
-    Verdict own = unfinished(call, reason, detail);
-    List<Missing> missing = new ArrayList<>(own.missing());
-    if (!isDenied) {
-      Stream.concat(reached.missing().stream(), unreachableAmong(overdue, reached))
-          .filter(each -> each.reason() != Missing.Reason.BUSY)
-          .sorted(Comparator.comparing(each -> !each.isUnreachable()))
-          .limit(FEW_MISSING)
-          .forEach(missing::add);
-    }
-    Verdict.Stats stats = reached.equals(Verdict.EMPTY) ? own.stats() : reached.stats();
-    cutShort(new Verdict(missing, reached.versions(), stats.withRows(rowsSent), Map.of()));
-  }
-
-  /** None if the engine has already said who is down. */
-  private static Stream<Missing> unreachableAmong(List<Wait> peers, Verdict reached) {
-    return reached.missing().stream().anyMatch(Missing::isUnreachable)
-        ? Stream.empty()
-        : peers.stream()
-            .filter(each -> each.reason() == Wait.Reason.UNREACHABLE)
-            .map(each -> new Missing(each.peer(), Missing.Reason.UNREACHABLE, "no copy answers"));
+    cutShort(OwnVerdicts.cutShort(call, reason, detail, source, overdue, rowsSent));
   }
 
   /** Ends with an incomplete verdict, in place of the rows that are left. */
@@ -525,7 +470,7 @@ final class AnswerStream implements Queries.Client {
       awaited = List.of();
     }
     vertx.cancelTimer(deadlineTimer);
-    vertx.cancelTimer(clientTimer);
+    reader.stop();
     if (isRunning) {
       query.cancel();
       shared.cancelled().increment();
@@ -539,14 +484,6 @@ final class AnswerStream implements Queries.Client {
     } catch (RejectedExecutionException e) {
       LOG.debug("an answer outlived the server, and its connection is closed");
     }
-  }
-
-  /** The verdict on a query that the origin itself ended, or never began. */
-  static Verdict unfinished(Call call, Missing.Reason reason, String detail) {
-    var stats =
-        new Verdict.Stats(0, 0, 0, 0, 0, 0, 0, 0, 0, call.exchange().sinceArrival().toMillis());
-    var missing = new Missing(call.peer().name().toString(), reason, detail);
-    return new Verdict(List.of(missing), Map.of(), stats, Map.of());
   }
 
   static Buffer wrap(ByteBuffer lines) {

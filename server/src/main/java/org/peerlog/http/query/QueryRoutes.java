@@ -159,7 +159,7 @@ public final class QueryRoutes {
   }
 
   private Future<?> neverRan(Call call, CheckedQuery.Unread unread) {
-    Verdict verdict = AnswerStream.unfinished(call, unread.reason(), unread.detail());
+    Verdict verdict = OwnVerdicts.unfinished(call, unread.reason(), unread.detail());
     if (CsvAnswer.isWanted(call)) {
       throw CsvAnswer.refusal(verdict);
     }
