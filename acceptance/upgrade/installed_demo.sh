@@ -25,6 +25,9 @@ for way; do
     grep -q 'peerlog-.*\.aot' "/proc/$(cat demo-cluster/nodes/n0/pid)/maps"
     PEERLOG_JAVA_OPTS=-Xlog:class+load:file=classes "$peerlog" audit --cluster demo-cluster --at acme K-7731 >/dev/null || (($? == 6))
     grep 'picocli.CommandLine source: shared objects file' classes
+    grep -rPo --include='*.md' ']\(\K[^#:)\s]+(?=[#)])' "$home" | while IFS=: read -r page file; do
+      [[ -e ${page%/*}/$file ]] || { echo "$page has a dead link to $file" && exit 1; }
+    done
   fi
   "$peerlog" demo --stop
   echo "The demo runs from the $way."
