@@ -27,7 +27,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- `mvn verify` takes ten minutes on two cores. -Pfull adds the tests tagged "long", and all other *IT classes. -->
     <excludedGroups>long</excludedGroups>
-    <failsafe.includes>**/FirstAuditIT.java,**/StandardRulesIT.java,**/ValuesIT.java</failsafe.includes>
+    <failsafe.includes>**/StandardRulesIT.java,**/ValuesIT.java</failsafe.includes>
     <!-- More JVMs than cores, since many tests wait for timers. -->
     <test.forks>3</test.forks>
     <!-- The short tests are over before the optimising compiler has paid for itself. -->

@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +33,7 @@ import org.peerlog.trust.Keys;
 import org.peerlog.trust.Placement;
 import org.peerlog.value.ByteWriter;
 
+@Tag("long")
 class KeyringsTest {
   private static final long NOW = 1_000_000;
   private static final OwnerChoices FORMER_IS_OFF = new OwnerChoices(false, true, List.of());

@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,6 +53,7 @@ import org.peerlog.transport.Lane;
 import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Value;
 
+@Tag("long")
 class CopiesTest {
   private static final Peer ACME = new Peer(1, Value.of("acme"), 0, 1);
   private static final Pin LATEST = new Pin.Latest();

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.peerlog.client.StandardRules;
@@ -26,6 +27,7 @@ import org.peerlog.client.StandardRules;
  * The forms on random consortia, against a model that shares no code with them. {@code
  * -Dforms.seeds=5000} tries more than the usual few.
  */
+@Tag("long")
 class FormsModelTest {
   private static final LocalDate TODAY = LocalDate.of(2027, 1, 4);
   private static final List<String> MEMBERS = List.of("a", "b", "c", "d");

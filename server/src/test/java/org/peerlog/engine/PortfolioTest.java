@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -93,6 +94,7 @@ class PortfolioTest {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
+  @Tag("long")
   void eachProductHasTheFindingsOfItsOwnAuditOnRandomBillsWithLoops(int seed) {
     var random = new SplittableRandom(seed);
     var forms =
@@ -121,6 +123,7 @@ class PortfolioTest {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
+  @Tag("long")
   void eachProductHasTheExpiringPartsOfItsOwnForm(int seed) {
     var random = new SplittableRandom(seed);
     var forms =

@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -44,6 +45,7 @@ import org.peerlog.value.Row;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
+@Tag("long")
 class AnswerStreamTest {
   private static final Verdict CROWDED_OUT =
       new Verdict(

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.cli.InProcessCluster;
@@ -18,6 +19,7 @@ import org.peerlog.client.Changes;
 import org.peerlog.client.Query;
 import org.peerlog.client.StandardRules;
 
+@Tag("long")
 class LargePortfolioTest {
   @Test
   void aPortfolioThatOutgrowsTheMemoryIsCompleteAtOneVersionOfEachPeer(@TempDir Path folder)

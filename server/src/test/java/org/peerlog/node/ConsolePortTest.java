@@ -28,6 +28,7 @@ import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.client.Http;
@@ -37,6 +38,7 @@ import org.peerlog.transport.mesh.TestMesh;
 import org.peerlog.trust.Keys;
 
 /** The company's root stands for one that browsers trust. It issues through an intermediate. */
+@Tag("long")
 class ConsolePortTest {
   private final KeyPair root = Keys.generate();
   private final KeyPair intermediate = Keys.generate();

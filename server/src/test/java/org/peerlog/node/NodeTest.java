@@ -27,6 +27,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.access.Issuer;
@@ -45,6 +46,7 @@ import org.peerlog.trust.Claims;
 import org.peerlog.trust.JoinRequest;
 
 /** Two whole nodes in this process. */
+@Tag("long")
 class NodeTest {
   private final List<Node> started = new ArrayList<>();
   private Path folder;

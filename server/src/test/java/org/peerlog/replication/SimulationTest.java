@@ -39,6 +39,7 @@ class SimulationTest {
   }
 
   @Test
+  @Tag("long")
   void aWriteInPartsIsOnEachDiskWholeOrNotAtAll() {
     assertThat(runEach(2000, seed -> new Simulation(seed).withLargeWrites().run()))
         .as("writes in parts acknowledged")
@@ -58,6 +59,7 @@ class SimulationTest {
   }
 
   @Test
+  @Tag("long")
   void twoHistoriesAreNeverSettledByLosingAWrite() {
     int seeds = 2000;
     long conflicts = runEach(seeds, seed -> new LostDisksSimulation(seed).run());
@@ -65,11 +67,13 @@ class SimulationTest {
   }
 
   @Test
+  @Tag("long")
   void norIfAFaultStrikesWhileAVersionIsBeingShown() {
     assertThat(runEach(1000, seed -> new Simulation(seed).runLongerEpisodes())).isGreaterThan(1000);
   }
 
   @Test
+  @Tag("long")
   void norIfItStrikesJustAfterAnUnconfirmedWriteWasAdopted() {
     assertThat(runEach(1000, seed -> new Simulation(seed).runEpisodesPastAnAdoption()))
         .isGreaterThan(1000);
@@ -83,6 +87,7 @@ class SimulationTest {
   }
 
   @Test
+  @Tag("long")
   void noCopyAnswersFromThePastHoweverThePeerIsMoved() {
     assertThat(runEach(1000, seed -> new MovesSimulation(seed, Owner.VOUCHES_BLINDLY).run()))
         .as("writes acknowledged after a move")

@@ -22,6 +22,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +48,7 @@ import org.peerlog.value.Numeric;
 import org.peerlog.value.Value;
 
 /** Loads into a real store, with limits so low that a few hundred rows need runs and parts. */
+@Tag("long")
 class StagedLoadTest {
   private static final LoadLimits TINY = new LoadLimits(4 << 10, 3, 40 << 10, 10 << 10);
   private static final String RULES =

@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +38,7 @@ import org.peerlog.value.MalformedException;
 import org.peerlog.value.Value;
 
 /** A store's state on its way to the other copy, from an honest sender and from a forger. */
+@Tag("long")
 class TransferTest {
   private static final String RULES = ".decl e(a: int, b: text).";
   private static final long DAY = 24 * 3_600_000L;

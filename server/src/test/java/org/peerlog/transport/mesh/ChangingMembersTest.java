@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.config.NodeFolder;
@@ -33,6 +34,7 @@ import org.peerlog.trust.Placement;
 import org.peerlog.trust.Register;
 
 /** Nodes join, move, renew and leave while the others keep running. */
+@Tag("long")
 class ChangingMembersTest {
   @TempDir Path folder;
   private TestMesh cluster;
