@@ -14,6 +14,7 @@ from scheduler import LOGS, PRIVATE_NETWORK, Job, Part, Scheduler, say
 TIMES = Path(".ci/minutes.txt")
 FULL_RUN_CORES = 16  # A machine with fewer runs what it has time and cores for, and says what it left out.
 TARGET_MINUTES = 18
+LONG_MINUTES = 4
 SMALL_MACHINE_MINUTES = 65  # A run may take 90, and the recorded times are those of a fast machine.
 
 
@@ -29,11 +30,23 @@ def record_times(jobs: list[Job]) -> None:
     TIMES.write_text("# Only orders the parts. `.ci/run --record-times` writes it.\n" + "".join(lines))
 
 
+def in_order(parts: list[Part]) -> list[Part]:
+    """Longest first, but the parts that lend come early, so that they meet those that borrow."""
+    needed = {part.after for part in parts}
+
+    def rank(part: Part) -> tuple[bool, bool, float]:
+        is_early = part.borrows or part.lends or part.expected_minutes >= LONG_MINUTES
+        return part.name in needed, is_early, part.expected_minutes
+
+    return sorted(parts, key=rank, reverse=True)
+
+
 def plan(names: list[str], cores: int) -> tuple[list[Part], list[Part]]:
     """The parts to run, in order, and those for which this machine is too small."""
     if names == ["quick"]:
         return quick_parts(), []
-    required, optional, times = required_parts(), optional_parts(), read_times()
+    is_full_run = not names and cores >= FULL_RUN_CORES
+    required, optional, times = required_parts(is_full_run), optional_parts(), read_times()
     for part in required + optional:
         part.expected_minutes = times.get(part.name, part.expected_minutes)
     if names:
@@ -42,11 +55,10 @@ def plan(names: list[str], cores: int) -> tuple[list[Part], list[Part]]:
         chosen = [part for part in required + optional if part.name.startswith(tuple(names))]
         needed = {part.after for part in chosen}
         return [part for part in required if part.name in needed and part not in chosen] + chosen, []
-    if cores >= FULL_RUN_CORES:
+    if is_full_run:
         for part in optional:
             part.must_end_by = TARGET_MINUTES
-        needed = {part.after for part in required}
-        return sorted(required, key=lambda part: (part.name not in needed, -part.expected_minutes)) + optional, []
+        return in_order(required) + optional, []
     for part in required + optional:
         if part.name not in ("release", "readme", "lint"):
             part.must_end_by = SMALL_MACHINE_MINUTES

@@ -5,6 +5,7 @@ import subprocess
 import sys
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from xml.etree import ElementTree
 
 from scheduler import LOGS, Part
 
@@ -39,7 +40,8 @@ MAVEN = "mvn -B -o -Dquick -Dmaven.main.skip -Dmaven.resources.skip -Dexec.skip 
 README = """set -eo pipefail
 copy=$(mktemp -d)
 trap 'rm -rf "$copy"' EXIT
-tar c --exclude=target --exclude=.git --exclude=node_modules --exclude=./demo-cluster . | tar x -C "$copy"
+# tar exits with 1 if another part adds a cache to a folder meanwhile.
+{ tar c --exclude={target,.git,node_modules,./demo-cluster} . || (($? == 1)); } | tar x -C "$copy"
 cd "$copy"
 mvn -B -ntp verify
 """
@@ -53,7 +55,9 @@ tar xzf server/target/peerlog-*.tar.gz -C '{RELEASE}' --strip-components=1
 '{RELEASE}/peerlog' --version
 """
 RELEASED_PYTHON = ["env", f"PEERLOG={RELEASE}/peerlog", "python3", "-B", "-u"]
-BUILT_PYTHON = ["env", "PEERLOG_NO_BUILD=1", "python3", "-B", "-u"]
+# A node that trained would change how every later node of this tree starts.
+AS_BUILT = ["env", "PEERLOG_NO_BUILD=1", "PEERLOG_NO_TRAINING=1"]
+BUILT_PYTHON = [*AS_BUILT, "python3", "-B", "-u"]
 
 # The operators' cases wait for states, with little load. The others judge deadlines under an attack or a crowd.
 CASE_CORES = {"operator": 2, "language": 2}
@@ -73,10 +77,21 @@ SHARD_OPTIONS = {
     "unit": "-Dtest.forks=3",
 }
 
+# A simulation that borrows has one core of its own, and threads for those that it may be lent.
+BORROWERS = ("load", "simulation-engine", "simulation-replication")
+BORROWERS_THREADS = ["env", "JAVA_TOOL_OPTIONS=-XX:ActiveProcessorCount=8"]
 
-def maven_parts(plugin: str, goals: str, shards: Sequence[tuple[str, int, int, str]]) -> Iterator[Part]:
+# These run one command after another, and need little speed.
+COMMAND_TESTS = (
+    "AuditCommandIT DemoIT ExactCommandsIT FirstAuditIT JoinGuideIT LauncherIT LoadAndImportIT MonitorIT TutorialIT"
+)
+
+Shard = tuple[str, int, int, str]
+
+
+def maven_parts(plugin: str, goals: str, shards: Sequence[Shard], without: Sequence[str] = ()) -> Iterator[Part]:
     """A shard is a name, its cores, the least cores, and its classes. It leaves out what an earlier one took."""
-    taken = ["**/*$*"]  # Nested classes, which Maven leaves out by default.
+    taken = ["**/*$*", *without]  # The first is for nested classes, which Maven leaves out by default.
     for name, cores, least_cores, classes in shards:
         patterns = [f"**/{pattern}.java" for pattern in classes.split()]
         options = [
@@ -91,8 +106,11 @@ def maven_parts(plugin: str, goals: str, shards: Sequence[tuple[str, int, int, s
         taken += patterns
 
 
-def junit_parts() -> Iterator[Part]:
-    """The last shard of each kind takes the rest, so a new class is never left out."""
+def junit_parts(is_full_run: bool) -> Iterator[Part]:
+    """The last shard of each kind takes the rest, so a new class is never left out.
+
+    In a full run, they leave out the tests that `readme` runs.
+    """
     unit_shards = [
         ("load", 4, 1, "simulation/Load*Test"),
         ("simulation-engine", 4, 1, "simulation/*Test"),
@@ -107,10 +125,18 @@ def junit_parts() -> Iterator[Part]:
         ("cost", 2, 1, "cost/*IT"),
         ("disk", 4, 2, "disk/*IT"),
         ("console", 4, 2, "console/*IT"),
+        ("acceptance-commands", 2, 2, COMMAND_TESTS),
         ("acceptance", 4, 2, ""),
     ]
-    yield from maven_parts("surefire", "surefire:test", unit_shards)
-    yield from maven_parts("failsafe", FAILSAFE, process_shards)
+    for part in maven_parts("surefire", "surefire:test" + " -Dgroups=long" * is_full_run, unit_shards):
+        if is_full_run and part.name in BORROWERS:
+            part.borrows, part.cores, part.command = True, 1, [*BORROWERS_THREADS, *part.command]
+        yield part
+    in_readme = ElementTree.parse("pom.xml").findtext("{*}properties/{*}failsafe.includes", "").split(",")
+    for part in maven_parts("failsafe", FAILSAFE, process_shards, without=in_readme if is_full_run else []):
+        if part.name.startswith(("acceptance", "console")):  # They start hundreds of commands.
+            part.after, part.command = "release", [*part.command, f"-Dpeerlog.installed={RELEASE}"]
+        yield part
 
 
 def conformance_parts() -> Iterator[Part]:
@@ -163,20 +189,21 @@ def case_parts(of_open_bugs: bool) -> list[Part]:
         if of_open_bugs:
             parts.append(Part(name, cores, [*BUILT_PYTHON, *runner], least_cores=cores))
         else:
-            parts.append(Part(name, cores, [*RELEASED_PYTHON, *runner], least_cores=cores, after="release"))
+            lends = case.split("/")[0] in CASE_CORES
+            parts.append(Part(name, cores, [*RELEASED_PYTHON, *runner], cores, after="release", lends=lends))
     return parts
 
 
-def required_parts() -> list[Part]:
+def required_parts(is_full_run: bool = False) -> list[Part]:
     """The most telling come first, for a machine that has no time for all."""
     return [
         Part("release", 4, ["bash", "-c", UNPACK], least_cores=2),
         Part("readme", 2, ["bash", "-c", README], needs_registries=True),
         Part("lint", 1, ["tools/lint"], needs_registries=True),
         Part("python-install", 1, ["tools/test-python", "install"], needs_registries=True),
-        Part("python-tests", 2, ["env", "PEERLOG_NO_BUILD=1", "tools/test-python", "run"], after="python-install"),
+        Part("python-tests", 2, [*AS_BUILT, "tools/test-python", "run"], after="python-install"),
         *conformance_parts(),
-        *sorted(junit_parts(), key=lambda part: part.name not in ("unit", "acceptance")),
+        *sorted(junit_parts(is_full_run), key=lambda part: part.name not in ("unit", "acceptance")),
         *promise_parts(),
         *upgrade_parts(),
         *case_parts(of_open_bugs=False),

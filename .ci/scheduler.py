@@ -1,6 +1,7 @@
-"""Runs parts side by side. Each has a log, a network namespace, and cores that no other part uses.
+"""Runs parts side by side. Each has a log, a network namespace, and cores of its own.
 
-Many tests judge replies by the clock, so no core is ever shared, however idle its part leaves it.
+Many tests judge replies by the clock, so their cores are never shared, however idle they leave them.
+The simulations read no clock. They borrow the idle time of parts that only wait for states, and of free cores.
 """
 
 import os
@@ -15,6 +16,8 @@ from pathlib import Path
 STARTED = time.monotonic()
 LOGS = Path("target/ci")
 PRIVATE_NETWORK = ["unshare", "-n", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
+# Linux first shares a core between sessions, by their autogroups' priority, and only then between their threads.
+IDLE_PRIORITY = ["sh", "-c", 'echo 19 2>/dev/null >/proc/self/autogroup; exec chrt --idle 0 "$@"', "sh"]
 HANG_MINUTES = 45  # A part that hangs must not keep the others' logs from being printed.
 
 
@@ -35,6 +38,8 @@ class Part:
     least_cores: int = 1  # With fewer, it would miss its deadlines through no fault of the code.
     after: str | None = None  # The name of a part that must end first.
     needs_registries: bool = False
+    lends: bool = False  # It has no close deadline, so a part that borrows may run while it waits.
+    borrows: bool = False
     expected_minutes: float = 1.0
     must_end_by: float | None = None  # If set, it only fills spare time, and is left out if it would end later.
 
@@ -59,9 +64,10 @@ class Job:
         self.minutes = self.cpu_minutes = 0.0
         self.expected_end = self.started + part.expected_minutes * max(1, part.cores / len(cores))
         wrapper = PRIVATE_NETWORK if is_isolated and not part.needs_registries else []
+        priority = IDLE_PRIORITY if part.borrows else []
         with open(part.log, "w") as log:
             self.process = subprocess.Popen(
-                ["taskset", "-c", ",".join(map(str, cores)), *wrapper, *part.command],
+                ["taskset", "-c", ",".join(map(str, cores)), *wrapper, *priority, *part.command],
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
@@ -78,6 +84,14 @@ class Job:
             with open(self.part.log, "a") as log:
                 print(f"ATTENTION: the part {self.part.name} was killed after {HANG_MINUTES} minutes", file=log)
         return self.process.poll() is not None
+
+    def move_to(self, cores: Sequence[int]) -> None:
+        """A thread that is being born may be missed, until the next call."""
+        for pid in filter(str.isdigit, os.listdir("/proc")):
+            with suppress(ProcessLookupError, FileNotFoundError):
+                for thread in os.listdir(f"/proc/{pid}/task") if os.getsid(int(pid)) == self.process.pid else []:
+                    with suppress(ProcessLookupError):
+                        os.sched_setaffinity(int(thread), cores)
 
     def stop(self) -> None:
         """Also ends what it left running, which would take cores from the next part."""
@@ -109,6 +123,7 @@ class Scheduler:
         try:
             while waiting or self.running:
                 self.start_those_that_fit(waiting)
+                self.lend_cores()
                 time.sleep(0.2)
                 for job in [job for job in self.running if job.has_ended()]:
                     job.stop()
@@ -119,6 +134,12 @@ class Scheduler:
         finally:
             for job in self.running:
                 job.stop()
+
+    def lend_cores(self) -> None:
+        lent = self.free + [core for job in self.running if job.part.lends for core in job.cores]
+        for job in self.running:
+            if job.part.borrows:
+                job.move_to(job.cores + lent)
 
     def start_those_that_fit(self, waiting: list[Part]) -> None:
         all_cores = len(self.free) + sum(len(job.cores) for job in self.running)
@@ -132,6 +153,8 @@ class Scheduler:
             if part.must_end_by is not None and end > part.must_end_by:
                 waiting.remove(part)
                 self.left_out.append(part)
+            elif part.must_end_by is not None and any(other.must_end_by is None for other in waiting):
+                continue
             elif share > len(self.free):
                 if reserved_from == float("inf"):
                     reserved_from, unreserved = self.room_for(share)

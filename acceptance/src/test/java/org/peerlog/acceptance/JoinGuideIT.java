@@ -95,7 +95,7 @@ class JoinGuideIT {
             .redirectOutput(scratch.resolve(machine + ".out").toFile());
     shell
         .environment()
-        .merge("PATH", Launcher.ROOT + File.pathSeparator, (old, root) -> root + old);
+        .merge("PATH", Launcher.INSTALLED + File.pathSeparator, (old, root) -> root + old);
     String hosts = " -Djdk.net.hosts.file=" + scratch.resolve("hosts");
     shell.environment().merge("PEERLOG_JAVA_OPTS", hosts, String::concat);
     running.put(machine, shell.start());

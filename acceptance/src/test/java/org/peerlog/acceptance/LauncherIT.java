@@ -51,7 +51,8 @@ class LauncherIT {
     Path java = Files.createDirectory(jdk.resolve("bin")).resolve("java");
     Files.writeString(java, "#!/bin/sh\necho \"${LC_ALL:-$LC_MESSAGES} ${LANGUAGE:-none}\"\n");
     assertThat(java.toFile().setExecutable(true)).isTrue();
-    ProcessBuilder version = Launcher.command("--version");
+    ProcessBuilder version =
+        Launcher.command().command(Launcher.ROOT.resolve("peerlog").toString(), "--version");
     version.environment().keySet().removeIf(name -> name.startsWith("LC_"));
     version
         .environment()

@@ -46,7 +46,7 @@ class TutorialIT {
             .directory(scratch.toFile());
     shell
         .environment()
-        .merge("PATH", Launcher.ROOT + File.pathSeparator, (old, root) -> root + old);
+        .merge("PATH", Launcher.INSTALLED + File.pathSeparator, (old, root) -> root + old);
     shell.environment().merge("PEERLOG_JAVA_OPTS", " -Dpeerlog.terminals=1", String::concat);
     try {
       String printed = Launcher.run(shell).out();

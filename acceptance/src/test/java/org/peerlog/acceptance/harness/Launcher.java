@@ -15,6 +15,10 @@ public final class Launcher {
   public static final Path ROOT =
       Path.of(System.getProperty("peerlog.root", "..")).toAbsolutePath().normalize();
 
+  /** The launcher's folder. CI may name the unpacked release, whose training speeds each start. */
+  public static final Path INSTALLED =
+      Path.of(System.getProperty("peerlog.installed", ROOT.toString()));
+
   /**
    * Tests are short, and several nodes share few cores, so start-up matters more than peak speed.
    */
@@ -37,7 +41,7 @@ public final class Launcher {
 
   /** Arguments are turned to text, so paths and numbers may be given as they are. */
   public static ProcessBuilder command(Object... arguments) {
-    var words = new ArrayList<>(List.of(ROOT.resolve("peerlog").toString()));
+    var words = new ArrayList<>(List.of(INSTALLED.resolve("peerlog").toString()));
     for (Object argument : arguments) {
       words.add(argument.toString());
     }
