@@ -54,9 +54,9 @@ rm -rf '{RELEASE}' && mkdir '{RELEASE}'
 tar xzf server/target/peerlog-*.tar.gz -C '{RELEASE}' --strip-components=1
 '{RELEASE}/peerlog' --version
 """
-RELEASED_PYTHON = ["env", f"PEERLOG={RELEASE}/peerlog", "python3", "-B", "-u"]
 # A node that trained would change how every later node of this tree starts.
 AS_BUILT = ["env", "PEERLOG_NO_BUILD=1", "PEERLOG_NO_TRAINING=1"]
+RELEASED_PYTHON = [*AS_BUILT, f"PEERLOG={RELEASE}/peerlog", "python3", "-B", "-u"]
 BUILT_PYTHON = [*AS_BUILT, "python3", "-B", "-u"]
 
 # The operators' cases wait for states, with little load. The others judge deadlines under an attack or a crowd.
@@ -77,7 +77,7 @@ SHARD_OPTIONS = {
     "unit": "-Dtest.forks=3",
 }
 
-# A simulation that borrows has one core of its own, and threads for those that it may be lent.
+# Their long tests must read no clock. In a full run, each has one core of its own, and threads for those that it may be lent.
 BORROWERS = ("load", "simulation-engine", "simulation-replication")
 BORROWERS_THREADS = ["env", "JAVA_TOOL_OPTIONS=-XX:ActiveProcessorCount=8"]
 
