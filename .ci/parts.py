@@ -77,7 +77,7 @@ SHARD_OPTIONS = {
     "unit": "-Dtest.forks=3",
 }
 
-# Their long tests must read no clock. In a full run, each has one core of its own, and threads for those that it may be lent.
+# Their long tests must read no clock. In a full run, each has one core of its own, and threads for more.
 BORROWERS = ("load", "simulation-engine", "simulation-replication")
 BORROWERS_THREADS = ["env", "JAVA_TOOL_OPTIONS=-XX:ActiveProcessorCount=8"]
 
