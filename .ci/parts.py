@@ -163,7 +163,7 @@ def promise_parts() -> Iterator[Part]:
     for seed, scenario in [*faults, (5206, "upgrade")]:
         check = ["acceptance/promise-check/check.py", scenario, f"--seed={seed}", "--as-listed"]
         command = [*RELEASED_PYTHON, *check, f"--keep={LOGS}/promises-{scenario}"]
-        yield Part(f"promises-{scenario}", 6, command, least_cores=4, after="release")
+        yield Part(f"promises-{scenario}", 6, command, least_cores=6, after="release")
 
 
 def upgrade_parts() -> Iterator[Part]:
