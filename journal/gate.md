@@ -86,3 +86,33 @@ So the Python member keeps what it sends, and the real codecs decode it. A query
 ## A flaky test that was a bug
 
 The first run with three test JVMs on two cores failed in `CopiesTest`. Going back to one JVM would have hidden it. It was [a race in the server](bugs/B249-backup-keeps-a-damaged-copy-from-its-rebuild.md).
+
+## Back under twenty minutes
+
+At f4c4eec5 a run had grown to 21.8 minutes. Its parts held 664 core-minutes and kept them busy for 386, and `mvn verify` took 11.2 minutes.
+The real scheduler was replayed on a virtual clock with the recorded times, which gave 21.7. Nearly every core was held throughout, so no order could help much: the parts had to hold less.
+The gains below are estimates for that model, which then gives 19.6 to 19.9 minutes. The aim was 18.5, and was missed.
+
+| change | core-minutes saved |
+|---|---|
+| The three simulations have one core each, and borrow the idle time of the operators' and the language's cases, and of free cores | 35 |
+| A full run leaves the short tests to `readme`, and eleven slow classes became `long` | 18 |
+| `acceptance` and `console` start the trained release, and the tests of commands have two cores | 19 |
+
+- **Borrowing** is the idea that was rejected above. The autogroup's own priority can be lowered, and the scheduler keeps a borrower off the cores of every part that has a close deadline. Nine cases beside a borrower all passed, each within 0.1 minute of its recorded time, and their cores were full.
+- **No check was lost.** Each of the 3,925 tests of the former `unit` part was found by name in the reports of `readme` or the new `unit`.
+- **`mvn verify`** took 9.1 minutes and 15.2 CPU-minutes on two cores of a busy machine, in place of 19.1 CPU-minutes. `./peerlog demo` took 43 s in a fresh clone on two cores, with Maven's downloads already there.
+- **Failed:** huge pages, compact headers and a 2 GB young space for `LoadTest` (69 s against 67). Of 36 orders of the parts, the best 24 were within 0.3 minute.
+- **Not tried:** fewer cores for the attacks, the overload cases and the conformance checks' limits, which leave about 90 core-minutes idle. They judge deadlines.
+- No time is left for the open bugs' cases. Each run names them as not run.
+
+| planted fault | what failed |
+|---|---|
+| `ByteWriter` grows by just what it needs | `cost`: a large audit allocated 10 GB in place of 18 MB |
+| `ExpansionCache` never finds an entry | two tests each of `ExpansionCacheTest` and `RecordFinderTest`. `cost` passed, since it asks about new parts in each round |
+| the primary acknowledges a write before its replica has it | `simulation-replication`: 93 of 199 tests |
+
+The unit tests, the Python tests, `console`, the tests of commands and five conformance parts were also run with the clock 100 days ahead, and no date failed them.
+Some tests work out today's date before they ask a node, so they may fail across midnight, UTC. That was read and not tried.
+Three other chances of failing were removed: `tar` stopped if a folder changed while `readme` copied it, a slow node of the Python tests could train the shared build, and `promtool` was downloaded in every run.
+The Python tests' libraries are not pinned, and the promise check's clients make some choices without its seed.
