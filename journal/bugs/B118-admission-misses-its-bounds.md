@@ -31,3 +31,5 @@ Seeds 214 and 9016 pass since [B25](B25-replica-host-falsifies-audit.md) was men
 ## Booking
 
 With [booking](../booking.md), bursts that fit are served, and overloads and the lying member meet their bounds as rates over new seeds. That note has what still fails, and what was tried.
+
+A flood with a new name for each query gets nothing refused at other origins, since a member's new tokens share one cap. None of about 11,900 audits was, on the test's three seeds and nine others, six of them new. So that test must pass.

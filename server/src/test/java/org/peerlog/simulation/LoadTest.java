@@ -250,9 +250,6 @@ class LoadTest {
   }
 
   @Test
-  @KnownBug(
-      id = "B118",
-      cause = "Each name has a cap of its own, and no lane is charged for receiving frames.")
   void aFloodWithANewNameForEachQueryGetsNothingRefusedElsewhere() {
     assertAllOnTime(
         new LoadRuns(40, 100, LOSSY, 3).together(on -> on.elsewhereBesideFlood(1_000_000)));
