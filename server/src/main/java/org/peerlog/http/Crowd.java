@@ -2,19 +2,20 @@ package org.peerlog.http;
 
 import java.util.Arrays;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which queries one event loop refuses without reading them. A loop that can't read queries
  * as fast as they come would otherwise fall ever further behind, and refuse them after their
  * deadlines. Confined to that loop, and has no clock of its own.
  *
- * <p>Invariant: a query is refused only if admission keeps refusing its token, or the loop has kept
- * meeting late queries, many of them and for some time. So a pause alone refuses none, and nor does
- * a node's slow first query.
+ * <p>Invariant: a query is refused only by a {@link SlowStart}, or if admission keeps refusing its
+ * token, or the loop has kept meeting late queries, many of them and for some time. So a pause
+ * alone refuses none, and nor does a node's slow first query.
  */
 final class Crowd implements UnreadRefusals.Policy {
   /** A query needs several rounds of the loop, and its reply may wait as long in each. */
-  private static final long LATE_MILLIS = 300;
+  static final long LATE_MILLIS = 300;
 
   private static final int FEW_QUERIES = 32;
 
@@ -29,6 +30,7 @@ final class Crowd implements UnreadRefusals.Policy {
   private static final long RETURN_MILLIS = 1500;
 
   private final IntSupplier connections;
+  private final @Nullable SlowStart slowStart;
   private final RefusedTokens refusedTokens = new RefusedTokens();
 
   /** How many late queries each sender has had. Senders are not checked yet, so there are many. */
@@ -42,13 +44,18 @@ final class Crowd implements UnreadRefusals.Policy {
 
   /**
    * @param connections how many clients have one open
+   * @param slowStart null unless the node has been restarted
    */
-  Crowd(IntSupplier connections) {
+  Crowd(IntSupplier connections, @Nullable SlowStart slowStart) {
     this.connections = connections;
+    this.slowStart = slowStart;
   }
 
   @Override
   public boolean refuses(int sender, long waitedMillis, long now) {
+    if (slowStart != null && slowStart.refuses(waitedMillis, now)) {
+      return true;
+    }
     if (isInACrowd(sender, waitedMillis, now)) {
       lastsUntil = now + RETURN_MILLIS;
       return true;
@@ -59,6 +66,9 @@ final class Crowd implements UnreadRefusals.Policy {
   @Override
   public void wasRead(int sender, double tookMillis, long now) {
     refusedTokens.wasRead(sender, tookMillis, now);
+    if (slowStart != null) {
+      slowStart.wasRead(tookMillis, now);
+    }
   }
 
   @Override

@@ -25,9 +25,6 @@ final class RefusedTokens {
 
   private static final int TIME_PER_READING = 10;
 
-  /** The most time that can be saved up, or owed after a read that met a pause. */
-  private static final double MOST_CARRIED_MILLIS = 250;
-
   private static final class History {
     final int sender;
     int refusals;
@@ -41,14 +38,14 @@ final class RefusedTokens {
   }
 
   private final @Nullable History[] bySender = new History[4096];
-  private double paidUntil = Double.NEGATIVE_INFINITY;
+  private final ReadingBudget budget = new ReadingBudget(TIME_PER_READING);
 
   boolean refuses(int sender, long now) {
     if (!(historyOf(sender, now) instanceof History history)) {
       return false;
     }
     boolean refuses =
-        (history.refusalsSinceAnswer >= SOME_REFUSALS && now < paidUntil)
+        (history.refusalsSinceAnswer >= SOME_REFUSALS && budget.isSpent(now))
             || (history.refusals >= MANY_REFUSALS && now - history.refusedAt < REPEAT_MILLIS);
     if (refuses) {
       history.turnedAwayAt = now;
@@ -59,8 +56,7 @@ final class RefusedTokens {
   void wasRead(int sender, double tookMillis, long now) {
     if (historyOf(sender, now) instanceof History history
         && history.refusalsSinceAnswer >= SOME_REFUSALS) {
-      double from = Math.max(paidUntil, now - MOST_CARRIED_MILLIS);
-      paidUntil = Math.min(from + TIME_PER_READING * tookMillis, now + MOST_CARRIED_MILLIS);
+      budget.spend(tookMillis, now);
     }
   }
 

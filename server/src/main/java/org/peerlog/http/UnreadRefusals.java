@@ -114,7 +114,7 @@ final class UnreadRefusals extends ChannelDuplexHandler {
         && !HttpUtil.is100ContinueExpected(request);
   }
 
-  private static long nowMillis() {
+  static long nowMillis() {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
 import org.peerlog.http.format.AnswerLines;
 import org.peerlog.http.format.QueryRequest;
 import org.peerlog.language.Program;
@@ -32,6 +34,14 @@ final class WarmUp {
   /** On busy cores they would take many seconds, and the node's copies are needed sooner. */
   private static final long MOST_NANOS = 1_500_000_000;
 
+  private static final byte[] REQUEST_WITH_A_TOKEN =
+      REQUEST.replace("Connection: close", "Authorization: Bearer a").getBytes(UTF_8);
+
+  private static final int WAVES = 15;
+  private static final int CLIENTS_IN_A_WAVE = 8;
+  private static final int REQUESTS_OF_A_CLIENT = 8;
+  private static final long MOST_NANOS_FOR_A_CROWD = 2 * MOST_NANOS;
+
   private static final int PATIENCE_MILLIS = 10_000;
 
   private WarmUp() {}
@@ -48,6 +58,53 @@ final class WarmUp {
         var _ = socket.getInputStream().readAllBytes();
       }
     }
+    readAQuery();
+  }
+
+  /**
+   * In place of {@link #run}, for a node whose clients are waiting. Until its code is compiled,
+   * even a refusal takes a millisecond, which is too slow for a crowd.
+   */
+  static void runForACrowd(int port) throws IOException {
+    long began = System.nanoTime();
+    for (int i = 0; i < WAVES && System.nanoTime() - began < MOST_NANOS_FOR_A_CROWD; i++) {
+      sendWave(port);
+    }
+    readAQuery();
+    // Or the crowd waits while one core moves all that the start has made into untouched memory.
+    // With more cores that is quick, and their collector would shrink the heap here.
+    if (Runtime.getRuntime().availableProcessors() == 1) {
+      System.gc();
+    }
+  }
+
+  /** Its clients ask together, since on a busy core each hand-over waits for a turn. */
+  private static void sendWave(int port) throws IOException {
+    List<Socket> clients = new ArrayList<>();
+    try {
+      while (clients.size() < CLIENTS_IN_A_WAVE) {
+        clients.add(new Socket(InetAddress.getLoopbackAddress(), port));
+        clients.getLast().setSoTimeout(PATIENCE_MILLIS);
+      }
+      var reply = new byte[1024];
+      for (int i = 0; i < REQUESTS_OF_A_CLIENT; i++) {
+        for (Socket client : clients) {
+          client.getOutputStream().write(REQUEST_WITH_A_TOKEN);
+        }
+        for (Socket client : clients) {
+          var _ = client.getInputStream().read(reply);
+        }
+      }
+      clients.getFirst().getOutputStream().write(REQUEST.getBytes(UTF_8));
+      var _ = clients.getFirst().getInputStream().readAllBytes();
+    } finally {
+      for (Socket client : clients) {
+        client.close();
+      }
+    }
+  }
+
+  private static void readAQuery() {
     QueryRequest request =
         QueryRequest.read(
             BODY.getBytes(UTF_8),

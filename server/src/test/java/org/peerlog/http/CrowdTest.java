@@ -10,7 +10,7 @@ class CrowdTest {
   private static final int MODEST = 255;
 
   private int connections = 1;
-  private final Crowd crowd = new Crowd(() -> connections);
+  private final Crowd crowd = new Crowd(() -> connections, null);
   private double now = 1_000_000;
   private double longestWait;
   private int refused;
