@@ -73,3 +73,7 @@ Four floods of pipelined requests came over up to 1,400 connections, for a missi
 
 In four floods of connections like [B194](B194-flood-delays-new-connections.md)'s, a query on a kept connection took at most 0.24 s, and 0.35 s with the old limit.
 The slowest on a new connection took 2.8 to 5.6 s, and 1.9 to 4.4 s with the old limit. The medians were 0.6 to 3.7 s, and 1.0 to 3.1 s. Each run had only three to seven such queries, so B194 may be a little worse, but these runs do not show that it is.
+
+## Slow start
+
+[Slow start](../slow-start.md) ended the replies after the deadline in our runs of `restart`, with trained nodes on six cores. The bug stays open: a longer pause of a node would still cause them, and untrained nodes on fewer cores were not tried.

@@ -70,3 +70,7 @@ Of a burst that needs two thirds of its deadline, 2% to 17% is now refused, so `
 ## Booking
 
 [Booking](../booking.md) bounds the admitted work. In the cases, none of 438 audits of a burst missed, and none of 2,704 at new JVMs. That note says what still fails, and what was tried.
+
+## Slow start
+
+[Slow start](../slow-start.md) mends most of the late refusals after a restart under a crowd. That note has what is left.

@@ -44,3 +44,5 @@ A later run of seed 6101, with the ten nodes on four cores that a simulation als
 ## Cost
 
 None, since nothing has changed.
+
+[Slow start](../slow-start.md) has since made a restarted node listen about a second later on full cores. All copies served as soon as before.

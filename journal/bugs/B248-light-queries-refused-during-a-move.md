@@ -14,3 +14,8 @@ In two of four runs of the promise check's `move`. With seed 8701, two nodes ref
 ## Cause
 
 Not known.
+
+## Since booking
+
+With [booking](../booking.md), one run of `move` on three full cores had 59 refusals, and both final runs on six cores had none in 20 faults ([the runs](../promise-check-after-booking.md)).
+No fix was aimed at this bug, and it showed in only half of the runs before, so two passes do not close it.

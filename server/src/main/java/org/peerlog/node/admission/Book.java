@@ -49,6 +49,7 @@ final class Book {
   private record Key(Asker asker, int shape, int patience) {}
 
   final int workers;
+  final MainToken mainToken = new MainToken();
 
   private final Map<Key, Account> accounts = new LinkedHashMap<>();
   private final Map<Integer, Shape> shapes = new LinkedHashMap<>();
@@ -120,6 +121,7 @@ final class Book {
     account.shape.cost.open += open;
     account.waiting += wanted;
     ownOpen += account.isForeign() ? 0 : open;
+    mainToken.change(account, open + wanted);
     holdings.add(account.asker, open * account.placeMicros, wanted * account.placeMicros);
   }
 
@@ -181,6 +183,7 @@ final class Book {
             each ->
                 each.cost.open + each.waiting == 0 && each.cost.ended + each.cost.refused < 0.5);
     holdings.clear();
+    mainToken.review(accounts.values());
     hasHog = isOneHogMostRefused();
     for (Account account : accounts.values()) {
       account.reprice(hasHog);

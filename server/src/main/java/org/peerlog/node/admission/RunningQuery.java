@@ -49,6 +49,9 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
 
   volatile boolean hasMetAFullNode;
 
+  /** Its refusal is on its way, and no verdict may overtake it. */
+  volatile boolean isWithdrawn;
+
   // Guarded by the lock of admissions.
   @Nullable Ticket ticket;
   long startedAt;
@@ -225,6 +228,8 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
   public void verdict(Verdict verdict) {
     admissions.hubs.needed(nodes);
     admissions.ended(this, verdict, nodes.size());
-    requireNonNull(client).verdict(verdict);
+    if (!isWithdrawn) {
+      requireNonNull(client).verdict(verdict);
+    }
   }
 }

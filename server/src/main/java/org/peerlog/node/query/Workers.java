@@ -137,6 +137,11 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
   }
 
   @Override
+  public void noteColdCrowd() {
+    admissions.noteColdCrowd();
+  }
+
+  @Override
   public void received(int node, byte[] frame) {
     try {
       if (admissions.received(node, frame)) {

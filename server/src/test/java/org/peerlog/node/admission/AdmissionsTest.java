@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.KnownBug;
 import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Load;
+import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.api.Wait;
@@ -54,6 +55,7 @@ class AdmissionsTest {
     int refusals;
     int confirmations;
     boolean isCancelled;
+    boolean hasVerdict;
     boolean hasRows = true;
     long decidedAt;
     long queued;
@@ -82,7 +84,9 @@ class AdmissionsTest {
     public void rows(List<Row> rows) {}
 
     @Override
-    public void verdict(Verdict verdict) {}
+    public void verdict(Verdict verdict) {
+      hasVerdict = true;
+    }
 
     @Override
     public void confirmed() {
@@ -389,6 +393,49 @@ class AdmissionsTest {
     assertThat(clients)
         .anyMatch(Client::wasServed)
         .allMatch(client -> client.wasRefusedPromptly() || client.endsAt <= client.deadline);
+  }
+
+  @Test
+  void aLoneSlowQueryWithAShortDeadlineIsRefusedPromptlyWhileARestartedNodeRefusesACrowdUnread() {
+    admissions.noteColdCrowd();
+    Client hurried = ask("hurried", 4000, /* distance= */ 5000);
+    Client patient = ask("patient", DEADLINE, /* distance= */ 5000);
+    pass(DEADLINE);
+    assertThat(hurried.wasRefusedPromptly()).isTrue();
+    assertThat(patient.wasServed()).isTrue();
+
+    Client afterwards = ask("hurried", 4000, /* distance= */ 3000);
+    pass(DEADLINE);
+    assertThat(afterwards.wasServed()).isTrue();
+  }
+
+  @Test
+  void aLateTickStillRefusesAQueryThatWasNotWaitingForAPeer() {
+    Client client = ask("auditor", 2000, /* distance= */ DEADLINE);
+    admissions.noteColdCrowd();
+    host.now = client.deadline;
+    var missing =
+        List.of(
+            new Missing("a", Missing.Reason.DEADLINE, ""),
+            new Missing("b", Missing.Reason.UNREACHABLE, ""));
+    client.started.getFirst().verdict(Verdict.EMPTY.withMissing(missing));
+    assertThat(client.refusals).isOne();
+  }
+
+  @Test
+  void noVerdictOvertakesTheRefusalOfAWithdrawnQuery() {
+    admissions.noteColdCrowd();
+    Client first = ask("first", 2000, /* distance= */ DEADLINE);
+    Client second = ask("second", 2000, /* distance= */ DEADLINE);
+    var _ =
+        first
+            .started
+            .getFirst()
+            .mayAnswer
+            .thenRun(() -> second.started.getFirst().verdict(Verdict.EMPTY));
+    pass(1000);
+    assertThat(second.refusals).isOne();
+    assertThat(second.hasVerdict).isFalse();
   }
 
   @Test

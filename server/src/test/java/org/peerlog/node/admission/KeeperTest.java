@@ -128,6 +128,35 @@ class KeeperTest {
   }
 
   @Test
+  void aFloodThatFillsOnlyTheHubGetsNoBystanderAtItsOriginRefused() {
+    List<Client> bystanders = new ArrayList<>();
+    for (int i = 0; i < 4000; i++, pass(5)) {
+      ask(nodes.get(1));
+      if (i % 200 == 0) {
+        ask(nodes.get(1), new Asker(ORIGINS + 1, "bystander"));
+        bystanders.add(clients.getLast());
+      }
+    }
+    pass(DEADLINE);
+    assertThat(clients).filteredOn(Client::wasRefusedPromptly).hasSizeGreaterThan(1000);
+    assertThat(bystanders.stream().filter(Client::wasServed).count()).isEqualTo(bystanders.size());
+    assertOverloadWasHandled();
+  }
+
+  @Test
+  void aBurstOfOtherTokensBesideABusyOneStillNeedsTheHubsLeave() {
+    for (int i = 0; i < 1000; i++, pass(12)) {
+      ask(nodes.get(1));
+    }
+    for (int i = 0; i < 4000; i++) {
+      ask(nodes.get(1), new Asker(ORIGINS + 1 + i % 100, "auditor"));
+      pass(i % 20 == 0 ? 1 : 0);
+    }
+    pass(DEADLINE);
+    assertOverloadWasHandled();
+  }
+
+  @Test
   void aMemberThatBooksAndNeverRunsGetsNoOtherRefused() {
     for (int i = 0; i < 100; i++) {
       for (Node liar : nodes.subList(ORIGINS + 1, ORIGINS + 3)) {
@@ -224,12 +253,16 @@ class KeeperTest {
   }
 
   private void ask(Node origin) {
+    ask(origin, new Asker(origin.id, "auditor"));
+  }
+
+  private void ask(Node origin, Asker asker) {
     var client = new Client(origin);
     clients.add(client);
     var _ =
         origin
             .admissions
-            .admit(FakeAdmissionHost.question(new Asker(origin.id, "auditor"), DEADLINE))
+            .admit(FakeAdmissionHost.question(asker, DEADLINE))
             .thenAccept(
                 admission -> {
                   client.decidedAt = now;
