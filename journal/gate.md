@@ -97,7 +97,7 @@ The gains below are estimates for that model, which then gives 19.6 to 19.9 minu
 |---|---|
 | The three simulations have one core each, and borrow the idle time of the operators' and the language's cases, and of free cores | 35 |
 | A full run leaves the short tests to `readme`, and eleven slow classes became `long` | 18 |
-| `acceptance` and `console` start the trained release, and the tests of commands have two cores | 19 |
+| `acceptance` and `console` start the trained release, and the tests of commands have two cores | 16 |
 
 - **Borrowing** is the idea that was rejected above. The autogroup's own priority can be lowered, and the scheduler keeps a borrower off the cores of every part that has a close deadline. Nine cases beside a borrower all passed, each within 0.1 minute of its recorded time, and their cores were full.
 - **No check was lost.** Each of the 3,925 tests of the former `unit` part was found by name in the reports of `readme` or the new `unit`.
@@ -112,7 +112,7 @@ The gains below are estimates for that model, which then gives 19.6 to 19.9 minu
 | `ExpansionCache` never finds an entry | two tests each of `ExpansionCacheTest` and `RecordFinderTest`. `cost` passed, since it asks about new parts in each round |
 | the primary acknowledges a write before its replica has it | `simulation-replication`: 93 of 199 tests |
 
-The unit tests, the Python tests, `console`, the tests of commands and five conformance parts were also run with the clock 100 days ahead, and no date failed them.
+The unit tests, the Python tests, `console`, `acceptance` and five conformance parts were also run with the clock 100 days ahead, and no date failed them.
 Some tests work out today's date before they ask a node, so they may fail across midnight, UTC. That was read and not tried.
 Three other chances of failing were removed: `tar` stopped if a folder changed while `readme` copied it, a slow node of the Python tests could train the shared build, and `promtool` was downloaded in every run.
 The Python tests' libraries are not pinned, and the promise check's clients make some choices without its seed.
