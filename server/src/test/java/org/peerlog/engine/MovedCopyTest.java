@@ -7,6 +7,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.KnownBug;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.FormerCopy;
 import org.peerlog.directory.Moves;
@@ -39,6 +40,15 @@ class MovedCopyTest {
     peers.pass(1000);
     assertThat(answer.isOver()).isTrue();
     assertThat(answer.missing()).containsExactly("a unreachable");
+  }
+
+  @Test
+  @KnownBug(id = "B570", cause = "The origin looks its own name up in a directory that lacks it.")
+  void aQueryAtANodeThatHasJustBeenDismissedNamesItsOwnPeer() {
+    peers.useDirectoryAt(
+        _ -> true, old -> new Directory(2, old.nodes(), List.of(old.peers().getLast())));
+    var answer = peers.start("?- p(X).", false, false);
+    assertThat(peers.finish(answer).missing()).containsExactly("a unreachable");
   }
 
   private static Directory withACopyOff(Directory old) {
