@@ -66,6 +66,8 @@ A write may skip a replica and so pass its readers by, with no loss recorded. So
 At first only the primary spoke, and it gave the age of its last write. That [doubted the very version that it held](bugs/B441-retry-at-the-last-of-three-copies.md). `VersionAges` keeps the times of at least 2,048 versions, and an older one seems younger than it is.
 A write between the attempt's start and the arrival of its `Hold` still makes the held version doubtful, and rightly: the replica may have read the one before.
 
+Seed 5103507 of `--three-copies` read a later version, by a fault of the model. Each crash there emptied the copy's saved versions, and it crashed both copies that had a write at once. Real ones save those versions before the write. The model now loses one disk at a time.
+
 ## Checks of paths
 
 A check of a [learnt link](path-tickets.md) reads a peer for the query, so it is a receipt. But checks are outside the ledger, and the loss of a node that was only checked ends no attempt. So nothing above doubted the version that it read after a restart ([B474](bugs/B474-checked-version-lost-in-a-crash.md)).

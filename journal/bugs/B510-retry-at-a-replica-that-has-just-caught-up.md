@@ -10,6 +10,7 @@
 ## How it showed
 
 `tools/simulate --three-copies` calls that verdict unjust in seed 850593. A write had skipped one replica. The primary then restarted during a query, whose retry went to that replica.
+Six of 4,655 new seeds fail so too. All six pass in a model whose copies know the primary's version, and when it was written.
 
 ## Cause
 

@@ -192,6 +192,11 @@ class SimulationTest {
   }
 
   @Test
+  void aSavedVersionOutlivesTheCrashOfBothCopiesThatHadIt() {
+    var _ = Simulation.runWithThreeCopies(5_103_507, false);
+  }
+
+  @Test
   @KnownBug(id = "B510", cause = "A replica that is behind dates a loss by its own old version.")
   void aRetryAtAReplicaThatHasJustCaughtUpKeepsTheVersionOfAnUnwrittenPeer() {
     var _ = Simulation.runWithThreeCopies(850_593, false);
