@@ -2,11 +2,7 @@ package org.peerlog.engine.origin;
 
 import static java.util.Objects.requireNonNull;
 
-import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -40,7 +36,7 @@ import org.peerlog.value.Value;
 final class Attempt {
 
   /** Stands for the peer of a release, which is for a whole node. */
-  private static final int ANY_PEER = -1;
+  static final int ANY_PEER = -1;
 
   /**
    * The news of a good end waits to share packets if it is for more nodes, or the origin is busy.
@@ -49,14 +45,12 @@ final class Attempt {
 
   private static final int SMALL_VISIT_BYTES = 32 << 10;
 
-  /** Of the awaited peers that are not in the directory, since a member can make up any number. */
-  private static final int MOST_UNLISTED_PEERS = 64;
-
   final long id;
   final Route route;
   final long startedAt;
   final boolean isAsWritten;
   final StallProbes probes;
+  final InvolvedNodes nodes = new InvolvedNodes();
 
   private final CoordinatorContext context;
   private final Directory directory;
@@ -70,12 +64,6 @@ final class Attempt {
   private final BatchRelay batchRelay;
   private final PathRelay paths;
   private final Pulling pulling;
-  private final IntSet nodes = new IntLinkedOpenHashSet();
-  private final IntSet checkedNodes = new IntLinkedOpenHashSet(0);
-
-  /** When each node was first sent checks, alone or with batches. */
-  private final Int2LongMap checkedAt = new Int2LongLinkedOpenHashMap(0);
-
   private final MissingPeers missing = new MissingPeers();
   private final Map<Integer, Debt> absent = new LinkedHashMap<>();
 
@@ -170,9 +158,7 @@ final class Attempt {
       hasHeardFromOthers = true;
       context.pullPolicy().firstReply(context.nowMillis() - startedAt);
     }
-    if (report.consumed().length > 0 || !checkedNodes.contains(node)) {
-      nodes.add(node);
-    }
+    nodes.reported(node, report);
     if (!ledger.receive(node, report)) {
       return false;
     }
@@ -180,8 +166,8 @@ final class Attempt {
     batchRelay.receive(node, report.sealedBatches(), report.criticalPath(), context.nowMillis());
     batchRelay.noteProduced(node, report.produced(), context.nowMillis());
     while (ledger.applyNext() instanceof Ledger.Applied(int sender, Message.Report applied)) {
-      boolean mayBeTooNew = followsLostCheck(sender, applied);
-      if ((mayBeTooNew && involves(sender))
+      boolean mayBeTooNew = nodes.followsLostCheck(sender, applied, context.nowMillis());
+      if ((mayBeTooNew && nodes.contains(sender))
           || !results.add(sender, applied, context.directory())
           || !paths.adopt(applied.paths(), this::adopt)) {
         return false;
@@ -230,13 +216,6 @@ final class Attempt {
     return true;
   }
 
-  /** Whether that node may have checked a link at an earlier version, and have forgotten it. */
-  private boolean followsLostCheck(int node, Message.Report report) {
-    return checkedAt.containsKey(node)
-        && TriedRoutes.isSince(
-            checkedAt.get(node), report.paths().lossMillis(), context.nowMillis());
-  }
-
   long wakesAt() {
     return Math.min(Math.min(probes.wakesAt(), repliesDueAt()), batchRelay.dueAt());
   }
@@ -257,13 +236,9 @@ final class Attempt {
     for (BatchRelay.Outgoing each : batchRelay.takeDue(now, this::waitsForLink)) {
       boolean hasBundle = !each.sealedBatches.isEmpty() || !each.letters.isEmpty();
       if (hasBundle) {
-        (each.sealedBatches.isEmpty() ? checkedNodes : nodes).add(each.node);
+        nodes.sentBundle(each, now);
       }
-      if (!each.letters.isEmpty()) {
-        checkedAt.putIfAbsent(each.node, now);
-      }
-      // The loss of a node that was only checked ends no attempt, so it may have restarted since.
-      boolean hasTerms = ledger.hasHeardFrom(each.node) && !checkedNodes.contains(each.node);
+      boolean hasTerms = ledger.hasHeardFrom(each.node) && !nodes.mayHaveRestarted(each.node);
       byte[] needed = hasTerms ? Terms.KNOWN : terms;
       boolean hasVisit = each.calls instanceof DueCalls calls && visit(each, calls, needed);
       if (!hasBundle) {
@@ -322,37 +297,12 @@ final class Attempt {
     return walk != null && walk.isAbandoned();
   }
 
-  /** A node's notice may outrun the report that names it, and it too must be told of the end. */
-  void involveUnlessOnlyChecked(int node) {
-    if (!checkedNodes.contains(node)) {
-      nodes.add(node);
-    }
-  }
-
-  /** Whether the node has been sent checks, and as far as is known nothing else. */
-  boolean hasOnlyChecked(int node) {
-    return checkedNodes.contains(node) && !nodes.contains(node);
-  }
-
-  boolean hasSentChecks() {
-    return !checkedAt.isEmpty();
-  }
-
-  /** Checks are outside the ledger, so these nodes may have read more than they have reported. */
-  Int2LongMap checkedAt() {
-    return checkedAt;
-  }
-
   Collection<Message.CheckedVersion> checkedVersions() {
     return paths.versions();
   }
 
-  boolean involves(int node) {
-    return nodes.contains(node);
-  }
-
   boolean involvesSuspect() {
-    return context.health().suspectsAnyOf(nodes);
+    return nodes.hasSuspect(context.health());
   }
 
   List<Missing> missing() {
@@ -374,45 +324,15 @@ final class Attempt {
    * @param isForVerdict otherwise a {@link Ledger#sample} will do
    */
   Collection<Debt> awaited(boolean isForVerdict) {
-    Map<Integer, Debt> debts = new LinkedHashMap<>();
-    IntSet wholeNodes = new IntOpenHashSet(0);
-    int unlisted = 0;
+    var awaited = new AwaitedPeers(context);
     for (Ledger.Outstanding each : isForVerdict ? ledger.outstanding() : ledger.sample()) {
-      int node = each.message().node();
-      for (int i = 0; i < each.message().peerCount(); i++) {
-        int peer = each.message().peerAt(i);
-        if (peer == ANY_PEER) {
-          wholeNodes.add(node);
-        } else if (debts.containsKey(peer)
-            || context.directory().peer(peer) != null
-            || unlisted++ < MOST_UNLISTED_PEERS) {
-          boolean isOwnWork = each.sender() == node && !isVisit(each);
-          // What others have sent here is on hand, and waits only for its turn.
-          boolean isIncidental = node == context.node() && !isOwnWork;
-          debts.merge(
-              peer,
-              new Debt(peer, witnessOf(each, peer), isOwnWork, isIncidental, null),
-              (first, next) -> first.isIncidental() ? next : first);
-        }
-      }
+      awaited.addReceivers(each, isVisit(each), peer -> witnessOf(each, peer));
     }
-    heardFrom.forEach(
-        (peer, node) -> {
-          if (wholeNodes.contains((int) node)) {
-            debts.putIfAbsent(peer, new Debt(peer, node, true, true, null));
-          }
-        });
+    awaited.addPeersOfWholeNodes(heardFrom);
     if (isForVerdict && walk instanceof PulledWalk pulled) {
-      // A peer that has answered, and only waits for its next visit to leave, owes nothing.
-      pulled
-          .calledPeers()
-          .filter(peer -> !results.hasVersionOf(peer))
-          .forEach(
-              peer ->
-                  debts.putIfAbsent(
-                      peer, new Debt(peer, pulled.callerOf(peer), false, false, null)));
+      awaited.addUnheard(pulled, results);
     }
-    return debts.values();
+    return awaited.debts();
   }
 
   boolean hasOutstanding(int sender, int receiver) {
@@ -425,17 +345,16 @@ final class Attempt {
    * @return those nodes
    */
   IntSet finish(boolean mayRetry) {
-
     var finish = new Message.Finish(query, id, mayRetry);
     boolean canWait =
         ledger.isSettled() && (nodes.size() > FEW_NODES || context.pullPolicy().hasManyQueries());
-    nodes.addAll(checkedNodes);
-    for (int node : nodes) {
+    IntSet told = nodes.addChecked();
+    for (int node : told) {
       if (node == context.node() || !context.health().isLost(node)) {
         results.addFrame(canWait ? context.sendLater(node, finish) : context.send(node, finish));
       }
     }
-    return nodes;
+    return told;
   }
 
   private void fail(int sender, Missing failure) {

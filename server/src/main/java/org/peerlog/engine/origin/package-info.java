@@ -23,7 +23,7 @@
  *   <li>{@code Attempt.absent}, {@code heardFrom}: the directory's peers, and {@code
  *       ResultCollector.shares}.
  *   <li>{@code RoutePlanner.unhealed}: one for each link that a site has used and reported.
- *   <li>{@code Attempt.nodes}, {@code keepers}, {@code RoutePlanner.lackOrigin}: the directory's
+ *   <li>{@code InvolvedNodes}, {@code keepers}, {@code RoutePlanner.lackOrigin}: the directory's
  *       nodes, and 64 more.
  *   <li>{@code RoutePlanner.unavailable}: the directory's copies, and 64 more.
  *   <li>{@code RoutePlanner.cuts}: one for each attempt that lost a link, and those are soon 1.6 s
