@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.peerlog.KnownBug;
 
 /** Peer b has its primary on node 2, and replicas on nodes 3 and 4. Routes prefer node 4 to 3. */
 class ReplicaReadsTest {
@@ -94,6 +95,22 @@ class ReplicaReadsTest {
     assertThat(peers.finish(answer).missing()).isEmpty();
     assertThat(answer.verdict().stats().attempts()).isEqualTo(2);
     assertThat(answer.verdict().versions()).containsEntry("b", 1L);
+  }
+
+  @Test
+  @KnownBug(id = "B511", cause = "The lost replica may have read the version before the held one.")
+  void aWriteThatOutrunsTheHoldAtASuspectedPrimaryCostsNoAnswer() {
+    List.of(at3, at4).forEach(outcome -> outcome.complete(true));
+    peers.hold((_, to) -> to >= 2);
+    peers.origin().suspected(2);
+    Peers.Answer answer = ask();
+    peers.write();
+    peers.release(2);
+    peers.hold((_, to) -> to == 3 || to == 4);
+    peers.origin().cleared(2);
+    peers.origin().lost(4);
+
+    assertThat(peers.finish(answer).missing()).isEmpty();
   }
 
   @Test

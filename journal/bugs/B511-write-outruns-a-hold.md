@@ -1,0 +1,18 @@
+# B511: a write that outruns a query's hold costs its answer when a replica fails
+
+- Status: open
+- Promises: P34
+- Tests: ReplicaReadsTest
+- Kind: operations
+- Symptom: With three copies, a query that avoids a slow primary and then loses the replica it chose can end with `version_gone`, if the peer was written just as it began.
+- Workaround: Ask again.
+
+## How it showed
+
+Once in the promise check's `three-copies`, with its six nodes on two cores, before [B441](B441-retry-at-the-last-of-three-copies.md) was mended. The query waited for a paused replica.
+A write was acknowledged 75 ms after the asking. The record does not show whether the primary's `Hold` came before that, so it may have been either bug.
+
+## Cause
+
+The primary holds the version that it has when the `Hold` arrives. If that is younger than the attempt, the silent replica may have read the one before, and no complete answer is right in both runs.
+To mend it, the origin would have to await the primary's word before it calls the replica, though it turned to the replica because the primary was slow.
