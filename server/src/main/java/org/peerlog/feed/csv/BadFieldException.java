@@ -5,4 +5,11 @@ final class BadFieldException extends RuntimeException {
   BadFieldException(String message) {
     super(message, null, false, false);
   }
+
+  static BadFieldException notUtf8(String column) {
+    return new BadFieldException(
+        ("%s is not UTF-8 text; save the file as CSV UTF-8, or name its encoding in the mapping"
+                + " file, as in encoding = windows-1252")
+            .formatted(column));
+  }
 }

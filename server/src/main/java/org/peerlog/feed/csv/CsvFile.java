@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.peerlog.http.format.CsvScanner;
 import org.peerlog.language.error.InvalidException;
@@ -75,10 +76,14 @@ final class CsvFile implements Closeable {
           input.name(),
           best.line,
           ("the header lacks %s; it has %s. Rename the columns, or give their names in a"
-                  + " mapping file")
+                  + " mapping file%s")
               .formatted(
                   String.join(", ", best.missing),
-                  String.join(", ", header.stream().limit(40).toList())));
+                  String.join(", ", header.stream().limit(40).toList()),
+                  layout.encoding().equals(UTF_8)
+                      ? ""
+                      : ". If this file is not %s, give its section its own encoding"
+                          .formatted(layout.encoding())));
     }
     var file = new CsvFile(input, layout, best.separator);
     file.header = header;
@@ -220,11 +225,15 @@ final class CsvFile implements Closeable {
     return best;
   }
 
-  /** Goes past the header. A row above it that is as full is no title, but was sorted there. */
-  void skipTitle() throws IOException {
+  /**
+   * Goes past the header. A line above it that is as full, or reads as a row, is no title, but was
+   * sorted there.
+   */
+  void skipTitle(BooleanSupplier readsAsRow) throws IOException {
     long named = header.stream().filter(name -> !name.isEmpty()).count();
     while (headerLine > 0 && next() && line() < headerLine) {
-      if (named > 2 && fields.stream().filter(field -> !isBlank(field)).count() >= named) {
+      if ((named > 2 && fields.stream().filter(field -> !isBlank(field)).count() >= named)
+          || readsAsRow.getAsBoolean()) {
         throw new BadFileException(
             input.name(),
             line(),

@@ -156,8 +156,9 @@ public final class Feed {
     try {
       file.refuseOtherFormats(sheet.layout().encoding());
       try (CsvFile csv = CsvFile.open(file, sheet.layout(), wanted(sheet))) {
-        csv.skipTitle();
-        readRows(sheet, new RowReader(csv, sheet, today), output);
+        var reader = new RowReader(csv, sheet, today);
+        csv.skipTitle(reader::readsAsRow);
+        readRows(sheet, reader, output);
       }
     } catch (BadFileException e) {
       e.addTo(mistakes);

@@ -4,7 +4,9 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.memory.Fuel;
@@ -24,6 +26,7 @@ final class IndentedBills {
   private static final Pattern LEVEL = Pattern.compile("[._*+> -]*\\d{1,3}(\\.0)?");
   private static final Pattern OUTLINE = Pattern.compile("\\d{1,9}(\\.\\d{1,9}){0,99}\\.?");
 
+  private static final Pattern IDLE_ZEROS = Pattern.compile("^0+|(\\.\\d*?)0+$");
   private static final int VALUE_BYTES = 48;
   private static final int FINISHED_BYTES = 64;
 
@@ -32,6 +35,9 @@ final class IndentedBills {
 
   /** The product, then each assembly down to the last row. */
   private final List<Bill> open = new ArrayList<>();
+
+  /** By depth, the last outline number. */
+  private final Map<Integer, String> outlines = new HashMap<>();
 
   private final Notes mistakes;
   private long openBytes;
@@ -50,6 +56,7 @@ final class IndentedBills {
 
   void startFile(String name, RowSink rows) {
     open.clear();
+    outlines.clear();
     file = name;
     sink = rows;
   }
@@ -106,6 +113,25 @@ final class IndentedBills {
           "the level is more than one below the line above; the lines must stay in their order");
     }
     return depth > 0 && open.get(depth - 1).assembly == null;
+  }
+
+  /** Refuses 1.4.2 anywhere but under 1.4, as in a file that was sorted or filtered. */
+  void checkOutline(int depth, String field) {
+    String number = field.endsWith(".") ? field.substring(0, field.length() - 1) : field;
+    outlines.put(depth, number);
+    int dot = number.lastIndexOf('.');
+    if (dot > 0
+        && outlines.get(depth - 1) instanceof String above
+        && !withoutIdleZeros(above).equals(withoutIdleZeros(number.substring(0, dot)))) {
+      throw new BadFieldException(
+          "%s stands under %s; the lines must stay in their order, and none may be missing"
+              .formatted(number, above));
+    }
+  }
+
+  /** A spreadsheet takes 01.10 for the number 1.1. */
+  private static String withoutIdleZeros(String outline) {
+    return IDLE_ZEROS.matcher(outline).replaceAll("$1");
   }
 
   /** The assembly into which the last row goes. */

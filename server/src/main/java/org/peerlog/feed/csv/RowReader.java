@@ -39,15 +39,13 @@ final class RowReader {
   /** The places of all columns that are read. */
   private final BitSet used = new BitSet();
 
-  private final List<Filter> filters = new ArrayList<>();
+  private final List<RowFilter> filters = new ArrayList<>();
   private final List<String> ignored = new ArrayList<>();
   private final int namedWidth;
   private final int leastWidth;
   private int levelPlace = -1;
   private int perPlace = -1;
   private int unitPlace = -1;
-
-  private record Filter(int place, Set<String> values, boolean keeps) {}
 
   RowReader(CsvFile csv, Sheet sheet, Date today) {
     String relation = sheet.relation();
@@ -143,8 +141,8 @@ final class RowReader {
           "a quote on this line is closed on a later one, so the rows between them would be lost;"
               + " double the quote and put its field in quotes, or take the line breaks out of it");
     }
-    for (Filter filter : filters) {
-      if (filter.values.contains(csv.text(filter.place)) != filter.keeps) {
+    for (RowFilter filter : filters) {
+      if (filter.leavesOut(csv)) {
         if (filter.keeps || filter.place >= csv.width() || csv.width() > namedWidth) {
           checkWidth(); // Or a line that was cut short or shifted would go without a word.
         }
@@ -166,6 +164,27 @@ final class RowReader {
       row[i] = places[i] < 0 ? null : value(i, csv.field(places[i]));
     }
     return row;
+  }
+
+  /** Whether the line has a day or a number where one belongs, and all else that a row needs. */
+  boolean readsAsRow() {
+    if (layout.isIndented()) {
+      return false; // Its levels show whether it was sorted.
+    }
+    try {
+      @Nullable Value[] row = values();
+      boolean hasDayOrNumber = false;
+      for (int i = 0; i < row.length; i++) {
+        boolean mayBeBlank = places[i] < 0 || columns.get(i).name().equals("supplier");
+        if (row[i] == null && !mayBeBlank && fallback(i).equals(CrossReference.BLANK)) {
+          return false;
+        }
+        hasDayOrNumber |= row[i] != null && columns.get(i).type() != Type.TEXT;
+      }
+      return hasDayOrNumber && isStandard;
+    } catch (BadFieldException _) {
+      return false;
+    }
   }
 
   /** One value of the row, or its {@link #fallback}. */
@@ -198,10 +217,7 @@ final class RowReader {
   private @Nullable Value value(int i, byte[] field) {
     boolean isAscii = Utf8.isAscii(field);
     if (!isAscii && !Utf8.isValid(field)) {
-      throw new BadFieldException(
-          ("%s is not UTF-8 text; save the file as CSV UTF-8, or name its encoding in the mapping"
-                  + " file, as in encoding = windows-1252")
-              .formatted(nameOf(i)));
+      throw BadFieldException.notUtf8(nameOf(i));
     }
     boolean isText = columns.get(i).type() == Type.TEXT;
     if (isText && isAscii && !layout.trims() && layout.blanks().isEmpty()) {
@@ -308,8 +324,16 @@ final class RowReader {
         }
       }
     }
-    layout.skips().forEach((name, values) -> filters.add(new Filter(use(name), values, false)));
-    layout.kept().forEach((name, values) -> filters.add(new Filter(use(name), values, true)));
+    layout
+        .skips()
+        .forEach(
+            (name, values) ->
+                filters.add(
+                    new RowFilter(
+                        use(name), values, false, layout.kept().getOrDefault(name, Set.of()))));
+    layout
+        .kept()
+        .forEach((name, values) -> filters.add(new RowFilter(use(name), values, true, Set.of())));
   }
 
   /** Only a mapping file that ignores the column by its name turns the comparison off. */

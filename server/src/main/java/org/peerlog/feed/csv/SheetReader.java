@@ -95,7 +95,11 @@ final class SheetReader {
     if (depth == 1 && !reader.valueOf(assembly).equals(CrossReference.BLANK)) {
       bills.enterProduct(tables.number(reader.valueOf(assembly)), reader.line());
     }
-    if (bills.enter(depth, reader.line()) || reader.isLeftOut()) {
+    boolean isInsideLeftOut = bills.enter(depth, reader.line());
+    if (sheet.layout().columns().containsKey(Layout.OUTLINE)) {
+      bills.checkOutline(depth, reader.level());
+    }
+    if (isInsideLeftOut || reader.isLeftOut()) {
       return false;
     }
     if (depth == 0) {

@@ -1,5 +1,6 @@
 package org.peerlog.feed.csv;
 
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -58,7 +59,9 @@ final class Validity {
         continue;
       }
       if (bound.isMapped) {
-        if (!admitsToday(bound.role, layout.dates().read(column, field))) {
+        Date day = layout.dates().read(column, field);
+        if (!admitsToday(bound.role, day)) {
+          refusePlaceholder(column, field, day);
           return false;
         }
       } else if (!(layout.dates().tryToRead(field) instanceof Date day)
@@ -70,6 +73,16 @@ final class Validity {
       }
     }
     return true;
+  }
+
+  /** For "no end", many programs write the first day of their calendar. */
+  private static void refusePlaceholder(String column, String field, Date day) {
+    if (day.epochDay() == 0 || LocalDate.ofEpochDay(day.epochDay()).getYear() <= 1904) {
+      throw new BadFieldException(
+          ("%s is \"%s\", which often means that the line has no end; if so, say blank = [\"%s\"]"
+                  + " in the mapping file, and otherwise skip { \"%s\" = \"%s\" }")
+              .formatted(column, field, field, column, field));
+    }
   }
 
   private boolean admitsToday(String role, Date day) {

@@ -174,6 +174,8 @@ class OrdinaryFilesTest {
         .contains("encoding = UTF-16");
     acme.file("outside.csv", suppliers, ISO_8859_1).map("encoding = windows-1252");
     acme.run("sync").expect(0);
+    assertThat(acme.file("outside.csv", "supplier\nElm").map("encoding = UTF-16").refusal("sync"))
+        .contains("If this file is not UTF-16");
     acme.file("outside.csv", suppliers, UTF_16).map("encoding = UTF-16").run("load").expect(0);
     assertThat(acme.rows("?- outside(S).")).containsExactly("Müller");
   }
