@@ -3,6 +3,7 @@ package org.peerlog.node.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.nio.ByteBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,6 +54,29 @@ class LoadMonitorTest {
     assertThat(longestForecastWhileTheQueueGrows(worker, SMALL_BYTES)).isGreaterThan(1000);
   }
 
+  @Test
+  void aQueueBehindOneWalksRepliesIsNoBacklog() {
+    assertThat(longestForecastAmongRepliesOf(1)).isZero();
+  }
+
+  @Test
+  void aQueueOfManyWalksRepliesIsABacklog() {
+    assertThat(longestForecastAmongRepliesOf(5)).isGreaterThan(1000);
+  }
+
+  /** The walks take turns, and each reply is followed by a frame of some small query. */
+  private long longestForecastAmongRepliesOf(int walks) {
+    long longest = 0;
+    for (int reply = 0; reply < 100; reply++) {
+      now += 20;
+      delayMillis += 6;
+      receive(otherWorker, 1 + reply % walks, 64 << 10);
+      receive(worker, 100 + reply, 8 << 10);
+      longest = Math.max(longest, forecast.millis(now));
+    }
+    return longest;
+  }
+
   /** Every fifth frame has this size, and goes to this worker. */
   private long longestForecastWhileTheQueueGrows(LoadMonitor taker, int bytes) {
     long longest = 0;
@@ -66,7 +90,11 @@ class LoadMonitorTest {
   }
 
   private void receive(LoadMonitor monitor, int bytes) {
-    var frame = new byte[bytes];
+    receive(monitor, 0, bytes);
+  }
+
+  private void receive(LoadMonitor monitor, long query, int bytes) {
+    byte[] frame = ByteBuffer.allocate(bytes).putLong(query).array();
     LoadNote.writeClock(frame, now - delayMillis);
     LoadNote.writeBusyPercent(frame, 90);
     monitor.beginTurn(now);
