@@ -21,7 +21,7 @@ Each row is **one run**, on a seed that we had not tuned on, and each cell is ab
 
 - **Queries teach enough at 200 million facts.** By half minutes after the cold phase, p99 was 2,610, 1,395, 935, 802, 717 and 659 ms. So no sweep is back.
 - **Thousands of loops are at the limit.** Their last half minutes of teaching had 1,007, 1,049, 952 and 943 ms.
-- **Loss misses its goal, and is worse at the later commit.** We did not trace that. Between the two came the booking of work, and the last two changes below.
+- **Loss misses its goal, and is worse at the later commit.** [It was traced later](collapsed-pacing.md). Between the two came the booking of work, and the last two changes below.
 - *Cold* is the first 20 s of full audits, on JVMs that had had 20 s of small ones, and stores that had just been loaded. An audit then took two to twelve times its usual CPU, so the cores were full. On idle nodes, the model of `RelayBenchmark` gives a cold p99 of 1.4 s.
 - *New subjects* are the least popular ones. At 20 million facts the large products are few, so some of those had been asked before.
 
@@ -89,3 +89,8 @@ No seed had round trips long enough for direct calls, so `--far` is new. All 17 
 **Seed 701103 is [B474](bugs/B474-checked-version-lost-in-a-crash.md).** A node checked a link and crashed before it reported. The origin ignores the loss of a node that it has only checked. That peer was then written, and its first real call read the newer version.
 The verdict names that version, but it is later than the one at the check. In seed 701004, the last `Finish` was still on a slow link when the simulation demanded that all be freed.
 It had waited 400 ms for a packet to share, so the network had looked quiet. The simulation now lets frames that were sent by its limit arrive.
+
+## The sixteen shapes
+
+At d2eccc7f, fifteen of the designer's sixteen shapes on a loop of 40 peers are within their bounds; [the lines](results/wide-area/shapes-d2eccc7f.txt) have each.
+The other, `where-used`, expects the assemblies of 40 members that have shared nothing with the asker. The form gives the part and the asker's own product, and says that it covers only the asker. To give more would be the leak that its new meaning mended.
