@@ -1,6 +1,7 @@
 package org.peerlog.engine.origin;
 
 import static java.util.Objects.requireNonNull;
+import static org.peerlog.engine.origin.AwaitedPeers.ANY_PEER;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -34,9 +35,6 @@ import org.peerlog.value.Value;
 
 /** One try at a query, along one route, from its first message until its ledger is settled. */
 final class Attempt {
-
-  /** Stands for the peer of a release, which is for a whole node. */
-  static final int ANY_PEER = -1;
 
   /**
    * The news of a good end waits to share packets if it is for more nodes, or the origin is busy.

@@ -10,6 +10,9 @@ import org.peerlog.engine.origin.Debts.Debt;
 
 /** Works out which peers owe an attempt an answer, from the messages that are outstanding. */
 final class AwaitedPeers {
+  /** Stands for the peer of a release, which is for a whole node. */
+  static final int ANY_PEER = -1;
+
   /** Of the awaited peers that are not in the directory, since a member can make up any number. */
   private static final int MOST_UNLISTED_PEERS = 64;
 
@@ -29,7 +32,7 @@ final class AwaitedPeers {
     int node = sent.message().node();
     for (int i = 0; i < sent.message().peerCount(); i++) {
       int peer = sent.message().peerAt(i);
-      if (peer == Attempt.ANY_PEER) {
+      if (peer == ANY_PEER) {
         wholeNodes.add(node);
       } else if (debts.containsKey(peer)
           || context.directory().peer(peer) != null
