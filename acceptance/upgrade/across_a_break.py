@@ -64,6 +64,7 @@ def main():
             archive = subprocess.run(["git", "-C", ROOT, "archive", options.old], stdout=subprocess.PIPE, check=True)
             subprocess.run(["tar", "x", "-C", sources], input=archive.stdout, check=True)
             old = Path(sources) / "peerlog"
+            subprocess.run([old, "--version"], env=os.environ | {"PEERLOG_NO_BUILD": ""}, check=True)  # Builds it.
         cross(old, options.base_port)
     print(f"Every version came over from {options.old}.")
 
