@@ -18,7 +18,6 @@ import org.peerlog.engine.api.KeyedRows;
 import org.peerlog.engine.api.LoadListener;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Question;
-import org.peerlog.engine.origin.Debts.Debt;
 import org.peerlog.engine.path.PathRelay;
 import org.peerlog.engine.table.WalkStart;
 import org.peerlog.engine.wire.CriticalPath;

@@ -6,7 +6,6 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
-import org.peerlog.engine.origin.Debts.Debt;
 
 /** Works out which peers owe an attempt an answer, from the messages that are outstanding. */
 final class AwaitedPeers {

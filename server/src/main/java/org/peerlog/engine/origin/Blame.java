@@ -15,7 +15,6 @@ import org.peerlog.directory.NodeAddress;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Wait;
-import org.peerlog.engine.origin.Debts.Debt;
 import org.peerlog.engine.wire.Route;
 import org.peerlog.transport.Releases;
 import org.peerlog.value.Value;

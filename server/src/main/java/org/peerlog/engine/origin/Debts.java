@@ -8,8 +8,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.directory.Peer;
-import org.peerlog.engine.api.Missing;
 
 /**
  * The peers that a query has called, in any of its attempts, and that still owe it an answer.
@@ -31,28 +29,10 @@ final class Debts {
   /** The peers with a copy that has said that it serves, since they were last found absent. */
   private final Set<Integer> returned = new HashSet<>();
 
-  /**
-   * @param witness the node on whose word it is owed
-   * @param isOwnWork whether the peer has the call, and is at work on it
-   * @param isIncidental whether it is only being asked again, or is not known to be the one on its
-   *     node that is awaited. It is then named only if it is down, or nobody else owes anything.
-   * @param absence what was said when neither of its copies could be used
-   */
-  record Debt(
-      int peer, int witness, boolean isOwnWork, boolean isIncidental, @Nullable Missing absence) {
-    static Debt ofAbsent(Peer peer, int witness, Missing absence) {
-      return new Debt(peer.id(), witness, false, false, absence);
-    }
-
-    private Debt asIncidental() {
-      return new Debt(peer, witness, isOwnWork, true, absence);
-    }
-  }
-
   /** Replaces any other debt of that peer. */
   void foundAbsent(Debt debt) {
-    carried.put(debt.peer, debt);
-    returned.remove(debt.peer);
+    carried.put(debt.peer(), debt);
+    returned.remove(debt.peer());
   }
 
   void serves(int peer) {
@@ -82,7 +62,10 @@ final class Debts {
   }
 
   List<Integer> absentPeers() {
-    return carried.values().stream().filter(debt -> debt.absence != null).map(Debt::peer).toList();
+    return carried.values().stream()
+        .filter(debt -> debt.absence() != null)
+        .map(Debt::peer)
+        .toList();
   }
 
   /**
@@ -95,9 +78,9 @@ final class Debts {
       boolean isRepeating = now - attempt.startedAt < REPEAT_MILLIS;
       for (Debt debt : attempt.awaited(isForVerdict)) {
         all.merge(
-            debt.peer,
-            isRepeating && answered.contains(debt.peer) ? debt.asIncidental() : debt,
-            (older, newer) -> older.isIncidental ? newer : older);
+            debt.peer(),
+            isRepeating && answered.contains(debt.peer()) ? debt.asIncidental() : debt,
+            (older, newer) -> older.isIncidental() ? newer : older);
       }
     }
     return new ArrayList<>(all.values());
@@ -108,9 +91,9 @@ final class Debts {
     List<Debt> owed =
         attempt.isSettled() ? attempt.absent() : all(attempt, now, /* isForVerdict= */ true);
     carried.clear();
-    owed.forEach(debt -> carried.put(debt.peer, debt));
+    owed.forEach(debt -> carried.put(debt.peer(), debt));
     for (int peer : attempt.peersHeardFrom()) {
-      if (carried.get(peer) instanceof Debt debt && !debt.isIncidental) {
+      if (carried.get(peer) instanceof Debt debt && !debt.isIncidental()) {
         answered.remove(peer);
       } else {
         answered.add(peer);
@@ -121,7 +104,7 @@ final class Debts {
   long memoryBytes() {
     long bytes = (long) DEBT_BYTES * (carried.size() + answered.size());
     for (Debt debt : carried.values()) {
-      bytes += debt.absence == null ? 0 : debt.absence.memoryBytes();
+      bytes += debt.absence() == null ? 0 : debt.absence().memoryBytes();
     }
     return bytes;
   }
