@@ -32,10 +32,10 @@ compare() {
 }
 
 form() { compare form --standard-rules --rivals neo4j "$@"; }
-plain() { compare plain --old "$OLD/peerlog" --seconds 4 --rivals neo4j "$@"; }
+plain() { compare plain --old "$OLD/peerlog" --seconds 3 --rivals neo4j "$@"; }
 
 # The older form words its rows otherwise, so it needs its own driver. Give its --rivals arity = "0..*" first.
-old_form() { cd "$OLD" && compare old-form --standard-rules "$@" --rivals; }
+old_form() { cd "$OLD" && compare old-form --standard-rules --seconds 3 "$@" --rivals; }
 
 small_cache() {
   for conf in "$1"/nodes/*/node.conf; do echo "query.cache = $2" >>"$conf"; done
@@ -136,7 +136,7 @@ small_origin() {
 }
 
 airframe() {
-  CORES=12 pinned tools/measure-airframe "$SCRATCH/airframe" --base-port "$port" "$@" |
+  CORES=12 pinned tools/measure-airframe "$SCRATCH/airframe" --base-port "$port" "$@" 2> >(grep -v '^Made\|^This layout' >&2) |
     jq -rs 'group_by(.name)[] | [.[0].name, (map(.status) | unique[]), (map(.seconds * 1000 | round) | join("/")), "ms"] +
       if .[0].faults_at then [(map(.bytes / 1e6 | round) | join("/")), "MB", (map(.faults_at) | tojson), (map(.missing // empty) | tojson[:200])]
       elif .[0].parts then [.[0].parts, "parts", .[0].facts_read, "read", .[0].tuples_shipped, "shipped"]
@@ -146,7 +146,7 @@ airframe() {
 # One turn of one system, which is started anew. With a second argument, it only loads.
 guards() {
   local folder=$SCRATCH/guards-$1 system=peerlog
-  [[ $1 != old ]] || export PEERLOG=$OLD/peerlog
+  [[ $1 != old ]] || cd "$OLD" # Its own driver, since today's client needs newer nodes.
   [[ $1 != postgres ]] || system=postgres
   pinned tools/bench up "$folder" "${placed[@]}" --system "$system" &>"$folder.log" || tail -n 5 "$folder.log"
   [[ -n ${2:-} ]] || pinned tools/bench guards --in "$folder" --warm-up 90 --passes 3 | tail -n 1 |
