@@ -115,4 +115,4 @@ The gains below are estimates for that model, which then gives 19.6 to 19.9 minu
 The unit tests, the Python tests, `console`, `acceptance` and five conformance parts were also run with the clock 100 days ahead, and no date failed them.
 Some tests work out today's date before they ask a node, so they may fail across midnight, UTC. That was read and not tried.
 Three other chances of failing were removed: `tar` stopped if a folder changed while `readme` copied it, a slow node of the Python tests could train the shared build, and `promtool` was downloaded in every run.
-The Python tests' libraries are not pinned, and the promise check's clients make some choices without its seed.
+The Python tests' main libraries are pinned. The promise check's clients make some choices without its seed.
