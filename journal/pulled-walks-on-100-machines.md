@@ -79,7 +79,7 @@ Direct hops have since been bounded above 16 nodes.
 ## The third run
 
 All nodes were restarted, untrained, on 15cfdee1 with [paced portfolios](sliced-portfolios.md#sharing-the-night-with-the-days-audits). Audits began 20 s later, at 50 a second and 40 ms. In their first 30 s, 45% were refused, and none in the next 90 s. In that run of 255 s, 192 admitted audits missed.
-The night followed, and took 749 s. It also taught the loops: p99 had stayed near 1.7 s through 70,000 audits, and was 946 ms after it. [The page of figures](../docs/performance.md#on-100-machines) has the rest.
+The night followed, and took 749 s. It also taught the loops: p99 had stayed near 1.7 s through 70,000 audits, and was 946 ms after it. With jitter and loss it was 1,030 ms. At 2 ms, 220 a second had a p99 of 688 ms, and at 280, 3% were refused.
 
 With the largest supplier paused at 150 a second, no answer was incomplete or refused, and the ten seconds around the pause had a p99 of 1,103 ms. 32 audits failed, 31 of them in a handshake that never ended, which we take for those asked at the paused node. The driver then counted a form at the wrong node, so it could not set them apart.
 
