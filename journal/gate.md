@@ -116,3 +116,18 @@ The unit tests, the Python tests, `console`, `acceptance` and five conformance p
 Some tests work out today's date before they ask a node, so they may fail across midnight, UTC. That was read and not tried.
 Three other chances of failing were removed: `tar` stopped if a folder changed while `readme` copied it, a slow node of the Python tests could train the shared build, and `promtool` was downloaded in every run.
 The Python tests' main libraries are pinned. The promise check's clients make some choices without its seed.
+
+## The full runs with borrowing
+
+Each ran on a fresh clone and 32 cores. The first failed twice:
+
+- `readme`: splitting `Attempt` had made a cycle of four classes, through a constant and the nested `Debt`. Both moved, and the test is unchanged.
+- `upgrade-across-a-break`: `PEERLOG_NO_BUILD` reached the old release's checkout, which the script now builds itself.
+
+The first two runs had the same packing, and kept their cores busy for 367 and 299 core-minutes. Why they differ is not known.
+Ordering the parts by the first run's times gained nothing in the model, so `.ci/minutes.txt` stayed as it was. The second run crossed midnight, UTC.
+
+| commit | minutes | result |
+|---|---|---|
+| 75514049 | 20.0 | FAILED: readme upgrade-across-a-break |
+| 4b0d6b22 | 17.8 | passed |
