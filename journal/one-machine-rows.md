@@ -1,7 +1,7 @@
 # The benchmark's one-machine rows
 
-We wanted every row at one commit, on new seeds, with three turns each. Time allowed that for the comparison with Neo4j, the large audits and the runs at 40 ms, at 75514049.
-The other rows are from a rehearsal at f4c4eec5, some with one turn. No answer was wrong.
+We wanted every row at one commit, on new seeds, with three turns each. Time allowed that for most, at 75514049.
+The guards and the large peer have one turn each, from a rehearsal at f4c4eec5, which also gave the costs on 32 small nodes. No answer was wrong.
 [The script](results/one-machine/rows.sh) has the commands, and [the raw lines](results/one-machine/rows-75514049.txt) have every turn.
 
 ## What we found
