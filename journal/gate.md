@@ -131,3 +131,4 @@ Ordering the parts by the first run's times gained nothing in the model, so `.ci
 |---|---|---|
 | 75514049 | 20.0 | FAILED: readme upgrade-across-a-break |
 | 4b0d6b22 | 17.8 | passed |
+| 61fd170d | 18.9 | passed |
