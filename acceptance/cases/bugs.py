@@ -9,10 +9,14 @@ FOLDER = ROOT / "journal/bugs"
 
 # The kinds of open bug, worst first, with their headings in docs/known-issues.md.
 KINDS = {
-    "data": "Lost writes, and wrong or outdated answers",
+    "loss": "Lost writes",
+    "false-pass": "Audits that look clean and are not",
+    "answer": "Other wrong answers",
     "security": "Secrets and rights",
+    "crash": "Crashes and hangs",
     "operations": "Needless failures, and operations",
     "overload": "Overload and deadlines",
+    "tests": "Gaps in the tests",
 }
 
 
@@ -32,7 +36,7 @@ def read_bug(path: Path) -> Bug:
     head = path.read_text(encoding="utf-8").split("\n## ")[0]
     fields: dict[str, str] = dict(re.findall(r"(?m)^- (\w+): (.+)$", head))
     is_open = fields.get("Status") == "open"
-    required = ["Status", "Promises", "Tests"] + (["Kind", "Symptom", "Workaround"] if is_open else [])
+    required = ["Status", "Promises", "Tests"] + (["Kind", "Symptom"] if is_open else [])
     name = path.relative_to(ROOT)
     if missing := [field for field in required if field not in fields]:
         raise SystemExit(f'{name}: add a line "- {missing[0]}: ..." under its title; see acceptance/cases/README.md')
@@ -45,7 +49,7 @@ def read_bug(path: Path) -> Bug:
         path=path,
         is_open=is_open,
         promises=fields["Promises"].replace(",", " ").split(),
-        tests=fields["Tests"].replace(",", " ").split(),
+        tests=[] if fields["Tests"] == "none" else fields["Tests"].replace(",", " ").split(),
         kind=fields.get("Kind", ""),
         symptom=fields.get("Symptom", ""),
         workaround=fields.get("Workaround", ""),

@@ -1,0 +1,26 @@
+#!/usr/bin/env python3
+"""Tonight's bom.csv ends inside the quantity of its fifth line, of 90. The control has 200 lines, and so is guarded."""
+
+from _caveats import Site, certificates, main, need
+
+
+def case(trigger):
+    with Site() as w:
+        w.up()
+        parts = [f"P-{number}" for number in range(100, 190 if trigger else 300)]
+        lines = ["assembly,part,supplier,quantity\n"] + [f"DOOR,{part},x,12\n" for part in parts]
+        listed = "".join(f"{part}\n" for part in parts)
+        rest = {
+            "part": "id\nDOOR\n" + listed,
+            "raw": "part\n" + listed,
+            "certificate": certificates("DOOR", *parts[:-1]),
+        }
+        need(w.sync("x", bom="".join(lines), **rest).returncode == 0, "the first night failed")
+        need(w.form("x", "upstream?part=DOOR")["findings"] == 1, "no finding")
+        night = w.sync("x", bom="".join(lines[:6])[:-2], **rest)
+        print("expected: a refused sync")
+        if night.returncode == 0 and w.at("x", "audit", "DOOR").returncode == 0:
+            return "nearly all of the bill went, and the product now passes"
+
+
+main(case)

@@ -1,0 +1,17 @@
+# B613: `POST /facts` takes slips that a load refuses
+
+- Status: open
+- Promises: P72, P160
+- Tests: caveats/post_facts_takes_slips.py
+- Kind: false-pass
+- Symptom: `POST /facts` takes slips that a load refuses.
+
+## How it showed
+
+A reading of what the documents, the journal and the tests admitted found it at a82eeb51. It needs plain use.
+
+A line under `00471` for `00417`, or a revocation of `00471`, gets 200. The audit passes. The same rows as CSV are refused. Shown in 3 of 3 runs; the control passes. Admitted: loading, B350.
+
+## Cause
+
+SlipCheck.java looks only for like spellings. Fix: run the load's checks once the peer has parts, with `skip_check` to lift them; or report stray bills and revocations in `status` and the portfolio.

@@ -1,0 +1,17 @@
+# B614: a peer with its own `certified` rule takes a misspelt bill
+
+- Status: open
+- Promises: P72, P160
+- Tests: caveats/own_rule_takes_a_misspelt_bill.py
+- Kind: false-pass
+- Symptom: A peer with its own `certified` rule takes a misspelt bill.
+
+## How it showed
+
+A reading of what the documents, the journal and the tests admitted found it at a82eeb51. It needs an unusual setting.
+
+The peer lists no parts, and certifies by a rule of its own. One line is under `00471` for `00417`. The load exits with 0, and the audit passes without it. Shown in 3 of 3 runs; the control passes. Admitted: B360.
+
+## Cause
+
+AssemblyCheck.java has no list to check against. Fix: take the parts with certificates as the list, or demand `product` there.

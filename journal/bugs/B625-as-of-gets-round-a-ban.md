@@ -1,0 +1,17 @@
+# B625: an asker gets round a ban by choosing another peer's version
+
+- Status: open
+- Promises: P78, P110
+- Tests: caveats/as_of_gets_round_a_ban.py
+- Kind: security
+- Symptom: An asker gets round a ban by choosing another peer's version.
+
+## How it showed
+
+A reading of what the documents, the journal and the tests admitted found it at a82eeb51. It needs plain use.
+
+`shown(X) :- secret(X), not banned@b(X).` X was banned before it was stored, so it was never shown. `as_of` with an old `b` gives it. Shown in 3 of 3 runs; the control passes. Admitted: SECURITY, journal/safe-defaults.md.
+
+## Cause
+
+`as_of` may mix versions that never coexisted. Partial fix: deny a call under a negation if the callee's version was replaced before the caller's was written. A chosen `today` is in I4, so `rules check` can only warn.

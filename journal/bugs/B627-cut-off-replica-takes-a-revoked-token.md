@@ -1,0 +1,17 @@
+# B627: a cut-off replica of three takes a revoked token
+
+- Status: open
+- Promises: P81, P110
+- Tests: caveats/cut_off_replica_takes_a_revoked_token.py
+- Kind: security
+- Symptom: A cut-off replica of three takes a revoked token.
+
+## How it showed
+
+A reading of what the documents, the journal and the tests admitted found it at a82eeb51. It needs an ordinary fault.
+
+One replica is cut from the primary only. The revocation gets 503, and two copies refuse the token. The third goes on answering it, though it asks the other replica before each read. Shown in 3 of 3 runs; the control passes. Admitted: three-copies.
+
+## Cause
+
+ReadIndex.java compares only versions. Fix: put the token list's serial in that reply, and give 503 when behind. A running query there should ask again now and then, to see a withdrawn export.

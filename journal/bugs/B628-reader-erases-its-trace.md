@@ -1,0 +1,17 @@
+# B628: a reader can erase its trace from the disclosure log
+
+- Status: open
+- Promises: P92
+- Tests: caveats/reader_erases_its_trace.py
+- Kind: security
+- Symptom: A reader can erase its trace from the disclosure log.
+
+## How it showed
+
+A reading of what the documents, the journal and the tests admitted found it at a82eeb51. It needs a hostile member.
+
+A rival reads a bill, and then asks harmless questions until the entry is pushed out, with no gap shown. The case sets the log to 1 MiB. A move or a restore drops the whole log. Shown in 3 of 3 runs; the control passes. Admitted: SECURITY, http-api.
+
+## Cause
+
+DisclosureFiles.java drops the oldest entries, whoever's they are. Fix: fold dropped entries into totals by origin, relation and day; and put the log in backups and moves.

@@ -1,0 +1,17 @@
+# B629: a removed member keeps its access at a node that has not heard
+
+- Status: open
+- Promises: P84, P197
+- Tests: none
+- Kind: security
+- Symptom: A removed member keeps its access at a node that has not heard.
+
+## How it showed
+
+A reading of what the documents, the journal and the tests admitted found it at a82eeb51. It needs an ordinary fault.
+
+Not yet shown. A node is off while a member is removed. It returns, cut off from all but the removed node, and answers its queries without end. Browsers never learn of a removal. Admitted: SECURITY, membership.
+
+## Cause
+
+Directories do not expire. Partial fix: after a start, or a day alone, serve other members only once several nodes have confirmed the serial.

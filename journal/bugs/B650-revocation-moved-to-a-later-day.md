@@ -1,0 +1,17 @@
+# B650: a sync lifts a revocation by moving its day into the future
+
+- Status: open
+- Promises: P158
+- Tests: files/revocation_moved_to_a_later_day.py
+- Kind: false-pass
+- Symptom: A sync lifts a revocation by moving its day into the future.
+
+## How it showed
+
+An independent test of the feeds and imports found it at a82eeb51. It needs plain use.
+
+LEAF was revoked on 2026-03-01. Tonight's file says 2062-03-01. Expected a refusal without `--allow-removals`. The sync removes the revocation that counts, and LEAF is certified. Shown in 3 of 3 runs; the control passes.
+
+## Cause
+
+DroppedRevocationCheck.java:60 lets any kept revocation stand in for the dropped one, even if it has not begun. It should do so only if its day is no later than today, or than the dropped one's.

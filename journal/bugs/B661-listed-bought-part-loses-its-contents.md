@@ -1,0 +1,17 @@
+# B661: an import leaves out what is inside a bought part that `part` lists
+
+- Status: open
+- Promises: P173, P178
+- Tests: files/listed_bought_part_loses_its_contents.py
+- Kind: false-pass
+- Symptom: An import leaves out what is inside a bought part that `part` lists.
+
+## How it showed
+
+An independent test of the feeds and imports found it at a82eeb51. It needs plain use.
+
+The list of materials has HINGE, which is bought from a non-member that acme vouches for. A document nests the expired PIN in it. The note says "You make parts with these numbers too", PIN is dropped, and DOOR passes. Shown in 3 of 3 runs; the control passes.
+
+## Cause
+
+NewBills.java:79 takes a row in `part` to mean "we make it", though BoughtPartCheck says that it is no such sign. Keep the contents unless the peer has a bill or use of its own for that number; otherwise object.

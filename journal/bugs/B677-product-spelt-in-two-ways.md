@@ -1,0 +1,17 @@
+# B677: a product that is spelt in two ways loses lines
+
+- Status: open
+- Promises: P160
+- Tests: files/product_spelt_in_two_ways.py
+- Kind: false-pass
+- Symptom: A product that is spelt in two ways loses lines.
+
+## How it showed
+
+An independent test of the feeds and imports found it at a82eeb51. It needs plain use.
+
+One export has `DOOR` and `Door`, in both part.csv and bom.csv. product.csv has `DOOR`. The expired PIN is under `Door`. Nothing is said, and the audit of all products has no findings. Shown in 3 of 3 runs; the control passes.
+
+## Cause
+
+AssemblyCheck.java:235 refuses a listed twin only if the other spelling is used in a bill, which a product never is. Count products and other assemblies too.

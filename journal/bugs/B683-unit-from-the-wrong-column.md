@@ -1,0 +1,17 @@
+# B683: the unit is read from the wrong column
+
+- Status: open
+- Promises: P157, P169
+- Tests: files/unit_from_the_wrong_column.py
+- Kind: answer
+- Symptom: The unit is read from the wrong column.
+
+## How it showed
+
+An independent test of the feeds and imports found it at a82eeb51. It needs plain use.
+
+A bill has `Unit` and `Stock UOM`, and the mapping converts grams. 2 kg and 500 g give a total of 502, and not 2.5. Shown in 3 of 3 runs; the control passes.
+
+## Cause
+
+UnitNames.java:14 prefers any name that ends in `uom`, and takes the first of several. An import does likewise: with the property `erp:weight:unit`, 8 bolts are stored as 8 kg (seen once). Refuse where several columns fit and disagree, and leave out other measures' units.

@@ -1,0 +1,17 @@
+# B696: `rules upgrade` takes over a member's table of the same name
+
+- Status: open
+- Promises: P105
+- Tests: audits/upgrade_takes_over_an_own_relation.py
+- Kind: false-pass
+- Symptom: `rules upgrade` takes over a member's table of the same name.
+
+## How it showed
+
+An independent test of a week of audits found it at a82eeb51. It needs plain use.
+
+A member on 0.1.0 lists every known standard in its own `standard(name: text)`. The upgrade is not refused, and all are now accepted: a part with only ISO 14001 passes. Shown in 3 of 3 runs; the control passes.
+
+## Cause
+
+StandardUpgrade.java:114 skips statements that the new release also has, before it looks for clashes. Each new table is open to this. Refuse any name that the base lacks.

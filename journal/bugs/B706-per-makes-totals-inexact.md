@@ -1,0 +1,17 @@
+# B706: `per` makes totals inexact
+
+- Status: open
+- Promises: P75, P167
+- Tests: audits/per_makes_totals_inexact.py
+- Kind: answer
+- Symptom: `per` makes totals inexact.
+
+## How it showed
+
+An independent test of a week of audits found it at a82eeb51. It needs plain use.
+
+One sheet per 3 hinges, and 12 hinges: the total is 3.999999999999999996, with no remark. Shown in 3 of 3 runs; the control passes.
+
+## Cause
+
+feed/csv/RowReader.java:274 rounds, though language.md says that a write is never rounded. Store the divisor, or say that it rounds.

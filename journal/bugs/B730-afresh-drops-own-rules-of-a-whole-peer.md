@@ -1,0 +1,17 @@
+# B730: `rules install --afresh` drops the own rules of a peer that has lost nothing
+
+- Status: open
+- Promises: P152
+- Tests: writes/afresh_drops_own_rules_of_a_whole_peer.py
+- Kind: false-pass
+- Symptom: `rules install --afresh` drops the own rules of a peer that has lost nothing.
+
+## How it showed
+
+An independent review of the ways to write facts found it at a82eeb51. It needs an unusual setting.
+
+Run the runbook's command for two empty disks at a whole peer, as when its volume has just come back. It succeeds. The facts stay, though the flag says "with no facts". The member's own revoking rule goes, and LEAF passes. Shown in 3 of 3 runs; the control passes.
+
+## Cause
+
+RulesCommand.java:107 skips its guard for that flag, and Primary.java:252 ignores the flag unless the peer is emptied. Answer 409 there.

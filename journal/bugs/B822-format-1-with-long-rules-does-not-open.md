@@ -1,0 +1,17 @@
+# B822: a format-1 store or backup does not open if its rules ever passed 8 KiB
+
+- Status: open
+- Promises: P43, P45
+- Tests: operations/format_1_with_long_rules_does_not_open.py
+- Kind: loss
+- Symptom: A format-1 store or backup does not open if its rules ever passed 8 KiB.
+
+## How it showed
+
+An independent test of the operator's tools found it at a82eeb51. It needs plain use.
+
+A format-1 peer has rules of 9 KB. After the upgrade both copies stop, with "… is not between 0 and 8192; restart the node", and `restore` refuses its backup likewise. It is enough that a past version had such rules. The earlier build then does not start, since the tokens' file was rewritten. Shown in 3 of 3 runs; the control passes.
+
+## Cause
+
+FormatOne.java:91 reads the program with `getString()`, whose limit is a fact's. Schema.java:85 rightly passes `SizeLimits.SOURCE_BYTES`.

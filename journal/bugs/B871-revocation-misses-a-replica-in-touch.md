@@ -1,0 +1,17 @@
+# B871: after a new key beside a replica that is down, a revocation misses the running replica
+
+- Status: open
+- Promises: P81, P114, P194
+- Tests: membership/revocation_misses_a_replica_in_touch.py
+- Kind: security
+- Symptom: After a new key beside a replica that is down, a revocation misses the running replica.
+
+## How it showed
+
+An independent test of moves and keys found it at a82eeb51. It needs an ordinary fault.
+
+Of three copies, kill a replica, change the primary's key, and revoke a token. By three-copies.md, after the 503 every copy in touch with the primary refuses it. The running replica goes on answering it. Writes and new tokens stop too, and the status names no node or command. Shown in 3 of 3 runs; the control passes.
+
+## Cause
+
+ListOffers.java:209, ListRecovery.java:72. In any new term the primary sends no list until it has seen both replicas', though it has been current throughout. Send revocations at once. Stamping.java:212 hides the silent replica.

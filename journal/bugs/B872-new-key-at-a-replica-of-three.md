@@ -1,0 +1,17 @@
+# B872: with three copies, a replica's new key stops all writes until the owner signs again
+
+- Status: open
+- Promises: P93, P114
+- Tests: membership/new_key_at_a_replica_of_three.py
+- Kind: operations
+- Symptom: With three copies, a replica's new key stops all writes until the owner signs again.
+
+## How it showed
+
+An independent test of moves and keys found it at a82eeb51. It needs plain use.
+
+Change a replica's key as membership.md says: `--new-key`, `admit --replace`, and install at that node while it serves. No outage is promised. Every write then fails, and the status says to start the former copy's node, which is running. Shown in 3 of 3 runs; the control, with two copies, passes.
+
+## Cause
+
+Only the process that had the old key can vouch for it (`Stamping.ownKeys`). A replica of three holds no roll call (Replica.java:111), and its word would not count (Primary.java:298). Let its answer to the primary's call speak for its old key too.

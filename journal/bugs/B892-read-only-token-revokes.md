@@ -1,0 +1,17 @@
+# B892: a token's read-only form revokes tokens at a replica
+
+- Status: open
+- Promises: P82, P81
+- Tests: access/read_only_token_revokes.py
+- Kind: security
+- Symptom: A token's read-only form revokes tokens at a replica.
+
+## How it showed
+
+An independent test of roles, exports and records found it at a82eeb51. It needs plain use.
+
+`DELETE /tokens/ID` goes to the replica, with the read-only form of an owner's token. The reply is 503, but the replica now gives that token 401, also after a restart. The primary still takes it. Shown in 3 of 3 runs; the control passes. With three copies, each replica's host is sent that form.
+
+## Cause
+
+Gate.java:194 refuses the read-only form only at the primary, so that `token revoke` can reach a cut-off replica. Fix: have that command send a proof for the one id, derived from the whole token.

@@ -1,0 +1,17 @@
+# B917: with no product.csv, a portfolio of small products ends with `limit`
+
+- Status: open
+- Promises: P144, P145
+- Tests: stress/portfolio_without_a_product_list_ends_with_limit.py
+- Kind: operations
+- Symptom: With no product.csv, a portfolio of small products ends with `limit`.
+
+## How it showed
+
+An independent test of size and load found it at a82eeb51. It needs plain use.
+
+A peer has 3,000 products of 102 parts each, no findings, and no `product` rows, which are optional. `portfolio` ends with `limit` and no rows. With the same products listed, it is complete. Shown in 3 of 3 runs; the control passes.
+
+## Cause
+
+`EvidenceQuery.within` tests the range after `catalogue`, so every slice derives the whole catalogue (standard.dl:171-173), with tables for every assembly. Smaller ranges save nothing. 400,000 listed products of two parts end with `limit` too (seen once). Put the range into the scan, before `goes_into_another` and `has_top`.
