@@ -38,7 +38,11 @@ public final class StandardRules {
 
   /** The text of each release that a peer may still be running, newest first. */
   public static List<String> releases() {
-    return List.of(text(), read("standard-0.2.0.dl"), read("standard-0.1.0.dl"));
+    return List.of(
+        text(),
+        read("standard-0.2.0-units.dl"),
+        read("standard-0.2.0.dl"),
+        read("standard-0.1.0.dl"));
   }
 
   private static String read(String name) {
