@@ -20,7 +20,7 @@ def case():
             file = ("night,id,note\n" + "".join(f"{night},{i},{random_text(1000)}\n" for i in range(ROWS))).encode()
             replies = {}
 
-            def upload(names):
+            def upload(names, file=file, replies=replies):
                 for name in names:
                     try:
                         cluster.load_csv("acme", name, file)
