@@ -8,12 +8,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.peerlog.copy.WriteHold;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Refusal;
 import org.peerlog.http.load.LoadProgress.Phase;
 import org.peerlog.language.Program;
+import org.peerlog.memory.Fuel;
 import org.peerlog.store.ConflictException;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.StaleException;
@@ -37,14 +37,15 @@ final class Load {
   private final Staging staging;
   private final LoadProgress progress;
   private final LoadTurn turn;
+  private final Merge merge;
 
   /** The relations that the client sent. A check may add others, for its own records. */
   private final List<String> reported;
 
   private OptionalLong ifVersion;
-  private @Nullable Comparison last;
 
-  Load(LoadRequest request, Staging staging, LoadProgress progress, LoadTurn turn) {
+  Load(LoadRequest request, Staging staging, LoadProgress progress, LoadTurn turn, Merge merge) {
+    this.merge = merge;
     this.request = request;
     this.call = request.call();
     this.staging = staging;
@@ -62,10 +63,10 @@ final class Load {
 
   /** Blocks until it has an outcome, and returns the reply. */
   ObjectNode run() throws InterruptedException {
-    LoadChecks.ALL.forEach(check -> check.rewrite(request, staging));
     boolean needsRules = call.latest().version() == 0;
     if (request.isDryRun()) {
-      return check(compare(needsRules ? new EmptyPeer(staging.program()) : call.latest()))
+      return judge(needsRules ? new EmptyPeer(staging.program()) : call.latest())
+          .report()
           .put("dry_run", true);
     }
     if (needsRules && installRules()) {
@@ -76,7 +77,7 @@ final class Load {
 
   /** A new peer gets the rules that its rows were read by, unless the load is refused. */
   private boolean installRules() {
-    var _ = check(compare(new EmptyPeer(staging.program())));
+    var _ = judge(new EmptyPeer(staging.program()));
     boolean isInstalled = installFirstRules(call, staging.program());
     if (isInstalled && ifVersion.isPresent()) {
       ifVersion = OptionalLong.of(1);
@@ -107,27 +108,43 @@ final class Load {
   }
 
   private ObjectNode attempt(Function<Write, CompletableFuture<Long>> writer) {
-    Comparison staged = compare(call.latest());
-    ObjectNode report = check(staged);
+    Judged judged = judge(call.latest());
+    Comparison staged = judged.staged();
+    ObjectNode report = judged.report();
     progress.begin(Phase.SAVING, report.path("added").asLong() + report.path("removed").asLong());
     Write write = staged.toWrite(ifVersion, progress::reached);
     turn.close(); // It may have to wait for another load's hold, and that load for a turn.
     return report.put("version", await(writer.apply(write)));
   }
 
-  private Comparison compare(Snapshot before) {
-    requireVersion(ifVersion, before);
-    progress.begin(Phase.COMPARING, staging.rows());
-    last =
-        last == null
-            ? staging.compareWith(before, progress::reached)
-            : last.repeatAt(before, progress::reached);
-    return last;
+  private record Judged(Comparison staged, ObjectNode report) {}
+
+  private Judged judge(Snapshot stored) {
+    requireVersion(ifVersion, stored);
+    Fuel.Payer payer =
+        (_, bytes) -> {
+          if (bytes > 0) {
+            call.exchange().memory().reserve(bytes);
+          }
+          turn.checkWanted();
+        };
+    return Fuel.paidBy(payer, () -> mergeAndCheck(Staging.recording(stored)));
   }
 
-  private ObjectNode check(Comparison staged) {
+  private Judged mergeAndCheck(Snapshot before) {
+    progress.begin(Phase.COMPARING, staging.rows());
+    Staging attempt = staging.fork(before.program());
+    var merged = new LoadRequest(call, request.directory(), request.options(), attempt.sections());
+    merge.merge(merged, attempt, before);
+    merge.complete(merged, attempt, attempt.compareWith(before, progress::reached));
+    Comparison staged = attempt.compareWith(before, _ -> {});
+    return new Judged(staged, check(merged, staged));
+  }
+
+  private ObjectNode check(LoadRequest request, Comparison staged) {
     progress.begin(Phase.CHECKING, 0);
     var notes = new LoadNotes(request.sections());
+    merge.check(request, staged, notes);
     for (LoadCheck check : LoadChecks.ALL) {
       notes.begin(check.name());
       check.check(request, staged, notes);

@@ -16,7 +16,6 @@ import org.peerlog.http.exchange.Refusal;
  *
  * @param isForced whether it may remove what imported documents gave
  * @param id the client's name for the load, by which it finds its progress
- * @param guardsATenth whether it needs {@code allowsRemovals} to drop over a tenth of a relation
  */
 public record LoadOptions(
     OptionalLong ifVersion,
@@ -25,7 +24,7 @@ public record LoadOptions(
     boolean isForced,
     Set<Check> skipped,
     String id,
-    boolean guardsATenth) {
+    WayIn way) {
   private static final String FLAG = "true|false";
   private static final Map<String, String> FORMS =
       Map.of(
@@ -68,7 +67,7 @@ public record LoadOptions(
         Boolean.parseBoolean(parameters.get("force")),
         checks(parameters.get("skip_check")),
         parameters.getOrDefault("id", ""),
-        true);
+        WayIn.SECTIONS);
   }
 
   private static Set<Check> checks(@Nullable String names) {
@@ -81,7 +80,13 @@ public record LoadOptions(
     }
   }
 
-  LoadOptions removingAnyShare() {
-    return new LoadOptions(ifVersion, isDryRun, allowsRemovals, isForced, skipped, id, false);
+  /** An import has these two in its body, and may skip checks there too. */
+  static LoadOptions ofImport(boolean isDryRun, boolean isForced, Set<Check> skipped) {
+    return new LoadOptions(
+        OptionalLong.empty(), isDryRun, false, isForced, skipped, "", WayIn.IMPORT);
+  }
+
+  LoadOptions by(WayIn other) {
+    return new LoadOptions(ifVersion, isDryRun, allowsRemovals, isForced, skipped, id, other);
   }
 }

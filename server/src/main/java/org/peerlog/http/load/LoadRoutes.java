@@ -124,7 +124,7 @@ public final class LoadRoutes {
             onProgress.accept(staging.rows());
           }
         };
-    return start(call, optionsOf(call).removingAnyShare(), () -> rules, reader);
+    return start(call, optionsOf(call).by(WayIn.CSV), () -> rules, reader);
   }
 
   private static void readLines(InputStream body, Staging staging, LongConsumer onProgress)
@@ -154,7 +154,8 @@ public final class LoadRoutes {
                 LongConsumer onRows = progress::reached;
                 reader.read(body, staging, onRows.andThen(turn::received));
                 var request = new LoadRequest(call, directory.get(), options, staging.sections());
-                return reader.amend(new Load(request, staging, progress, turn).run());
+                return reader.amend(
+                    new Load(request, staging, progress, turn, new UploadMerge()).run());
               } catch (IOException | RuntimeException e) {
                 throw refusal(e, exchange).with("rows", 0);
               } finally {

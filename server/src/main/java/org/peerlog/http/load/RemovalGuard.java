@@ -10,7 +10,7 @@ final class RemovalGuard implements LoadCheck {
 
   @Override
   public void check(LoadRequest request, Comparison staged, LoadNotes notes) {
-    if (request.allowsRemovals() || !request.options().guardsATenth()) {
+    if (request.allowsRemovals() || request.options().way() != WayIn.SECTIONS) {
       return;
     }
     for (String relation : staged.relations()) {

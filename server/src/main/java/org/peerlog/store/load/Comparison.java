@@ -3,7 +3,6 @@ package org.peerlog.store.load;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +11,6 @@ import java.util.Set;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Declaration;
-import org.peerlog.store.KeyHashes;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.Write;
 import org.peerlog.store.entry.Change;
@@ -32,17 +30,10 @@ public final class Comparison {
 
   private final Staging staging;
   private final SortSpace space;
-  private final Snapshot before;
+  private final RecordingSnapshot before;
   private final Map<String, RelationDifference> differences = new LinkedHashMap<>();
 
-  /**
-   * @param known the differences that are the same at this version as at an earlier one
-   */
-  Comparison(
-      Staging staging,
-      Snapshot before,
-      Map<String, RelationDifference> known,
-      LongConsumer onProgress) {
+  Comparison(Staging staging, RecordingSnapshot before, LongConsumer onProgress) {
     this.staging = staging;
     this.space = staging.space();
     this.before = before;
@@ -52,27 +43,14 @@ public final class Comparison {
       staged.shape.requireSameColumns(before.program());
       long earlier = rowsDone;
       LongConsumer report = rows -> onProgress.accept(earlier + rows);
-      differences.put(
-          name,
-          known.get(name) instanceof RelationDifference same
-              ? same
-              : new RelationDifference(staged, before, space, report));
+      RelationDifference difference = staged.difference;
+      if (difference == null || !difference.before.equals(before)) {
+        difference = new RelationDifference(staged, before, space, report);
+        staged.difference = difference;
+      }
+      differences.put(name, difference);
       rowsDone += staged.rows;
     }
-  }
-
-  /**
-   * The same load against a later version. Only the relations that may differ are compared again.
-   */
-  public Comparison repeatAt(Snapshot later, LongConsumer onProgress) {
-    Map<String, RelationDifference> known = new HashMap<>(differences);
-    known.keySet().removeIf(name -> !isUnchanged(name, later));
-    return new Comparison(staging, later, known, onProgress);
-  }
-
-  private boolean isUnchanged(String relation, Snapshot later) {
-    return later.generation() == before.generation()
-        && later.isUnchanged(KeyHashes.ofRelation(relation), before.version());
   }
 
   public Snapshot before() {
@@ -81,7 +59,7 @@ public final class Comparison {
 
   /** Those that the load has a section for. */
   public Set<String> relations() {
-    return staging.relations();
+    return Collections.unmodifiableSet(differences.keySet());
   }
 
   public Counts counts(String relation) {

@@ -14,6 +14,7 @@ import org.peerlog.store.rocks.facts.SortKeys;
 final class RelationDifference {
   private static final int ROWS_BETWEEN_REPORTS = 1 << 16;
 
+  final Snapshot before;
   final Run added;
   final Run removed;
 
@@ -25,6 +26,7 @@ final class RelationDifference {
 
   RelationDifference(
       StagedRelation staged, Snapshot before, SortSpace space, LongConsumer onProgress) {
+    this.before = before;
     added = space.newRun();
     removed = space.newRun();
     merge(staged, new StoredKeys(before, staged.shape.relation(), space::pause), onProgress);

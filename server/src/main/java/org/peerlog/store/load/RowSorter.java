@@ -38,6 +38,18 @@ public final class RowSorter {
     return new RowCursor(keys(), width);
   }
 
+  /** The rows so far, in a sorter that goes its own way. */
+  RowSorter copy() {
+    var _ = keys(); // So that no copy need merge its runs again.
+    space.memory().release(readerBytes);
+    readerBytes = 0;
+    var copy = new RowSorter(space);
+    copy.runs.addAll(runs);
+    copy.width = width;
+    copy.count = count;
+    return copy;
+  }
+
   long count() {
     return count;
   }

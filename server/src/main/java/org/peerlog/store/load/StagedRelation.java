@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.store.entry.RowCheck;
 import org.peerlog.store.rocks.facts.SortKeys;
 import org.peerlog.value.Value;
@@ -22,10 +23,24 @@ final class StagedRelation {
   /** By some columns, the values that mark a stored row as replaced. No columns mark every row. */
   private final Map<List<Integer>, Set<List<Value>>> replaced = new HashMap<>();
 
+  /** The last one that was worked out, until the rows change. */
+  @Nullable RelationDifference difference;
+
   StagedRelation(RowCheck shape, SortSpace space) {
+    this(shape, new RowSorter(space), new RowSorter(space));
+  }
+
+  private StagedRelation(RowCheck shape, RowSorter wanted, RowSorter unwanted) {
     this.shape = shape;
-    this.wanted = new RowSorter(space);
-    this.unwanted = new RowSorter(space);
+    this.wanted = wanted;
+    this.unwanted = unwanted;
+  }
+
+  StagedRelation copy() {
+    var copy = new StagedRelation(shape, wanted.copy(), unwanted.copy());
+    copy.rows = rows;
+    replaced.forEach((columns, values) -> copy.replaced.put(columns, new HashSet<>(values)));
+    return copy;
   }
 
   int width() {

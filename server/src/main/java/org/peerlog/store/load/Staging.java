@@ -47,14 +47,53 @@ public final class Staging implements AutoCloseable {
   private SortedMap<Integer, Value> where = new TreeMap<>();
   private long rows;
 
+  /** In a fork, how many sections the upload has. */
+  private int uploadedSections = Integer.MAX_VALUE;
+
   /**
    * @param program the rules by which the rows are read
    * @param pause is run after every millisecond or so of work, and may throw to end it
    */
   public Staging(
       Program program, Path folder, MemoryAccount memory, LoadLimits limits, Runnable pause) {
+    this(program, new SortSpace(folder, memory, limits, pause));
+  }
+
+  private Staging(Program program, SortSpace space) {
     this.program = program;
-    this.space = new SortSpace(folder, memory, limits, pause);
+    this.space = space;
+  }
+
+  /**
+   * The snapshot for one attempt. A write that is worked out from it is conditional on all that was
+   * read through it.
+   */
+  public static Snapshot recording(Snapshot stored) {
+    return stored instanceof RecordingSnapshot ? stored : new RecordingSnapshot(stored);
+  }
+
+  /**
+   * The same rows, for one attempt to add to. It shares this one's file, and need not be closed.
+   *
+   * @param rules those of the version that the attempt is made at
+   * @throws InvalidException if they give a relation other columns than its rows were read by
+   */
+  public Staging fork(Program rules) {
+    var fork = new Staging(rules, space);
+    fork.sections.addAll(sections);
+    fork.uploadedSections = sections.size();
+    fork.rows = rows;
+    relations.forEach(
+        (name, relation) -> {
+          relation.shape.requireSameColumns(rules);
+          fork.relations.put(name, relation.copy());
+        });
+    return fork;
+  }
+
+  /** Whether the client sent that row, and no attempt added it. */
+  public boolean isUploaded(@Nullable Origin origin) {
+    return origin != null && origin.section() < uploadedSections;
   }
 
   /**
@@ -80,6 +119,7 @@ public final class Staging implements AutoCloseable {
       throw invalid("only a section that replaces rows may have `where`", "leave it out");
     }
     sections.add(section);
+    relation.difference = null;
     current = relation;
   }
 
@@ -129,6 +169,7 @@ public final class Staging implements AutoCloseable {
     boolean isWanted = sections.getLast().mode() != Section.Mode.REMOVE;
     (isWanted ? relation.wanted : relation.unwanted)
         .add(row, new Origin(sections.size() - 1, line));
+    relation.difference = null;
     relation.rows++;
     rows++;
   }
@@ -161,6 +202,11 @@ public final class Staging implements AutoCloseable {
     return relation(relation).wanted.sorted();
   }
 
+  /** The rows that the sections of one of its relations remove by name. */
+  public RowCursor unwanted(String relation) {
+    return relation(relation).unwanted.sorted();
+  }
+
   /** The rows of any stored relation at some version, in the order of the other cursors. */
   public RowCursor stored(String relation, Snapshot version) {
     int width = RowCheck.of(version.program(), relation).declaration().columns().size();
@@ -174,6 +220,7 @@ public final class Staging implements AutoCloseable {
   /** Takes these rows, which must fit the relation, in place of those {@link #given}. */
   public void replaceGiven(String relation, RowSorter rows) {
     relation(relation).wanted = rows;
+    relation(relation).difference = null;
   }
 
   /**
@@ -183,7 +230,7 @@ public final class Staging implements AutoCloseable {
    * @throws InvalidException if a relation's columns are not those by which the rows were read
    */
   public Comparison compareWith(Snapshot before, LongConsumer onProgress) {
-    return new Comparison(this, before, Map.of(), onProgress);
+    return new Comparison(this, (RecordingSnapshot) recording(before), onProgress);
   }
 
   StagedRelation relation(String name) {

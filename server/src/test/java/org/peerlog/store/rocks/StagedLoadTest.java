@@ -186,7 +186,7 @@ class StagedLoadTest {
           .isInstanceOfSatisfying(
               StaleException.class, e -> assertThat(e.relations()).containsExactly("e"));
       store.append(List.of(unsynced));
-      Comparison second = first.repeatAt(latest(store), _ -> {});
+      Comparison second = staging.compareWith(latest(store), _ -> {});
       Fixtures.write(store, Fixtures.add("n", row(1)));
       Fixtures.write(store, second.toWrite(OptionalLong.empty(), _ -> {}));
     }

@@ -1,0 +1,23 @@
+package org.peerlog.http.load;
+
+import org.peerlog.store.Snapshot;
+import org.peerlog.store.load.Comparison;
+import org.peerlog.store.load.Staging;
+
+/**
+ * What one way in makes of the stored facts, besides the rows that its client sent. Every attempt
+ * at a {@link Load} runs it afresh, so it must read no other snapshot than the one that it is
+ * given.
+ */
+interface Merge {
+  /**
+   * @param attempt a fresh fork of the upload, to add sections to
+   */
+  void merge(LoadRequest request, Staging attempt, Snapshot before);
+
+  /** Adds what follows from the difference that {@link #merge} has led to. */
+  default void complete(LoadRequest request, Staging attempt, Comparison soFar) {}
+
+  /** For what only this way in refuses. */
+  default void check(LoadRequest request, Comparison staged, LoadNotes notes) {}
+}
