@@ -2,29 +2,36 @@ package org.peerlog.http.load;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.peerlog.bills.Provenance;
 import org.peerlog.client.Check;
 import org.peerlog.feed.Identifiers;
 import org.peerlog.language.ast.Declaration.Column;
+import org.peerlog.store.entry.RowCheck;
 import org.peerlog.store.load.Comparison;
 import org.peerlog.store.load.RowCursor;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
 /** Refuses a new row with a name that is blank, padded, or damaged by a spreadsheet. */
-final class IdentifierCheck implements LoadCheck {
+final class IdentifierCheck implements GateCheck {
   @Override
   public Check name() {
     return Check.NAMES;
   }
 
   @Override
-  public void check(LoadRequest request, Comparison staged, LoadNotes notes) {
-    var tables = new StandardTables(staged.before());
-    if (request.skips(name()) || !tables.areRowsChecked(request)) {
-      return;
-    }
+  public List<String> tables() {
+    return List.of();
+  }
+
+  @Override
+  public void check(Proposal write, LoadNotes notes) {
+    Comparison staged = write.staged;
     for (String relation : staged.relations()) {
-      List<Column> columns = tables.columns(relation);
+      if (relation.equals(Provenance.RELATION)) {
+        continue; // Its names are judged where they are used.
+      }
+      List<Column> columns = RowCheck.of(write.after.rules(), relation).declaration().columns();
       int[] identifiers =
           IntStream.range(0, columns.size())
               .filter(i -> Identifiers.isIdentifier(relation, columns.get(i).name()))

@@ -3,18 +3,17 @@ package org.peerlog.http.load;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.peerlog.store.load.Origin;
 import org.peerlog.store.load.RowCursor;
-import org.peerlog.value.Value;
+import org.peerlog.store.load.StagedRow;
 
-/** A cursor's rows, grouped by their first columns. Another cursor can be merged with it. */
+/**
+ * A cursor's rows, grouped by their first columns. Another cursor can be merged with it, so keys
+ * must be asked for in rising order.
+ */
 final class KeyGroups {
-  /** The origin is null for a row that is only stored. */
-  record Line(Value[] row, @Nullable Origin origin) {}
-
   private final RowCursor cursor;
   private final int columns;
+  private final RowMemory memory = new RowMemory();
   private boolean hasRow;
 
   KeyGroups(RowCursor cursor) {
@@ -31,23 +30,36 @@ final class KeyGroups {
     return hasRow;
   }
 
-  /** The next group's key, as {@link #take} wants it. */
+  /** The next group's key. */
   byte[] key() {
     return cursor.sortKey(columns);
   }
 
-  /** The first rows with this key, if there are any. Keys must be asked for in rising order. */
-  List<Line> take(byte[] key) {
-    List<Line> lines = new ArrayList<>();
-    for (; hasRow; hasRow = cursor.next()) {
-      int order = Arrays.compareUnsigned(cursor.sortKey(columns), key);
-      if (order > 0) {
-        break;
-      }
-      if (order == 0 && lines.size() < StandardTables.MOST_ROWS_OF_A_KEY) {
-        lines.add(new Line(cursor.row(), cursor.origin()));
-      }
+  /** Whether a row has this key. The group is not taken. */
+  boolean has(byte[] key) {
+    if (hasRow && Arrays.compareUnsigned(key(), key) < 0) {
+      hasRow = cursor.nextFrom(key);
     }
-    return lines;
+    return hasRow && Arrays.equals(key(), key);
+  }
+
+  /** All the rows with this key. Their memory is charged. */
+  List<StagedRow> take(byte[] key) {
+    List<StagedRow> rows = new ArrayList<>();
+    for (long bytes = 0; has(key); hasRow = cursor.next()) {
+      rows.add(new StagedRow(cursor.row(), cursor.origin()));
+      bytes += RowMemory.bytesOf(rows.getLast().row());
+      memory.hold(bytes);
+    }
+    return rows;
+  }
+
+  /** Takes the next group, and gives only its first row. */
+  StagedRow takeFirst() {
+    var first = new StagedRow(cursor.row(), cursor.origin());
+    for (byte[] key = key(); hasRow && Arrays.equals(key(), key); ) {
+      hasRow = cursor.next();
+    }
+    return first;
   }
 }

@@ -63,6 +63,7 @@ final class Load {
 
   /** Blocks until it has an outcome, and returns the reply. */
   ObjectNode run() throws InterruptedException {
+    RepeatedLines.sum(request, staging);
     boolean needsRules = call.latest().version() == 0;
     if (request.isDryRun()) {
       return judge(needsRules ? new EmptyPeer(staging.program()) : call.latest())
@@ -121,14 +122,7 @@ final class Load {
 
   private Judged judge(Snapshot stored) {
     requireVersion(ifVersion, stored);
-    Fuel.Payer payer =
-        (_, bytes) -> {
-          if (bytes > 0) {
-            call.exchange().memory().reserve(bytes);
-          }
-          turn.checkWanted();
-        };
-    return Fuel.paidBy(payer, () -> mergeAndCheck(Staging.recording(stored)));
+    return Fuel.paidBy(turn, () -> mergeAndCheck(Staging.recording(stored)));
   }
 
   private Judged mergeAndCheck(Snapshot before) {
@@ -143,13 +137,11 @@ final class Load {
 
   private ObjectNode check(LoadRequest request, Comparison staged) {
     progress.begin(Phase.CHECKING, 0);
-    var notes = new LoadNotes(request.sections());
+    var notes = new LoadNotes(request);
     merge.check(request, staged, notes);
-    for (LoadCheck check : LoadChecks.ALL) {
-      notes.begin(check.name());
-      check.check(request, staged, notes);
-    }
-    ObjectNode report = LoadReport.of(staged, reported);
+    RepeatedLines.check(request, staging, notes);
+    SlipGate.judge(request, staged, staged.before().program(), notes);
+    ObjectNode report = LoadReport.of(request, staged, reported);
     notes.conclude(report);
     return report;
   }

@@ -48,14 +48,16 @@ public final class LoadNotes {
   }
 
   private final List<Section> sections;
+  private final boolean mayComeInAnyOrder;
   private final Notes problems = new Notes();
   private final Notes warnings = new Notes();
   private final Set<Check> failed = EnumSet.noneOf(Check.class);
   private @Nullable Check current;
   private @Nullable String needs;
 
-  LoadNotes(List<Section> sections) {
-    this.sections = sections;
+  LoadNotes(LoadRequest request) {
+    this.sections = request.sections();
+    this.mayComeInAnyOrder = request.options().way() == WayIn.FACTS;
   }
 
   /** The problems that follow are this check's. */
@@ -75,9 +77,19 @@ public final class LoadNotes {
     problem(at.origin(), message);
   }
 
-  /** Counts further problems that are like those already given. */
-  void moreProblems(long count) {
-    problems.more += count;
+  /** For a row that lacks its counterpart. That is a problem, unless a later write may bring it. */
+  void unmatched(@Nullable Origin origin, String message) {
+    if (mayComeInAnyOrder) {
+      warning(origin, message);
+    } else {
+      problem(origin, message);
+    }
+  }
+
+  void warnOnce(String message) {
+    if (warnings.kept.stream().noneMatch(note -> note.message.equals(message))) {
+      warning((Origin) null, message);
+    }
   }
 
   public void warning(@Nullable Origin origin, String message) {
@@ -112,7 +124,11 @@ public final class LoadNotes {
     } else if (!failed.isEmpty()) {
       details.put("needs", "skip_check=" + Check.join(failed));
     }
-    throw Refusal.invalid(first.message).with(details);
+    String otherWay =
+        mayComeInAnyOrder && details.has("needs")
+            ? ". To save it as it is, add ?" + details.path("needs").asText()
+            : "";
+    throw Refusal.invalid(first.message + otherWay).with(details);
   }
 
   static ObjectNode putPlace(ObjectNode json, String source, long line) {

@@ -1,5 +1,7 @@
 package org.peerlog.http.load;
 
+import static org.peerlog.language.StandardRelease.UNITS;
+
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
@@ -20,13 +22,19 @@ final class LoadReport {
 
   private static final int VALUE_BYTES = 24;
 
+  private final LoadRequest request;
   private final ObjectNode json = Json.object();
   private long sampleBytes;
 
-  private LoadReport() {}
+  private LoadReport(LoadRequest request) {
+    this.request = request;
+  }
 
-  static ObjectNode of(Comparison staged, List<String> names) {
-    return new LoadReport().describe(staged, names);
+  /**
+   * @param names the relations that the client sent
+   */
+  static ObjectNode of(LoadRequest request, Comparison staged, List<String> names) {
+    return new LoadReport(request).describe(staged, names);
   }
 
   private ObjectNode describe(Comparison staged, List<String> names) {
@@ -39,10 +47,24 @@ final class LoadReport {
       count(relation, "added", counts.added());
       count(relation, "removed", counts.removed());
       counts.stored().ifPresent(stored -> relation.put("stored", stored));
-      sample(relation.putArray("sample_added"), staged.added(name));
-      sample(relation.putArray("sample_removed"), staged.removed(name));
+      putSamples(relation, staged, name);
+    }
+    if (!names.contains(UNITS) && staged.removed(UNITS).next()) {
+      // They go with their lines, which the totals have counted already.
+      ObjectNode units = relations.putObject(UNITS).put("rows", 0);
+      units
+          .put("added", staged.counts(UNITS).added())
+          .put("removed", staged.counts(UNITS).removed());
+      putSamples(units, staged, UNITS);
     }
     return json;
+  }
+
+  private void putSamples(ObjectNode relation, Comparison staged, String name) {
+    sample(relation.putArray("sample_added"), staged.added(name));
+    sample(
+        relation.putArray("sample_removed"),
+        request.maySeeStoredValues() ? staged.removed(name) : RowCursor.empty());
   }
 
   private void count(ObjectNode relation, String field, long count) {

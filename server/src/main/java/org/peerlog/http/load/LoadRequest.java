@@ -4,15 +4,17 @@ import static java.util.stream.Collectors.toSet;
 
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.client.Check;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.http.exchange.Call;
+import org.peerlog.store.load.Origin;
 import org.peerlog.store.load.Section;
 import org.peerlog.value.Value;
 
 /**
- * What a {@link LoadCheck} knows of a load besides its rows.
+ * What a {@link GateCheck} knows of a load besides its rows.
  *
  * @param sections an {@link org.peerlog.store.load.Origin} names one by its place here
  */
@@ -30,6 +32,39 @@ public record LoadRequest(
       place++;
     }
     return place;
+  }
+
+  /** For a note on what a write leaves out of a relation. It names the file, if there is one. */
+  @Nullable Origin firstSectionOf(String relation) {
+    int place = firstToReplace(relation);
+    return place < sections.size() ? new Origin(place, 0) : null;
+  }
+
+  /** Whether a row was given in place of stored ones. */
+  boolean replaces(@Nullable Origin row) {
+    return row != null && sections.get(row.section()).mode() == Section.Mode.REPLACE;
+  }
+
+  /** A loader's token may write, but not read. */
+  boolean maySeeStoredValues() {
+    return call.isOwner();
+  }
+
+  /**
+   * A value as a message may show it. Every value that may be a stored one passes through here.
+   *
+   * @param ofItsRow null unless this request sent the value
+   */
+  Object quote(Object value, @Nullable Origin ofItsRow) {
+    return ofItsRow != null || maySeeStoredValues() ? value : "…";
+  }
+
+  boolean isMember(Value name) {
+    return directory.peer(name) != null;
+  }
+
+  boolean isAnotherMember(Value name) {
+    return !name.equals(self()) && isMember(name);
   }
 
   /** The name of the peer that is loaded. */

@@ -3,6 +3,7 @@ package org.peerlog.http.load;
 import java.time.Duration;
 import org.peerlog.http.exchange.Exchange;
 import org.peerlog.http.exchange.FairSemaphore;
+import org.peerlog.memory.Fuel;
 import org.peerlog.process.LowPriority;
 
 /**
@@ -10,8 +11,11 @@ import org.peerlog.process.LowPriority;
  * hold much memory. A short one, such as a revocation, never waits for them. A long one gives way
  * to queries. Confined to the load's own thread.
  */
-final class LoadTurn implements AutoCloseable {
+final class LoadTurn implements Fuel.Payer, AutoCloseable {
   private static final int SHORT_LOAD_ROWS = 10_000;
+
+  /** About a tenth of a second. */
+  private static final int SHORT_LOAD_STEPS = 1_000_000;
 
   /** An upload that has waited this long for its client, in all, no longer keeps others waiting. */
   private static final long MOST_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
@@ -20,6 +24,7 @@ final class LoadTurn implements AutoCloseable {
   private final FairSemaphore.Permit permit;
   private boolean isLong;
   private long waitedNanos;
+  private long steps;
 
   LoadTurn(Exchange exchange, FairSemaphore uploads) {
     this.exchange = exchange;
@@ -31,6 +36,19 @@ final class LoadTurn implements AutoCloseable {
     if (Thread.interrupted()) {
       throw exchange.whyInterrupted();
     }
+  }
+
+  /** A few rows may be costly to check. They wait for no turn, but give way to queries. */
+  @Override
+  public void pay(long work, long bytes) {
+    if (bytes > 0) {
+      exchange.memory().reserve(bytes);
+    }
+    if (steps <= SHORT_LOAD_STEPS && steps + work > SHORT_LOAD_STEPS) {
+      LowPriority.lowerThisThread();
+    }
+    steps += work;
+    checkWanted();
   }
 
   /** So many rows have arrived in all. It may wait. */

@@ -1,89 +1,45 @@
 package org.peerlog.http.load;
 
-import static java.util.Objects.requireNonNull;
+import org.peerlog.value.Numeric;
 import static org.peerlog.http.load.StandardTables.BOM;
 
-import java.math.BigDecimal;
 import java.util.Arrays;
-import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.Set;
 import org.peerlog.client.Check;
-import org.peerlog.feed.SectionOptions;
-import org.peerlog.http.exchange.Refusal;
-import org.peerlog.language.ast.Declaration.Column;
-import org.peerlog.store.entry.RowCheck;
-import org.peerlog.store.load.Comparison;
-import org.peerlog.store.load.Origin;
 import org.peerlog.store.load.RowCursor;
-import org.peerlog.store.load.RowSorter;
-import org.peerlog.store.load.Section;
-import org.peerlog.store.load.Staging;
-import org.peerlog.value.Numeric;
 import org.peerlog.value.Value;
 
 /**
- * Keeps a bill's totals right. Facts are a set, so two equal lines count once, and a line whose
- * quantity has changed counts beside the old one.
+ * Refuses a new quantity beside a stored line that stays, since both would count. A section that
+ * replaces the bill may give both.
  */
-final class QuantityCheck implements LoadCheck {
-  private static final String QUANTITY = "quantity";
-  private static final Comparator<Origin> IN_FILES =
-      Comparator.comparingInt(Origin::section).thenComparingLong(Origin::line);
-
-  @Override
-  public void rewrite(LoadRequest request, Staging staging) {
-    if (request.sections().stream().noneMatch(QuantityCheck::isSummed)) {
-      return;
-    }
-    List<Column> columns = RowCheck.of(staging.program(), BOM).declaration().columns();
-    if (!columns.getLast().name().equals(QUANTITY)) {
-      throw Refusal.invalid("repeated lines can be summed only if the last column is the quantity");
-    }
-    int quantity = columns.size() - 1;
-    RowSorter summed = staging.newSorter();
-    RowCursor given = staging.given(BOM);
-    for (boolean hasRow = given.next(); hasRow; ) {
-      Value[] first = given.row();
-      Origin origin = requireNonNull(given.origin());
-      BigDecimal sum = null;
-      while ((hasRow = given.next())
-          && startAlike(first, given.row(), quantity)
-          && UnitCheck.unitOf(request, origin).equals(UnitCheck.unitOf(request, given.origin()))) {
-        sum = (sum == null ? amount(first[quantity]) : sum).add(amount(given.row()[quantity]));
-      }
-      if (sum != null) {
-        first[quantity] = exactly(sum, first);
-      }
-      summed.add(first, origin);
-    }
-    staging.replaceGiven(BOM, summed);
-  }
-
+final class QuantityCheck implements GateCheck {
   @Override
   public Check name() {
     return Check.QUANTITIES;
   }
 
   @Override
-  public void check(LoadRequest request, Comparison staged, LoadNotes notes) {
-    var tables = new StandardTables(staged.before());
-    List<String> names = tables.columns(BOM).stream().map(Column::name).toList();
-    int quantity = names.indexOf(QUANTITY);
-    if (quantity < 1 || !staged.relations().contains(BOM) || !tables.areRowsChecked(request)) {
+  public List<String> tables() {
+    return List.of();
+  }
+
+  @Override
+  public void check(Proposal write, LoadNotes notes) {
+    int quantity = StandardTables.quantityColumn(write.after.rules());
+    if (quantity < 1 || !write.staged.changes(BOM)) {
       return;
     }
-    if (!request.skips(name())) {
-      refuseRepeats(request, staged.given(BOM), quantity, notes);
-    }
-    boolean onlyAdds =
-        request.sections().stream()
-            .allMatch(
-                section -> !section.relation().equals(BOM) || section.mode() == Section.Mode.ADD);
-    boolean mayDouble = onlyAdds && !request.skips(name()) && tables.has(BOM);
-    Value assembly = null;
-    boolean hasBill = false;
-    for (RowCursor added = staged.added(BOM); added.next(); ) {
+    var stored = new KeyGroups(write.before.all(BOM), quantity);
+    var removed = new KeyGroups(write.staged.removed(BOM), quantity);
+    var given = new KeyGroups(write.staged.given(BOM), quantity);
+    Map<List<Value>, Value> staying = Map.of();
+    byte[] key = null;
+    for (RowCursor added = write.staged.added(BOM); added.next(); ) {
       Value[] row = added.row();
       if (row[quantity] instanceof Numeric number && number.compareTo(Value.of(0)) < 0) {
         notes.warning(
@@ -91,112 +47,34 @@ final class QuantityCheck implements LoadCheck {
             "the quantity %s is negative, so the part and all inside it get no total"
                 .formatted(number));
       }
-      if (mayDouble && !row[0].equals(assembly)) {
-        assembly = row[0];
-        hasBill = tables.has(BOM, assembly);
-      }
-      if (hasBill) {
-        refuseChanged(added, tables.rows(BOM, Arrays.copyOf(row, quantity)), quantity, notes);
-      }
-    }
-  }
-
-  private static void refuseChanged(
-      RowCursor added, List<Value[]> stored, int quantity, LoadNotes notes) {
-    Value[] row = added.row();
-    for (Value[] old : stored) {
-      if (endAlike(old, row, quantity)) {
-        notes.problem(
-            added,
-            ("quantity is %s, but %s is stored with %s, and the two would be added up; use"
-                    + " `peerlog sync` to replace the bill")
-                .formatted(row[quantity], describe(row), old[quantity]));
-        return;
-      }
-    }
-  }
-
-  private static void refuseRepeats(
-      LoadRequest request, RowCursor given, int quantity, LoadNotes notes) {
-    Value[] last = null;
-    Origin lastOrigin = null;
-    while (given.next()) {
-      Value[] row = given.row();
-      Origin origin = requireNonNull(given.origin());
-      if (last != null
-          && lastOrigin != null
-          && startAlike(last, row, quantity)
-          && endAlike(last, row, quantity)) {
-        boolean isLater = IN_FILES.compare(origin, lastOrigin) > 0;
-        Origin first = isLater ? lastOrigin : origin;
-        Origin second = isLater ? origin : lastOrigin;
-        boolean isEqual = last[quantity].equals(row[quantity]);
-        if (objection(request, row, first, second, isEqual) instanceof String problem) {
-          notes.problem(second, problem);
+      if (!Arrays.equals(key, added.sortKey(quantity))) {
+        key = added.sortKey(quantity);
+        staying = new HashMap<>();
+        for (List<Value> old : leftUnsaid(write, key, stored, removed, given)) {
+          staying.put(old.subList(quantity + 1, row.length), old.get(quantity));
         }
       }
-      last = row;
-      lastOrigin = origin;
+      if (staying.get(Arrays.asList(row).subList(quantity + 1, row.length)) instanceof Value old) {
+        notes.problem(
+            added,
+            ("quantity is %s, but %s in %s is stored with %s, and the two would be added up; use"
+                    + " `peerlog sync` to replace the bill")
+                .formatted(row[quantity], row[1], row[0], write.quote(old)));
+      }
     }
   }
 
-  private static @Nullable String objection(
-      LoadRequest request, Value[] row, Origin first, Origin second, boolean isEqual) {
-    var section = request.sections().get(second.section());
-    boolean areOne = SectionOptions.ONE.equals(section.options().get(SectionOptions.REPEATED));
-    String ignored = section.options().getOrDefault(SectionOptions.IGNORED, "");
-    String other =
-        "line "
-            + first.line()
-            + (first.section() == second.section()
-                ? ""
-                : " of " + request.sections().get(first.section()).source());
-    if (isEqual && !areOne) {
-      return ("this repeats %s (%s). If both are needed, write one line with the sum of their"
-              + " quantities, or say repeated = sum in the mapping file. If the sub-assembly is"
-              + " listed twice, delete the repeat, or say repeated = one")
-          .formatted(other, describe(row));
+  /** The stored lines with that key which the write neither removes nor gives as a whole bill's. */
+  private static Set<List<Value>> leftUnsaid(
+      Proposal write, byte[] key, KeyGroups stored, KeyGroups removed, KeyGroups given) {
+    Set<List<Value>> lines = new LinkedHashSet<>();
+    stored.take(key).forEach(line -> lines.add(List.of(line.row())));
+    removed.take(key).forEach(line -> lines.remove(List.of(line.row())));
+    if (!lines.isEmpty()) {
+      given.take(key).stream()
+          .filter(line -> write.request.replaces(line.origin()))
+          .forEach(line -> lines.remove(List.of(line.row())));
     }
-    if (!isEqual && areOne) {
-      return "%s has another quantity on %s, so the two can't be one line; keep the right one"
-          .formatted(describe(row), other);
-    }
-    if (!isEqual && !ignored.isEmpty()) {
-      return ("%s has another quantity on %s, and a column that is not read (%s) may say that one"
-              + " replaces the other; delete that one, or say repeated = sum in the mapping file")
-          .formatted(describe(row), other, ignored);
-    }
-    return null;
-  }
-
-  private static boolean isSummed(Section section) {
-    return section.relation().equals(BOM)
-        && SectionOptions.SUM.equals(section.options().get(SectionOptions.REPEATED));
-  }
-
-  private static String describe(Value[] row) {
-    return row[1] + " in " + row[0];
-  }
-
-  private static boolean startAlike(Value[] one, Value[] other, int quantity) {
-    return Arrays.equals(one, 0, quantity, other, 0, quantity);
-  }
-
-  private static boolean endAlike(Value[] one, Value[] other, int quantity) {
-    return Arrays.equals(one, quantity + 1, one.length, other, quantity + 1, other.length);
-  }
-
-  private static BigDecimal amount(Value quantity) {
-    if (quantity instanceof Numeric number) {
-      return number.toBigDecimal();
-    }
-    throw Refusal.invalid("repeated lines can be summed only if the quantity is a number");
-  }
-
-  private static Value exactly(BigDecimal sum, Value[] row) {
-    if (Numeric.exactly(sum) instanceof Numeric number) {
-      return number;
-    }
-    throw Refusal.invalid("the quantities of %s add up to too much".formatted(describe(row)));
+    return lines;
   }
 }

@@ -1,22 +1,25 @@
 package org.peerlog.http.load;
 
+import org.peerlog.bills.Provenance;
 import org.peerlog.language.StandardRelease;
 import org.peerlog.store.load.Comparison;
 import org.peerlog.store.load.Origin;
 
 /** An export that was cut short or filtered looks like a file with most of its rows removed. */
-final class RemovalGuard implements LoadCheck {
+final class RemovalGuard {
   private static final int FEWEST_GUARDED_ROWS = 100;
 
-  @Override
-  public void check(LoadRequest request, Comparison staged, LoadNotes notes) {
+  private RemovalGuard() {}
+
+  static void check(LoadRequest request, Comparison staged, LoadNotes notes) {
     if (request.allowsRemovals() || request.options().way() != WayIn.SECTIONS) {
       return;
     }
     for (String relation : staged.relations()) {
-      if (relation.equals(StandardRelease.UNITS)
-          && staged.relations().contains(StandardTables.BOM)) {
-        continue; // Units go with their lines, which are guarded.
+      if (relation.equals(Provenance.RELATION)
+          || (relation.equals(StandardRelease.UNITS)
+              && staged.relations().contains(StandardTables.BOM))) {
+        continue; // Sources and units go with their lines, which are guarded.
       }
       Comparison.Counts counts = staged.counts(relation);
       long stored = counts.stored().orElse(0);

@@ -1,5 +1,8 @@
 package org.peerlog.http.load;
 
+import org.peerlog.language.Program;
+import org.peerlog.language.StandardRelease;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -7,16 +10,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import org.peerlog.feed.SectionOptions;
 import org.peerlog.language.ast.Declaration;
 import org.peerlog.language.ast.Declaration.Column;
 import org.peerlog.language.ast.Index;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.store.Page;
 import org.peerlog.store.Snapshot;
-import org.peerlog.store.load.Comparison;
-import org.peerlog.store.load.RowCursor;
+import org.peerlog.store.entry.FactRows;
 import org.peerlog.value.Value;
 
 /** The standard relations as they are stored before a load, for the checks that know them. */
@@ -28,6 +28,32 @@ final class StandardTables {
   static final String SITE_CERTIFICATE = "site_certificate";
   static final String REVOKED = "revoked";
   static final String OUTSIDE = "outside";
+
+  static final String WAIVER = "waiver";
+
+  /** The checks read these by their places. A member may rename them, or add more. */
+  private static final Map<String, List<String>> COLUMNS =
+      Map.of(
+          PART,
+          List.of("id"),
+          PRODUCT,
+          List.of("id"),
+          BOM,
+          List.of("assembly", "part", "supplier", "quantity"),
+          CERTIFICATE,
+          List.of("part", "standard", "expires"),
+          SITE_CERTIFICATE,
+          List.of("holder", "standard", "number", "issuer", "issued", "expires"),
+          REVOKED,
+          List.of("part", "standard", "day"),
+          OUTSIDE,
+          List.of("supplier"),
+          WAIVER,
+          List.of("part", "maker"),
+          Coverage.CERTIFICATE_OF,
+          List.of("part", "standard", "from", "until"),
+          Coverage.VOUCHED_FOR,
+          List.of("part", "supplier", "standard", "from", "until"));
 
   /** No check holds more rows of one key than this. */
   static final int MOST_ROWS_OF_A_KEY = 1_000;
@@ -50,17 +76,45 @@ final class StandardTables {
     this.stored = stored;
   }
 
+  /** Whether rules are built on the standard ones, however they have been edited. */
+  static boolean underlie(Program rules) {
+    return StandardRelease.underlies(rules)
+        || Stream.of(PART, BOM, CERTIFICATE, REVOKED, OUTSIDE)
+            .allMatch(name -> rules.relation(name) != null && fits(rules, name));
+  }
+
+  /**
+   * False if the rules have that relation with fewer than its standard columns, or in another
+   * order.
+   */
+  static boolean fits(Program rules, String name) {
+    List<String> standard = COLUMNS.getOrDefault(name, List.of(""));
+    if (!(rules.relation(name) instanceof Relation relation)) {
+      return true;
+    }
+    List<String> own = columnNames(rules, name);
+    return relation.arity() >= standard.size()
+        && standard.stream()
+            .allMatch(each -> !own.contains(each) || own.indexOf(each) == standard.indexOf(each));
+  }
+
+  /** Its place in {@code bom}; negative if there is none. */
+  static int quantityColumn(Program rules) {
+    boolean isStandard = underlie(rules) && fits(rules, BOM);
+    return (isStandard ? requireNonNull(COLUMNS.get(BOM)) : columnNames(rules, BOM))
+        .indexOf("quantity");
+  }
+
+  private static List<String> columnNames(Program rules, String name) {
+    return FactRows.declaration(rules, name) instanceof Declaration declared
+        ? declared.columns().stream().map(Column::name).toList()
+        : List.of();
+  }
+
   /** Whether the peer declares them as the standard rules do, so that they mean the same. */
   boolean areStandard() {
     return LEADING_COLUMNS.entrySet().stream()
         .allMatch(table -> columns(table.getKey()).toString().startsWith("[" + table.getValue()));
-  }
-
-  /** Under other rules, single rows are judged only if the client has asked, as the commands do. */
-  boolean areRowsChecked(LoadRequest request) {
-    return areStandard()
-        || request.sections().stream()
-            .anyMatch(section -> section.options().containsKey(SectionOptions.REPEATED));
   }
 
   boolean hasSiteCertificates() {
@@ -110,21 +164,6 @@ final class StandardTables {
         return;
       }
     }
-  }
-
-  /** Whether a stored line for that part passes the test. True also if that is costly to tell. */
-  boolean mayHaveLineFor(Value part, Predicate<Value[]> test) {
-    return indexes(BOM).stream()
-        .filter(index -> index.columns().getFirst() == 1)
-        .findFirst()
-        .map(byPart -> rows(byPart, new Value[] {part}, MOST_ROWS_OF_A_KEY))
-        .map(lines -> lines.size() == MOST_ROWS_OF_A_KEY || lines.stream().anyMatch(test))
-        .orElse(true);
-  }
-
-  /** The products that a load would leave. Earlier standard rules have no such relation. */
-  RowCursor productsAfter(Comparison staged) {
-    return columns(PRODUCT).size() == 1 ? staged.after(PRODUCT) : staged.newSorter().sorted();
   }
 
   private List<Index> indexes(String name) {

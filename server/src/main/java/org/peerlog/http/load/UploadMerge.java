@@ -1,14 +1,29 @@
 package org.peerlog.http.load;
 
 import org.peerlog.store.Snapshot;
+import org.peerlog.store.load.Comparison;
 import org.peerlog.store.load.Staging;
 
-/** Merges uploaded rows with the stored facts. */
+/** Merges the rows that a client sent with the stored facts. */
 final class UploadMerge implements Merge {
+  private final ImportedLinesCheck sources = new ImportedLinesCheck();
+
   @Override
   public void merge(LoadRequest request, Staging attempt, Snapshot before) {
-    new QuantityCheck().rewrite(request, attempt);
-    new ImportedLinesCheck().rewrite(request, attempt); // After the sums, which are of the files.
-    new UnitCheck().rewrite(request, attempt);
+    sources.rewrite(request, attempt);
+  }
+
+  @Override
+  public void complete(LoadRequest request, Staging attempt, Comparison soFar) {
+    if (request.options().way() != WayIn.FACTS) {
+      LineUnits.stage(request, attempt, soFar);
+    }
+  }
+
+  @Override
+  public void check(LoadRequest request, Comparison staged, LoadNotes notes) {
+    RemovalGuard.check(request, staged, notes);
+    sources.check(request, staged, notes);
+    LineUnits.refuseIfLost(request, staged, notes);
   }
 }

@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Collections;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
+import org.peerlog.language.Program;
 import org.peerlog.language.ast.Declaration;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.Write;
@@ -75,59 +75,48 @@ public final class Comparison {
 
   /** The rows that the load says are to hold, with any repeats; none if it has no such section. */
   public RowCursor given(String relation) {
-    return differences.containsKey(relation) ? staging.given(relation) : newSorter().sorted();
+    return differences.containsKey(relation) ? staging.given(relation) : RowCursor.empty();
   }
 
   /** The rows that were not stored before, each once, with its first origin. */
   public RowCursor added(String relation) {
-    return new RowCursor(addedKeys(relation), width(relation));
+    return rowsOf(relation, difference -> difference.added);
   }
 
   public RowCursor removed(String relation) {
-    return new RowCursor(removedKeys(relation), width(relation));
+    return rowsOf(relation, difference -> difference.removed);
   }
 
   /** Any stored relation, whole, as the load would leave it. Only added rows have origins. */
   public RowCursor after(String relation) {
-    int width = width(relation);
-    var stored = new StoredKeys(before, relation, space::pause);
-    SortedKeys removed = removedKeys(relation);
-    var kept =
-        new SortedKeys() {
-          @Override
-          public byte @Nullable [] peek() {
-            while (stored.peek() instanceof byte[] key && removed.skipTo(key)) {
-              stored.advance();
-            }
-            return stored.peek();
-          }
+    return snapshotAfter(before.program()).all(relation);
+  }
 
-          @Override
-          public void advance() {
-            stored.advance();
-          }
-        };
-    return new RowCursor(MergedKeys.of(List.of(kept, addedKeys(relation))), width);
+  /** The peer as it is, with the same ways to read it as {@link #snapshotAfter} has. */
+  public StagedSnapshot snapshotBefore() {
+    return new StagedSnapshot(before.program(), before, Map.of(), space);
+  }
+
+  /** The peer as the load would leave it, under these rules. */
+  public StagedSnapshot snapshotAfter(Program rules) {
+    return new StagedSnapshot(rules, before, differences, space);
+  }
+
+  /** Whether it adds or removes any row of that relation. */
+  public boolean changes(String relation) {
+    return differences.get(relation) instanceof RelationDifference difference
+        && difference.added.count() + difference.removed.count() > 0;
   }
 
   public RowSorter newSorter() {
     return staging.newSorter();
   }
 
-  private int width(String relation) {
-    return RowCheck.of(before.program(), relation).declaration().columns().size();
-  }
-
-  private SortedKeys addedKeys(String relation) {
+  private RowCursor rowsOf(String relation, Function<RelationDifference, Run> half) {
     return differences.get(relation) instanceof RelationDifference difference
-        ? difference.added.read(space::pause)
-        : MergedKeys.of(List.of());
-  }
-
-  private SortedKeys removedKeys(String relation) {
-    return differences.get(relation) instanceof RelationDifference difference
-        ? difference.removed.read(space::pause)
-        : MergedKeys.of(List.of());
+        ? new RowCursor(
+            half.apply(difference).read(space::pause), staging.relation(relation).width())
+        : RowCursor.empty();
   }
 
   /**

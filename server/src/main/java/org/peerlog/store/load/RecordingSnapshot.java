@@ -50,6 +50,12 @@ final class RecordingSnapshot implements Snapshot {
   }
 
   @Override
+  public Page readDistinct(Index index, Value[] key) {
+    read.add(index.relation());
+    return stored.readDistinct(index, key);
+  }
+
+  @Override
   public SortedPage readSorted(String relation, byte @Nullable [] from, int mostFacts) {
     read.add(relation);
     return stored.readSorted(relation, from, mostFacts);

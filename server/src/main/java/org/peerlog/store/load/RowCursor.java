@@ -2,6 +2,8 @@ package org.peerlog.store.load;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.store.rocks.facts.SortKeys;
 import org.peerlog.value.Value;
@@ -19,6 +21,21 @@ public final class RowCursor {
   RowCursor(SortedKeys keys, int width) {
     this.keys = keys;
     this.width = width;
+  }
+
+  public static RowCursor empty() {
+    return new RowCursor(MergedKeys.of(List.of()), 0);
+  }
+
+  /** A whole key that comes before all those with this start. */
+  static byte[] firstWith(byte[] sortKey) {
+    return Arrays.copyOf(sortKey, sortKey.length + Long.BYTES);
+  }
+
+  /** As {@link #next}, but passes over the rows before a {@link #sortKey}, mostly unread. */
+  public boolean nextFrom(byte[] sortKey) {
+    var _ = keys.skipTo(firstWith(sortKey));
+    return next();
   }
 
   /** Moves to the next row, if there is one. */

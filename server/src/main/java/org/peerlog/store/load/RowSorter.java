@@ -63,15 +63,28 @@ public final class RowSorter {
     readerBytes = needed;
     while (runs.size() > most) {
       List<Run> oldest = runs.subList(0, Math.min(most, runs.size() - most + 1));
-      Run merged = space.newRun();
-      for (SortedKeys keys = read(oldest); keys.peek() instanceof byte[] key; keys.advance()) {
-        merged.add(key);
-      }
-      merged.finish();
+      Run merged = merge(oldest);
       oldest.clear();
       runs.add(merged);
     }
     return read(runs);
+  }
+
+  Run asOneRun() {
+    var _ = keys();
+    Run all = runs.size() == 1 ? runs.getFirst() : merge(runs);
+    space.memory().release(readerBytes);
+    readerBytes = 0;
+    return all;
+  }
+
+  private Run merge(List<Run> some) {
+    Run merged = space.newRun();
+    for (SortedKeys keys = read(some); keys.peek() instanceof byte[] key; keys.advance()) {
+      merged.add(key);
+    }
+    merged.finish();
+    return merged;
   }
 
   private SortedKeys read(List<Run> some) {

@@ -1,5 +1,6 @@
 package org.peerlog.store.load;
 
+import java.util.Arrays;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -12,11 +13,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.value.ByteWriter;
 
 /**
  * One load's temporary file, of blocks with checksums. One thread appends, and any may read. Every
- * failure is an {@link UncheckedIOException}.
+ * failure is an {@link UncheckedIOException}. The first few blocks stay in memory, so that a small
+ * write makes no file.
  */
 public final class ScratchFile implements AutoCloseable {
   /** A load gives up before it fills the disk, which would stop every store on it. */
@@ -24,32 +27,47 @@ public final class ScratchFile implements AutoCloseable {
 
   private static final long BYTES_BETWEEN_CHECKS = 8 << 20;
 
-  record Block(long offset, int length, int checksum) {}
+  private static final int MOST_KEPT_BYTES = 32 << 10;
+
+  /**
+   * @param kept its bytes, if they are not in the file
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Block(long offset, int length, int checksum, byte @Nullable [] kept) {}
 
   private final Path folder;
-  private final FileChannel channel;
+  private volatile @Nullable FileChannel channel;
+  private long keptBytes;
   private long size;
   private long checkedSize;
 
   ScratchFile(Path folder) {
     this.folder = folder;
-    try {
-      Path file = Files.createTempFile(Files.createDirectories(folder), "load", null);
-      this.channel = FileChannel.open(file, READ, WRITE, DELETE_ON_CLOSE);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  }
+
+  private FileChannel open() throws IOException {
+    if (channel instanceof FileChannel opened) {
+      return opened;
     }
+    Path file = Files.createTempFile(Files.createDirectories(folder), "load", null);
+    FileChannel opened = FileChannel.open(file, READ, WRITE, DELETE_ON_CLOSE);
+    channel = opened;
+    return opened;
   }
 
   Block append(ByteWriter bytes) {
-    var block = new Block(size, bytes.size(), checksum(bytes.array(), bytes.size()));
+    if (keptBytes + bytes.size() <= MOST_KEPT_BYTES) {
+      keptBytes += bytes.size();
+      return new Block(0, bytes.size(), 0, Arrays.copyOf(bytes.array(), bytes.size()));
+    }
+    var block = new Block(size, bytes.size(), checksum(bytes.array(), bytes.size()), null);
     try {
       if (size - checkedSize > BYTES_BETWEEN_CHECKS) {
         checkedSize = size;
         requireRoom(0);
       }
       for (var rest = ByteBuffer.wrap(bytes.array(), 0, bytes.size()); rest.hasRemaining(); ) {
-        size += channel.write(rest, size);
+        size += open().write(rest, size);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -69,10 +87,13 @@ public final class ScratchFile implements AutoCloseable {
   }
 
   byte[] read(Block block) {
+    if (block.kept != null) {
+      return block.kept;
+    }
     var bytes = ByteBuffer.allocate(block.length);
     try {
       while (bytes.hasRemaining()) {
-        if (channel.read(bytes, block.offset + bytes.position()) < 0) {
+        if (open().read(bytes, block.offset + bytes.position()) < 0) {
           throw new EOFException("its temporary file ends too soon");
         }
       }
@@ -94,7 +115,9 @@ public final class ScratchFile implements AutoCloseable {
   @Override
   public void close() {
     try {
-      channel.close();
+      if (channel instanceof FileChannel opened) {
+        opened.close();
+      }
     } catch (IOException _) {
       // Nothing in it is wanted, and the store's next start clears the folder.
     }

@@ -1,0 +1,118 @@
+package org.peerlog.http.load;
+
+import static org.peerlog.http.load.StandardTables.BOM;
+import static org.peerlog.http.load.StandardTables.REVOKED;
+import static org.peerlog.http.load.StandardTables.SITE_CERTIFICATE;
+
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.peerlog.feed.Spelling;
+import org.peerlog.store.Snapshot;
+import org.peerlog.store.load.RowCursor;
+import org.peerlog.value.Date;
+import org.peerlog.value.Value;
+
+/**
+ * Refuses a write that lifts a revocation, unless removals are allowed. A list of revocations is
+ * too short for the {@link RemovalGuard}, and an export of only this month's looks whole.
+ *
+ * <p>A revocation ends later site certificates too. So it may go freely only with its part, or with
+ * the part's own certificate or once that has expired.
+ */
+final class LiftedRevocationCheck implements GateCheck {
+  private static final int SITE_EXPIRES = 5;
+  private static final Value FOR_EVER = Date.of(LocalDate.of(9999, 12, 31));
+
+  @Override
+  public List<String> tables() {
+    return List.of(REVOKED, Coverage.CERTIFICATE_OF);
+  }
+
+  @Override
+  public void check(Proposal write, LoadNotes notes) {
+    var touched = new TouchedParts(write);
+    if (write.request.allowsRemovals()
+        || touched.isEmpty()
+        || !StandardTables.fits(write.before.rules(), REVOKED)) {
+      return;
+    }
+    try {
+      RowCursor pairs = touched.besideRevoked(write.before, touched.isEveryPart()).sorted();
+      for (var parts = new KeyGroups(pairs); parts.hasNext(); ) {
+        checkPart(write, parts.takeFirst().row()[0], notes);
+      }
+    } catch (PeerState.UnansweredException e) {
+      notes.needs("allow_removals");
+      throw e;
+    }
+  }
+
+  private static void checkPart(Proposal write, Value part, LoadNotes notes) {
+    var was = new Coverage(write.before, part);
+    var now = new Coverage(write.after, part);
+    for (Coverage.Revocation revocation : was.revocations) {
+      boolean isKept = now.revocations.contains(revocation);
+      if (isKept
+          ? isIgnored(write, revocation, was, now)
+          : stillCounts(write, revocation, was, now)) {
+        notes.needs("allow_removals");
+        notes.problem(
+            write.request.firstSectionOf(REVOKED),
+            ("this would %s the revocation of %s to %s on %s, so that a certificate could hold"
+                    + " again; keep a revocation while any certificate could cover its part")
+                .formatted(
+                    isKept ? "lift" : "remove",
+                    write.quote(part),
+                    write.quote(revocation.standard()),
+                    write.quote(revocation.day())));
+      }
+    }
+  }
+
+  private static boolean isIgnored(
+      Proposal write, Coverage.Revocation revocation, Coverage was, Coverage now) {
+    return Coverage.without(now.held, was.held).stream()
+        .anyMatch(held -> held.lastsTo(write.today) && was.endedBy(revocation).contains(held));
+  }
+
+  private static boolean stillCounts(
+      Proposal write, Coverage.Revocation gone, Coverage was, Coverage now) {
+    boolean wouldEndOne =
+        Stream.of(write.after.facts(), withSitesRenewed(write, gone.part()))
+            .flatMap(facts -> now.wouldEnd(facts, List.of(gone)).stream())
+            .anyMatch(held -> held.lastsTo(write.today));
+    boolean isReplaced =
+        now.revocations.stream()
+            .filter(
+                kept ->
+                    kept.day().compareTo(gone.day()) <= 0 || kept.day().compareTo(write.today) <= 0)
+            .anyMatch(
+                kept ->
+                    Spelling.mayBeOneStandard(
+                        kept.standard().toString(), gone.standard().toString()));
+    boolean isOfAnUnseenCertificate =
+        now.asksOthers() || was.granted().stream().noneMatch(each -> each.mayBeTo(gone.standard()));
+    return wouldEndOne || (!isReplaced && isOfAnUnseenCertificate && now.isKnown());
+  }
+
+  /** As if no site certificate of the part's makers had lapsed, or were removed by this write. */
+  private static Snapshot withSitesRenewed(Proposal write, Value part) {
+    Set<Value> holders = new HashSet<>(Set.of(write.request.self()));
+    write.after.ask(write.after.facts(), BOM, 1, part).rows().forEach(line -> holders.add(line[2]));
+    List<Value[]> renewed = new ArrayList<>();
+    for (PeerState state :
+        write.changesRules() ? List.of(write.after) : List.of(write.before, write.after)) {
+      for (Value holder : holders) {
+        for (Value[] site : state.ask(state.facts(), SITE_CERTIFICATE, 0, holder).rows()) {
+          site[SITE_EXPIRES] = FOR_EVER;
+          renewed.add(site);
+        }
+      }
+    }
+    return new SupposedFacts(write.after.facts(), SITE_CERTIFICATE, _ -> true, renewed);
+  }
+}

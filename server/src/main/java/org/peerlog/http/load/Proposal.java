@@ -1,0 +1,62 @@
+package org.peerlog.http.load;
+
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.evaluation.LocalQueries;
+import org.peerlog.language.Program;
+import org.peerlog.store.load.Comparison;
+import org.peerlog.store.load.Origin;
+import org.peerlog.store.load.StagedRow;
+import org.peerlog.value.Date;
+import org.peerlog.value.Value;
+
+/** One attempt at a write, as the checks see it: the peer as it is, and as it would be. */
+final class Proposal implements AutoCloseable {
+  final LoadRequest request;
+  final Comparison staged;
+  final Date today = Date.of(LocalDate.now(ZoneOffset.UTC));
+  final PeerState before;
+  final PeerState after;
+  private final LocalQueries queries;
+
+  Proposal(LoadRequest request, Comparison staged, Program rules) {
+    this.request = request;
+    this.staged = staged;
+    queries =
+        new LocalQueries(
+            request.directory(), request.call().peer(), today, request.call().exchange().memory());
+    before = new PeerState(request, staged.snapshotBefore(), queries);
+    after = new PeerState(request, staged.snapshotAfter(rules), queries);
+  }
+
+  boolean changesRules() {
+    return !before.rules().equals(after.rules());
+  }
+
+  /** Where the write adds a row that starts with this value, in the first such relation. */
+  @Nullable Origin originOf(Value first, String... relations) {
+    for (String relation : relations) {
+      if (staged.changes(relation)
+          && after.find(relation, 0, first, _ -> true) instanceof StagedRow row
+          && row.origin() != null) {
+        return row.origin();
+      }
+    }
+    return null;
+  }
+
+  /** See {@link LoadRequest#quote}. */
+  Object quote(Object stored) {
+    return request.quote(stored, null);
+  }
+
+  Object quote(Object value, @Nullable Origin ofItsRow) {
+    return request.quote(value, ofItsRow);
+  }
+
+  @Override
+  public void close() {
+    queries.close();
+  }
+}

@@ -1,0 +1,156 @@
+package org.peerlog.http.load;
+
+import static java.util.Objects.requireNonNull;
+import static org.peerlog.http.load.StandardTables.BOM;
+
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.client.Check;
+import org.peerlog.feed.SectionOptions;
+import org.peerlog.http.exchange.Refusal;
+import org.peerlog.language.ast.Declaration.Column;
+import org.peerlog.store.entry.RowCheck;
+import org.peerlog.store.load.Origin;
+import org.peerlog.store.load.RowCursor;
+import org.peerlog.store.load.RowSorter;
+import org.peerlog.store.load.Section;
+import org.peerlog.store.load.Staging;
+import org.peerlog.value.Numeric;
+import org.peerlog.value.Value;
+
+/**
+ * Sums or refuses the lines that an upload repeats. Facts are a set, so two equal lines count once.
+ */
+final class RepeatedLines {
+  private static final Comparator<Origin> IN_FILES =
+      Comparator.comparingInt(Origin::section).thenComparingLong(Origin::line);
+
+  private RepeatedLines() {}
+
+  static void sum(LoadRequest request, Staging staging) {
+    if (request.sections().stream().noneMatch(RepeatedLines::isSummed)) {
+      return;
+    }
+    List<Column> columns = RowCheck.of(staging.program(), BOM).declaration().columns();
+    if (StandardTables.quantityColumn(staging.program()) != columns.size() - 1) {
+      throw Refusal.invalid("repeated lines can be summed only if the last column is the quantity");
+    }
+    int quantity = columns.size() - 1;
+    RowSorter summed = staging.newSorter();
+    RowCursor given = staging.given(BOM);
+    for (boolean hasRow = given.next(); hasRow; ) {
+      Value[] first = given.row();
+      Origin origin = requireNonNull(given.origin());
+      BigDecimal sum = null;
+      while ((hasRow = given.next())
+          && startAlike(first, given.row(), quantity)
+          && LineUnits.unitOf(request, origin).equals(LineUnits.unitOf(request, given.origin()))) {
+        sum = (sum == null ? amount(first[quantity]) : sum).add(amount(given.row()[quantity]));
+      }
+      if (sum != null) {
+        first[quantity] = exactly(sum, first);
+      }
+      summed.add(first, origin);
+    }
+    staging.replaceGiven(BOM, summed);
+  }
+
+  static void check(LoadRequest request, Staging upload, LoadNotes notes) {
+    int quantity = StandardTables.quantityColumn(upload.program());
+    if (quantity > 0
+        && upload.relations().contains(BOM)
+        && request.options().way() != WayIn.FACTS // It sends facts, and not a file's lines.
+        && SlipGate.checksSingleRows(request, upload.program())
+        && !request.skips(Check.QUANTITIES)) {
+      notes.begin(Check.QUANTITIES);
+      refuseRepeats(request, upload.given(BOM), quantity, notes);
+    }
+  }
+
+  private static void refuseRepeats(
+      LoadRequest request, RowCursor given, int quantity, LoadNotes notes) {
+    Value[] last = null;
+    Origin lastOrigin = null;
+    while (given.next()) {
+      Value[] row = given.row();
+      Origin origin = requireNonNull(given.origin());
+      if (last != null
+          && lastOrigin != null
+          && startAlike(last, row, quantity)
+          && endAlike(last, row, quantity)) {
+        boolean isLater = IN_FILES.compare(origin, lastOrigin) > 0;
+        Origin first = isLater ? lastOrigin : origin;
+        Origin second = isLater ? origin : lastOrigin;
+        boolean isEqual = last[quantity].equals(row[quantity]);
+        if (objection(request, row, first, second, isEqual) instanceof String problem) {
+          notes.problem(second, problem);
+        }
+      }
+      last = row;
+      lastOrigin = origin;
+    }
+  }
+
+  private static @Nullable String objection(
+      LoadRequest request, Value[] row, Origin first, Origin second, boolean isEqual) {
+    var section = request.sections().get(second.section());
+    boolean areOne = SectionOptions.ONE.equals(section.options().get(SectionOptions.REPEATED));
+    String ignored = section.options().getOrDefault(SectionOptions.IGNORED, "");
+    String other =
+        "line "
+            + first.line()
+            + (first.section() == second.section()
+                ? ""
+                : " of " + request.sections().get(first.section()).source());
+    if (isEqual && !areOne) {
+      return ("this repeats %s (%s). If both are needed, write one line with the sum of their"
+              + " quantities, or say repeated = sum in the mapping file. If the sub-assembly is"
+              + " listed twice, delete the repeat, or say repeated = one")
+          .formatted(other, describe(row));
+    }
+    if (!isEqual && areOne) {
+      return "%s has another quantity on %s, so the two can't be one line; keep the right one"
+          .formatted(describe(row), other);
+    }
+    if (!isEqual && !ignored.isEmpty()) {
+      return ("%s has another quantity on %s, and a column that is not read (%s) may say that one"
+              + " replaces the other; delete that one, or say repeated = sum in the mapping file")
+          .formatted(describe(row), other, ignored);
+    }
+    return null;
+  }
+
+  private static boolean isSummed(Section section) {
+    return section.relation().equals(BOM)
+        && SectionOptions.SUM.equals(section.options().get(SectionOptions.REPEATED));
+  }
+
+  private static String describe(Value[] row) {
+    return row[1] + " in " + row[0];
+  }
+
+  private static boolean startAlike(Value[] one, Value[] other, int quantity) {
+    return Arrays.equals(one, 0, quantity, other, 0, quantity);
+  }
+
+  private static boolean endAlike(Value[] one, Value[] other, int quantity) {
+    return Arrays.equals(one, quantity + 1, one.length, other, quantity + 1, other.length);
+  }
+
+  private static BigDecimal amount(Value quantity) {
+    if (quantity instanceof Numeric number) {
+      return number.toBigDecimal();
+    }
+    throw Refusal.invalid("repeated lines can be summed only if the quantity is a number");
+  }
+
+  private static Value exactly(BigDecimal sum, Value[] row) {
+    if (Numeric.exactly(sum) instanceof Numeric number) {
+      return number;
+    }
+    throw Refusal.invalid("the quantities of %s add up to too much".formatted(describe(row)));
+  }
+}

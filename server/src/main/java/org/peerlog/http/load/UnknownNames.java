@@ -1,0 +1,63 @@
+package org.peerlog.http.load;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.store.load.Origin;
+import org.peerlog.store.load.RowSorter;
+import org.peerlog.store.load.StagedRow;
+import org.peerlog.value.Value;
+
+/**
+ * The names in a write that match nothing. One that nearly matches a known name is always refused.
+ * For the others, see {@link LoadNotes#unmatched}.
+ */
+final class UnknownNames {
+  interface Wording {
+    /**
+     * @param name the first of its row
+     * @param meant a known name that is like it, if there is one
+     */
+    String of(StagedRow name, @Nullable Value meant);
+  }
+
+  private final RowSorter names;
+  private final LookAlikes lookAlikes;
+
+  UnknownNames(Proposal write, LookAlikes lookAlikes) {
+    this.names = write.staged.newSorter();
+    this.lookAlikes = lookAlikes;
+  }
+
+  void add(Value name, @Nullable Origin origin) {
+    names.add(new Value[] {name}, origin);
+    addIfNear(name, origin);
+  }
+
+  /** This one is no mistake unless it nearly matches. */
+  void addIfNear(Value name, @Nullable Origin origin) {
+    lookAlikes.add(name, origin);
+  }
+
+  /**
+   * @param known gives each known name to its argument. It is run only if there is need
+   */
+  void report(Consumer<Consumer<Value>> known, LoadNotes notes, Wording wording) {
+    if (lookAlikes.isEmpty()) {
+      return;
+    }
+    known.accept(lookAlikes::offer);
+    RowSorter pairs = lookAlikes.pairs(LookAlikes::areNear);
+    for (var near = new KeyGroups(pairs.sorted()); near.hasNext(); ) {
+      StagedRow pair = near.takeFirst();
+      notes.problem(pair.origin(), wording.of(pair, pair.row()[1]));
+    }
+    var near = new KeyGroups(pairs.sorted());
+    for (var all = new KeyGroups(names.sorted()); all.hasNext(); ) {
+      boolean isNear = near.has(all.key());
+      StagedRow name = all.takeFirst();
+      if (!isNear) {
+        notes.unmatched(name.origin(), wording.of(name, null));
+      }
+    }
+  }
+}
