@@ -5,10 +5,15 @@ import { button, fill, h } from "../ui/dom.js";
 import { notice, problem } from "../ui/notice.js";
 import { count, sentence } from "../ui/text.js";
 
+const CONSENTS = {
+  widens_exports: { flag: "widen", label: "Install, and let more be read" },
+  discards_own_rules: { flag: "discard_own_rules", label: "Install, and drop my own rules" },
+};
+
 export function rulesView(client) {
   const editor = new Editor("Rules", check);
   const outcome = h("div");
-  const installButton = button("Install", () => install(false), { class: "primary", disabled: true });
+  const installButton = button("Install", () => install([]), { class: "primary", disabled: true });
   const discardButton = button("Discard changes", load, { disabled: true });
   let installed = null;
 
@@ -65,7 +70,7 @@ export function rulesView(client) {
     });
   }
 
-  function install(mayWiden) {
+  function install(flags) {
     attempt("The node did not confirm the change", async () => {
       const text = editor.text;
       const current = await fetchInstalled();
@@ -78,16 +83,18 @@ export function rulesView(client) {
         );
       }
       try {
-        const { version } = await client.change("PUT", `/rules?widen=${mayWiden}`, text);
+        const query = flags.map((flag) => `${flag}=true`).join("&");
+        const { version } = await client.change("PUT", `/rules?${query}`, text);
         installed = text;
         return notice("good", "Installed", `on both copies, as version ${version}.`);
       } catch (error) {
-        if (error.details?.problem !== "widens_exports") throw error;
+        const consent = CONSENTS[error.details?.problem];
+        if (!consent) throw error;
         return notice(
           "warning",
           "Not installed.",
           `${sentence(error.message.split(";")[0])}. `,
-          button("Install, and let more be read", () => install(true), { class: "link" }),
+          button(consent.label, () => install([...flags, consent.flag]), { class: "link" }),
         );
       }
     });

@@ -15,6 +15,7 @@ import org.peerlog.acceptance.harness.Launcher;
 import org.peerlog.acceptance.harness.LocalCluster;
 import org.peerlog.client.Answer;
 import org.peerlog.client.Changes;
+import org.peerlog.client.InstallFlag;
 import org.peerlog.client.StandardRules;
 
 /** Files as a careless supplier would give them, through the command line. */
@@ -69,7 +70,7 @@ class LoadAndImportIT {
       importProduct("kettle", "\"components\": [{\"name\": \"spout\"}]");
       assertThat(rows("?- bom(kettle, P, _, _).")).containsExactly("[spout]");
     } finally {
-      cluster.owner("a").installRules(StandardRules.text());
+      cluster.owner("a").installRules(StandardRules.text(), InstallFlag.DISCARD_OWN_RULES);
     }
   }
 

@@ -23,6 +23,7 @@ import org.peerlog.acceptance.harness.Launcher;
 import org.peerlog.acceptance.harness.LocalCluster;
 import org.peerlog.client.Answer;
 import org.peerlog.client.Changes;
+import org.peerlog.client.InstallFlag;
 import org.peerlog.client.Outcome;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.Proof;
@@ -355,8 +356,8 @@ class StandardRulesIT {
       assertThat(rows(form("c", "where-used", "good", "b").expect(0))).isEqualTo(where);
       assertThat(rows(form("c", "quantities", "board").expect(3))).isEqualTo(totals);
     } finally {
-      cluster.owner("b").installRules(rules);
-      cluster.owner("c").installRules(theirs);
+      cluster.owner("b").installRules(rules, InstallFlag.DISCARD_OWN_RULES);
+      cluster.owner("c").installRules(theirs, InstallFlag.DISCARD_OWN_RULES);
     }
   }
 

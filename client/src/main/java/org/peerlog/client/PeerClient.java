@@ -20,6 +20,8 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * One peer, reached through one or both of its copies. Safe to share between threads.
@@ -171,16 +173,25 @@ public final class PeerClient {
 
   /** Refuses a program as {@link #installRules} would, but changes nothing. */
   @CanIgnoreReturnValue
-  public JsonNode checkRules(String program) throws IOException {
+  public JsonNode checkRules(String program, InstallFlag... flags) throws IOException {
     var text = BodyPublishers.ofString(program);
-    return parse(copies.read(new Call("POST", "/rules/check", TEXT, text, CALL_TIMEOUT)));
+    String path = "/rules/check" + queryOf(flags);
+    return parse(copies.read(new Call("POST", path, TEXT, text, CALL_TIMEOUT)));
   }
 
   /** Replaces the peer's whole program, and returns the new version. */
   @CanIgnoreReturnValue
-  public long installRules(String program) throws IOException {
+  public long installRules(String program, InstallFlag... flags) throws IOException {
     var text = BodyPublishers.ofString(program);
-    return version(copies.write(new Call("PUT", "/rules", TEXT, text, BULK_TIMEOUT)));
+    String path = "/rules" + queryOf(flags);
+    return version(copies.write(new Call("PUT", path, TEXT, text, BULK_TIMEOUT)));
+  }
+
+  private static String queryOf(InstallFlag... flags) {
+    return Stream.of(flags)
+        .distinct()
+        .map(InstallFlag::parameter)
+        .collect(Collectors.joining("&", flags.length == 0 ? "" : "?", ""));
   }
 
   /** Replaces it only if the peer is at this version, and is refused with 409 otherwise. */

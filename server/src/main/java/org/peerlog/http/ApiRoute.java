@@ -9,7 +9,8 @@ import org.peerlog.http.exchange.Refusal;
 /** One operation on a peer, and what it asks of the caller and of the copy. */
 record ApiRoute(HttpMethod method, String path, Audience audience, Needs needs, Action action) {
   /** Their bodies are files, so they take parameters, and check them themselves. */
-  private static final Set<String> UPLOADS = Set.of("/load", "/files", "/facts/:relation");
+  private static final Set<String> WITH_OPTIONS =
+      Set.of("/load", "/files", "/facts/:relation", "/rules/check");
 
   /**
    * Any other POST says all in its body, and a condition in its address must not be passed over.
@@ -18,7 +19,7 @@ record ApiRoute(HttpMethod method, String path, Audience audience, Needs needs, 
     String parameters = call.exchange().request().query();
     if (parameters != null
         && !parameters.isEmpty()
-        && !UPLOADS.contains(path)
+        && !WITH_OPTIONS.contains(path)
         && (method.equals(HttpMethod.POST) || method.equals(HttpMethod.DELETE))) {
       if (!path.equals("/facts")) {
         throw Refusal.invalid("this request takes no parameters in its address");

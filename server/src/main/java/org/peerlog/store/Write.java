@@ -4,8 +4,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import org.peerlog.install.InstallGuard;
 import org.peerlog.language.Program;
-import org.peerlog.language.Widening;
 import org.peerlog.language.ast.Declaration;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.value.Text;
@@ -36,7 +36,7 @@ public sealed interface Write {
    *
    * @param afresh whether a peer that has lost both its disks is to go on with no facts
    */
-  record Rules(String source, OptionalLong ifVersion, boolean afresh, Widening widening)
+  record Rules(String source, OptionalLong ifVersion, boolean afresh, InstallGuard guard)
       implements Write {
     public Rules {
       if (afresh && ifVersion.isPresent()) {
@@ -45,7 +45,7 @@ public sealed interface Write {
     }
 
     public Rules(String source, OptionalLong ifVersion, boolean afresh) {
-      this(source, ifVersion, afresh, Widening.GUARDED);
+      this(source, ifVersion, afresh, InstallGuard.OFF);
     }
 
     public Rules(String source, OptionalLong ifVersion) {

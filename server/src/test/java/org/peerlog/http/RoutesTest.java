@@ -258,7 +258,7 @@ class RoutesTest {
     assertThat(api.asOwner("PUT /rules", "").status()).isEqualTo(200);
     assertThat(api.asOwner("PUT /rules?afresh=true", "").status()).isEqualTo(200);
     assertThat(api.asOwner("PUT /rules?afresh=true&if_version=7", "").status()).isEqualTo(400);
-    assertThat(api.copy.writes).containsExactly(new Write.Rules(""), Write.Rules.afresh(""));
+    assertThat(api.copy.writes).extracting("afresh").containsExactly(false, true);
   }
 
   @Test

@@ -5,13 +5,16 @@ import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.peerlog.cli.input.Source;
 import org.peerlog.cli.input.Target;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Screen;
+import org.peerlog.client.InstallFlag;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.RefusedException;
 import org.peerlog.client.StandardRules;
+import org.peerlog.install.ProgramText;
 import org.peerlog.language.Program;
 import org.peerlog.language.error.InvalidException;
 import picocli.CommandLine.Command;
@@ -25,7 +28,30 @@ import picocli.CommandLine.Parameters;
     synopsisSubcommandLabel = "COMMAND")
 public final class RulesCommand {
   private static final int MOST_TRIES = 10;
+  private static final String UPGRADED = "the upgraded rules";
   private static final String FILE = "The whole program, or - for standard input.";
+
+  static final class InstallFlags {
+    // Off, so that a routine install can't undo what the owner has kept private. Use it to share
+    // more on purpose. See journal/upgrading-standard-rules.md.
+    @Option(
+        names = "--widen",
+        description = "Allow new or wider exports, or looser modes, than the peer has now.")
+    boolean widen;
+
+    // Off, since a lost rule of one's own may turn a finding into a pass. Use it to go back to
+    // the bare standard rules. See journal/upgrading-standard-rules.md.
+    @Option(
+        names = "--discard-own-rules",
+        description = "With just the standard rules: drop your own rules and changes.")
+    boolean discard;
+
+    InstallFlag[] given() {
+      return Stream.of(InstallFlag.values())
+          .filter(flag -> flag == InstallFlag.WIDEN ? widen : discard)
+          .toArray(InstallFlag[]::new);
+    }
+  }
 
   @Command(
       description = {
@@ -51,20 +77,20 @@ public final class RulesCommand {
               + " there.",
       abbreviateSynopsis = true,
       sortOptions = false)
-  void check(@Parameters(paramLabel = "FILE", description = FILE) Path file, @Mixin Target target)
+  void check(
+      @Parameters(paramLabel = "FILE", description = FILE) Path file,
+      @Mixin InstallFlags flags,
+      @Mixin Target target)
       throws IOException {
-    Source program = Source.read(file);
-    try {
-      Program.parseNew(program.text());
-    } catch (InvalidException e) {
-      var place = e.diagnostic().span();
-      throw place == null
-          ? Failure.badInput(program.name() + ": " + e.getMessage())
-          : program.errorAt(place.line(), place.column(), e.diagnostic().message());
-    }
+    Source program = readValid(file);
     if (target.isGiven()) {
       PeerClient peer = target.connect();
-      program.send(peer::checkRules);
+      if (isUpgrade(program, flags, peer)) {
+        new Source(UPGRADED, plannedAt(peer).text())
+            .send(text -> peer.checkRules(text, InstallFlag.WIDEN));
+      } else {
+        program.send(text -> peer.checkRules(text, flags.given()));
+      }
       Screen.say("%s is valid, and can be installed at %s.".formatted(program.name(), peer.peer()));
     } else {
       Screen.say(program.name() + " is valid.");
@@ -88,34 +114,17 @@ public final class RulesCommand {
               names = "--afresh",
               description = "Begin again with no facts, at a peer that has lost both its disks.")
           boolean afresh,
-      // Off, so that a routine install can't undo what the owner has kept private. Use it to share
-      // more on purpose. See journal/upgrading-standard-rules.md.
-      @Option(
-              names = "--widen",
-              description = "Allow wider exports, or looser modes, than the peer has now.")
-          boolean widen,
-      // Off, since a lost rule of one's own may turn a finding into a pass. Use it to go back to
-      // the bare standard rules. See journal/upgrading-standard-rules.md.
-      @Option(
-              names = "--discard-own-rules",
-              description = "With just the standard rules: drop what you have changed in them.")
-          boolean discard,
+      @Mixin InstallFlags flags,
       @Mixin Target target)
       throws IOException {
-    Source program = Source.read(file);
+    Source program = readValid(file);
     PeerClient peer = target.connect();
-    if (!afresh
-        && !discard
-        && program.text().strip().equals(StandardRules.text().strip())
-        && new StandardUpgrade(peer.rules()).isBuiltOnStandardRules()) {
+    if (!afresh && isUpgrade(program, flags, peer)) {
       upgrade(peer);
       return;
     }
     long version =
-        program.send(
-            afresh
-                ? peer::beginAfresh
-                : text -> peer.installRules(text, OptionalLong.empty(), widen));
+        program.send(afresh ? peer::beginAfresh : text -> peer.installRules(text, flags.given()));
     Screen.say(
         "Installed %s at %s, now at version %d.".formatted(program.name(), peer.peer(), version));
   }
@@ -139,6 +148,26 @@ public final class RulesCommand {
     }
   }
 
+  private static Source readValid(Path file) throws IOException {
+    Source program = Source.read(file);
+    try {
+      Program.parseNew(program.text());
+    } catch (InvalidException e) {
+      var place = e.diagnostic().span();
+      throw place == null
+          ? Failure.badInput(program.name() + ": " + e.getMessage())
+          : program.errorAt(place.line(), place.column(), e.diagnostic().message());
+    }
+    return program;
+  }
+
+  private static boolean isUpgrade(Source program, InstallFlags flags, PeerClient peer)
+      throws IOException {
+    return !flags.discard
+        && new ProgramText(program.text()).saysTheSameAs(ProgramText.newestRelease())
+        && new ProgramText(peer.rules()).isBuiltOnStandardRules();
+  }
+
   /**
    * It installs on top of the version that it read, or it might undo another change of the rules.
    */
@@ -153,9 +182,9 @@ public final class RulesCommand {
         return;
       }
       try {
+        // Only relations that the release adds are newly exported: StandardUpgrade checks that.
         long version =
-            new Source("the upgraded rules", upgrade.text())
-                .send(text -> peer.installRules(text, read, false));
+            new Source(UPGRADED, upgrade.text()).send(text -> peer.installRules(text, read, true));
         Screen.say(
             "Installed the newest standard rules at %s, now at version %d. Its own rules and exports stay."
                 .formatted(peer.peer(), version));
@@ -169,12 +198,12 @@ public final class RulesCommand {
   }
 
   private static StandardUpgrade plannedAt(PeerClient peer) throws IOException {
-    var upgrade = new StandardUpgrade(peer.rules());
-    if (!upgrade.isBuiltOnStandardRules()) {
+    String installed = peer.rules();
+    if (!new ProgramText(installed).isBuiltOnStandardRules()) {
       throw Failure.badInput(
-          "the rules of %s are not built on the standard ones; to replace them, run `peerlog rules standard | peerlog rules install -`"
+          "the rules of %s are not built on the standard ones; to replace them, run `peerlog rules standard | peerlog rules install --discard-own-rules -`"
               .formatted(peer.peer()));
     }
-    return upgrade;
+    return new StandardUpgrade(installed);
   }
 }

@@ -1,19 +1,17 @@
 package org.peerlog.cli.data;
 
-import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.peerlog.cli.output.Failure;
-import org.peerlog.client.StandardRules;
+import org.peerlog.install.ProgramText;
+import org.peerlog.install.Widening;
 import org.peerlog.language.Program;
 import org.peerlog.language.ast.Export;
 import org.peerlog.language.ast.Relation;
@@ -27,67 +25,24 @@ import org.peerlog.language.parser.Statement;
  * chose keeps that export. If that can't be, there is no result.
  */
 final class StandardUpgrade {
-  private final Rules installed;
-  private final Rules base;
-  private final Rules newest = new Rules(StandardRules.text());
+  private static final String LEFT_OUT = "% Left out: ";
 
-  /** A program, and its statements by their {@link Statement#key}s. */
-  private record Rules(Program program, List<Statement> statements, Set<String> keys) {
-    Rules(String text) {
-      this(Program.parse(text), Statement.in(text));
-    }
-
-    Rules(Program program, List<Statement> statements) {
-      this(program, statements, statements.stream().map(Statement::key).collect(toSet()));
-    }
-
-    /** Those of its statements that the other lacks. Exports are compared by their effect. */
-    Stream<Statement> notIn(Rules other) {
-      return statements.stream()
-          .filter(each -> each.kind() != Statement.Kind.EXPORT && !other.has(each));
-    }
-
-    boolean has(Statement statement) {
-      return keys.contains(statement.key());
-    }
-
-    boolean has(String relation) {
-      return program.relation(relation) != null;
-    }
-
-    Export export(String relation) {
-      return program.relation(relation) instanceof Relation found
-          ? found.export()
-          : new Export.Private();
-    }
-
-    /** The text, with each statement replaced. */
-    String rewritten(Function<Statement, String> replacement) {
-      var text = new StringBuilder();
-      int end = 0;
-      for (Statement each : statements) {
-        text.append(program.source(), end, each.start()).append(replacement.apply(each));
-        end = each.start() + each.text().length();
-      }
-      return text.append(program.source().substring(end)).toString();
-    }
-  }
+  private final ProgramText installed;
+  private final ProgramText base;
+  private final ProgramText newest = ProgramText.newestRelease();
+  private final Program installedRules;
+  private final Program baseRules;
+  private final Program newestRules = Program.parse(newest.source());
 
   StandardUpgrade(String program) {
-    installed = new Rules(program);
-    base =
-        Collections.min(
-            StandardRules.releases().stream().map(Rules::new).toList(),
-            comparingLong(each -> each.notIn(installed).count() + installed.notIn(each).count()));
-  }
-
-  /** Whether the program has at least half of some release's statements. */
-  boolean isBuiltOnStandardRules() {
-    return 2 * base.notIn(installed).count() <= base.statements.size();
+    installed = new ProgramText(program);
+    base = installed.nearestRelease();
+    installedRules = Program.parse(program);
+    baseRules = Program.parse(base.source());
   }
 
   boolean isCurrent() {
-    return base.program.source().equals(StandardRules.text());
+    return base.saysTheSameAs(newest);
   }
 
   /**
@@ -97,31 +52,70 @@ final class StandardUpgrade {
    */
   String text() {
     if (isCurrent()) {
-      return installed.program.source();
+      return installed.source();
     }
-    checkConflicts();
-    return newest.rewritten(this::standardStatement) + ownPart();
+    refuse(Stream.concat(changedByBoth(), clashingNames()));
+    String merged = newest.rewritten(this::standardStatement) + ownPart();
+    refuse(mistakesIn(new ProgramText(merged), Program.parse(merged)));
+    return merged;
   }
 
-  private void checkConflicts() {
-    List<String> conflicts = new ArrayList<>();
-    base.notIn(installed)
-        .filter(each -> !newest.has(each))
-        .forEach(
-            each ->
-                conflicts.add("you changed a rule that the new ones change too: " + each.text()));
-    installed
-        .notIn(newest)
-        .filter(each -> each.kind() != Statement.Kind.OTHER)
-        .map(each -> each.relations().getFirst())
-        .filter(name -> newest.has(name) && !base.has(name))
+  /**
+   * A new rule for a relation could also let through what the member's edit of another holds back.
+   */
+  private Stream<String> changedByBoth() {
+    return base.notIn(installed)
+        .filter(
+            gone ->
+                !newest.has(gone)
+                    || (gone.kind() == Statement.Kind.RULE
+                        && newest.notIn(base).anyMatch(added -> areAlike(added, gone))))
+        .map(gone -> "you changed a rule that the new ones change too: " + gone.text());
+  }
+
+  private static boolean areAlike(Statement one, Statement other) {
+    return one.kind() == other.kind() && one.relations().equals(other.relations());
+  }
+
+  /** A name that the release begins or ceases to use would change what the member's rules mean. */
+  private Stream<String> clashingNames() {
+    return installed
+        .notIn(base)
+        .flatMap(own -> own.relations().stream())
         .distinct()
-        .forEach(name -> conflicts.add("the new rules use the name of your relation " + name));
-    if (!conflicts.isEmpty()) {
+        .filter(name -> has(newestRules, name) != has(baseRules, name))
+        .map(
+            name ->
+                has(newestRules, name)
+                    ? "the new rules use the name of your relation " + name
+                    : "the new rules do not use a relation that you added to: " + name);
+  }
+
+  /** Reads the result back, and holds it against what was meant. */
+  private Stream<String> mistakesIn(ProgramText merged, Program rules) {
+    Stream<Statement> lost =
+        Stream.concat(
+            installed.notIn(base).filter(own -> !merged.has(own)),
+            newest.notIn(merged).filter(each -> !isLeftOut(each)));
+    Stream<Statement> gained =
+        merged.notIn(installed).filter(each -> !newest.has(each) || isLeftOut(each));
+    Stream<Relation> opened =
+        rules.relations().stream()
+            .filter(
+                now ->
+                    installedRules.relation(now.name()) instanceof Relation was
+                        && Widening.isWider(was, now));
+    return Stream.concat(
+        Stream.concat(lost, gained).map(each -> "the merge would not be right for " + each.text()),
+        opened.map(each -> "the new rules would let more be read of " + each.name()));
+  }
+
+  private static void refuse(Stream<String> conflicts) {
+    String lines = conflicts.map(each -> "  " + each + "\n").collect(joining());
+    if (!lines.isEmpty()) {
       throw Failure.badInput(
-          "nothing was installed, since your own rules can't be kept as they are:\n  "
-              + String.join("\n  ", conflicts)
-              + "\n"
+          "nothing was installed, since your own rules can't be kept as they are:\n"
+              + lines
               + "Save `peerlog rules standard` to a file, make your changes there, and install"
               + " that.");
     }
@@ -132,35 +126,34 @@ final class StandardUpgrade {
       List<String> kept = statement.relations().stream().filter(this::keepsStandardExport).toList();
       return kept.size() == statement.relations().size()
           ? statement.text()
-          : kept.isEmpty() ? "" : newest.export(kept.getFirst()).statement(kept);
+          : kept.isEmpty() ? "" : export(newestRules, kept.getFirst()).statement(kept);
     }
+    // Each comment is ended, since another statement may share its line.
     return isLeftOut(statement)
-        ? statement.text().lines().map(line -> "% Left out: " + line).collect(joining("\n"))
+        ? statement.text().lines().map(line -> LEFT_OUT + line + "\n").collect(joining())
         : statement.text();
   }
 
   /** A member that has struck out a standard, say, does not get its newly added equivalents. */
   private boolean isLeftOut(Statement statement) {
-    return base.has(statement)
-        ? !installed.has(statement)
-        : statement.kind() == Statement.Kind.FACT
-            && !installed.has(statement)
-            && base.notIn(installed)
-                .anyMatch(
-                    gone ->
-                        gone.kind() == Statement.Kind.FACT
-                            && gone.relations().equals(statement.relations()));
+    return !installed.has(statement)
+        && (base.has(statement)
+            || (statement.kind() == Statement.Kind.FACT
+                && base.notIn(installed).anyMatch(gone -> areAlike(gone, statement))));
   }
 
+  /** A relation that the release adds goes to nobody whom the member keeps from its evidence. */
   private Export wantedExport(String relation) {
-    boolean isChosen =
-        installed.has(relation)
-            && !(base.has(relation) && installed.export(relation).equals(base.export(relation)));
-    return isChosen ? installed.export(relation) : newest.export(relation);
+    Export standard = export(newestRules, relation);
+    if (!has(installedRules, relation)) {
+      return standard instanceof Export.Public ? export(installedRules, "evidence") : standard;
+    }
+    Export own = export(installedRules, relation);
+    return has(baseRules, relation) && own.equals(export(baseRules, relation)) ? standard : own;
   }
 
   private boolean keepsStandardExport(String relation) {
-    return wantedExport(relation).includes(newest.export(relation));
+    return wantedExport(relation).includes(export(newestRules, relation));
   }
 
   /**
@@ -169,17 +162,17 @@ final class StandardUpgrade {
   private String ownPart() {
     Map<Export, List<String>> exports = new LinkedHashMap<>();
     Stream.concat(
-            newest.program.relations().stream().map(Relation::name),
-            installed.statements.stream()
+            newestRules.relations().stream().map(Relation::name),
+            installed.statements().stream()
                 .filter(this::exportsAStandardRelation)
                 .flatMap(each -> each.relations().stream()))
         .distinct()
-        .filter(name -> !wantedExport(name).equals(newest.export(name)))
+        .filter(name -> !wantedExport(name).equals(export(newestRules, name)))
         .filter(name -> !(wantedExport(name) instanceof Export.Private))
         .forEach(
             name -> exports.computeIfAbsent(wantedExport(name), _ -> new ArrayList<>()).add(name));
     Set<String> standardComments =
-        base.program.source().lines().filter(line -> line.startsWith("%")).collect(toSet());
+        base.source().lines().filter(line -> line.startsWith("%")).collect(toSet());
     String own =
         installed.rewritten(
             each ->
@@ -187,7 +180,9 @@ final class StandardUpgrade {
                     ? ""
                     : each.text());
     return Stream.concat(
-            own.lines().filter(line -> !line.isBlank() && !standardComments.contains(line)),
+            own.lines()
+                .filter(line -> !line.isBlank() && !standardComments.contains(line))
+                .filter(line -> !line.strip().startsWith(LEFT_OUT)),
             exports.entrySet().stream().map(each -> each.getKey().statement(each.getValue())))
         .map(line -> line + "\n")
         .collect(joining());
@@ -195,6 +190,16 @@ final class StandardUpgrade {
 
   private boolean exportsAStandardRelation(Statement statement) {
     return statement.kind() == Statement.Kind.EXPORT
-        && statement.relations().stream().anyMatch(newest::has);
+        && statement.relations().stream().anyMatch(name -> has(newestRules, name));
+  }
+
+  private static boolean has(Program rules, String relation) {
+    return rules.relation(relation) != null;
+  }
+
+  private static Export export(Program rules, String relation) {
+    return rules.relation(relation) instanceof Relation found
+        ? found.export()
+        : new Export.Private();
   }
 }

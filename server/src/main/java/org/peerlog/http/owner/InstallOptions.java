@@ -1,36 +1,41 @@
 package org.peerlog.http.owner;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.http.exchange.Refusal;
-import org.peerlog.language.Widening;
+import org.peerlog.install.InstallGuard;
 import org.peerlog.store.Write;
 
-/** The query string of {@code PUT /rules}. */
-record InstallOptions(OptionalLong ifVersion, boolean afresh, Widening widening) {
+/** The query string of {@code PUT /rules}, and of its dry run. */
+record InstallOptions(OptionalLong ifVersion, boolean afresh, InstallGuard guard) {
+  private static final Pattern OPTION =
+      Pattern.compile("if_version=[0-9]{1,18}|afresh=true|(widen|discard_own_rules)=(true|false)");
+
   /** A misspelt condition must not turn into a write with none. */
   static InstallOptions read(@Nullable String query) {
-    var ifVersion = OptionalLong.empty();
-    boolean afresh = false;
-    var widening = Widening.GUARDED;
+    Map<String, String> given = new HashMap<>();
     for (String option : query == null || query.isEmpty() ? new String[0] : query.split("&", -1)) {
-      boolean mayBeCondition = ifVersion.isEmpty() && !afresh;
-      if (mayBeCondition && option.matches("if_version=[0-9]{1,18}")) {
-        ifVersion = OptionalLong.of(Long.parseLong(option.substring(option.indexOf('=') + 1)));
-      } else if (mayBeCondition && option.equals("afresh=true")) {
-        afresh = true;
-      } else if (widening == Widening.GUARDED && option.matches("widen=(true|false)")) {
-        widening = option.endsWith("true") ? Widening.ALLOWED : Widening.REFUSED;
-      } else {
+      String[] sides = option.split("=", 2);
+      if (!OPTION.matcher(option).matches()
+          || given.put(sides[0], sides[1]) != null
+          || (given.containsKey("if_version") && given.containsKey("afresh"))) {
         throw Refusal.invalid(
             "give either a version, as in ?if_version=7, or ?afresh=true; and widen=true or"
-                + " widen=false if you wish");
+                + " discard_own_rules=true if you wish");
       }
     }
-    return new InstallOptions(ifVersion, afresh, widening);
+    return new InstallOptions(
+        Stream.ofNullable(given.get("if_version")).mapToLong(Long::parseLong).findAny(),
+        given.containsKey("afresh"),
+        new InstallGuard(
+            "true".equals(given.get("widen")), "true".equals(given.get("discard_own_rules"))));
   }
 
-  Write write(String rules) {
-    return new Write.Rules(rules, ifVersion, afresh, widening);
+  Write.Rules write(String rules) {
+    return new Write.Rules(rules, ifVersion, afresh, guard);
   }
 }

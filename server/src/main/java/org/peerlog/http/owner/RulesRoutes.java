@@ -21,6 +21,7 @@ import org.peerlog.language.ast.Relation;
 import org.peerlog.memory.Fuel;
 import org.peerlog.process.OwnThread;
 import org.peerlog.store.Snapshot;
+import org.peerlog.store.Write;
 import org.peerlog.store.entry.Preparer;
 import org.peerlog.value.Text;
 
@@ -61,10 +62,14 @@ public final class RulesRoutes {
   /** A dry run of installing rules. */
   public Future<?> check(Call call) {
     Exchange exchange = call.exchange();
+    InstallOptions options = InstallOptions.read(exchange.request().query());
     return bodies.read(
         exchange,
         Utf8::decode,
-        source -> exchange.compute(() -> check(source, call.latest())).compose(exchange::reply));
+        source ->
+            exchange
+                .compute(() -> check(options.write(source), call.latest()))
+                .compose(exchange::reply));
   }
 
   /** Reads rules that are to be installed, and refuses them if they would take too much memory. */
@@ -86,9 +91,9 @@ public final class RulesRoutes {
         });
   }
 
-  private static ObjectNode check(String source, Snapshot latest) {
-    Program proposed = parse(source);
-    Preparer.rehearse(proposed, latest);
+  private static ObjectNode check(Write.Rules rules, Snapshot latest) {
+    Program proposed = parse(rules.source());
+    Preparer.rehearse(rules, latest);
     return describe(proposed, Map.of());
   }
 

@@ -8,7 +8,7 @@ import org.peerlog.language.grammar.DatalogParser.StatementContext;
 /**
  * One statement of a program as it was written, for tools that edit the text.
  *
- * @param relations those that it defines, declares or exports
+ * @param relations those that it defines, declares, exports or gives a mode
  * @param key its tokens, without the spaces and comments between them
  * @param start its index in the program's text
  */
@@ -50,6 +50,8 @@ public record Statement(Kind kind, List<String> relations, String key, String te
     } else if (parsed.export() != null) {
       kind = Kind.EXPORT;
       names = parsed.export().name();
+    } else if (parsed.callMode() != null) {
+      names = List.of(parsed.callMode().name());
     }
     return new Statement(
         kind, names.stream().map(Tokens::name).toList(), parsed.getText(), text, start);

@@ -1,5 +1,6 @@
 package org.peerlog.store.entry;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -67,12 +68,7 @@ public final class Preparer {
     }
     Change change =
         switch (write) {
-          case Write.Rules rules -> {
-            Program next = Programs.parse(rules.source());
-            Change checked = checkRules(next, program, synced);
-            rules.widening().check(program, next, () -> hasFacts(program, synced));
-            yield checked;
-          }
+          case Write.Rules rules -> checkInstall(rules, program, version, synced);
           case Write.Facts facts -> checkFacts(facts, program);
           case Write.Difference difference -> {
             checkBasis(difference, program, synced.version(), epochAt);
@@ -100,8 +96,21 @@ public final class Preparer {
    *
    * @throws InvalidException if they would be refused
    */
-  public static void rehearse(Program rules, Snapshot latest) {
-    new Preparer().checkRules(rules, latest.program(), latest);
+  public static void rehearse(Write.Rules rules, Snapshot latest) {
+    new Preparer().checkInstall(rules, latest.program(), latest.version(), latest);
+  }
+
+  @CanIgnoreReturnValue
+  private Change checkInstall(Write.Rules rules, Program program, long version, Snapshot synced) {
+    if (rules.afresh() && !program.relations().isEmpty()) {
+      throw new ConflictException(
+          "this peer has its rules and facts, so it can't begin afresh; leave that option out",
+          version);
+    }
+    Program next = Programs.parse(rules.source());
+    Change checked = checkRules(next, program, synced);
+    rules.guard().check(program, next, () -> hasFacts(program, synced));
+    return checked;
   }
 
   public void forgetThrough(long syncedVersion) {

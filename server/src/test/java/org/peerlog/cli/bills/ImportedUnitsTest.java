@@ -49,7 +49,7 @@ class ImportedUnitsTest extends ImportFixture {
 
   @Test
   void earlierRulesRefuseAnImportWithUnitsUntilTheyAreUpgraded() throws IOException {
-    cluster.owner("fresh").installRules(StandardRules.releases().get(1));
+    cluster.owner("fresh").installRules(StandardRules.releases().reversed().get(1));
     Path bill = write(product("A", rivets(500, "g")));
     assertThat(cluster.run("fresh", "import", "--skip-check", "quantities", bill).expect(2).err())
         .contains("RIVET", "peerlog rules upgrade");

@@ -19,7 +19,7 @@ import picocli.CommandLine;
 
 class RulesCommandTest {
   @ParameterizedTest(name = "afresh: {0}")
-  @CsvSource({"false, /v1/peers/acme/rules?widen=false", "true, /v1/peers/acme/rules?afresh=true"})
+  @CsvSource({"false, /v1/peers/acme/rules", "true, /v1/peers/acme/rules?afresh=true"})
   void anInstallAsksToBeginAfreshOnlyWithTheFlag(
       boolean afresh, String address, @TempDir Path folder) throws IOException {
     var sent = new CopyOnWriteArrayList<String>();

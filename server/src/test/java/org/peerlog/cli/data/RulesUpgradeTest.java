@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.cli.InProcessCluster;
 import org.peerlog.client.Changes;
+import org.peerlog.client.InstallFlag;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.Query;
 import org.peerlog.client.StandardRules;
@@ -36,7 +37,8 @@ class RulesUpgradeTest {
   @BeforeAll
   static void start() throws Exception {
     cluster =
-        new InProcessCluster(scratch.resolve("cluster"), List.of("old", "narrow", "own", "rival"));
+        new InProcessCluster(
+            scratch.resolve("cluster"), List.of("old", "narrow", "own", "rival", "kept", "closed"));
     cluster.owner("rival").installRules(NEW);
   }
 
@@ -145,7 +147,46 @@ class RulesUpgradeTest {
     assertThatThrownBy(() -> new StandardUpgrade(edited).text()).hasMessageContaining("expired on");
     assertThatThrownBy(() -> new StandardUpgrade(OLD + "standard(iso).").text())
         .hasMessageContaining("your relation standard");
-    assertThat(new StandardUpgrade(OLD + ".decl product(id: text).").text()).isEqualTo(NEW);
+    assertThatThrownBy(() -> new StandardUpgrade(OLD + ".decl product(id: text).").text())
+        .hasMessageContaining("your relation product");
+  }
+
+  @Test
+  void noFormOfTheStandardRulesDropsAMembersOwnUnasked() throws Exception {
+    PeerClient peer = member("kept", NEW + OWN);
+    for (String standard : List.of(NEW.replace("\n", "\r\n"), "% From the wiki.\n" + NEW)) {
+      Path file = Files.writeString(scratch.resolve("saved.dl"), standard);
+      cluster.run("kept", "rules", "check", file).expect(0);
+      cluster.run("kept", "rules", "install", file).expect(0);
+      assertThatThrownBy(() -> peer.installRules(standard, InstallFlag.WIDEN))
+          .hasMessageContaining("undo your own changes to status");
+    }
+    assertThatThrownBy(() -> peer.installRules(OLD, InstallFlag.WIDEN))
+        .hasMessageContaining("--discard-own-rules");
+    assertThatThrownBy(() -> peer.beginAfresh(NEW)).hasMessageContaining("can't begin afresh");
+    assertThat(peer.rules()).isEqualTo(NEW + OWN);
+
+    peer.installRules(NEW.replace("accepted(\"EN 9100\").", ""), InstallFlag.DISCARD_OWN_RULES);
+    assertThatThrownBy(() -> peer.installRules(NEW)).hasMessageContaining("changes to accepted");
+  }
+
+  @Test
+  void aCheckAndAnInstallBothRefuseEveryWayToShowAPrivateRelation() throws Exception {
+    String closed = ".decl price(part: text, cents: int). .decl part(id: text). .export part.\n";
+    PeerClient peer = cluster.owner("closed");
+    peer.installRules(closed);
+    for (String opening :
+        List.of(
+            ".export price.",
+            "shown(P, C) :- price(P, C). .export shown.",
+            "shown(P, C) :- price@closed(P, C). .export shown to rival.",
+            "step(P) :- part(P), not price(P, 0). shown(P) :- step(P). .export shown.",
+            "shown(N) :- N = sum { C, P : price(P, C) }. .export shown.")) {
+      assertThatThrownBy(() -> peer.checkRules(closed + opening)).hasMessageContaining("--widen");
+      assertThatThrownBy(() -> peer.installRules(closed + opening)).hasMessageContaining("--widen");
+      peer.checkRules(closed + opening, InstallFlag.WIDEN);
+    }
+    peer.installRules(closed + "listed(P) :- part(P). .decl note(n: int). .export listed, note.");
   }
 
   private static String narrowed(String rules) {

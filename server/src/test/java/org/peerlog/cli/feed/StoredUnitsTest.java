@@ -106,7 +106,9 @@ class StoredUnitsTest {
   @Test
   void earlierRulesRefuseUnitsAndStoreThemOnceUpgraded() throws IOException {
     String peer = "earlier-rules";
-    acme.file("old.dl", StandardRules.releases().get(1)).runAt(peer, "rules", "install").expect(0);
+    acme.file("old.dl", StandardRules.releases().reversed().get(1))
+        .runAt(peer, "rules", "install")
+        .expect(0);
     String first = BOM + "DOOR,PIN,rivet-co,500,g";
     String second = BOM + "HINGE,PIN,rivet-co,1,g";
     for (String command : List.of("load", "sync", "load --skip-check quantities")) {
