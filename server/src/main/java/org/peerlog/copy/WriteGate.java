@@ -71,7 +71,7 @@ final class WriteGate {
 
   private boolean isHeld(Write write) {
     return switch (write) {
-      case Write.Rules _ -> false;
+      case Write.Rules _ -> !held.isEmpty();
       case Write.Facts facts -> hasHeld(facts.add().keySet()) || hasHeld(facts.remove().keySet());
       case Write.Difference difference -> hasHeld(difference.readAs().keySet());
     };

@@ -3,8 +3,8 @@ package org.peerlog.store;
 import java.util.Set;
 
 /**
- * Refuses a {@link Write.Difference}, since some of its relations may have been written after the
- * version that it was worked out from. Nothing has changed.
+ * Refuses a write, since what it was worked out from may have changed; see {@link Write.Basis}.
+ * Nothing has been saved.
  */
 public final class StaleException extends RuntimeException {
   private final transient Set<String> relations;

@@ -4,6 +4,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.install.InstallGuard;
 import org.peerlog.language.Program;
 import org.peerlog.language.ast.Declaration;
@@ -32,16 +34,31 @@ public sealed interface Write {
   OptionalLong ifVersion();
 
   /**
+   * The version that a write was worked out from, and judged at. The write is refused with a {@link
+   * StaleException} if the rules, or a relation that was read, may have been written since.
+   */
+  record Basis(long version, long epoch, Set<String> relationsRead) {}
+
+  /**
    * Replaces the whole program.
    *
    * @param afresh whether a peer that has lost both its disks is to go on with no facts
    */
-  record Rules(String source, OptionalLong ifVersion, boolean afresh, InstallGuard guard)
+  record Rules(
+      String source,
+      OptionalLong ifVersion,
+      boolean afresh,
+      InstallGuard guard,
+      @Nullable Basis basis)
       implements Write {
     public Rules {
       if (afresh && ifVersion.isPresent()) {
         throw new IllegalArgumentException("a peer that begins afresh has no version to match");
       }
+    }
+
+    public Rules(String source, OptionalLong ifVersion, boolean afresh, InstallGuard guard) {
+      this(source, ifVersion, afresh, guard, null);
     }
 
     public Rules(String source, OptionalLong ifVersion, boolean afresh) {
@@ -56,16 +73,18 @@ public sealed interface Write {
       this(source, OptionalLong.empty());
     }
 
+    public Rules basedOn(Basis judgedAt) {
+      return new Rules(source, ifVersion, afresh, guard, judgedAt);
+    }
+
     public static Rules afresh(String source) {
       return new Rules(source, OptionalLong.empty(), true);
     }
   }
 
   /**
-   * What a load changes, worked out from an earlier version. It is refused with a {@link
-   * StaleException} if one of its relations may have been written since.
+   * What a load changes.
    *
-   * @param basis that earlier version
    * @param readAs each relation that was compared, and its declaration then
    * @param entry the payload of its {@link Entry}
    * @param parts those of the {@link Part parts} that go before the entry; none unless it is large.
@@ -74,18 +93,40 @@ public sealed interface Write {
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record Difference(
-      long basis,
-      long basisEpoch,
+      Basis basis,
       Map<String, Declaration> readAs,
       OptionalLong ifVersion,
       byte[] entry,
       Iterator<byte[]> parts)
-      implements Write {}
-
-  /** Rows by relation. Removals come first. */
-  record Facts(
-      Map<String, List<Value[]>> remove, Map<String, List<Value[]>> add, OptionalLong ifVersion)
       implements Write {
+    /** One that has read only the relations that it writes. */
+    public Difference(
+        long version,
+        long epoch,
+        Map<String, Declaration> readAs,
+        OptionalLong ifVersion,
+        byte[] entry,
+        Iterator<byte[]> parts) {
+      this(new Basis(version, epoch, readAs.keySet()), readAs, ifVersion, entry, parts);
+    }
+  }
+
+  /**
+   * Rows by relation. Removals come first.
+   *
+   * @param ifRules under any others it is refused with a {@link StaleException}; null for any
+   */
+  record Facts(
+      Map<String, List<Value[]>> remove,
+      Map<String, List<Value[]>> add,
+      OptionalLong ifVersion,
+      @Nullable Program ifRules)
+      implements Write {
+    public Facts(
+        Map<String, List<Value[]>> remove, Map<String, List<Value[]>> add, OptionalLong ifVersion) {
+      this(remove, add, ifVersion, null);
+    }
+
     /** See {@link Write#bytesToSave(long, long, int)}. */
     public long bytesToSave(Program program) {
       return bytesToSave(remove, program) + bytesToSave(add, program);

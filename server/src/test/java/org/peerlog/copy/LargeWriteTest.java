@@ -162,7 +162,7 @@ class LargeWriteTest {
           }
         };
     return new Write.Difference(
-        write.basis(), write.basisEpoch(), write.readAs(), write.ifVersion(), write.entry(), parts);
+        write.basis(), write.readAs(), write.ifVersion(), write.entry(), parts);
   }
 
   private void assertBothHold(Pin pin, List<Long> facts) {

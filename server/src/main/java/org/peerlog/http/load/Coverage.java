@@ -1,8 +1,6 @@
 package org.peerlog.http.load;
 
-import static org.peerlog.http.load.StandardTables.BOM;
 import static org.peerlog.http.load.StandardTables.PART;
-import static org.peerlog.http.load.StandardTables.PRODUCT;
 import static org.peerlog.http.load.StandardTables.REVOKED;
 
 import java.util.ArrayList;
@@ -95,7 +93,7 @@ final class Coverage {
   }
 
   boolean isInUse() {
-    return peer.has(BOM, part) || peer.has(PRODUCT, part) || peer.usesOwn(part);
+    return peer.isInUse(part);
   }
 
   static <T> Set<T> without(Set<T> all, Set<T> some) {

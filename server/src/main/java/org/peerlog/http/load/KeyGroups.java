@@ -1,5 +1,6 @@
 package org.peerlog.http.load;
 
+import org.peerlog.value.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -54,12 +55,24 @@ final class KeyGroups {
     return rows;
   }
 
+  /** The next row. */
+  Value[] peek() {
+    return cursor.row();
+  }
+
   /** Takes the next group, and gives only its first row. */
   StagedRow takeFirst() {
     var first = new StagedRow(cursor.row(), cursor.origin());
-    for (byte[] key = key(); hasRow && Arrays.equals(key(), key); ) {
+    var _ = skip();
+    return first;
+  }
+
+  /** Takes the next group, and gives only its size. */
+  long skip() {
+    long rows = 0;
+    for (byte[] key = key(); hasRow && Arrays.equals(key(), key); rows++) {
       hasRow = cursor.next();
     }
-    return first;
+    return rows;
   }
 }

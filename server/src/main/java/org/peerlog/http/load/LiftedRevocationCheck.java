@@ -46,9 +46,17 @@ final class LiftedRevocationCheck implements GateCheck {
         checkPart(write, parts.takeFirst().row()[0], notes);
       }
     } catch (PeerState.UnansweredException e) {
-      notes.needs("allow_removals");
+      notes.needs(consent(write));
       throw e;
     }
+  }
+
+  private static String consent(Proposal write) {
+    return switch (write.request.options().way()) {
+      case SECTIONS, CSV, FACTS -> "allow_removals";
+      case RULES -> "discard_own_rules";
+      case IMPORT -> "skip_check=" + Check.REVOCATIONS;
+    };
   }
 
   private static void checkPart(Proposal write, Value part, LoadNotes notes) {
@@ -59,7 +67,7 @@ final class LiftedRevocationCheck implements GateCheck {
       if (isKept
           ? isIgnored(write, revocation, was, now)
           : stillCounts(write, revocation, was, now)) {
-        notes.needs("allow_removals");
+        notes.needs(consent(write));
         notes.problem(
             write.request.firstSectionOf(REVOKED),
             ("this would %s the revocation of %s to %s on %s, so that a certificate could hold"
@@ -75,7 +83,10 @@ final class LiftedRevocationCheck implements GateCheck {
 
   private static boolean isIgnored(
       Proposal write, Coverage.Revocation revocation, Coverage was, Coverage now) {
-    return Coverage.without(now.held, was.held).stream()
+    boolean isCertifiedAnew =
+        Coverage.without(now.granted(), was.granted()).stream()
+            .anyMatch(added -> added.from().compareTo(revocation.day()) > 0);
+    return !isCertifiedAnew && Coverage.without(now.held, was.held).stream()
         .anyMatch(held -> held.lastsTo(write.today) && was.endedBy(revocation).contains(held));
   }
 

@@ -1,6 +1,7 @@
 package org.peerlog.http.load;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.vertx.core.Future;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -10,26 +11,34 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import org.peerlog.copy.WriteHold;
 import org.peerlog.http.exchange.Call;
+import org.peerlog.http.exchange.Exchange;
+import org.peerlog.http.exchange.Json;
 import org.peerlog.http.exchange.Refusal;
 import org.peerlog.http.load.LoadProgress.Phase;
 import org.peerlog.language.Program;
 import org.peerlog.memory.Fuel;
+import org.peerlog.replication.UnavailableException;
 import org.peerlog.store.ConflictException;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.StaleException;
+import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.Write;
 import org.peerlog.store.load.Comparison;
 import org.peerlog.store.load.Staging;
 
 /**
- * Takes a load whose rows have all arrived through its comparison and its checks, to one write.
+ * Takes a write whose rows have all arrived through its merge and the {@link SlipGate}, to one
+ * version.
  *
- * <p>Invariant: what is saved is the difference from the very facts that it replaces. Other writes
- * go on meanwhile. If one reaches a relation of the load, the store refuses the difference, and it
- * is worked out again while writes to that relation are held.
+ * <p>Invariant: an attempt is a function of the upload and one snapshot, and is saved only if all
+ * that it read, the rules included, is unchanged. Other writes go on meanwhile. If one changes any
+ * of that, the store refuses the attempt, and the next is made while such writes are held.
  */
 final class Load {
-  /** Beyond one for each relation. They are for copies that have met afresh meanwhile. */
+  /**
+   * Beyond one for each relation that is newly held. They are for copies that have met afresh
+   * meanwhile.
+   */
   private static final int SPARE_ATTEMPTS = 3;
 
   private final LoadRequest request;
@@ -43,6 +52,7 @@ final class Load {
   private final List<String> reported;
 
   private OptionalLong ifVersion;
+  private boolean isInDoubt;
 
   Load(LoadRequest request, Staging staging, LoadProgress progress, LoadTurn turn, Merge merge) {
     this.merge = merge;
@@ -64,7 +74,7 @@ final class Load {
   /** Blocks until it has an outcome, and returns the reply. */
   ObjectNode run() throws InterruptedException {
     RepeatedLines.sum(request, staging);
-    boolean needsRules = call.latest().version() == 0;
+    boolean needsRules = call.latest().version() == 0 && request.options().way() != WayIn.RULES;
     if (request.isDryRun()) {
       return judge(needsRules ? new EmptyPeer(staging.program()) : call.latest())
           .report()
@@ -98,11 +108,11 @@ final class Load {
 
   private ObjectNode save() throws InterruptedException {
     Set<String> contended = new HashSet<>();
-    for (int left = staging.relations().size() + SPARE_ATTEMPTS; left > 0; left--) {
+    for (int left = SPARE_ATTEMPTS; left > 0; ) {
       try (WriteHold hold = contended.isEmpty() ? null : call.copy().holdWrites(contended)) {
         return attempt(hold == null ? call.copy()::write : hold::write);
       } catch (StaleException e) {
-        contended.addAll(e.relations());
+        left -= contended.addAll(e.relations()) ? 0 : 1;
       }
     }
     throw Refusal.unavailable("the copies keep losing touch, and nothing was saved; send it again");
@@ -113,9 +123,14 @@ final class Load {
     Comparison staged = judged.staged();
     ObjectNode report = judged.report();
     progress.begin(Phase.SAVING, report.path("added").asLong() + report.path("removed").asLong());
-    Write write = staged.toWrite(ifVersion, progress::reached);
+    Write write = merge.toWrite(staged, ifVersion, progress::reached);
     turn.close(); // It may have to wait for another load's hold, and that load for a turn.
-    return report.put("version", await(writer.apply(write)));
+    try {
+      return report.put("version", await(writer.apply(write)));
+    } catch (UnavailableException | StoreFailedException e) {
+      isInDoubt = true;
+      throw Refusal.unavailable(e.getMessage() + "; the write may or may not take effect");
+    }
   }
 
   private record Judged(Comparison staged, ObjectNode report) {}
@@ -140,10 +155,21 @@ final class Load {
     var notes = new LoadNotes(request);
     merge.check(request, staged, notes);
     RepeatedLines.check(request, staging, notes);
-    SlipGate.judge(request, staged, staged.before().program(), notes);
+    SlipGate.judge(request, staged, merge.rulesAfter(staged.before()), notes);
     ObjectNode report = LoadReport.of(request, staged, reported);
     notes.conclude(report);
+    Fuel.spend(0, 2L * report.toString().length()); // See reply.
     return report;
+  }
+
+  /** Whether its write was handed to the copies, which failed to say if they have saved it. */
+  boolean isInDoubt() {
+    return isInDoubt;
+  }
+
+  /** It reserves no memory, since a refusal would now say that the write has not happened. */
+  static Future<?> reply(Exchange exchange, ObjectNode report) {
+    return exchange.sent(Json.send(exchange.response(), report));
   }
 
   /** Nothing stops a write now: a refusal would say that it has not happened. */

@@ -48,7 +48,7 @@ public final class LoadNotes {
   }
 
   private final List<Section> sections;
-  private final boolean mayComeInAnyOrder;
+  private final WayIn way;
   private final Notes problems = new Notes();
   private final Notes warnings = new Notes();
   private final Set<Check> failed = EnumSet.noneOf(Check.class);
@@ -57,7 +57,7 @@ public final class LoadNotes {
 
   LoadNotes(LoadRequest request) {
     this.sections = request.sections();
-    this.mayComeInAnyOrder = request.options().way() == WayIn.FACTS;
+    this.way = request.options().way();
   }
 
   /** The problems that follow are this check's. */
@@ -79,7 +79,7 @@ public final class LoadNotes {
 
   /** For a row that lacks its counterpart. That is a problem, unless a later write may bring it. */
   void unmatched(@Nullable Origin origin, String message) {
-    if (mayComeInAnyOrder) {
+    if (way == WayIn.FACTS) {
       warning(origin, message);
     } else {
       problem(origin, message);
@@ -124,9 +124,10 @@ public final class LoadNotes {
     } else if (!failed.isEmpty()) {
       details.put("needs", "skip_check=" + Check.join(failed));
     }
+    String parameter = details.path("needs").asText();
     String otherWay =
-        mayComeInAnyOrder && details.has("needs")
-            ? ". To save it as it is, add ?" + details.path("needs").asText()
+        (way == WayIn.FACTS || way == WayIn.RULES) && !parameter.isEmpty()
+            ? ". To save it as it is, add ?" + parameter + (needs == null ? "" : "=true")
             : "";
     throw Refusal.invalid(first.message + otherWay).with(details);
   }

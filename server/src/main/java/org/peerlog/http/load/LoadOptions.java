@@ -70,7 +70,7 @@ public record LoadOptions(
         WayIn.SECTIONS);
   }
 
-  private static Set<Check> checks(@Nullable String names) {
+  public static Set<Check> checks(@Nullable String names) {
     try {
       return names == null
           ? Set.of()
@@ -83,10 +83,16 @@ public record LoadOptions(
   /** An import has these two in its body, and may skip checks there too. */
   static LoadOptions ofImport(boolean isDryRun, boolean isForced, Set<Check> skipped) {
     return new LoadOptions(
-        OptionalLong.empty(), isDryRun, false, isForced, skipped, "", WayIn.IMPORT);
+        OptionalLong.empty(), isDryRun, skipped.contains(Check.REVOCATIONS), isForced, skipped, "", WayIn.IMPORT);
+  }
+
+  /** For a request that may have its condition in its body. */
+  LoadOptions by(WayIn other, OptionalLong inBody) {
+    OptionalLong version = inBody.isPresent() ? inBody : ifVersion;
+    return new LoadOptions(version, isDryRun, allowsRemovals, isForced, skipped, id, other);
   }
 
   LoadOptions by(WayIn other) {
-    return new LoadOptions(ifVersion, isDryRun, allowsRemovals, isForced, skipped, id, other);
+    return by(other, ifVersion);
   }
 }

@@ -80,7 +80,7 @@ public final class LoadRoutes {
   }
 
   /** A peer that has never been written is taken to have the standard rules. */
-  private static Supplier<Program> rulesOf(Call call) {
+  static Supplier<Program> rulesOf(Call call) {
     Snapshot latest = call.latest();
     return () -> latest.version() == 0 ? Program.parse(StandardRules.text()) : latest.program();
   }
@@ -149,20 +149,22 @@ public final class LoadRoutes {
         .onOwnThread(
             () -> {
               underWay.add(progress);
+              Load load = null;
               try (turn;
                   var staging = stage(call, options, rules.get(), turn)) {
                 LongConsumer onRows = progress::reached;
                 reader.read(body, staging, onRows.andThen(turn::received));
                 var request = new LoadRequest(call, directory.get(), options, staging.sections());
-                return reader.amend(
-                    new Load(request, staging, progress, turn, new UploadMerge()).run());
+                load = new Load(request, staging, progress, turn, new UploadMerge());
+                return reader.amend(load.run());
               } catch (IOException | RuntimeException e) {
-                throw refusal(e, exchange).with("rows", 0);
+                Refusal refusal = refusal(e, exchange);
+                throw load != null && load.isInDoubt() ? refusal : refusal.with("rows", 0);
               } finally {
                 underWay.remove(progress);
               }
             })
-        .compose(exchange::reply);
+        .compose(report -> Load.reply(exchange, report));
   }
 
   /** What is bound to be refused is refused before the rows are sent. */
@@ -180,7 +182,7 @@ public final class LoadRoutes {
         turn::checkWanted);
   }
 
-  private static Refusal refusal(Exception failure, Exchange exchange) {
+  static Refusal refusal(Exception failure, Exchange exchange) {
     return switch (failure) {
       case IOException _ -> Refusal.invalid("the upload was cut short; send it again");
       case UncheckedIOException _ when Thread.interrupted() -> exchange.whyInterrupted();

@@ -1,6 +1,10 @@
 package org.peerlog.http.load;
 
+import java.util.OptionalLong;
+import java.util.function.LongConsumer;
+import org.peerlog.language.Program;
 import org.peerlog.store.Snapshot;
+import org.peerlog.store.Write;
 import org.peerlog.store.load.Comparison;
 import org.peerlog.store.load.Staging;
 
@@ -20,4 +24,12 @@ interface Merge {
 
   /** For what only this way in refuses. */
   default void check(LoadRequest request, Comparison staged, LoadNotes notes) {}
+
+  default Program rulesAfter(Snapshot before) {
+    return before.program();
+  }
+
+  default Write toWrite(Comparison staged, OptionalLong ifVersion, LongConsumer onProgress) {
+    return staged.toWrite(ifVersion, onProgress);
+  }
 }

@@ -1,5 +1,6 @@
 package org.peerlog.http.load;
 
+import static org.peerlog.http.load.StandardTables.PRODUCT;
 import static org.peerlog.http.load.StandardTables.BOM;
 
 import java.util.List;
@@ -94,6 +95,11 @@ final class PeerState {
 
   boolean hasRules(String relation) {
     return rules().relation(relation) instanceof Relation known && !known.rules().isEmpty();
+  }
+
+  /** Whether it has a bill, is a product, or goes into another. */
+  boolean isInUse(Value part) {
+    return has(BOM, part) || has(PRODUCT, part) || usesOwn(part);
   }
 
   /** Whether audits of another assembly ask this peer about that part. */

@@ -1,22 +1,20 @@
 package org.peerlog.http.load;
 
-import org.peerlog.value.Numeric;
+import static java.util.Comparator.comparing;
+import static java.util.Comparator.nullsFirst;
 import static org.peerlog.http.load.StandardTables.BOM;
 
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.peerlog.client.Check;
-import org.peerlog.store.load.RowCursor;
+import org.peerlog.store.load.Origin;
+import org.peerlog.store.load.StagedRow;
+import org.peerlog.value.Numeric;
 import org.peerlog.value.Value;
 
-/**
- * Refuses a new quantity beside a stored line that stays, since both would count. A section that
- * replaces the bill may give both.
- */
+/** Refuses a write that gives a line of a bill a second quantity, since both would count. */
 final class QuantityCheck implements GateCheck {
   @Override
   public Check name() {
@@ -34,47 +32,49 @@ final class QuantityCheck implements GateCheck {
     if (quantity < 1 || !write.staged.changes(BOM)) {
       return;
     }
-    var stored = new KeyGroups(write.before.all(BOM), quantity);
-    var removed = new KeyGroups(write.staged.removed(BOM), quantity);
-    var given = new KeyGroups(write.staged.given(BOM), quantity);
-    Map<List<Value>, Value> staying = Map.of();
-    byte[] key = null;
-    for (RowCursor added = write.staged.added(BOM); added.next(); ) {
-      Value[] row = added.row();
-      if (row[quantity] instanceof Numeric number && number.compareTo(Value.of(0)) < 0) {
-        notes.warning(
-            added,
-            "the quantity %s is negative, so the part and all inside it get no total"
-                .formatted(number));
-      }
-      if (!Arrays.equals(key, added.sortKey(quantity))) {
-        key = added.sortKey(quantity);
-        staying = new HashMap<>();
-        for (List<Value> old : leftUnsaid(write, key, stored, removed, given)) {
-          staying.put(old.subList(quantity + 1, row.length), old.get(quantity));
-        }
-      }
-      if (staying.get(Arrays.asList(row).subList(quantity + 1, row.length)) instanceof Value old) {
-        notes.problem(
-            added,
-            ("quantity is %s, but %s in %s is stored with %s, and the two would be added up; use"
-                    + " `peerlog sync` to replace the bill")
-                .formatted(row[quantity], row[1], row[0], write.quote(old)));
+    var left = new KeyGroups(write.after.all(BOM), quantity);
+    for (var added = new KeyGroups(write.staged.added(BOM), quantity); added.hasNext(); ) {
+      List<StagedRow> lines = left.take(added.key());
+      var _ = added.skip();
+      lines.forEach(line -> warnIfNegative(line, quantity, notes));
+      if (lines.size() > 1) {
+        refuseRepeats(write, lines, quantity, notes);
       }
     }
   }
 
-  /** The stored lines with that key which the write neither removes nor gives as a whole bill's. */
-  private static Set<List<Value>> leftUnsaid(
-      Proposal write, byte[] key, KeyGroups stored, KeyGroups removed, KeyGroups given) {
-    Set<List<Value>> lines = new LinkedHashSet<>();
-    stored.take(key).forEach(line -> lines.add(List.of(line.row())));
-    removed.take(key).forEach(line -> lines.remove(List.of(line.row())));
-    if (!lines.isEmpty()) {
-      given.take(key).stream()
-          .filter(line -> write.request.replaces(line.origin()))
-          .forEach(line -> lines.remove(List.of(line.row())));
+  private static void warnIfNegative(StagedRow line, int quantity, LoadNotes notes) {
+    if (line.origin() != null
+        && line.row()[quantity] instanceof Numeric number
+        && number.compareTo(Value.of(0)) < 0) {
+      notes.warning(
+          line.origin(),
+          "the quantity %s is negative, so the part and all inside it get no total"
+              .formatted(number));
     }
-    return lines;
+  }
+
+  /** A column that follows the quantity, such as a position, tells two lines apart. */
+  private static void refuseRepeats(
+      Proposal write, List<StagedRow> lines, int quantity, LoadNotes notes) {
+    Map<List<Value>, StagedRow> firsts = new HashMap<>();
+    lines.sort(comparing(StagedRow::origin, nullsFirst(RepeatedLines.IN_FILES)));
+    for (StagedRow line : lines) {
+      Value[] row = line.row();
+      List<Value> rest = Arrays.asList(row).subList(quantity + 1, row.length);
+      if (!(firsts.putIfAbsent(rest, line) instanceof StagedRow first
+          && line.origin() instanceof Origin origin)) {
+        continue;
+      }
+      notes.problem(
+          origin,
+          first.origin() instanceof Origin other
+              ? ("%s in %s has another quantity on %s; keep the right one, or if both are needed,"
+                      + " write their sum, or say repeated = sum in the mapping file")
+                  .formatted(row[1], row[0], RepeatedLines.describe(write.request, other, origin))
+              : ("quantity is %s, but %s in %s is stored with %s, and the two would be added up;"
+                      + " use `peerlog sync` to replace the bill")
+                  .formatted(row[quantity], row[1], row[0], write.quote(first.row()[quantity])));
+    }
   }
 }

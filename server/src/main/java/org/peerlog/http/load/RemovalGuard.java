@@ -1,5 +1,6 @@
 package org.peerlog.http.load;
 
+import java.util.Set;
 import org.peerlog.bills.Provenance;
 import org.peerlog.language.StandardRelease;
 import org.peerlog.store.load.Comparison;
@@ -9,21 +10,19 @@ import org.peerlog.store.load.Origin;
 final class RemovalGuard {
   private static final int FEWEST_GUARDED_ROWS = 100;
 
+  private static final Set<String> BESIDE_LINES = Set.of(StandardRelease.UNITS, "coming_line");
+
   private RemovalGuard() {}
 
   static void check(LoadRequest request, Comparison staged, LoadNotes notes) {
-    if (request.allowsRemovals() || request.options().way() != WayIn.SECTIONS) {
-      return;
-    }
     for (String relation : staged.relations()) {
       if (relation.equals(Provenance.RELATION)
-          || (relation.equals(StandardRelease.UNITS)
-              && staged.relations().contains(StandardTables.BOM))) {
-        continue; // Sources and units go with their lines, which are guarded.
+          || (BESIDE_LINES.contains(relation) && staged.relations().contains(StandardTables.BOM))) {
+        continue; // These go with the lines of bills, which are guarded.
       }
       Comparison.Counts counts = staged.counts(relation);
       long stored = counts.stored().orElse(0);
-      if (stored >= FEWEST_GUARDED_ROWS && 10 * counts.dropped() > stored) {
+      if (refuses(request, staged, relation)) {
         notes.needs("allow_removals");
         notes.problem(
             new Origin(request.firstToReplace(relation), 0),
@@ -31,5 +30,14 @@ final class RemovalGuard {
                 .formatted(counts.dropped(), stored, relation));
       }
     }
+  }
+
+  static boolean refuses(LoadRequest request, Comparison staged, String relation) {
+    Comparison.Counts counts = staged.counts(relation);
+    long stored = counts.stored().orElse(0);
+    return request.options().way() == WayIn.SECTIONS
+        && !request.allowsRemovals()
+        && stored >= FEWEST_GUARDED_ROWS
+        && 10 * counts.dropped() > stored;
   }
 }

@@ -7,7 +7,6 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.peerlog.client.Check;
 import org.peerlog.feed.SectionOptions;
 import org.peerlog.http.exchange.Refusal;
@@ -25,7 +24,7 @@ import org.peerlog.value.Value;
  * Sums or refuses the lines that an upload repeats. Facts are a set, so two equal lines count once.
  */
 final class RepeatedLines {
-  private static final Comparator<Origin> IN_FILES =
+  static final Comparator<Origin> IN_FILES =
       Comparator.comparingInt(Origin::section).thenComparingLong(Origin::line);
 
   private RepeatedLines() {}
@@ -66,61 +65,38 @@ final class RepeatedLines {
         && SlipGate.checksSingleRows(request, upload.program())
         && !request.skips(Check.QUANTITIES)) {
       notes.begin(Check.QUANTITIES);
-      refuseRepeats(request, upload.given(BOM), quantity, notes);
+      refuseRepeats(request, upload.given(BOM), notes);
     }
   }
 
-  private static void refuseRepeats(
-      LoadRequest request, RowCursor given, int quantity, LoadNotes notes) {
+  private static void refuseRepeats(LoadRequest request, RowCursor given, LoadNotes notes) {
     Value[] last = null;
-    Origin lastOrigin = null;
+    Origin first = null;
     while (given.next()) {
       Value[] row = given.row();
       Origin origin = requireNonNull(given.origin());
-      if (last != null
-          && lastOrigin != null
-          && startAlike(last, row, quantity)
-          && endAlike(last, row, quantity)) {
-        boolean isLater = IN_FILES.compare(origin, lastOrigin) > 0;
-        Origin first = isLater ? lastOrigin : origin;
-        Origin second = isLater ? origin : lastOrigin;
-        boolean isEqual = last[quantity].equals(row[quantity]);
-        if (objection(request, row, first, second, isEqual) instanceof String problem) {
-          notes.problem(second, problem);
-        }
+      Section section = request.sections().get(origin.section());
+      if (first != null
+          && Arrays.equals(last, row)
+          && !SectionOptions.ONE.equals(section.options().get(SectionOptions.REPEATED))) {
+        notes.problem(
+            origin,
+            ("this repeats %s (%s). If both are needed, write one line with the sum of their"
+                    + " quantities, or say repeated = sum in the mapping file. If the sub-assembly"
+                    + " is listed twice, delete the repeat, or say repeated = one")
+                .formatted(describe(request, first, origin), describe(row)));
       }
       last = row;
-      lastOrigin = origin;
+      first = origin;
     }
   }
 
-  private static @Nullable String objection(
-      LoadRequest request, Value[] row, Origin first, Origin second, boolean isEqual) {
-    var section = request.sections().get(second.section());
-    boolean areOne = SectionOptions.ONE.equals(section.options().get(SectionOptions.REPEATED));
-    String ignored = section.options().getOrDefault(SectionOptions.IGNORED, "");
-    String other =
-        "line "
-            + first.line()
-            + (first.section() == second.section()
-                ? ""
-                : " of " + request.sections().get(first.section()).source());
-    if (isEqual && !areOne) {
-      return ("this repeats %s (%s). If both are needed, write one line with the sum of their"
-              + " quantities, or say repeated = sum in the mapping file. If the sub-assembly is"
-              + " listed twice, delete the repeat, or say repeated = one")
-          .formatted(other, describe(row));
-    }
-    if (!isEqual && areOne) {
-      return "%s has another quantity on %s, so the two can't be one line; keep the right one"
-          .formatted(describe(row), other);
-    }
-    if (!isEqual && !ignored.isEmpty()) {
-      return ("%s has another quantity on %s, and a column that is not read (%s) may say that one"
-              + " replaces the other; delete that one, or say repeated = sum in the mapping file")
-          .formatted(describe(row), other, ignored);
-    }
-    return null;
+  /** One line, in a message about another. */
+  static String describe(LoadRequest request, Origin line, Origin from) {
+    String source = request.sections().get(line.section()).source();
+    return "line "
+        + line.line()
+        + (line.section() == from.section() || source.isEmpty() ? "" : " of " + source);
   }
 
   private static boolean isSummed(Section section) {
@@ -134,10 +110,6 @@ final class RepeatedLines {
 
   private static boolean startAlike(Value[] one, Value[] other, int quantity) {
     return Arrays.equals(one, 0, quantity, other, 0, quantity);
-  }
-
-  private static boolean endAlike(Value[] one, Value[] other, int quantity) {
-    return Arrays.equals(one, quantity + 1, one.length, other, quantity + 1, other.length);
   }
 
   private static BigDecimal amount(Value quantity) {

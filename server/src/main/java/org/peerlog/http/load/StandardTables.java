@@ -1,15 +1,14 @@
 package org.peerlog.http.load;
 
-import org.peerlog.language.Program;
-import org.peerlog.language.StandardRelease;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.peerlog.language.Program;
+import org.peerlog.language.StandardRelease;
 import org.peerlog.language.ast.Declaration;
 import org.peerlog.language.ast.Declaration.Column;
 import org.peerlog.language.ast.Index;
@@ -19,7 +18,7 @@ import org.peerlog.store.Snapshot;
 import org.peerlog.store.entry.FactRows;
 import org.peerlog.value.Value;
 
-/** The standard relations as they are stored before a load, for the checks that know them. */
+/** The standard relations, and what a peer's rules have made of them. */
 final class StandardTables {
   static final String PART = "part";
   static final String PRODUCT = "product";
@@ -54,21 +53,6 @@ final class StandardTables {
           List.of("part", "standard", "from", "until"),
           Coverage.VOUCHED_FOR,
           List.of("part", "supplier", "standard", "from", "until"));
-
-  /** No check holds more rows of one key than this. */
-  static final int MOST_ROWS_OF_A_KEY = 1_000;
-
-  private static final Map<String, String> LEADING_COLUMNS =
-      Map.of(
-          PART, "id: text",
-          BOM, "assembly: text, part: text, supplier: text, quantity: decimal",
-          CERTIFICATE, "part: text, standard: text, expires: date, issued: date = 0001-01-01",
-          REVOKED, "part: text, standard: text, day: date",
-          OUTSIDE, "supplier: text");
-
-  private static final Value AS9100 = Value.of("AS9100");
-  private static final List<Value> OTHER_NAMES =
-      List.of(Value.of("EN 9100"), Value.of("JIS Q 9100"));
 
   private final Snapshot stored;
 
@@ -111,29 +95,6 @@ final class StandardTables {
         : List.of();
   }
 
-  /** Whether the peer declares them as the standard rules do, so that they mean the same. */
-  boolean areStandard() {
-    return LEADING_COLUMNS.entrySet().stream()
-        .allMatch(table -> columns(table.getKey()).toString().startsWith("[" + table.getValue()));
-  }
-
-  boolean hasSiteCertificates() {
-    return columns(SITE_CERTIFICATE)
-        .toString()
-        .startsWith(
-            "[holder: text, standard: text, number: text, issuer: text, issued: date, expires:"
-                + " date");
-  }
-
-  /**
-   * One name for all the standards that the rules take for the same, as {@code same_standard} does.
-   */
-  Value family(Value standard) {
-    return OTHER_NAMES.contains(standard) && stored.program().relation("same_standard") != null
-        ? AS9100
-        : standard;
-  }
-
   /** None if the relation is not stored. */
   List<Column> columns(String name) {
     return stored.program().relation(name) instanceof Relation relation
@@ -147,23 +108,9 @@ final class StandardTables {
     return !rows(relation, key, 1).isEmpty();
   }
 
-  /** The first rows that start with these values. */
+  /** The rows that start with these values. */
   List<Value[]> rows(String relation, Value... key) {
-    return rows(relation, key, MOST_ROWS_OF_A_KEY);
-  }
-
-  /** Gives the first value of every row. */
-  void forEachKey(String relation, Consumer<Value> action) {
-    int width = columns(relation).size();
-    Index index = indexes(relation).getFirst();
-    for (Page page = stored.read(index, Value.NONE); ; page = page.rest().get()) {
-      for (int i = 0; i < page.rows(); i++) {
-        action.accept(page.cells()[i * width]);
-      }
-      if (page.rest() == null) {
-        return;
-      }
-    }
+    return rows(relation, key, Integer.MAX_VALUE);
   }
 
   private List<Index> indexes(String name) {

@@ -3,17 +3,24 @@ package org.peerlog.http.owner;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.client.Check;
 import org.peerlog.http.exchange.Refusal;
+import org.peerlog.http.load.LoadOptions;
+import org.peerlog.http.load.WayIn;
 import org.peerlog.install.InstallGuard;
 import org.peerlog.store.Write;
 
 /** The query string of {@code PUT /rules}, and of its dry run. */
-record InstallOptions(OptionalLong ifVersion, boolean afresh, InstallGuard guard) {
+record InstallOptions(
+    OptionalLong ifVersion, boolean afresh, InstallGuard guard, Set<Check> skipped) {
   private static final Pattern OPTION =
-      Pattern.compile("if_version=[0-9]{1,18}|afresh=true|(widen|discard_own_rules)=(true|false)");
+      Pattern.compile(
+          "if_version=[0-9]{1,18}|afresh=true|skip_check=[a-z,]{1,200}|"
+              + "(widen|discard_own_rules)=(true|false)");
 
   /** A misspelt condition must not turn into a write with none. */
   static InstallOptions read(@Nullable String query) {
@@ -24,15 +31,22 @@ record InstallOptions(OptionalLong ifVersion, boolean afresh, InstallGuard guard
           || given.put(sides[0], sides[1]) != null
           || (given.containsKey("if_version") && given.containsKey("afresh"))) {
         throw Refusal.invalid(
-            "give either a version, as in ?if_version=7, or ?afresh=true; and widen=true or"
-                + " discard_own_rules=true if you wish");
+            "give either a version, as in ?if_version=7, or ?afresh=true; and widen=true,"
+                + " discard_own_rules=true or skip_check=NAME if you wish");
       }
     }
     return new InstallOptions(
         Stream.ofNullable(given.get("if_version")).mapToLong(Long::parseLong).findAny(),
         given.containsKey("afresh"),
         new InstallGuard(
-            "true".equals(given.get("widen")), "true".equals(given.get("discard_own_rules"))));
+            "true".equals(given.get("widen")), "true".equals(given.get("discard_own_rules"))),
+        LoadOptions.checks(given.get("skip_check")));
+  }
+
+  /** Whoever gives up its own rules gives up the revocations that they make. */
+  LoadOptions forGate(boolean isDryRun) {
+    return new LoadOptions(
+        ifVersion, isDryRun, guard.mayDiscardOwnRules(), false, skipped, "", WayIn.RULES);
   }
 
   Write.Rules write(String rules) {

@@ -7,6 +7,8 @@ import io.vertx.core.buffer.Buffer;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.peerlog.directory.Directory;
 import org.peerlog.http.exchange.Bodies;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Exchange;
@@ -14,6 +16,7 @@ import org.peerlog.http.exchange.FairSemaphore;
 import org.peerlog.http.exchange.Json;
 import org.peerlog.http.exchange.Refusal;
 import org.peerlog.http.format.Utf8;
+import org.peerlog.http.load.GatedWrites;
 import org.peerlog.language.Program;
 import org.peerlog.language.ast.Declaration;
 import org.peerlog.language.ast.Export;
@@ -38,9 +41,11 @@ public final class RulesRoutes {
   private static final int COUNTS_AT_ONCE = 4;
 
   private final Bodies bodies;
+  private final GatedWrites writes;
   private final FairSemaphore counts = new FairSemaphore(COUNTS_AT_ONCE);
 
-  public RulesRoutes(Bodies bodies) {
+  public RulesRoutes(Bodies bodies, Supplier<Directory> directory) {
+    this.writes = new GatedWrites(directory);
     this.bodies = bodies;
   }
 
@@ -69,6 +74,20 @@ public final class RulesRoutes {
         source ->
             exchange
                 .compute(() -> check(options.write(source), call.latest()))
+                .compose(
+                    parsed ->
+                        writes
+                            .install(
+                                call,
+                                options.write(source),
+                                parsed,
+                                options.forGate(/* isDryRun= */ true))
+                            .compose(
+                                judged ->
+                                    exchange.compute(
+                                        () ->
+                                            describe(parsed, Map.of())
+                                                .<ObjectNode>setAll(judged.retain("warnings")))))
                 .compose(exchange::reply));
   }
 
@@ -91,10 +110,10 @@ public final class RulesRoutes {
         });
   }
 
-  private static ObjectNode check(Write.Rules rules, Snapshot latest) {
+  private static Program check(Write.Rules rules, Snapshot latest) {
     Program proposed = parse(rules.source());
     Preparer.rehearse(rules, latest);
-    return describe(proposed, Map.of());
+    return proposed;
   }
 
   private static ObjectNode describe(Program program, Map<String, Long> sizes) {

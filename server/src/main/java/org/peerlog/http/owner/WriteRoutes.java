@@ -1,5 +1,6 @@
 package org.peerlog.http.owner;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.vertx.core.Future;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -10,16 +11,16 @@ import org.peerlog.http.exchange.Exchange;
 import org.peerlog.http.exchange.Json;
 import org.peerlog.http.format.FactsRequest;
 import org.peerlog.http.format.Utf8;
-import org.peerlog.http.load.SlipCheck;
+import org.peerlog.http.load.GatedWrites;
 import org.peerlog.store.Write;
 
 /** An owner's changes of rules and facts. Each is answered once it is on both disks. */
 public final class WriteRoutes {
   private final Bodies bodies;
-  private final Supplier<Directory> directory;
+  private final GatedWrites writes;
 
   public WriteRoutes(Bodies bodies, Supplier<Directory> directory) {
-    this.directory = directory;
+    this.writes = new GatedWrites(directory);
     this.bodies = bodies;
   }
 
@@ -31,7 +32,14 @@ public final class WriteRoutes {
         rules ->
             call.exchange()
                 .compute(() -> RulesRoutes.parse(rules))
-                .compose(_ -> save(call, options.write(rules))));
+                .compose(
+                    parsed ->
+                        writes.install(
+                            call,
+                            options.write(rules),
+                            parsed,
+                            options.forGate(/* isDryRun= */ false)))
+                .compose(saved -> reply(call, saved)));
   }
 
   public Future<?> changeFacts(Call call) {
@@ -41,30 +49,15 @@ public final class WriteRoutes {
           call.exchange().memory().reserve(facts.bytesToSave(call.latest().program()));
           return facts;
         };
-    return bodies.read(call.exchange(), read, facts -> checkAndSave(call, facts));
+    return bodies.read(
+        call.exchange(),
+        read,
+        facts -> writes.save(call, facts).compose(saved -> reply(call, saved)));
   }
 
-  private Future<?> checkAndSave(Call call, Write.Facts facts) {
-    var slips = new SlipCheck(facts, call.exchange().request().query());
-    if (!slips.isDue()) {
-      return save(call, facts);
-    }
-    return call.exchange()
-        .compute(
-            () -> {
-              slips.run(call.latest(), call.peer().name(), directory.get());
-              return facts;
-            })
-        .compose(checked -> save(call, checked));
-  }
-
-  private static Future<?> save(Call call, Write write) {
+  /** It reserves no memory, since a refusal would now say that the write has not happened. */
+  private static Future<?> reply(Call call, ObjectNode saved) {
     Exchange exchange = call.exchange();
-    // Nothing stops a write now: a refusal would say that it has not happened.
-    return exchange
-        .await(call.copy().write(write))
-        .compose(
-            version ->
-                exchange.sent(Json.send(exchange.response(), "{\"version\":" + version + "}")));
+    return exchange.sent(Json.send(exchange.response(), saved));
   }
 }

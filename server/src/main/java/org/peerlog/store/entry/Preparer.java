@@ -50,6 +50,8 @@ public final class Preparer {
   /** By stored relation, the last entry that wrote to it, of those after {@link #watchedSince}. */
   private final Map<String, Long> lastWritten = new HashMap<>();
 
+  private long lastRules;
+
   /** Every entry after this version was prepared here. Negative until one is asked for. */
   private long watchedSince = -1;
 
@@ -66,14 +68,12 @@ public final class Preparer {
     if (write.ifVersion().orElse(version) != version) {
       throw new ConflictException(write.ifVersion().getAsLong(), version);
     }
+    checkBasis(write, program, synced.version(), epochAt);
     Change change =
         switch (write) {
           case Write.Rules rules -> checkInstall(rules, program, version, synced);
           case Write.Facts facts -> checkFacts(facts, program);
-          case Write.Difference difference -> {
-            checkBasis(difference, program, synced.version(), epochAt);
-            yield Change.decode(difference.entry(), program);
-          }
+          case Write.Difference difference -> Change.decode(difference.entry(), program);
         };
     byte[] payload = change.encode();
     if (payload.length > Entry.MAX_PAYLOAD_BYTES) {
@@ -84,6 +84,7 @@ public final class Preparer {
           "split it, or use `peerlog load` to add facts and `peerlog sync` to remove them");
     }
     Program after = change instanceof Change.Rules(var next) ? next : program;
+    lastRules = change instanceof Change.Rules ? version + 1 : lastRules;
     pending.add(new Pending(version + 1, change, after));
     for (String relation : writtenBy(write, change)) {
       lastWritten.put(relation, version + 1);
@@ -122,6 +123,7 @@ public final class Preparer {
   public void abandon() {
     pending.clear();
     lastWritten.clear();
+    lastRules = 0;
     watchedSince = -1;
   }
 
@@ -132,16 +134,34 @@ public final class Preparer {
     return write instanceof Write.Difference large ? large.readAs().keySet() : List.of();
   }
 
-  private void checkBasis(
-      Write.Difference write, Program program, long synced, LongUnaryOperator epochAt) {
-    write.readAs().forEach((name, then) -> new RowCheck(name, then).requireSameColumns(program));
-    long basis = write.basis();
+  private void checkBasis(Write write, Program program, long synced, LongUnaryOperator epochAt) {
+    Write.Basis basis =
+        switch (write) {
+          case Write.Rules rules -> rules.basis();
+          case Write.Difference load -> {
+            load.readAs()
+                .forEach((name, then) -> new RowCheck(name, then).requireSameColumns(program));
+            yield load.basis();
+          }
+          case Write.Facts facts -> {
+            if (facts.ifRules() instanceof Program then
+                && !then.source().equals(program.source())) {
+              throw new StaleException(Set.of());
+            }
+            yield null;
+          }
+        };
+    if (basis == null) {
+      return;
+    }
+    long then = basis.version();
     boolean isWatched =
-        watchedSince <= basis
-            && basis <= synced
-            && epochAt.applyAsLong(basis) == write.basisEpoch();
-    Set<String> stale = new TreeSet<>(write.readAs().keySet());
-    stale.removeIf(name -> isWatched && lastWritten.getOrDefault(name, 0L) <= basis);
+        watchedSince <= then && then <= synced && epochAt.applyAsLong(then) == basis.epoch();
+    Set<String> stale = new TreeSet<>(basis.relationsRead());
+    if (!isWatched || lastRules > then) {
+      throw new StaleException(stale);
+    }
+    stale.removeIf(name -> lastWritten.getOrDefault(name, 0L) <= then);
     if (!stale.isEmpty()) {
       throw new StaleException(stale);
     }

@@ -3,6 +3,7 @@ package org.peerlog.store.load;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -119,6 +120,13 @@ public final class Comparison {
         : RowCursor.empty();
   }
 
+  /** All that has been read so far, by anyone, through {@link #before}. */
+  public Write.Basis basis() {
+    Set<String> read = new HashSet<>(before.relationsRead());
+    read.addAll(relations());
+    return new Write.Basis(before.version(), before.epoch(), read);
+  }
+
   /**
    * The write that makes these changes. It can be saved once.
    *
@@ -142,8 +150,7 @@ public final class Comparison {
     long heldBytes = (isLarge ? space.limits().partBytes() : parts.bytesToSave()) / 8;
     space.holdForWrite(COPIES_OF_AN_ENTRY * heldBytes);
     return new Write.Difference(
-        before.version(),
-        before.epoch(),
+        basis(),
         readAs,
         ifVersion,
         isLarge ? new Change.Parts().encode() : parts.take(Long.MAX_VALUE),

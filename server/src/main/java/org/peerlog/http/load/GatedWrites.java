@@ -1,0 +1,135 @@
+package org.peerlog.http.load;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.vertx.core.Future;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.peerlog.directory.Directory;
+import org.peerlog.http.exchange.Call;
+import org.peerlog.http.exchange.FairSemaphore;
+import org.peerlog.http.exchange.Json;
+import org.peerlog.language.Program;
+import org.peerlog.store.Snapshot;
+import org.peerlog.store.StaleException;
+import org.peerlog.store.Write;
+import org.peerlog.store.entry.Preparer;
+import org.peerlog.store.load.Comparison;
+import org.peerlog.store.load.Section;
+import org.peerlog.store.load.Staging;
+import org.peerlog.value.Value;
+
+/** Takes the writes that arrive whole, of single facts or of rules, through a {@link Load}. */
+public final class GatedWrites {
+  private final Supplier<Directory> directory;
+
+  public GatedWrites(Supplier<Directory> directory) {
+    this.directory = directory;
+  }
+
+  /** Gives the reply. Facts that no audit reads go straight to the store. */
+  public Future<ObjectNode> save(Call call, Write.Facts facts) {
+    LoadOptions options =
+        LoadOptions.of(call.exchange().request().query()).by(WayIn.FACTS, facts.ifVersion());
+    Program rules = call.latest().program();
+    if (options.isDryRun()
+        || SlipGate.guards(rules, facts.add().keySet())
+        || SlipGate.guards(rules, facts.remove().keySet())) {
+      return judgeAndSave(call, facts, options);
+    }
+    var unjudged = new Write.Facts(facts.remove(), facts.add(), options.ifVersion(), rules);
+    return call.exchange()
+        .await(call.copy().write(unjudged))
+        .map(version -> Json.object().put("version", version))
+        .recover(
+            failure ->
+                (failure instanceof CompletionException ? failure.getCause() : failure)
+                        instanceof StaleException
+                    ? judgeAndSave(call, facts, options)
+                    : Future.failedFuture(failure));
+  }
+
+  private Future<ObjectNode> judgeAndSave(Call call, Write.Facts facts, LoadOptions options) {
+    return run(
+        call,
+        options,
+        new UploadMerge(),
+        staging -> {
+          stage(facts.remove(), Section.Mode.REMOVE, staging);
+          stage(facts.add(), Section.Mode.ADD, staging);
+        });
+  }
+
+  private static void stage(Map<String, List<Value[]>> relations, Section.Mode mode, Staging into) {
+    relations.forEach(
+        (name, rows) -> {
+          into.begin(new Section(name, mode));
+          for (int i = 0; i < rows.size(); i++) {
+            into.add(rows.get(i), i + 1L);
+          }
+        });
+  }
+
+  /**
+   * Gives the reply.
+   *
+   * @param parsed the rules of that write
+   */
+  public Future<ObjectNode> install(
+      Call call, Write.Rules write, Program parsed, LoadOptions options) {
+    if (!write.afresh() && StandardTables.underlie(parsed)) {
+      return run(call, options, new Install(write, parsed), _ -> {});
+    }
+    return options.isDryRun()
+        ? Future.succeededFuture(Json.object())
+        : call.exchange()
+            .await(call.copy().write(write))
+            .map(version -> Json.object().put("version", version));
+  }
+
+  private record Install(Write.Rules write, Program parsed) implements Merge {
+    @Override
+    public void merge(LoadRequest request, Staging attempt, Snapshot before) {
+      Preparer.rehearse(write, before);
+    }
+
+    @Override
+    public Program rulesAfter(Snapshot before) {
+      return parsed;
+    }
+
+    @Override
+    public Write toWrite(Comparison staged, OptionalLong ifVersion, LongConsumer onProgress) {
+      return write.basedOn(staged.basis());
+    }
+  }
+
+  private Future<ObjectNode> run(
+      Call call, LoadOptions options, Merge merge, Consumer<Staging> addRows) {
+    return call.exchange()
+        .onOwnThread(
+            () -> {
+              // Its body is bounded, so it waits for no upload's turn.
+              try (var turn = new LoadTurn(call.exchange(), new FairSemaphore(1));
+                  var staging = LoadRoutes.stage(call, call.latest().program(), turn)) {
+                addRows.accept(staging);
+                turn.received(staging.rows());
+                var request = new LoadRequest(call, directory.get(), options, staging.sections());
+                var progress = new LoadProgress(call.peer().id(), options.id());
+                return brief(new Load(request, staging, progress, turn, merge).run());
+              } catch (RuntimeException e) {
+                throw LoadRoutes.refusal(e, call.exchange());
+              }
+            });
+  }
+
+  private static ObjectNode brief(ObjectNode report) {
+    return report.path("warnings").isEmpty()
+        ? report.retain("version", "dry_run")
+        : report.retain("version", "dry_run", "warnings", "more_warnings");
+  }
+}
