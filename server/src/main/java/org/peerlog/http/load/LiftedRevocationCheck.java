@@ -1,5 +1,6 @@
 package org.peerlog.http.load;
 
+import org.peerlog.client.Check;
 import static org.peerlog.http.load.StandardTables.BOM;
 import static org.peerlog.http.load.StandardTables.REVOKED;
 import static org.peerlog.http.load.StandardTables.SITE_CERTIFICATE;

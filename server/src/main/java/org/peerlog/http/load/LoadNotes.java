@@ -77,6 +77,11 @@ public final class LoadNotes {
     problem(at.origin(), message);
   }
 
+  /** Counts further problems that are like those already given. */
+  void moreProblems(long count) {
+    problems.more += count;
+  }
+
   /** For a row that lacks its counterpart. That is a problem, unless a later write may bring it. */
   void unmatched(@Nullable Origin origin, String message) {
     if (way == WayIn.FACTS) {
