@@ -1,0 +1,17 @@
+# B1021: a mapping file's repeated key drops the first, so a withdrawn certificate is loaded
+
+- Status: open
+- Promises: P157, P164
+- Tests: files/mapping_gives_a_key_twice.py
+- Kind: false-pass
+- Symptom: A mapping file's repeated key drops the first, so a withdrawn certificate is loaded.
+
+## How it showed
+
+An independent test of the feeds found it at a82eeb51. It needs plain use.
+
+A section has `skip { Status = Withdrawn }`, and on the next line `skip { Status = Suspended }`. Nothing is said, the withdrawn certificate is saved, and its part passes. Two lines of `only { Plant = … }` likewise drop the first plant's lines of a bill (seen once). Shown in 3 of 3 runs; the control passes.
+
+## Cause
+
+`MappingSyntax.parse` leaves it to HOCON, in which the last value of a key wins. The column counts as used, so `UnreadColumns` no longer watches it. Refuse a key that is given twice.

@@ -1,0 +1,17 @@
+# B1033: `verify --offline` exits with 2, and not 5, for a record that was cut short
+
+- Status: open
+- Promises: P111
+- Tests: audits/cut_record_exits_with_2.py
+- Kind: operations
+- Symptom: `verify --offline` exits with 2, and not 5, for a record that was cut short.
+
+## How it showed
+
+An independent test of the records found it at a82eeb51. It needs an ordinary fault.
+
+A record and its report each lose their last 40 bytes. Both give the exit code for bad arguments. records.md and the command's help promise 5 for all that is not as signed. Shown in 3 of 3 runs; the control passes.
+
+## Cause
+
+`VerifyCommand.call` reads the file before the offline check, and `RecordJson.parse` and `ReportPage.recordIn` call it bad input.
