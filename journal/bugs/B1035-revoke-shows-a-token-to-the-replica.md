@@ -1,0 +1,17 @@
+# B1035: `token revoke` sends the replica a whole token, if it is given one for the id
+
+- Status: open
+- Promises: P189, P89
+- Tests: clients/revoke_shows_a_token_to_the_replica.py
+- Kind: security
+- Symptom: `token revoke` sends the replica a whole token, if it is given one for the id.
+
+## How it showed
+
+An independent test of the clients found it at a82eeb51. It needs an ordinary fault, and a slip.
+
+The primary is down. An owner gives `token revoke` another owner's token, and not its id. That token reaches the replica in the request's address. It is not revoked, so the replica's host now has a live owner's token. Shown in 3 of 3 runs; the control passes.
+
+## Cause
+
+`PeerClient.revokeToken` puts any text into the path, and `tellReplica` sends the same call. Refuse what is not an id before anything is sent.
