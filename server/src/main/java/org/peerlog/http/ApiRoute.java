@@ -23,8 +23,9 @@ record ApiRoute(HttpMethod method, String path, Audience audience, Needs needs, 
         && (method.equals(HttpMethod.POST) || method.equals(HttpMethod.DELETE))) {
       if (!path.equals("/facts")) {
         throw Refusal.invalid("this request takes no parameters in its address");
-      } else if (!parameters.matches("skip_check=[^&]+")) {
-        throw Refusal.invalid("this request takes no parameter in its address but skip_check");
+      } else if (!parameters.matches("((skip_check|allow_removals)=[^&]+(&|$)){1,2}")) {
+        throw Refusal.invalid(
+            "this request takes no parameter in its address but skip_check and allow_removals");
       }
     }
     return action.serve(call);

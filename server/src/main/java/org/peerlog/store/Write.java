@@ -37,7 +37,7 @@ public sealed interface Write {
    * The version that a write was worked out from, and judged at. The write is refused with a {@link
    * StaleException} if the rules, or a relation that was read, may have been written since.
    */
-  record Basis(long version, long epoch, Set<String> relationsRead) {}
+  record Basis(long version, long epoch, @Nullable Program rules, Set<String> relationsRead) {}
 
   /**
    * Replaces the whole program.
@@ -99,7 +99,7 @@ public sealed interface Write {
       byte[] entry,
       Iterator<byte[]> parts)
       implements Write {
-    /** One that has read only the relations that it writes. */
+    /** One that has read only the relations that it writes, and holds under any rules. */
     public Difference(
         long version,
         long epoch,
@@ -107,7 +107,7 @@ public sealed interface Write {
         OptionalLong ifVersion,
         byte[] entry,
         Iterator<byte[]> parts) {
-      this(new Basis(version, epoch, readAs.keySet()), readAs, ifVersion, entry, parts);
+      this(new Basis(version, epoch, null, readAs.keySet()), readAs, ifVersion, entry, parts);
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.copy.Backup;
 import org.peerlog.copy.Copy;
@@ -45,6 +46,7 @@ final class FakeCopy implements Copy, Snapshot {
 
   volatile boolean isStuck;
   volatile boolean isNew;
+  volatile Supplier<Snapshot> facts = () -> this;
 
   /** The threads that have counted its facts or begun a backup. */
   final List<Thread> diskReaders = new CopyOnWriteArrayList<>();
@@ -141,7 +143,7 @@ final class FakeCopy implements Copy, Snapshot {
     }
     return pin instanceof Pin.AsOf(long version) && version > VERSION
         ? new Reading.VersionGone("in the future")
-        : new Reading.Ready(this);
+        : new Reading.Ready(facts.get());
   }
 
   @Override

@@ -81,8 +81,12 @@ class LoadRoutesTest {
               out.row(2, 2L, "two");
               out.row(3, 2L, "two");
             });
-    var changes =
-        new LoadReport.Relation(2, 1, 1, List.of(List.of(2L, "two")), List.of(List.of(1L, "one")));
+    var changes = new LoadReport.Relation(2, 1, 1, List.of(List.of(2L, "two")), List.of());
+    assertThat(
+            api.asOwner("PUT /facts/e?dry_run=true", "n,t\n2,two")
+                .json()
+                .at("/relations/e/sample_removed"))
+        .hasToString("[[1,\"one\"]]");
     LoadReport dry = client.load(load.dryRun(true));
     assertThat(List.of(dry.dryRun(), dry.version())).containsExactly(true, 7L);
     assertThat(dry.relations()).containsEntry("e", changes);

@@ -302,7 +302,7 @@ class RoutesTest {
     api.copy.outcome = _ -> CompletableFuture.failedFuture(new UnavailableException("alone"));
     TestApi.Reply reply = api.asOwner("POST /facts/e", csv);
     assertThat(reply.status()).isEqualTo(503);
-    assertThat(reply.json().at("/error/rows").toString()).isEqualTo("0");
+    assertThat(reply.json().path("error").has("rows")).as("it may yet be saved").isFalse();
   }
 
   /** The node reads the header by the rules that it shows, and others are installed meanwhile. */

@@ -36,8 +36,7 @@ public final class GatedWrites {
     LoadOptions options =
         LoadOptions.of(call.exchange().request().query()).by(WayIn.FACTS, facts.ifVersion());
     Program rules = call.latest().program();
-    if (options.isDryRun()
-        || SlipGate.guards(rules, facts.add().keySet())
+    if (SlipGate.guards(rules, facts.add().keySet())
         || SlipGate.guards(rules, facts.remove().keySet())) {
       return judgeAndSave(call, facts, options);
     }
@@ -129,7 +128,7 @@ public final class GatedWrites {
 
   private static ObjectNode brief(ObjectNode report) {
     return report.path("warnings").isEmpty()
-        ? report.retain("version", "dry_run")
-        : report.retain("version", "dry_run", "warnings", "more_warnings");
+        ? report.retain("version")
+        : report.retain("version", "warnings", "more_warnings");
   }
 }

@@ -34,7 +34,10 @@ final class IdentifierCheck implements GateCheck {
       List<Column> columns = RowCheck.of(write.after.rules(), relation).declaration().columns();
       int[] identifiers =
           IntStream.range(0, columns.size())
-              .filter(i -> Identifiers.isIdentifier(relation, columns.get(i).name()))
+              .filter(
+                  i ->
+                      Identifiers.isIdentifier(relation, columns.get(i).name())
+                          || StandardTables.isIdentifier(write.after.rules(), relation, i))
               .toArray();
       for (RowCursor added = staged.added(relation); identifiers.length > 0 && added.next(); ) {
         Value[] row = added.row();

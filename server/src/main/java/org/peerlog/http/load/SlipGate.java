@@ -23,6 +23,7 @@ final class SlipGate {
       List.of(new IdentifierCheck(), new QuantityCheck());
   private static final List<GateCheck> OF_AUDITS =
       List.of(
+          new ShortBillCheck(),
           new LiftedRevocationCheck(),
           new UnitCheck(),
           new AssemblyCheck(),

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.peerlog.feed.Identifiers;
 import org.peerlog.language.Program;
 import org.peerlog.language.StandardRelease;
 import org.peerlog.language.ast.Declaration;
@@ -80,6 +81,15 @@ final class StandardTables {
     return relation.arity() >= standard.size()
         && standard.stream()
             .allMatch(each -> !own.contains(each) || own.indexOf(each) == standard.indexOf(each));
+  }
+
+  /** Whether a standard table's column holds names, whatever the rules call it. */
+  static boolean isIdentifier(Program rules, String table, int column) {
+    List<String> standard = COLUMNS.getOrDefault(table, List.of());
+    return column < standard.size()
+        && Identifiers.isIdentifier(table, standard.get(column))
+        && underlie(rules)
+        && fits(rules, table);
   }
 
   /** Its place in {@code bom}; negative if there is none. */

@@ -50,8 +50,6 @@ public final class Preparer {
   /** By stored relation, the last entry that wrote to it, of those after {@link #watchedSince}. */
   private final Map<String, Long> lastWritten = new HashMap<>();
 
-  private long lastRules;
-
   /** Every entry after this version was prepared here. Negative until one is asked for. */
   private long watchedSince = -1;
 
@@ -84,7 +82,6 @@ public final class Preparer {
           "split it, or use `peerlog load` to add facts and `peerlog sync` to remove them");
     }
     Program after = change instanceof Change.Rules(var next) ? next : program;
-    lastRules = change instanceof Change.Rules ? version + 1 : lastRules;
     pending.add(new Pending(version + 1, change, after));
     for (String relation : writtenBy(write, change)) {
       lastWritten.put(relation, version + 1);
@@ -123,7 +120,6 @@ public final class Preparer {
   public void abandon() {
     pending.clear();
     lastWritten.clear();
-    lastRules = 0;
     watchedSince = -1;
   }
 
@@ -144,8 +140,7 @@ public final class Preparer {
             yield load.basis();
           }
           case Write.Facts facts -> {
-            if (facts.ifRules() instanceof Program then
-                && !then.source().equals(program.source())) {
+            if (!areSame(facts.ifRules(), program)) {
               throw new StaleException(Set.of());
             }
             yield null;
@@ -158,13 +153,17 @@ public final class Preparer {
     boolean isWatched =
         watchedSince <= then && then <= synced && epochAt.applyAsLong(then) == basis.epoch();
     Set<String> stale = new TreeSet<>(basis.relationsRead());
-    if (!isWatched || lastRules > then) {
+    if (!isWatched || !areSame(basis.rules(), program)) {
       throw new StaleException(stale);
     }
     stale.removeIf(name -> lastWritten.getOrDefault(name, 0L) <= then);
     if (!stale.isEmpty()) {
       throw new StaleException(stale);
     }
+  }
+
+  private static boolean areSame(@Nullable Program required, Program rules) {
+    return required == null || required.source().equals(rules.source());
   }
 
   private static Change checkFacts(Write.Facts facts, Program program) {

@@ -124,7 +124,7 @@ public final class Comparison {
   public Write.Basis basis() {
     Set<String> read = new HashSet<>(before.relationsRead());
     read.addAll(relations());
-    return new Write.Basis(before.version(), before.epoch(), read);
+    return new Write.Basis(before.version(), before.epoch(), before.program(), read);
   }
 
   /**

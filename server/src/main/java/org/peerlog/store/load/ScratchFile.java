@@ -76,6 +76,11 @@ public final class ScratchFile implements AutoCloseable {
   }
 
   void requireRoom(long bytes) {
+    try {
+      var _ = open(); // It makes the folder.
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     requireRoom(folder, bytes);
   }
 

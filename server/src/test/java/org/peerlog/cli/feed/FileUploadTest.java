@@ -30,12 +30,13 @@ class FileUploadTest {
   @Test
   void aSlipInASingleFactIsSavedIfTheAddressSkipsItsCheck() throws Exception {
     String slip = "{\"add\": {\"bom\": [[\"HINGE \", \"PIN\", \"rivet-co\", 1]]}}";
-    for (String other : List.of("outside", "nothing", "names&dry_run=true")) {
+    for (String other :
+        List.of("names", "assemblies", "outside", "nothing", "names&dry_run=true")) {
       send("POST", "facts?skip_check=" + other, "application/json", slip, 400);
     }
     assertThat(acme.bill()).hasSize(3);
 
-    send("POST", "facts?skip_check=names", "application/json", slip, 200);
+    send("POST", "facts?skip_check=names,assemblies", "application/json", slip, 200);
     assertThat(acme.bill()).hasSize(4);
   }
 

@@ -443,6 +443,7 @@ class LoadChecksTest {
   void loadingAFileAgainChangesNoTotal() throws IOException {
     for (int time = 0; time < 2; time++) {
       acme.file("bom.csv", BOM + "DOOR,PIN,rivet-co,4\nDOOR,PIN,rivet-co,6\n")
+          .map("bom.repeated = sum")
           .run("load")
           .expect(0);
     }
@@ -467,7 +468,7 @@ class LoadChecksTest {
     assertThat(acme.file("bom.csv", hatch).refusal("load"))
         .contains("bom.csv:5: this repeats line 3", "listed twice, delete the repeat");
     acme.file("bom.csv", hatch + "HINGE,00417,acme,5\n").map("bom.repeated = one");
-    assertThat(acme.refusal("sync")).contains("bom.csv:6: 00417 in HINGE has another quantity");
+    assertThat(acme.refusal("sync")).contains("bom.csv:6: quantity is 5, but 00417 in HINGE");
     acme.file("bom.csv", hatch).map("bom.repeated = one").run("load").expect(0);
     assertThat(acme.totals("HATCH")).containsEntry("00417", "12");
   }
@@ -478,7 +479,7 @@ class LoadChecksTest {
         "bom.csv",
         "assembly,part,supplier,quantity,rev\nDOOR,PIN,rivet-co,4,A\nDOOR,PIN,rivet-co,6,B");
     assertThat(acme.refusal("load"))
-        .contains("bom.csv:3: PIN in DOOR has another quantity", "(rev)");
+        .contains("bom.csv:3: PIN in DOOR has another quantity on line 2");
   }
 
   @ParameterizedTest

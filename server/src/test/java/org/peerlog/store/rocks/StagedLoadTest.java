@@ -88,6 +88,8 @@ class StagedLoadTest {
           assertRows(rows(staged.added(name)), less(of(next, name), of(facts, name)));
           assertRows(rows(staged.removed(name)), less(of(facts, name), of(next, name)));
         }
+        assertHolds(staged.snapshotBefore(), facts);
+        assertHolds(staged.snapshotAfter(staged.before().program()), next);
         Write.Difference write = staged.toWrite(OptionalLong.empty(), _ -> {});
         boolean hasParts = write.parts().hasNext();
         if (hasParts && random.nextInt(3) == 0) {
@@ -173,6 +175,36 @@ class StagedLoadTest {
     Index index = Fixtures.indexes(after, "e").getFirst();
     assertThat(IntStream.range(0, 70_000))
         .noneMatch(key -> after.isUnchanged(Snapshot.keyHash(index, row("a" + key)), before));
+  }
+
+  /** Column 1 has no index, and the long names are alike in all that a run keeps in memory. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void aLargeDifferenceCanBeLookedUpByAnyColumnInAnyOrder(int padding) {
+    var random = new SplittableRandom(padding);
+    List<Value[]> all =
+        IntStream.range(0, 40_000)
+            .mapToObj(i -> row("pad".repeat(padding) + i / 3, i / 2, "c" + i % 7))
+            .toList();
+    Fixtures.write(store, Fixtures.add("e", all.subList(0, 20_000)));
+    List<Value[]> next = all.stream().filter(_ -> random.nextBoolean()).toList();
+    try (Staging staging = stage(LoadLimits.DEFAULTS)) {
+      staging.begin(new Section("e", Mode.REPLACE));
+      next.forEach(row -> staging.add(row, 1));
+      Snapshot before = latest(store);
+      var after = staging.compareWith(before, _ -> {}).snapshotAfter(before.program());
+      for (int lookup = 0; lookup < 150; lookup++) {
+        int column = random.nextInt(3);
+        Value value = all.get(random.nextInt(all.size()))[column];
+        List<List<Value>> found = new ArrayList<>();
+        assertThat(after.find("e", column, value, each -> !found.add(List.of(each.row()))))
+            .isNull();
+        assertRows(
+            found,
+            Set.copyOf(
+                next.stream().filter(row -> row[column].equals(value)).map(List::of).toList()));
+      }
+    }
   }
 
   @Test
