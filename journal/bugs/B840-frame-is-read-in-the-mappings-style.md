@@ -1,10 +1,8 @@
 # B840: a DataFrame that is sent with a mapping file changes its values: 1.125 becomes 1125
 
-- Status: open
+- Status: mended
 - Promises: P113, P213
 - Tests: clients/frame_is_read_in_the_mappings_style.py
-- Kind: answer
-- Symptom: A DataFrame that is sent with a mapping file changes its values: 1.125 becomes 1125.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ Pandas reads an ERP's export rightly. The frame is synced with that export's map
 ## Cause
 
 python/peerlog/_upload.py:55 always writes UTF-8, points and a header, and the node reads that in the mapping's style. Likewise `header = […]` stores the frame's header as a row. Mark such parts, so that the node ignores the mapping's keys of style for them.
+
+## Fix
+
+A frame is sent as a part of its own kind, with quotes around texts alone. The node reads it as UTF-8 with commas, and applies the mapping's style of numbers only to texts.

@@ -1,10 +1,8 @@
 # B846: Python brings the owner's token to a removed node, in spite of the latest `ca.pem`
 
-- Status: open
+- Status: mended
 - Promises: P113, P84
 - Tests: clients/python_trusts_a_removed_node.py
-- Kind: security
-- Symptom: Python brings the owner's token to a removed node, in spite of the latest `ca.pem`.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ B201's steps. A node renews its certificate, the authority's folder is restored 
 ## Cause
 
 python/peerlog/_connect.py:64 reads only the revocation list, and not the `revoked-key` lines that mended B201. Check the node's key against them after the handshake, as TrustFile.java does. membership.md warns only users of `curl`.
+
+## Fix
+
+`_trust.py` checks the node's key against the revoked ones at each handshake.

@@ -1,10 +1,8 @@
 # B848: Python drops a DataFrame's index, so a certificate that is not yet issued passes
 
-- Status: open
+- Status: mended
 - Promises: P213
 - Tests: clients/frames_index_is_dropped.py
-- Kind: false-pass
-- Symptom: Python drops a DataFrame's index, so a certificate that is not yet issued passes.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ An independent test of the clients found it at a82eeb51. It needs plain use.
 ## Cause
 
 python/peerlog/_upload.py:57 writes only `columns`, with `index=False`. The node misses a required column, but not an optional one, such as `issued`, a unit, or one with a default in the mapping. Send the levels of a named index, or refuse the frame.
+
+## Fix
+
+The levels of a named index are sent as columns.

@@ -1,10 +1,8 @@
 # B850: Python's `sync` raises errors that are no `PeerlogError`, for input that the command takes
 
-- Status: open
+- Status: mended
 - Promises: P213, P214
 - Tests: clients/python_raises_foreign_errors.py
-- Kind: operations
-- Symptom: Python's `sync` raises errors that are no `PeerlogError`, for input that the command takes.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A pipe gives h11's `LocalProtocolError`. A column of flags that the node ignores
 ## Cause
 
 python/peerlog/_upload.py:52 hands the pipe to httpx, which takes its length from `fstat`, as 0. Copy it first, as LocalFiles.java does. Line 65 misses `numpy.bool_`, and refuses values before the node has said whether their column matters.
+
+## Fix
+
+A pipe is copied first. Values of other types are sent as text, and the node judges them if it reads their column.

@@ -1,10 +1,8 @@
 # B853: forked Python workers swap answers, so a failing part passes
 
-- Status: open
+- Status: mended
 - Promises: P113, P213
 - Tests: clients/forked_workers_swap_answers.py
-- Kind: false-pass
-- Symptom: Forked Python workers swap answers, so a failing part passes.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A script asks one query, and then audits two parts in a `multiprocessing.Pool` w
 ## Cause
 
 python/peerlog/_copies.py:44. The children inherit httpx's open socket, and each reads whichever reply comes first. Make a new `httpx.Client` when `os.getpid()` has changed.
+
+## Fix
+
+Each process has its own connections.

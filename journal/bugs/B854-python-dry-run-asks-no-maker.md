@@ -1,10 +1,8 @@
 # B854: Python's dry run does not ask the makers
 
-- Status: open
+- Status: mended
 - Promises: P213
 - Tests: clients/python_dry_run_asks_no_maker.py
-- Kind: operations
-- Symptom: Python's dry run does not ask the makers.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A bill buys `W1RE` from a member that lists `WIRE`. With an owner's token, `peer
 ## Cause
 
 python/peerlog/_upload.py:35 drops the reply's `maker_queries`, which the command and the console ask. It drops `more_warnings` too, so a list that was cut looks whole.
+
+## Fix
+
+A dry run asks the reply's queries of the makers, and says how many warnings were left out.

@@ -1,12 +1,12 @@
 import json
 import os
 import re
-import ssl
 from collections.abc import Sequence
 from pathlib import Path
 
 from ._copies import Copies
 from ._peer import Peer
+from ._trust import trusting
 from ._upload import File
 
 
@@ -56,13 +56,3 @@ def read_cluster(folder: Path, peer: str) -> tuple[list[str], str, Path]:
         raise ValueError(f"there is no peer {peer!r} in {folder}")
     urls = [cluster["nodes"][found[role]]["url"] for role in ("primary", "replica", "second_replica") if role in found]
     return urls, found["owner_token"], folder / cluster["ca"]
-
-
-def trusting(ca: File | None) -> ssl.SSLContext:
-    if not ca:
-        return ssl.create_default_context()
-    has_revocations = b"BEGIN X509 CRL" in Path(ca).read_bytes()
-    context = ssl.create_default_context(cafile=ca)
-    if has_revocations:
-        context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
-    return context

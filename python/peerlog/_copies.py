@@ -1,6 +1,7 @@
 """Sends requests to the nodes that hold one peer, and chooses among them."""
 
 import ipaddress
+import os
 import random
 import ssl
 import time
@@ -41,7 +42,16 @@ class Copies:
         self._nodes = [node_address(url) for url in urls]
         self._token = token
         self._busy_wait = busy_wait
-        self._http = httpx.Client(verify=trust, trust_env=False, headers={"Accept": "application/json"})
+        self._trust = trust
+        self._clients: dict[int, httpx.Client] = {}
+
+    @property
+    def _http(self) -> httpx.Client:
+        """One for each process. Forked workers that shared a socket would read each other's answers."""
+        process = os.getpid()
+        return self._clients.get(process) or self._clients.setdefault(
+            process, httpx.Client(verify=self._trust, trust_env=False, headers={"Accept": "application/json"})
+        )
 
     def close(self) -> None:
         self._http.close()

@@ -1,4 +1,4 @@
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import ExitStack
 from datetime import date
 from typing import Any, Self, TypedDict, Unpack
@@ -6,6 +6,7 @@ from urllib.parse import urlencode
 
 from ._answer import Answer, IncompleteError, read_answer
 from ._copies import Copies
+from ._errors import PeerlogError, located
 from ._upload import Data, File, LoadReport, open_parts, read_report
 from ._values import Value, encode, plain_text
 
@@ -109,8 +110,21 @@ class Peer:
         if skipped := skip_checks if isinstance(skip_checks, str) else ",".join(skip_checks):
             address["skip_check"] = skipped
         with ExitStack() as cleanup:
-            parts = open_parts("file", data, cleanup)
+            parts = open_parts("file", data, cleanup, "frame" if mapping else None)
             if not parts:
                 raise ValueError(f"there is no file or DataFrame to {mode}")
             parts += open_parts("map", mapping or [], cleanup) + open_parts("table", tables, cleanup)
-            return read_report(self._copies.write(f"/files?{urlencode(address, safe=',')}", timeout, files=parts))
+            reply = self._copies.write(f"/files?{urlencode(address, safe=',')}", timeout, files=parts)
+        return read_report(reply, self._ask_makers(reply.get("maker_queries", [])))
+
+    def _ask_makers(self, queries: list[str]) -> Iterator[str]:
+        """Warns of bought parts that their makers do not list. Only a dry run comes with such queries."""
+        try:
+            for query in queries:
+                answer = self.query(query, allow_incomplete=True)
+                for source, line, message in answer.rows:
+                    yield located({"source": source, "line": line, "message": message})
+                for each in answer.missing:
+                    yield f"{each.peer} could not be asked about its parts: {each.reason}"
+        except PeerlogError as problem:
+            yield f"the makers could not be asked about their parts: {problem}"

@@ -1,12 +1,15 @@
 """Files and DataFrames as the parts of one upload."""
 
-import csv
 import io
 import os
+import shutil
 import tempfile
 from collections.abc import Iterable, Mapping
 from contextlib import ExitStack
 from dataclasses import dataclass, field
+from datetime import date, datetime
+from decimal import Decimal
+from numbers import Real
 from pathlib import Path
 from typing import IO, TYPE_CHECKING, Any, TypeAlias
 
@@ -32,34 +35,63 @@ class LoadReport:
     relations: dict[str, Any] = field(repr=False)
 
 
-def read_report(reply: dict[str, Any]) -> LoadReport:
+def read_report(reply: dict[str, Any], makers_warnings: Iterable[str]) -> LoadReport:
     warnings = [located(each) for each in reply.get("warnings", [])]
+    if more := reply.get("more_warnings"):
+        warnings.append(f"and {more} more")
+    warnings += makers_warnings
     return LoadReport(reply["version"], reply["added"], reply["removed"], warnings, reply["relations"])
 
 
-def open_parts(role: str, data: Data, cleanup: ExitStack) -> list[Part]:
+def open_parts(role: str, data: Data, cleanup: ExitStack, frame_role: str | None = None) -> list[Part]:
     if hasattr(data, "itertuples"):
         raise TypeError("say which relation a DataFrame is for, as in {'bom': frame}")
     if isinstance(data, Mapping):
         named = [(f"{relation}.csv", source) for relation, source in data.items()]
     else:
         named = [(Path(path).name, path) for path in ([data] if isinstance(data, str | os.PathLike) else data)]
-    return [(role, (name, open_csv(source, cleanup))) for name, source in named]
+    return [
+        (role, (name, open_file(source, cleanup)))
+        if isinstance(source, str | os.PathLike)
+        else (frame_role or role, (name, write_frame(source, cleanup)))
+        for name, source in named
+    ]
 
 
-def open_csv(source: "File | pandas.DataFrame", cleanup: ExitStack) -> IO[bytes]:
-    if isinstance(source, str | os.PathLike):
-        return cleanup.enter_context(open(source, "rb"))
-    if not hasattr(source, "itertuples"):
-        raise TypeError(f"a relation's rows must be a DataFrame or a CSV file's path, not a {type(source).__name__}")
+def open_file(path: File, cleanup: ExitStack) -> IO[bytes]:
+    """A pipe is copied, since a part's length must be known, and a busy node is sent it again."""
+    file = cleanup.enter_context(open(path, "rb"))
+    if os.path.isfile(path):
+        return file
+    copy = cleanup.enter_context(tempfile.TemporaryFile())
+    shutil.copyfileobj(file, copy)
+    copy.flush()
+    return copy
+
+
+def write_frame(frame: "pandas.DataFrame", cleanup: ExitStack) -> IO[bytes]:
+    if not hasattr(frame, "itertuples"):
+        raise TypeError(f"a relation's rows must be a DataFrame or a CSV file's path, not a {type(frame).__name__}")
+    levels = [level for level, name in enumerate(frame.index.names) if name is not None and name not in frame.columns]
+    if levels:
+        frame = frame.reset_index(level=levels)
+    # A column's own array keeps a float32 from being widened into other digits.
+    columns = [column.array if column.dtype != "float32" else column.to_numpy() for _, column in frame.items()]
     text = io.TextIOWrapper(cleanup.enter_context(tempfile.TemporaryFile()), encoding="utf-8", newline="")
-    writer = csv.writer(text)
-    writer.writerow(source.columns)
-    for row, blanks in zip(source.itertuples(index=False, name=None), source.isna().to_numpy(), strict=True):
-        writer.writerow("" if is_blank else cell(value) for value, is_blank in zip(row, blanks, strict=True))
+    print(*(quoted(str(name)) for name in frame.columns), sep=",", file=text)
+    for row, blanks in zip(zip(*columns, strict=True), frame.isna().to_numpy(), strict=False):
+        print(*("" if blank else cell(value) for value, blank in zip(row, blanks, strict=True)), sep=",", file=text)
     return text.detach()
 
 
 def cell(value: object) -> str:
-    """A frame may have flags, in columns that the node ignores or that a mapping file tests."""
-    return str(value) if isinstance(value, bool) else plain_text(value)
+    """Only a text has quotes, so only a text is read in the mapping file's style of numbers."""
+    if isinstance(value, datetime) and value.tzinfo:
+        return value.isoformat()
+    if isinstance(value, date | Real | Decimal) and not isinstance(value, bool):
+        return plain_text(value)
+    return quoted(str(value))
+
+
+def quoted(text: str) -> str:
+    return '"' + text.replace('"', '""') + '"'

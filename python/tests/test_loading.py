@@ -55,3 +55,13 @@ def test_a_bad_row_is_named_and_changes_nothing(acme):
         acme.sync(frames)
     assert acme.query("?- part(_).").versions == before
     assert acme.load(frames, skip_checks=["outside", "names"], dry_run=True).added == 3
+
+
+def test_a_frame_keeps_its_values_and_its_index_under_any_mapping(acme, tmp_path):
+    (tmp_path / "erp.conf").write_text('encoding = windows-1252, separator = ";", numbers = "1.234,5"')
+    bom = pandas.DataFrame({"assembly": "K-7731", "part": ["GEHÄUSE", "B"], "supplier": "acme"})
+    for quantities in [1.125, "1.125,5"], pandas.Series([1.125, 1125.5], dtype="float32"):
+        frames = {"bom": bom.assign(quantity=quantities).set_index("quantity")}
+        report = acme.load(frames, mapping=tmp_path / "erp.conf", dry_run=True)
+        added = {row[1]: row[3] for row in report.relations["bom"]["sample_added"]}
+        assert added == {"GEHÄUSE": Decimal("1.125"), "B": Decimal("1125.5")}
