@@ -1,10 +1,8 @@
 # B841: with three copies, the command line can't write or revoke after the primary changes
 
-- Status: open
+- Status: mended
 - Promises: P81, P97
 - Tests: clients/three_copies_take_no_write_after_a_swap.py
-- Kind: operations
-- Symptom: With three copies, the command line can't write or revoke after the primary changes.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ Swap the primary and a replica. All copies serve, and HTTP writes work. With tok
 ## Cause
 
 SignedPrimary.java:29 expects exactly two lines after `primary`, and `second-replica` makes three. So the Java client writes only at the very address that made its token. Python's pattern (_tokens.py:15) is right.
+
+## Fix
+
+The client's pattern takes a placement with a second replica.

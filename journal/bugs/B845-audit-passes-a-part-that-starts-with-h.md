@@ -1,10 +1,8 @@
 # B845: `peerlog audit` exits with 0, and audits nothing, if a part's number starts with `-h`
 
-- Status: open
+- Status: mended
 - Promises: P108, P96
 - Tests: clients/audit_passes_a_part_that_starts_with_h.py
-- Kind: false-pass
-- Symptom: `peerlog audit` exits with 0, and audits nothing, if a part's number starts with `-h`.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ An independent test of the clients found it at a82eeb51. It needs an unusual set
 ## Cause
 
 Main.java:95 and 151. picocli reads `-hinge` as a cluster that begins with `-h`, and checks nothing once help is wanted. Every command inherits that option. Call `setPosixClusteredShortOptionsAllowed(false)`.
+
+## Fix
+
+Short options are not read in clusters, so `-hinge` is an unknown option.

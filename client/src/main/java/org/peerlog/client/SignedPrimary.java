@@ -27,9 +27,8 @@ final class SignedPrimary {
           owner (?<owner>\\S+)
           signed-at (?<millis>\\d{1,18})
           primary (?<url>\\S+) \\S+
-          .+
-          .+
-          )signature (?<signature>\\S+)
+          (?:.+
+          ){2,3})signature (?<signature>\\S+)
           """);
 
   private SignedPrimary() {}

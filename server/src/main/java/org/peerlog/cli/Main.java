@@ -151,6 +151,8 @@ public final class Main {
     return root.setOut(Screen.OUT)
         .setErr(Screen.ERR)
         .setExpandAtFiles(false)
+        // Or a part such as -hinge would ask for help, and exit with 0.
+        .setPosixClusteredShortOptionsAllowed(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setUsageHelpWidth(100)
         .setUsageHelpLongOptionsMaxWidth(24)
