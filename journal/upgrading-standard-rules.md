@@ -18,9 +18,20 @@ A member that struck out `AS9100` does not get `EN 9100`. Deriving one from the 
 
 ## Refusing a wider export
 
-The check is in the store's `Preparer`, so it sees the rules just before the write. The command line always asks for it.
+The check is in the store's `Preparer`, so it sees the rules just before the write. With no flag, it refuses every widening.
+Release 0.2.0 guarded only some peers over HTTP, since the conformance checks then widened with a plain `PUT` (B621).
 
-The first plan was to refuse every widening over HTTP. The conformance checks rule that out: with a plain `PUT`, at a peer with facts, they export a private relation to a peer and swap a reader (`a_change_of_exports_holds_at_once`), and drop a mode (`a_mode_makes_a_rule_safe_and_refuses_a_dump`), and expect 200. The case of `as_of` reading what was never exported likewise opens a private relation to all.
-They also replace whole programs between checks, after removing the facts. So a request with no flag is refused only at a peer with facts, and only if its rules are built on the standard ones or a list of readers grows or is opened to all. `?widen=false` asks for the whole check.
+A new exported relation is a widening if it rests on an installed one that its readers could not read whole. A new rule for a relation that is already exported is none: a recall is such a rule, and a flag for each would teach owners to pass it always.
+An upgrade exports what the release adds, but to nobody whom the member keeps from its `evidence`.
 
-A relation that the peer does not yet have is not counted as widened, since there was no choice about it to undo.
+## Guarding own rules at the node
+
+The command line once knew the standard rules by their text, so CR LF defeated it, and HTTP had no guard (B697).
+
+| option | why not, or why |
+|---|---|
+| Refuse every install that drops any own rule | Each edit of a rule drops its old form. |
+| Merge at the node | `PUT` would not store what it was sent. |
+| **Refuse a program that adds nothing to a release, if it undoes an own change** | Taken. A program with own statements is the member's new word on them. |
+
+The conformance checks remove a peer's facts and then replace its program with only `?widen=true`. So that flag also allows the discard at a peer with no facts.

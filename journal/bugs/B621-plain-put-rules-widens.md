@@ -1,10 +1,8 @@
 # B621: a plain `PUT /rules` widens exports
 
-- Status: open
+- Status: mended
 - Promises: P105
-- Tests: caveats/plain_put_rules_widens.py
-- Kind: security
-- Symptom: A plain `PUT /rules` widens exports.
+- Tests: RulesUpgradeTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ With no flag, a peer with its own rules exports a private relation of prices, an
 ## Cause
 
 Widening.java:36 and 45 guard only some peers. Fix: make `REFUSED` the default whenever a program is installed. Relations that are new in the program are never checked, so a new exported rule over a private relation passes too.
+
+## Fix
+
+With no flag, every widening is refused, at any peer. A new exported relation counts if it rests on one that its readers could not read whole.

@@ -1,10 +1,8 @@
 # B695: `rules upgrade` comments out a rule that the member kept
 
-- Status: open
+- Status: mended
 - Promises: P105
-- Tests: audits/upgrade_comments_out_a_kept_rule.py
-- Kind: false-pass
-- Symptom: `rules upgrade` comments out a rule that the member kept.
+- Tests: RandomUpgradeTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A member on 0.2.0 has struck out EN 9100. The upgrade says "Its own rules and ex
 ## Cause
 
 StandardUpgrade.java:138 writes `% Left out:` with no line feed after it, and standard.dl has two `same_standard` facts on a line. End the comment, and compare the result's statements with those intended.
+
+## Fix
+
+Each comment is ended, and the merged text is read back and held against the statements that were meant.

@@ -1,10 +1,8 @@
 # B696: `rules upgrade` takes over a member's table of the same name
 
-- Status: open
+- Status: mended
 - Promises: P105
-- Tests: audits/upgrade_takes_over_an_own_relation.py
-- Kind: false-pass
-- Symptom: `rules upgrade` takes over a member's table of the same name.
+- Tests: RulesUpgradeTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A member on 0.1.0 lists every known standard in its own `standard(name: text)`. 
 ## Cause
 
 StandardUpgrade.java:114 skips statements that the new release also has, before it looks for clashes. Each new table is open to this. Refuse any name that the base lacks.
+
+## Fix
+
+A name clashes if the member has any statement for it that its release lacks, and the newest release begins or ceases to use it.

@@ -1,10 +1,8 @@
 # B697: the standard rules with CR LF drop the member's own
 
-- Status: open
+- Status: mended
 - Promises: P152
-- Tests: audits/standard_rules_drop_own_rules.py
-- Kind: false-pass
-- Symptom: The standard rules with CR LF drop the member's own.
+- Tests: RulesUpgradeTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ The member's own rule revokes PIN. It installs the standard rules from a file sa
 ## Cause
 
 RulesCommand.java:109 compares text, and only in the command line. An added comment defeats it too. Compare statements, at the node.
+
+## Fix
+
+`InstallGuard` compares statements at the node, for every client, and refuses rules that add nothing to the standard ones if they would undo a member's own. See [the decision](../upgrading-standard-rules.md).

@@ -1,10 +1,8 @@
 # B713: `rules check` passes what `rules install` refuses
 
-- Status: open
+- Status: mended
 - Promises: P105
-- Tests: audits/check_passes_what_install_refuses.py
-- Kind: operations
-- Symptom: `rules check` passes what `rules install` refuses.
+- Tests: RulesUpgradeTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ The new rules reopen narrowed bills. `rules check` says "can be installed" and e
 ## Cause
 
 `RulesCommand.check` calls `checkRules`, which does not apply `Widening`. It should name the exports that would widen.
+
+## Fix
+
+A check takes the options of an install, and runs the same method.

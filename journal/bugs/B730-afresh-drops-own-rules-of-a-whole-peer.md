@@ -1,10 +1,8 @@
 # B730: `rules install --afresh` drops the own rules of a peer that has lost nothing
 
-- Status: open
+- Status: mended
 - Promises: P152
-- Tests: writes/afresh_drops_own_rules_of_a_whole_peer.py
-- Kind: false-pass
-- Symptom: `rules install --afresh` drops the own rules of a peer that has lost nothing.
+- Tests: RulesUpgradeTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ Run the runbook's command for two empty disks at a whole peer, as when its volum
 ## Cause
 
 RulesCommand.java:107 skips its guard for that flag, and Primary.java:252 ignores the flag unless the peer is emptied. Answer 409 there.
+
+## Fix
+
+`Preparer` answers 409 to `afresh` at a peer that has rules.

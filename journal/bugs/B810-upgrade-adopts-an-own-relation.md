@@ -1,10 +1,8 @@
 # B810: `rules upgrade` takes a member's own `standard` or `product` for the new standard relation
 
-- Status: open
+- Status: mended
 - Promises: P152, P199
-- Tests: operations/upgrade_adopts_an_own_relation.py
-- Kind: false-pass
-- Symptom: `rules upgrade` takes a member's own `standard` or `product` for the new standard relation.
+- Tests: RulesUpgradeTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A member with 0.1.0's rules lists every standard it has met in its own `.decl st
 ## Cause
 
 StandardUpgrade.java:113 looks for clashing names only among statements that the newest rules lack, so an identical declaration is no conflict. Look at all that the base lacks.
+
+## Fix
+
+A name clashes if the member has any statement for it that its release lacks, and the newest release begins or ceases to use it.

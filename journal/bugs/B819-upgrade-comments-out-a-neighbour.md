@@ -1,10 +1,8 @@
 # B819: `rules upgrade` also comments out the statement beside one that the member struck out
 
-- Status: open
+- Status: mended
 - Promises: P152
-- Tests: operations/upgrade_comments_out_a_neighbour.py
-- Kind: false-pass
-- Symptom: `rules upgrade` also comments out the statement beside one that the member struck out.
+- Tests: RandomUpgradeTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A member with standard-0.2.0.dl has struck out every statement about EN 9100. A 
 ## Cause
 
 StandardUpgrade.java:138 writes `% Left out:` before a statement, with no line break after it. standard.dl has two `same_standard` facts on each line, so the second is lost too. Every later upgrade will do the same. End the comment with a line break.
+
+## Fix
+
+Each comment is ended, and the merged text is read back and held against the statements that were meant.

@@ -1,10 +1,8 @@
 # B823: the standard rules with CRLF line ends drop a member's own
 
-- Status: open
+- Status: mended
 - Promises: P152
-- Tests: operations/standard_rules_with_crlf_drop_own_rules.py
-- Kind: false-pass
-- Symptom: The standard rules with CRLF line ends drop a member's own.
+- Tests: RulesUpgradeTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A member has added `status("P", "recalled").` Its owner installs the standard ru
 ## Cause
 
 RulesCommand.java:109 knows the standard rules only by their exact text, so an added comment or an earlier release's text would do the same. Compare statements, as `StandardUpgrade` does.
+
+## Fix
+
+`InstallGuard` compares statements at the node, for every client, and refuses rules that add nothing to the standard ones if they would undo a member's own. See [the decision](../upgrading-standard-rules.md).

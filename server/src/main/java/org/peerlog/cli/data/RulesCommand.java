@@ -124,7 +124,10 @@ public final class RulesCommand {
       return;
     }
     long version =
-        program.send(afresh ? peer::beginAfresh : text -> peer.installRules(text, flags.given()));
+        program.send(
+            afresh
+                ? text -> beginAfresh(peer, text)
+                : text -> peer.installRules(text, flags.given()));
     Screen.say(
         "Installed %s at %s, now at version %d.".formatted(program.name(), peer.peer(), version));
   }
@@ -145,6 +148,17 @@ public final class RulesCommand {
       Screen.OUT.print(plannedAt(peer).text());
     } else {
       upgrade(peer);
+    }
+  }
+
+  private static long beginAfresh(PeerClient peer, String program) throws IOException {
+    try {
+      return peer.beginAfresh(program);
+    } catch (RefusedException e) {
+      if (e.status() == HTTP_CONFLICT) {
+        throw Failure.badInput(String.valueOf(e.getMessage()));
+      }
+      throw e;
     }
   }
 
