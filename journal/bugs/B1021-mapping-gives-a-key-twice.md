@@ -1,10 +1,8 @@
 # B1021: a mapping file's repeated key drops the first, so a withdrawn certificate is loaded
 
-- Status: open
+- Status: mended
 - Promises: P157, P164
 - Tests: files/mapping_gives_a_key_twice.py
-- Kind: false-pass
-- Symptom: A mapping file's repeated key drops the first, so a withdrawn certificate is loaded.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A section has `skip { Status = Withdrawn }`, and on the next line `skip { Status
 ## Cause
 
 `MappingSyntax.parse` leaves it to HOCON, in which the last value of a key wins. The column counts as used, so `UnreadColumns` no longer watches it. Refuse a key that is given twice.
+
+## Fix
+
+`MappingSyntax` counts the assignments in the text against the values that the parser kept, and names the line of one that was lost. See [the decision](../accounting-for-lines.md).

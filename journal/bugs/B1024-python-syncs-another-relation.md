@@ -1,10 +1,8 @@
 # B1024: Python's `sync` by relation replaces another relation, if the mapping's pattern fits the name
 
-- Status: open
+- Status: mended
 - Promises: P213
 - Tests: clients/python_syncs_another_relation.py
-- Kind: loss
-- Symptom: Python's `sync` by relation replaces another relation, if the mapping's pattern fits the name.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ The mapping has `part.file = "P*.csv"` and `product.file = "sold.csv"`. `sync({"
 ## Cause
 
 `open_parts` in python/peerlog/_upload.py says which relation is meant only by calling the file `product.csv`, and `Feed.claiming` prefers the mapping's patterns. Send the relation with each part, as `--into` gives it. The fix that B674 suggests would still replace `part`.
+
+## Fix
+
+A file also fills the relation that it is named for, if that has a section with no `file`. With no section, a file that has that relation's columns is refused. See [the decision](../accounting-for-lines.md).

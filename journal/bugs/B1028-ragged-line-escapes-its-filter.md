@@ -1,10 +1,8 @@
 # B1028: with `ragged = true`, a bare comma takes a withdrawn certificate past `skip`
 
-- Status: open
+- Status: mended
 - Promises: P157, P164
 - Tests: files/ragged_line_escapes_its_filter.py
-- Kind: false-pass
-- Symptom: With `ragged = true`, a bare comma takes a withdrawn certificate past `skip`.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ The issuer is `Skycert, Inc.`, with no quotes, so `Status` is read as `Inc.`. Th
 ## Cause
 
 `RowReader.checkWidth` returns at once for a ragged file. Refuse a surplus field that is not blank, if a column that is read or tested stands after an ignored one.
+
+## Fix
+
+With `ragged`, a surplus value is refused if any column is tested, or one that is read follows one that is not. See [the decision](../accounting-for-lines.md).

@@ -1,10 +1,8 @@
 # B1031: `repeated = one` halves a total if the table of parts gives two numbers one name
 
-- Status: open
+- Status: mended
 - Promises: P75, P167
 - Tests: files/renamed_lines_are_taken_as_one.py
-- Kind: answer
-- Symptom: `repeated = one` halves a total if the table of parts gives two numbers one name.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ DOOR has 4 of 500120 and 4 of 500121. No line of the file is repeated. The table
 ## Cause
 
 `SheetReader.finish` renames the parts before the node looks for repeats. Tell lines apart by what the file says, and add up or refuse those that only the tables make equal.
+
+## Fix
+
+Under `repeated = one`, two of the buyer's numbers that give one line are refused. See [the decision](../accounting-for-lines.md).

@@ -1,10 +1,8 @@
 # B606: a mapping section that matches no file silently keeps last night's facts
 
-- Status: open
+- Status: mended
 - Promises: P153, P164
 - Tests: caveats/section_without_a_file.py
-- Kind: false-pass
-- Symptom: A mapping section that matches no file silently keeps last night's facts.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ The mapping has `revoked { file = … }`. Tonight's export lacks that file. `syn
 ## Cause
 
 Mapping.java:86 goes from files to sections, and never back. Fix: `sync` refuses a section whose `file` matches nothing, unless it is marked optional.
+
+## Fix
+
+`sync` refuses a section that finds no file. `load`, which replaces nothing, names it. See [the decision](../accounting-for-lines.md).

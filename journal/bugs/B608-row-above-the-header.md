@@ -1,10 +1,8 @@
 # B608: a row above the header is dropped as a title
 
-- Status: open
+- Status: mended
 - Promises: P153, P157
 - Tests: caveats/row_above_the_header.py
-- Kind: false-pass
-- Symptom: A row above the header is dropped as a title.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A spreadsheet sorts `product.csv` with its header, so `DOOR` stands above `id`. 
 ## Cause
 
 CsvFile.java:232 knows a row only by a day, a number or three full columns. Fix: refuse any line above the header with as many fields, unless the mapping gives the title's length.
+
+## Fix
+
+A line above the header that could be a row is refused, unless `Title` finds it evidently a title. Each title is reported. See [the decision](../accounting-for-lines.md).

@@ -1,10 +1,8 @@
 # B664: `only` drops the lines of an export that gives a bill's own fields once
 
-- Status: open
+- Status: mended
 - Promises: P157
 - Tests: files/only_drops_continuation_lines.py
-- Kind: false-pass
-- Symptom: `only` drops the lines of an export that gives a bill's own fields once.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ As several ERPs export it, the assembly and `Active` stand on a bill's first lin
 ## Cause
 
 RowFilter.java:52 leaves out a blank like any other value, before the blank assembly can be refused. Refuse a blank unless `only` or `skip` lists it. No setting carries values down, so such exports never load.
+
+## Fix
+
+`RowFilter` sees a field after the mapping's blanks, and refuses a blank or a near miss that is not listed. A quote may follow spaces. Each value that leaves lines out is reported. See [the decision](../accounting-for-lines.md).

@@ -1,10 +1,8 @@
 # B665: `blank` does not hold for `only` and `skip`
 
-- Status: open
+- Status: mended
 - Promises: P164
 - Tests: files/only_ignores_blank.py
-- Kind: false-pass
-- Symptom: `blank` does not hold for `only` and `skip`.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ With `blank = [NULL]` and `only { "Deleted on" = "" }`, the line of the expired 
 ## Cause
 
 RowFilter.java:39 compares the field as it is written. Turn the mapping's blanks into the empty text first.
+
+## Fix
+
+`RowFilter` sees a field after the mapping's blanks, and refuses a blank or a near miss that is not listed. A quote may follow spaces. Each value that leaves lines out is reported. See [the decision](../accounting-for-lines.md).

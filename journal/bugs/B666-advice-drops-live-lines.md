@@ -1,10 +1,8 @@
 # B666: a refusal's advice drops live lines
 
-- Status: open
+- Status: mended
 - Promises: P155, P156
 - Tests: files/advice_drops_live_lines.py
-- Kind: false-pass
-- Symptom: A refusal's advice drops live lines.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A column `Obsolete` has Yes, No and blanks. The refusal advises `only { "Obsolet
 ## Cause
 
 UnreadColumns.java:54 takes No, 0 and false for harmless, but advises keeping only blanks. Advise `skip` with the value that was met.
+
+## Fix
+
+The advice is to skip the value that was met, and a column in `skip` stays watched for other values. See [the decision](../accounting-for-lines.md).

@@ -1,10 +1,8 @@
 # B668: `only` hides a second header, and all below it
 
-- Status: open
+- Status: mended
 - Promises: P154, P157
 - Tests: files/second_header_in_another_order.py
-- Kind: false-pass
-- Symptom: `only` hides a second header, and all below it.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ Two plants' exports are joined, and the second has two columns swapped. Its head
 ## Cause
 
 CsvFile.java:176 knows a repeated header only if it is the same. Refuse a row that has all the wanted names in another order, before the filters run.
+
+## Fix
+
+A row with several of the header's names is the header again, or else is refused, before any filter runs. See [the decision](../accounting-for-lines.md).

@@ -1,10 +1,8 @@
 # B670: a line that ends before it starts is taken for one that has ended
 
-- Status: open
+- Status: mended
 - Promises: P157, P166
 - Tests: files/line_that_ends_before_it_starts.py
-- Kind: false-pass
-- Symptom: A line that ends before it starts is taken for one that has ended.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A line is valid from 3/15/2024 to 12/31/1940, which is what a spreadsheet makes 
 ## Cause
 
 Validity.java:80 knows only 1970-01-01 and years up to 1904, and never compares a line's two days. Refuse an end that is well before its start.
+
+## Fix
+
+An end before the eve of the start, before 1970, or on the last day of a year before 2000 is refused. See [the decision](../accounting-for-lines.md).

@@ -1,10 +1,8 @@
 # B671: two ditto marks swallow the lines between them
 
-- Status: open
+- Status: mended
 - Promises: P156, P157
 - Tests: files/stray_quotes_swallow_lines.py
-- Kind: false-pass
-- Symptom: Two ditto marks swallow the lines between them.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A column of notes has `"` on two lines, with an empty line somewhere between the
 ## Cause
 
 CsvFile.java:194 needs exactly one full row of separators for each LF. Suspect a field if any line inside it, whatever its ending, has about a row's separators.
+
+## Fix
+
+The lines of a quoted field are read as rows. If two of them could be rows, the file is refused. See [the decision](../accounting-for-lines.md).

@@ -1,10 +1,8 @@
 # B672: rows above a narrow file's header are lost without a word
 
-- Status: open
+- Status: mended
 - Promises: P154, P157
 - Tests: files/rows_above_a_narrow_header.py
-- Kind: false-pass
-- Symptom: Rows above a narrow file's header are lost without a word.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ Product.csv was sorted with its header: `DOOR`, `id`, `WING`. DOOR is taken for 
 ## Cause
 
 CsvFile.java:235 needs three full columns, or a day or number. The mapping's tables have the same gap. Refuse a line above the header that fills every needed column, and say how many lines of title were skipped.
+
+## Fix
+
+A line above the header that could be a row is refused, unless `Title` finds it evidently a title. Each title is reported. See [the decision](../accounting-for-lines.md).

@@ -1,10 +1,8 @@
 # B673: a file that was cut in the middle of a line is taken
 
-- Status: open
+- Status: mended
 - Promises: P156, P169
 - Tests: files/line_cut_before_its_unit.py
-- Kind: false-pass
-- Symptom: A file that was cut in the middle of a line is taken.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ Bom.csv ends with the column Unit, and is cut inside a quantity. Expected "the l
 ## Cause
 
 RowReader.java:67 sets `leastWidth` before the unit's column is found, and without the watched columns. Count them too.
+
+## Fix
+
+`LineShape` needs every column that is read or watched, and refuses a last line that breaks off. See [the decision](../accounting-for-lines.md).

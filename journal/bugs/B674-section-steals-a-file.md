@@ -1,10 +1,8 @@
 # B674: a section that names a file stops it from filling its own relation
 
-- Status: open
+- Status: mended
 - Promises: P153, P164
 - Tests: files/section_steals_a_file.py
-- Kind: false-pass
-- Symptom: A section that names a file stops it from filling its own relation.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ The mapping has a `bom` section with no `file`, which works for bom.csv. Add `pa
 ## Cause
 
 Feed.java:140 uses a file's name only if no section claims it. Use both where the relation's own section names no file, or refuse.
+
+## Fix
+
+A file also fills the relation that it is named for, if that has a section with no `file`. With no section, a file that has that relation's columns is refused. See [the decision](../accounting-for-lines.md).

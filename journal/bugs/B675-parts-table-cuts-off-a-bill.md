@@ -1,10 +1,8 @@
 # B675: the table of parts cuts a non-member's assembly off from its bill
 
-- Status: open
+- Status: mended
 - Promises: P160, P168
 - Tests: files/parts_table_cuts_off_a_bill.py
-- Kind: false-pass
-- Symptom: The table of parts cuts a non-member's assembly off from its bill.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ The table is `part,maker_part`, as in the guide. DOOR buys 500130 from a non-mem
 ## Cause
 
 CrossReference.java:114 renames only if the table names exactly one supplier, while `numberAt` always does. Revocations miss the part in the same way (seen once). Rename alike everywhere, or refuse.
+
+## Fix
+
+`CrossReference` refuses a number that a purchase from a non-member loses and a bill or revocation keeps. See [the decision](../accounting-for-lines.md).

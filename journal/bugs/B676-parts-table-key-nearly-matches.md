@@ -1,10 +1,8 @@
 # B676: a table's key that nearly matches turns a bought part into the peer's own
 
-- Status: open
+- Status: mended
 - Promises: P157, P168
 - Tests: files/parts_table_key_nearly_matches.py
-- Kind: false-pass
-- Symptom: A table's key that nearly matches turns a bought part into the peer's own.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ The bill has `00500120`, and the table of parts, kept in a spreadsheet, has `500
 ## Cause
 
 CrossReference.java:126 looks up exact keys, and no check of names sees the tables. Refuse a miss that has a key's skeleton, as RowFilter does.
+
+## Fix
+
+A miss in either table that has a key's skeleton is refused. See [the decision](../accounting-for-lines.md).

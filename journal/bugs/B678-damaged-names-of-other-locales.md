@@ -1,10 +1,8 @@
 # B678: only an English spreadsheet's damage to names is noticed
 
-- Status: open
+- Status: mended
 - Promises: P160
 - Tests: files/damaged_names_of_other_locales.py
-- Kind: false-pass
-- Symptom: Only an English spreadsheet's damage to names is noticed.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A German spreadsheet turns the parts `3-10` and `03-10` into `03. Okt`. One's ce
 ## Cause
 
 Identifiers.java:25 and the patterns below it know one language's months, and a few errors. Add other languages' forms.
+
+## Fix
+
+The months come from the JDK's names in sixteen languages, and errors are known by their shape. See [the decision](../accounting-for-lines.md).

@@ -1,10 +1,8 @@
 # B679: a column of suppliers is ignored in favour of the default
 
-- Status: open
+- Status: mended
 - Promises: P155
 - Tests: files/supplier_column_ignored_for_the_default.py
-- Kind: false-pass
-- Symptom: A column of suppliers is ignored in favour of the default.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ The column is called `Supplier Name`, and the mapping has `defaults.supplier = s
 ## Cause
 
 RowReader.java:380 makes a column with a default optional, and UnreadColumns does not watch names such as supplier, vendor or qty. Watch them when the relation's own column is absent.
+
+## Fix
+
+Where a default stands for an absent column, the ignored columns are watched for its name, and for members' names. See [the decision](../accounting-for-lines.md).

@@ -1,10 +1,8 @@
 # B680: punctuation hides a column of status
 
-- Status: open
+- Status: mended
 - Promises: P155
 - Tests: files/status_column_with_punctuation.py
-- Kind: false-pass
-- Symptom: Punctuation hides a column of status.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A certificate's column `Valid` with No is refused. Called `Valid?`, it is only n
 ## Cause
 
 UnreadColumns.java:52 and Validity match whole names, punctuation included. Match words. UnitNames misses `UOM (Items)` likewise, and adds grams to kilograms. `standard` and `raw` are not watched at all.
+
+## Fix
+
+Every unread column of a table that can pass a part is judged by its values, whatever its name: a word that ends a row, or marks that only some rows have. Names are matched by their letters, and a column with none is known by its number. See [the decision](../accounting-for-lines.md).

@@ -1,10 +1,8 @@
 # B681: a flag that is not set counts as set
 
-- Status: open
+- Status: mended
 - Promises: P155, P157
 - Tests: files/flag_that_is_not_set.py
-- Kind: false-pass
-- Symptom: A flag that is not set counts as set.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ Certificate.csv has a column `Active`, with X for yes and a blank for no. Expect
 ## Cause
 
 UnreadColumns.java:67 takes every blank for harmless, though it knows X as a flag. Refuse a column of state that has both flags and blanks.
+
+## Fix
+
+Every unread column of a table that can pass a part is judged by its values, whatever its name: a word that ends a row, or marks that only some rows have. Names are matched by their letters, and a column with none is known by its number. See [the decision](../accounting-for-lines.md).

@@ -1,10 +1,8 @@
 # B683: the unit is read from the wrong column
 
-- Status: open
+- Status: mended
 - Promises: P157, P169
 - Tests: files/unit_from_the_wrong_column.py
-- Kind: answer
-- Symptom: The unit is read from the wrong column.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A bill has `Unit` and `Stock UOM`, and the mapping converts grams. 2 kg and 500 
 ## Cause
 
 UnitNames.java:14 prefers any name that ends in `uom`, and takes the first of several. An import does likewise: with the property `erp:weight:unit`, 8 bolts are stored as 8 kg (seen once). Refuse where several columns fit and disagree, and leave out other measures' units.
+
+## Fix
+
+A line's own unit goes before a stock unit, those of weights and prices are passed over, and columns that fit equally must agree. See [the decision](../accounting-for-lines.md).

@@ -1,10 +1,8 @@
 # B684: a base quantity that stands only on the product's line is dropped
 
-- Status: open
+- Status: mended
 - Promises: P157, P167
 - Tests: files/base_quantity_on_the_products_line.py
-- Kind: answer
-- Symptom: A base quantity that stands only on the product's line is dropped.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ An indented bill has `Base quantity` 100 at level 0, and 400 bolts below. With `
 ## Cause
 
 SheetReader.java:105 reads nothing but the number from a product's line, and RowReader.java:262 takes a blank `per` for 1. Pass it down, or refuse. A product's own quantity of 100 is dropped too.
+
+## Fix
+
+A product's base quantity goes for its lines that have none. A product's own quantity other than one is refused. See [the decision](../accounting-for-lines.md).

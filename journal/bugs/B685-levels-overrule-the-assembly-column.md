@@ -1,10 +1,8 @@
 # B685: levels overrule a line's own assembly
 
-- Status: open
+- Status: mended
 - Promises: P157
 - Tests: files/levels_overrule_the_assembly_column.py
-- Kind: answer
-- Symptom: Levels overrule a line's own assembly.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ An explosion is listed level by level, and each line names its parent. The mappi
 ## Cause
 
 SheetReader.java:117 overwrites the assembly that it has just read. Refuse when the two differ.
+
+## Fix
+
+A line that names another assembly than its product or its parent by level is refused. See [the decision](../accounting-for-lines.md).

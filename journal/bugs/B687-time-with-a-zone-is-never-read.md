@@ -1,10 +1,8 @@
 # B687: a day with a time and a zone can't be loaded by any mapping
 
-- Status: open
+- Status: mended
 - Promises: P156, P163
 - Tests: files/time_with_a_zone_is_never_read.py
-- Kind: operations
-- Symptom: A day with a time and a zone can't be loaded by any mapping.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ An independent test of the feeds and imports found it at a82eeb51. It needs plai
 ## Cause
 
 DateStyle.java:25 allows a zone only at midnight, on purpose. Take the day as written once the mapping gives `dates`, or add a key for the zone, and say so in the message.
+
+## Fix
+
+A time with a zone is dropped. Only what may be the next midnight further east, such as 23:00Z, needs `dates` in the mapping, and the message says so. See [the decision](../accounting-for-lines.md).

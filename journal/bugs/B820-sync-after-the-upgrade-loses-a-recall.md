@@ -1,10 +1,8 @@
 # B820: the `sync` of the upgrade steps makes a recalled part pass
 
-- Status: open
+- Status: mended
 - Promises: P163, P199
-- Tests: operations/sync_after_the_upgrade_loses_a_recall.py
-- Kind: false-pass
-- Symptom: The `sync` of the upgrade steps makes a recalled part pass.
+- Tests: OrdinaryFilesTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A member has `status(P, "recalled") :- recall(P).`, and all its files spell GEHÃ
 ## Cause
 
 RowReader.java:239 puts names in NFC only for the standard relations (Identifiers.java:34), so `part` is respelt and `recall` is not. A new peer would meet it too, and so would constants in rules. Normalise every loaded text, or refuse text that is not NFC.
+
+## Fix
+
+The reader puts every text of every table in one form.

@@ -1,10 +1,8 @@
 # B923: uploads with a wide mapping go on computing after their senders hang up
 
-- Status: open
+- Status: mended
 - Promises: P55
 - Tests: stress/abandoned_uploads_keep_running.py
-- Kind: operations
-- Symptom: Uploads with a wide mapping go on computing after their senders hang up.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ Six uploads of 108 kB have 10,000 columns, and a mapping whose `skip` names 5,00
 ## Cause
 
 CsvFile.java:108 compiles two regular expressions for each pair of a column and a name, and spends no fuel, so no interruption is noticed. Make a map of the canonical names once.
+
+## Fix
+
+Columns are found in a map that is made once, and the loops over filters and names spend fuel. See [the decision](../accounting-for-lines.md).

@@ -1,7 +1,13 @@
 package org.peerlog.feed;
 
+import java.text.Normalizer;
+import java.time.Month;
+import java.time.format.TextStyle;
+import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.client.StandardRules;
 import org.peerlog.value.Text;
@@ -22,13 +28,33 @@ public final class Identifiers {
               + "\\x{E0000}-\\x{E0FFF}]");
 
   private static final Pattern EXPONENT_FORM = Pattern.compile("\\d([.,]\\d+)?[Ee]\\+\\d{2,3}");
-  private static final String MONTH = "(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)";
+
+  /** A spreadsheet writes a month in its user's language. */
+  private static final String MONTH =
+      Stream.of("en de fr es it pt nl sv da nb fi pl cs hu ro tr ru".split(" ", -1))
+          .map(Locale::forLanguageTag)
+          .flatMap(
+              locale ->
+                  Stream.of(Month.values())
+                      .map(month -> month.getDisplayName(TextStyle.SHORT, locale)))
+          .map(name -> name.replace(".", ""))
+          .flatMap(name -> Stream.of(name, name.substring(0, Math.min(3, name.length()))))
+          .distinct()
+          .collect(Collectors.joining("|", "(Mrz|", ")"));
+
   private static final Pattern DATE_FORM =
-      Pattern.compile("\\d\\d?-" + MONTH + "(-\\d\\d)?|" + MONTH + "-\\d\\d");
+      Pattern.compile(
+          "\\d\\d?(-|\\. ?|/)%s\\.?([- ./]\\d\\d)?|(?=\\p{Lu}\\p{L}{2,5}\\W|\\p{L}{3,6}\\.-)%s\\.?[- ./]\\d\\d"
+              .formatted(MONTH, MONTH));
   private static final Pattern FORMULA_ERROR =
-      Pattern.compile("#(N/A|NV|REF!|NAME\\?|VALUE!|#+)|=\".*\"");
+      Pattern.compile("#(N/[ADB]|NV|[¡¿]?\\p{Lu}[\\p{Lu}/0]+[!?]|#+)|Err:5\\d\\d|=\".*\"");
 
   private Identifiers() {}
+
+  /** An accent may be part of its letter or follow it, and both are the same name. */
+  public static String normalized(String name) {
+    return Normalizer.normalize(name, Normalizer.Form.NFC);
+  }
 
   /** Whether audits match this column's values against others. */
   public static boolean isIdentifier(String relation, String column) {
@@ -73,17 +99,18 @@ public final class Identifiers {
     if (name.length == 0 || name[0] == ' ' || name[name.length - 1] == ' ') {
       return false;
     }
-    boolean hasHyphen = false;
-    boolean hasMonth = false;
-    for (int i = 0; i < name.length; i++) {
-      byte next = name[i];
+    boolean hasDigit = false;
+    boolean hasGap = false;
+    boolean hasSmallLetter = false;
+    for (byte next : name) {
       if (next < ' ' || next == 0x7F || next == '+' || next == '#' || next == '=') {
         return false;
       }
-      hasHyphen |= next == '-';
-      hasMonth |= i > 0 && next >= 'a' && name[i - 1] >= 'A' && name[i - 1] <= 'S';
+      hasDigit |= next >= '0' && next <= '9';
+      hasSmallLetter |= next >= 'a';
+      hasGap |= next < '0' || next == ':';
     }
-    return !(hasHyphen && hasMonth);
+    return !(hasDigit && hasGap && hasSmallLetter);
   }
 
   private static boolean isInvisible(int point) {

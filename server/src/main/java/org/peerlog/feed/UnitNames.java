@@ -4,34 +4,59 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** How bills name a quantity's unit, and the column or property that holds it. */
 public final class UnitNames {
-  /** The surest first, since a plain "Unit" may be a business unit. */
+  private static final String MEASURE =
+      "(uom|unitofmeasure(ment)?|unitmeasure|measure(ment)?unit)(code|name|id)?";
+
+  private static final String OF_THE_LINE = "(qty|quantity|comp|component|part|item|usage|bom)";
+
+  /**
+   * The surest first: a plain "Unit" may be a business unit, and "Stock UOM" another quantity's.
+   */
   private static final List<Pattern> FIELDS =
       List.of(
           Pattern.compile(
-              ".*(uom|unitofmeasure(ment)?|unitmeasure|measure(ment)?unit)(code|name|id)?"
-                  + "|(qty|quantity|comp|component|part|item|usage|bom)units?|unitof(qty|quantity)"
+              OF_THE_LINE
+                  + "?"
+                  + MEASURE
+                  + "|"
+                  + OF_THE_LINE
+                  + "units?|unitof(qty|quantity)"
                   + "|(komponenten)?mengeneinheit|meins|cun|uofm|unitédemesure|unidaddemedida"),
-          Pattern.compile("units?|unit(code|name)|um|un|me|einheit|unité|unidad"));
+          Pattern.compile(
+              ".*" + MEASURE + "|units?|unit(code|name)|um|un|me|einheit|unité|unidad"));
+
+  private static final Pattern OF_SOMETHING_ELSE =
+      Pattern.compile("(parent|assembly|header).*|.*(weight|volume|price|cost|dimension).*");
 
   private static final Set<String> PIECES =
-      Set.of("ea each pc pcs pce piece pieces st stk stück unit units nos c62".split(" ", -1));
+      Set.of(
+          "ea each pc pcs pce piece pieces st stk stück unit units unit(s) nos c62".split(" ", -1));
 
   private UnitNames() {}
 
   /** The index of the name that most surely stands for a unit, or -1. */
   public static int find(List<String> names) {
-    for (Pattern field : FIELDS) {
-      for (int i = 0; i < names.size(); i++) {
-        String letters = names.get(i).toLowerCase(Locale.ROOT).replaceAll("\\P{L}", "");
-        if (field.matcher(letters).matches() && !letters.matches("(parent|assembly|header).*")) {
-          return i;
-        }
-      }
-    }
-    return -1;
+    return candidates(names).stream().findFirst().orElse(-1);
+  }
+
+  /** The indexes of all the names that do so equally surely. */
+  public static List<Integer> candidates(List<String> names) {
+    List<String> letters = names.stream().map(ColumnNames::letters).toList();
+    return FIELDS.stream()
+        .map(
+            field ->
+                IntStream.range(0, names.size())
+                    .filter(i -> field.matcher(letters.get(i)).matches())
+                    .filter(i -> !OF_SOMETHING_ELSE.matcher(letters.get(i)).matches())
+                    .boxed()
+                    .toList())
+        .filter(found -> !found.isEmpty())
+        .findFirst()
+        .orElse(List.of());
   }
 
   /** For a message, after "has". */

@@ -145,7 +145,7 @@ abstract class FeedCommand implements Callable<Integer> {
   /** It starts afresh, since it is run again if the primary has moved. */
   private void send(FeedFiles inputs, Program rules, Value self, Set<Value> members, LoadWriter out)
       throws IOException {
-    var feed = new Feed(rules, self, members, Date.of(today));
+    var feed = new Feed(rules, self, members, Date.of(today), this instanceof SyncCommand);
     remarks = feed.remarks();
     Feed.Output output =
         (relation, file, options) -> {

@@ -4,10 +4,12 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.feed.Spelling;
 import org.peerlog.language.ast.Declaration.Column;
 import org.peerlog.memory.Fuel;
 import org.peerlog.value.SizeLimits;
@@ -33,13 +35,29 @@ final class CrossReference {
               new Column("supplier", Type.TEXT, BLANK),
               new Column("maker_part", Type.TEXT, BLANK)));
 
-  private static final int ENTRY_BYTES = 256;
+  private static final int ENTRY_BYTES = 448;
   private static final Value SELF = Value.of("self");
 
   private final Value self;
   private final Set<Value> members;
   private final Map<Value, Value> vendors = new HashMap<>();
   private final Map<Value, List<Source>> parts = new HashMap<>();
+
+  /** The keys of each table, by their skeletons. */
+  private final Map<String, Value> vendorSpellings = new HashMap<>();
+
+  private final Map<String, Value> partSpellings = new HashMap<>();
+
+  /** How many of the buyer's numbers have each maker's number. */
+  private final Map<Value, Integer> aliases = new HashMap<>();
+
+  /**
+   * The buyer's numbers that a purchase from a non-member has lost, and that a bill or revocation
+   * has kept.
+   */
+  private final Set<Value> renamed = new HashSet<>();
+
+  private final Set<Value> unrenamed = new HashSet<>();
 
   /** The supplier is blank if the entry is for any. */
   private record Source(Value supplier, Value number) {}
@@ -54,7 +72,9 @@ final class CrossReference {
     if (row[0].equals(BLANK) || (table.equals(VENDORS) && row[1].equals(BLANK))) {
       throw new BadFieldException("a field is blank; fill it in, or delete the line");
     }
-    Fuel.spend(0, ENTRY_BYTES + SizeLimits.textBytes(row, row.length));
+    Fuel.spend(0, ENTRY_BYTES + 3L * SizeLimits.textBytes(row, row.length));
+    (table.equals(VENDORS) ? vendorSpellings : partSpellings)
+        .put(Spelling.skeleton(row[0].toString()), row[0]);
     if (table.equals(VENDORS)) {
       refuseSecond(row[0], vendors.putIfAbsent(row[0], row[1]), row[1]);
       return;
@@ -67,6 +87,9 @@ final class CrossReference {
         return;
       }
     }
+    if (sources.stream().noneMatch(other -> other.number.equals(source.number))) {
+      aliases.merge(source.number, 1, Integer::sum);
+    }
     sources.add(source);
   }
 
@@ -78,9 +101,27 @@ final class CrossReference {
     return !supplier.equals(self) && members.contains(supplier);
   }
 
+  boolean namesAnotherMember(String field) {
+    Value name = Value.of(field);
+    return isAnotherMember(vendors.getOrDefault(name, name));
+  }
+
+  /** Whether several of the buyer's numbers have this one at their makers. */
+  boolean hasAliases(Value number) {
+    return aliases.getOrDefault(number, 0) > 1;
+  }
+
   /** The name for a vendor number. What the table lacks is taken for a name. */
   Value supplier(Value vendor) {
-    Value name = vendors.isEmpty() ? vendor : vendors.getOrDefault(vendor, vendor);
+    Value name = vendors.isEmpty() ? vendor : vendors.get(vendor);
+    if (name == null) {
+      if (nearKey(vendorSpellings, vendor) instanceof Value key
+          && !vendor.equals(vendors.get(key))
+          && !members.contains(vendor)) {
+        throw nearMiss(VENDORS, vendor, key);
+      }
+      name = vendor;
+    }
     return name.equals(SELF) ? self : name;
   }
 
@@ -98,6 +139,37 @@ final class CrossReference {
 
   /** A part's number at its supplier. */
   Value numberAt(Value supplier, Value part) {
+    Value number = lookUp(supplier, part);
+    if (!number.equals(part) && !members.contains(supplier)) {
+      renamed.add(part);
+      refuseTwoNames(part);
+    }
+    return number;
+  }
+
+  /**
+   * Notes the number under which a part's bill or revocation is stored, which must be that of its
+   * uses.
+   */
+  void storedUnder(Value part, Value number) {
+    if (number.equals(part)
+        && parts.containsKey(part)
+        && sources(part).stream().noneMatch(source -> source.supplier.equals(self))) {
+      unrenamed.add(part);
+      refuseTwoNames(part);
+    }
+  }
+
+  private void refuseTwoNames(Value part) {
+    if (renamed.contains(part) && unrenamed.contains(part)) {
+      throw new BadFieldException(
+          ("the table of parts renames %s where you buy it from a non-member, but not in its own"
+                  + " bill or revocation; name its one supplier in that table, or take it out")
+              .formatted(part));
+    }
+  }
+
+  private Value lookUp(Value supplier, Value part) {
     Value number = part;
     for (Source source : sources(part)) {
       if (source.supplier.equals(supplier)) {
@@ -123,7 +195,26 @@ final class CrossReference {
   }
 
   private List<Source> sources(Value part) {
-    return parts.isEmpty() ? List.of() : parts.getOrDefault(part, List.of());
+    List<Source> sources = parts.isEmpty() ? List.of() : parts.get(part);
+    if (sources == null
+        && !aliases.containsKey(part)
+        && nearKey(partSpellings, part) instanceof Value key) {
+      throw nearMiss(PARTS, part, key);
+    }
+    return sources == null ? List.of() : sources;
+  }
+
+  private static @Nullable Value nearKey(Map<String, Value> spellings, Value name) {
+    Value key = spellings.get(Spelling.skeleton(name.toString()));
+    return key == null || Spelling.differInZerosBothWays(key.toString(), name.toString())
+        ? null
+        : key;
+  }
+
+  private static BadFieldException nearMiss(String table, Value name, Value key) {
+    return new BadFieldException(
+        "the table of %s lacks \"%s\", but has \"%s\"; spell them alike, or give each a line in that table"
+            .formatted(table, name, key));
   }
 
   private static void refuseSecond(Value key, @Nullable Value first, Value second) {

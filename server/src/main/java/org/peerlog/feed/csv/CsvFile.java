@@ -1,16 +1,27 @@
 package org.peerlog.feed.csv;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.peerlog.feed.ColumnNames;
+import org.peerlog.feed.Identifiers;
 import org.peerlog.http.format.CsvScanner;
 import org.peerlog.language.error.InvalidException;
 import org.peerlog.memory.Fuel;
@@ -26,13 +37,26 @@ final class CsvFile implements Closeable {
   /** What a field takes beside its bytes. */
   private static final int FIELD_BYTES = 16;
 
+  /** A row with so many of the header's names is a header. */
+  private static final int NAMES_OF_A_HEADER = 3;
+
+  private static final NumberStyle PLAIN_NUMBERS = requireNonNull(NumberStyle.like("1234.5"));
   private static final byte[] EMPTY = {};
 
   private final Input input;
+  private final Layout layout;
   private final InputStream in;
   private final char separator;
   private final CsvScanner scanner;
-  private final List<byte[]> fields = new ArrayList<>();
+  private final BitSet quoted = new BitSet();
+
+  /** The places of the columns, by their canonical names. */
+  private final Map<String, List<Integer>> places = new HashMap<>();
+
+  /** The {@link #sketch} of each name in the header. */
+  private final BitSet sketches = new BitSet();
+
+  private List<byte[]> fields = new ArrayList<>();
   private List<String> header = List.of();
   private int headerLine;
 
@@ -48,6 +72,7 @@ final class CsvFile implements Closeable {
 
   private CsvFile(Input input, Layout layout, char separator) throws IOException {
     this.input = input;
+    this.layout = layout;
     this.in = input.openAsUtf8(layout.encoding());
     this.separator = separator;
     this.scanner = new CsvScanner(in, separator, /* allowsBareQuotes= */ true);
@@ -87,37 +112,44 @@ final class CsvFile implements Closeable {
     }
     var file = new CsvFile(input, layout, best.separator);
     file.header = header;
+    for (int place = 0; place < header.size(); place++) {
+      String name = ColumnNames.canonical(file.nameOf(place));
+      file.places.computeIfAbsent(name, _ -> new ArrayList<>()).add(place);
+      file.sketches.set(sketch(file.nameOf(place).getBytes(UTF_8)));
+    }
     file.headerLine = layout.header().isEmpty() ? best.line : 0;
     return file;
-  }
-
-  /** A column's name without its case, and with one underscore for each run of spaces. */
-  static String canonical(String name) {
-    return name.replace("\uFEFF", "")
-        .replaceAll("(?U)[\\s_-]+", " ")
-        .strip()
-        .replace(' ', '_')
-        .toLowerCase(Locale.ROOT);
   }
 
   List<String> header() {
     return header;
   }
 
+  /** The name of a column. One that has none in the header is known by its number. */
+  String nameOf(int place) {
+    return header.get(place).isEmpty() ? "column " + (place + 1) : header.get(place);
+  }
+
+  /** The number of columns up to the last that has a name in the header. */
+  int namedWidth() {
+    int width = header.size();
+    while (width > 0 && header.get(width - 1).isEmpty()) {
+      width--;
+    }
+    return width;
+  }
+
   /** The place of a column, or -1. */
   int find(String name) {
-    int[] places =
-        IntStream.range(0, header.size())
-            .filter(i -> canonical(header.get(i)).equals(canonical(name)))
-            .toArray();
-    if (places.length > 1) {
+    List<Integer> found = places.getOrDefault(ColumnNames.canonical(name), List.of(-1));
+    if (found.size() > 1) {
       throw new BadFileException(
           input.name(),
           headerLine,
           "columns %d and %d are both called %s; rename one"
-              .formatted(places[0] + 1, places[1] + 1, name));
+              .formatted(found.get(0) + 1, found.get(1) + 1, name));
     }
-    return places.length == 0 ? -1 : places[0];
+    return found.getFirst();
   }
 
   char separator() {
@@ -139,6 +171,7 @@ final class CsvFile implements Closeable {
         hasMore = scanner.nextField();
         byte[] field = Arrays.copyOf(scanner.field(), scanner.length());
         isEmpty = isEmpty && isBlank(field);
+        quoted.set(fields.size(), scanner.isQuoted());
         fields.add(field);
         bytes += FIELD_BYTES + field.length;
         if (bytes > MOST_ROW_BYTES) {
@@ -172,26 +205,106 @@ final class CsvFile implements Closeable {
     return new String(field(place), UTF_8).strip();
   }
 
-  /** Whether this row is the header again, as where files were joined or a report has pages. */
-  boolean repeatsHeader() {
-    return fields.size() == header.size()
-        && IntStream.range(0, header.size())
-            .allMatch(i -> text(i).replace("\uFEFF", "").equals(header.get(i)));
+  /** As the mapping file's values are compared with it: empty if it counts as blank. */
+  String value(int place) {
+    String text = Identifiers.normalized(text(place));
+    return layout.blanks().contains(text) ? "" : text;
+  }
+
+  /** A number that a client wrote from its value is not in the style of the member's files. */
+  NumberStyle numberStyle(int place) {
+    return input.isFrame() && place >= 0 && !quoted.get(place) && field(place).length > 0
+        ? PLAIN_NUMBERS
+        : layout.numbers();
+  }
+
+  boolean lacksLineEnd() {
+    return scanner.endsInput();
   }
 
   /**
-   * Whether a field holds what would be whole rows. Two stray quotes in one column, as in {@code
-   * "big bolt} and later {@code 1/2"}, make one field of all the lines between them.
+   * Whether this row is the header again, as where files were joined or a report has pages.
+   *
+   * @throws BadFileException if it is another header, so that all below it would be misread
    */
-  boolean swallowsRows() {
+  boolean repeatsHeader() {
+    int likeNames = 0;
     for (byte[] field : fields) {
-      int breaks = 0;
-      int separators = 0;
-      for (byte next : field) {
-        breaks += next == '\n' ? 1 : 0;
-        separators += next == separator ? 1 : 0;
+      likeNames += field.length > 0 && sketches.get(sketch(field)) ? 1 : 0;
+    }
+    if (likeNames == 0 || input.isFrame()) {
+      return false;
+    }
+    if (namedWidth() == 1) {
+      return text(0).replace("\uFEFF", "").equals(header.getFirst());
+    }
+    Set<String> names = new HashSet<>();
+    boolean isSame = likeNames > 1;
+    for (int place = 0; likeNames > 1 && place < Math.max(width(), header.size()); place++) {
+      String name = ColumnNames.canonical(text(place));
+      isSame &= name.equals(place < header.size() ? ColumnNames.canonical(header.get(place)) : "");
+      if (name.length() > 1 && places.containsKey(name)) {
+        names.add(name);
       }
-      if (breaks > 0 && separators == breaks * (fields.size() - 1)) {
+    }
+    if (!isSame && names.size() >= Math.min(namedWidth(), NAMES_OF_A_HEADER)) {
+      throw new BadFileException(
+          input.name(),
+          line(),
+          "this is a second header, with other columns than the first; give each export as a file"
+              + " of its own");
+    }
+    return isSame;
+  }
+
+  /** Its last two bytes without their case: a cheap test that most fields fail. */
+  private static int sketch(byte[] field) {
+    int end = field.length;
+    while (end > 1 && field[end - 1] == ' ') {
+      end--;
+    }
+    return (end < 2 ? 0 : (field[end - 2] & 0xDF) << Byte.SIZE) | (field[end - 1] & 0xDF);
+  }
+
+  /**
+   * Whether several lines of this one row pass a test, which sees each as the current row. Two
+   * stray quotes in one column, as in {@code "big bolt} and later {@code 1/2"}, make one field of
+   * all the lines between them.
+   *
+   * @param isFreeText the places at which any text may stand, unless its quotes are ditto marks
+   */
+  boolean hasInnerLine(IntPredicate isFreeText, BooleanSupplier test) {
+    List<byte[]> row = fields;
+    try {
+      for (int place = 0; place < row.size() && !input.isFrame(); place++) {
+        if (!quoted.get(place) || !hasLineBreak(row.get(place))) {
+          continue;
+        }
+        String[] lines = new String(row.get(place), UTF_8).split("\r\n?|\n", -1);
+        boolean isDitto = lines[0].isEmpty() || lines[0].charAt(0) == separator;
+        int passed = 0;
+        for (int i = 0; i < lines.length && (isDitto || !isFreeText.test(place)); i++) {
+          fields =
+              Stream.of(lines[i].split(Pattern.quote(String.valueOf(separator)), -1))
+                  .map(field -> field.getBytes(UTF_8))
+                  .collect(Collectors.toCollection(ArrayList::new));
+          fields.addAll(0, i == 0 ? row.subList(0, place) : List.of());
+          fields.addAll(i == lines.length - 1 ? row.subList(place + 1, row.size()) : List.of());
+          Fuel.spend(fields.size(), 0);
+          if (test.getAsBoolean() && ++passed > 1) {
+            return true;
+          }
+        }
+      }
+      return false;
+    } finally {
+      fields = row;
+    }
+  }
+
+  private static boolean hasLineBreak(byte[] field) {
+    for (byte next : field) {
+      if (next == '\n' || next == '\r') {
         return true;
       }
     }
@@ -213,9 +326,14 @@ final class CsvFile implements Closeable {
     try {
       for (int row = 0; row <= (given.isEmpty() ? MOST_TITLE_ROWS : 0) && next(); row++) {
         List<String> names = IntStream.range(0, width()).mapToObj(this::text).toList();
-        List<String> has =
-            (given.isEmpty() ? names : given).stream().map(CsvFile::canonical).toList();
-        List<String> missing = wanted.stream().filter(w -> !has.contains(canonical(w))).toList();
+        header = given.isEmpty() ? names : given;
+        Fuel.spend(header.size() + wanted.size(), 0);
+        Set<String> has =
+            IntStream.range(0, header.size())
+                .mapToObj(place -> ColumnNames.canonical(nameOf(place)))
+                .collect(Collectors.toSet());
+        List<String> missing =
+            wanted.stream().filter(name -> !has.contains(ColumnNames.canonical(name))).toList();
         var candidate = new Candidate(missing, line(), names, separator);
         best = candidate.isBetterThan(best) ? candidate : best;
       }
@@ -225,22 +343,30 @@ final class CsvFile implements Closeable {
     return best;
   }
 
-  /**
-   * Goes past the header. A line above it that is as full, or reads as a row, is no title, but was
-   * sorted there.
-   */
-  void skipTitle(BooleanSupplier readsAsRow) throws IOException {
+  /** Goes to the next line above the header. Once there is none, it has gone past the header. */
+  boolean nextAboveHeader() throws IOException {
+    return headerLine > 0 && next() && line() < headerLine;
+  }
+
+  /** Whether the current line has as much in it as a header of several columns. */
+  boolean isAsFullAsHeader() {
     long named = header.stream().filter(name -> !name.isEmpty()).count();
-    while (headerLine > 0 && next() && line() < headerLine) {
-      if ((named > 2 && fields.stream().filter(field -> !isBlank(field)).count() >= named)
-          || readsAsRow.getAsBoolean()) {
-        throw new BadFileException(
-            input.name(),
-            line(),
-            "this looks like a row, but the header is below it, on line %d; put the header first"
-                .formatted(headerLine));
+    return named > 2 && filled() >= named;
+  }
+
+  /** Judges the current line by those around it, and by their fields at one place. */
+  boolean isEvidentTitle(int keyPlace) throws IOException {
+    List<Title.Line> lines = new ArrayList<>();
+    try (var again = new CsvFile(input, layout, separator)) {
+      while (lines.size() < 2 * MOST_TITLE_ROWS && again.next()) {
+        lines.add(new Title.Line(again.line(), again.text(keyPlace), again.filled()));
       }
     }
+    return Title.isEvident(line(), lines, headerLine);
+  }
+
+  private int filled() {
+    return (int) fields.stream().filter(field -> !isBlank(field)).count();
   }
 
   @Override

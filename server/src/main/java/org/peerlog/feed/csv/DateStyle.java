@@ -21,11 +21,14 @@ final class DateStyle {
   private static final List<String> UNMISTAKABLE =
       List.of("yyyy-MM-dd", "yyyy/M/d", "yyyyMMdd", "d.M.yyyy", "d-MMM-yyyy", "d MMM yyyy");
 
-  /** A time with a zone counts only at midnight. At 23:00 UTC, the writer's day may be the next. */
   private static final Pattern TIME_OF_DAY =
       Pattern.compile(
           "|[T ]\\d\\d?:\\d\\d(:\\d\\d([.,]\\d+)?)?( ?[AaPp][Mm])?"
-              + "|[T ]00:00(:00(\\.0+)?)? ?(Z|UTC|[+-]\\d\\d(:?\\d\\d)?)");
+              + "( ?(Z|UTC|[A-Z]{2,3}T|[+-]\\d\\d(:?\\d\\d)?))?");
+
+  /** How UTC shows the midnight with which the next day begins further east. */
+  private static final Pattern EASTERN_MIDNIGHT =
+      Pattern.compile("[T ](1[3-9]|2\\d):[03]0(:00([.,]0+)?)? ?(Z|UTC|GMT|\\+00(:?00)?)$");
 
   private static final int LONGEST_FIELD = 48;
   private static final int MOST_REMEMBERED = 8_192;
@@ -33,9 +36,11 @@ final class DateStyle {
 
   private final List<DateTimeFormatter> formats;
   private final String advice;
+  private final boolean isStated;
   private final Map<String, Date> remembered = new HashMap<>();
 
-  private DateStyle(Stream<String> patterns, String advice) {
+  private DateStyle(Stream<String> patterns, boolean isStated, String advice) {
+    this.isStated = isStated;
     this.formats = patterns.map(DateStyle::format).toList();
     this.advice = advice;
   }
@@ -43,6 +48,7 @@ final class DateStyle {
   static DateStyle unstated() {
     return new DateStyle(
         UNMISTAKABLE.stream(),
+        false,
         "write a day such as 2027-04-04, or give the file's style in the mapping file, as in"
             + " dates = \"M/d/yyyy\" or \"d/M/yyyy\"");
   }
@@ -56,12 +62,20 @@ final class DateStyle {
         pattern.matches("((d{1,2}|M{1,4}|yyyy)[-./, ]*){3}")
             && Stream.of("d", "M", "yyyy").allMatch(pattern::contains);
     return namesADay
-        ? new DateStyle(Stream.of(pattern, "yyyy-MM-dd"), "the mapping file asks for " + pattern)
+        ? new DateStyle(
+            Stream.of(pattern, "yyyy-MM-dd"), true, "the mapping file asks for " + pattern)
         : null;
   }
 
   Date read(String column, String field) {
     Date day = tryToRead(field);
+    if (day == null && mayBeTheNextDay(field)) {
+      throw new BadFieldException(
+          ("%s is \"%s\", which begins the next day in a zone east of UTC; export local days, or to"
+                  + " take the day as written, give its style in the mapping file, as in dates ="
+                  + " \"yyyy-MM-dd\"")
+              .formatted(column, field));
+    }
     if (day == null) {
       throw new BadFieldException("%s is \"%s\"; %s".formatted(column, field, advice));
     }
@@ -73,6 +87,9 @@ final class DateStyle {
       return null;
     }
     Date day = remembered.get(field);
+    if (day == null && mayBeTheNextDay(field)) {
+      return null;
+    }
     for (int i = 0; day == null && i < formats.size(); i++) {
       day = parse(formats.get(i), field);
       if (day != null && remembered.size() < MOST_REMEMBERED) {
@@ -81,6 +98,10 @@ final class DateStyle {
       }
     }
     return day;
+  }
+
+  private boolean mayBeTheNextDay(String field) {
+    return !isStated && EASTERN_MIDNIGHT.matcher(field).find();
   }
 
   private static @Nullable Date parse(DateTimeFormatter format, String field) {

@@ -42,6 +42,7 @@ public final class Feed {
   private final Map<String, List<Column>> declared = new TreeMap<>();
   private final CrossReference tables;
   private final Date today;
+  private final boolean isSync;
   private final Notes mistakes = new Notes();
   private final Notes remarks = new Notes();
   private final Map<String, IndentedBills> indented = new HashMap<>();
@@ -50,8 +51,10 @@ public final class Feed {
   /**
    * @param rules the peer's, of which only the declarations matter
    * @param today the day on which a line must be valid
+   * @param isSync whether the files are meant to be the whole of what the mapping file describes
    */
-  public Feed(Program rules, Value self, Set<Value> members, Date today) {
+  public Feed(Program rules, Value self, Set<Value> members, Date today, boolean isSync) {
+    this.isSync = isSync;
     for (Relation relation : rules.relations()) {
       if (relation.declaration() instanceof Declaration declaration) {
         declared.put(relation.name(), declaration.columns());
@@ -102,14 +105,15 @@ public final class Feed {
         paths.add(file.path());
         List<Column> columns = requireNonNull(CrossReference.TABLES.get(table));
         read(
-            new Sheet(file, table, columns, mapping.layout(table)),
+            new Sheet(file, table, columns, mapping.layout(table, file)),
             (_, _, _) -> (_, row) -> tables.add(table, row));
       }
     }
     return paths;
   }
 
-  private List<Sheet> sheets(FeedFiles files, Mapping mapping, Set<Path> tableFiles) {
+  private List<Sheet> sheets(FeedFiles files, Mapping mapping, Set<Path> tableFiles)
+      throws IOException {
     List<Sheet> sheets = new ArrayList<>();
     Set<Path> seen = new HashSet<>();
     for (Input file : files.data()) {
@@ -123,21 +127,67 @@ public final class Feed {
                 .formatted(name, String.join(", ", declared.keySet())));
       }
       if (seen.add(file.path())) {
-        for (String relation : relations) {
-          List<Column> columns = requireNonNull(declared.get(relation));
-          sheets.add(new Sheet(file, relation, columns, mapping.layout(relation)));
-        }
+        relations.forEach(relation -> sheets.add(sheet(file, relation, mapping)));
       }
     }
     if (sheets.isEmpty()) {
       throw new BadFileException("", 0, "there is no file for any relation");
     }
+    for (String section : mapping.sections()) {
+      if (declared.containsKey(section)
+          && sheets.stream().noneMatch(sheet -> sheet.relation().equals(section))) {
+        String pattern = mapping.filePattern(section);
+        String lack =
+            "the mapping file reads %s from %s, which is not among the files"
+                .formatted(section, pattern.isEmpty() ? section + ".csv" : pattern);
+        String file = requireNonNull(files.mapping()).name();
+        if (isSync && files.into() == null) {
+          mistakes.add(
+              file,
+              0,
+              lack
+                  + "; give it, even if it has no rows, or use a mapping file without that"
+                  + " section");
+        } else {
+          remarks.add(file, 0, lack);
+        }
+      }
+    }
     return sheets;
   }
 
-  private List<String> claiming(Input file, Mapping mapping) {
-    List<String> claims = mapping.claiming(file).stream().filter(declared::containsKey).toList();
-    return claims.isEmpty() ? named(stem(file)) : claims;
+  private Sheet sheet(Input file, String relation, Mapping mapping) {
+    return new Sheet(
+        file, relation, requireNonNull(declared.get(relation)), mapping.layout(relation, file));
+  }
+
+  /** The sections that name the file, and the relation that it is named for. */
+  private List<String> claiming(Input file, Mapping mapping) throws IOException {
+    List<String> claims = new ArrayList<>(mapping.claiming(file));
+    claims.retainAll(declared.keySet());
+    for (String own : named(stem(file))) {
+      boolean namesNoFile = mapping.filePattern(own).isEmpty();
+      if (claims.isEmpty() || (namesNoFile && mapping.sections().contains(own))) {
+        claims.add(own);
+      } else if (namesNoFile && hasColumnsOf(sheet(file, own, mapping))) {
+        throw new BadFileException(
+            file.name(),
+            0,
+            ("the mapping file reads it as %s, but it has the name and columns of %s; say %s.file ="
+                    + " \"%s\" to read it as both, or rename it")
+                .formatted(String.join(" and ", claims), own, own, file.baseName()));
+      }
+    }
+    return claims;
+  }
+
+  private boolean hasColumnsOf(Sheet sheet) throws IOException {
+    try {
+      CsvFile.open(sheet.input(), sheet.layout(), wanted(sheet)).close();
+      return true;
+    } catch (BadFileException | CharacterCodingException _) {
+      return false;
+    }
   }
 
   private List<String> named(String name) {
@@ -156,8 +206,8 @@ public final class Feed {
     try {
       file.refuseOtherFormats(sheet.layout().encoding());
       try (CsvFile csv = CsvFile.open(file, sheet.layout(), wanted(sheet))) {
-        var reader = new RowReader(csv, sheet, today);
-        csv.skipTitle(reader::readsAsRow);
+        var reader = new RowReader(csv, sheet, tables, today);
+        reader.skipTitle(file.name());
         readRows(sheet, reader, output);
       }
     } catch (BadFileException e) {
@@ -195,12 +245,7 @@ public final class Feed {
   }
 
   private void readRows(Sheet sheet, RowReader reader, Output output) throws IOException {
-    String file = sheet.input().name();
-    String ignored = reader.ignored().stream().limit(MOST_NAMED_COLUMNS).collect(joining(", "));
-    if (!ignored.isEmpty()) {
-      boolean hasMore = reader.ignored().size() > MOST_NAMED_COLUMNS;
-      remarks.add(file, 0, "ignoring the columns " + ignored + (hasMore ? " and others" : ""));
-    }
+    String ignored = ignoredColumns(reader);
     String repeated = sheet.layout().repeated();
     Map<String, String> options =
         Map.of(
@@ -212,14 +257,16 @@ public final class Feed {
         sheet.layout().isIndented()
             ? indented.computeIfAbsent(sheet.relation(), _ -> new IndentedBills(mistakes))
             : null;
-    long leftOut =
-        new SheetReader(sheet, reader, output, options, tables, bills, units).readAll(mistakes);
-    if (leftOut > 0) {
-      remarks.add(
-          file,
-          0,
-          "leaving %d %s out of %s, as the mapping file says"
-              .formatted(leftOut, leftOut == 1 ? "line" : "lines", sheet.relation()));
+    new SheetReader(sheet, reader, output, options, tables, bills, units).readAll(mistakes);
+    if (!reader.ignored().isEmpty()) {
+      remarks.add(sheet.input().name(), 0, "ignoring the columns " + ignoredColumns(reader));
     }
+    reader.leftOut().report(sheet, remarks);
+  }
+
+  private static String ignoredColumns(RowReader reader) {
+    List<String> names = reader.ignored();
+    return names.stream().limit(MOST_NAMED_COLUMNS).collect(joining(", "))
+        + (names.size() > MOST_NAMED_COLUMNS ? " and others" : "");
   }
 }

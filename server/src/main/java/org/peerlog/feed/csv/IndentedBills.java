@@ -84,9 +84,9 @@ final class IndentedBills {
 
   /** Starts a product that has no row of its own, unless it is the one that is open. */
   void enterProduct(Value product, int line) throws IOException {
-    if (open.isEmpty() || (open.getFirst().line < 0 && !product.equals(open.getFirst().assembly))) {
+    if (open.isEmpty() || !product.equals(open.getFirst().assembly)) {
       closeFrom(0);
-      open.add(new Bill(product, -line, new ArrayList<>()));
+      open.add(new Bill(product, line, new ArrayList<>()));
     }
   }
 
@@ -188,7 +188,7 @@ final class IndentedBills {
     } else if (finished.get(assembly) != lines) {
       mistakes.add(
           file,
-          Math.abs(bill.line),
+          bill.line,
           ("%s has other lines here than where it was listed before; a part has one bill, so export"
                   + " one revision, with each quantity for one of its assembly")
               .formatted(bill.assembly));

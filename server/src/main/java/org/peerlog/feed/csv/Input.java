@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.Reader;
+import java.io.Writer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,8 +20,14 @@ import org.apache.commons.io.input.ReaderInputStream;
  *
  * @param name what its user calls it, which may have folders
  * @param path where it is; the same for the same file
+ * @param isFrame whether a client wrote it from values: in UTF-8, with commas and a header, and
+ *     with quotes around texts alone
  */
-public record Input(String name, Path path) {
+public record Input(String name, Path path, boolean isFrame) {
+  public Input(String name, Path path) {
+    this(name, path, false);
+  }
+
   String baseName() {
     return name.substring(name.lastIndexOf('/') + 1);
   }
@@ -52,6 +61,12 @@ public record Input(String name, Path path) {
       problem = "this is compressed; unpack it first";
     } else if (start.startsWith("\357\273\277") && !encoding.equals(UTF_8)) {
       problem = "it is marked as UTF-8, but the mapping file says " + encoding;
+    } else if (encoding.canEncode()
+        && encoding.newEncoder().maxBytesPerChar() == 1
+        && hasUtf8Letters()) {
+      problem =
+          "its letters are those of UTF-8, but the mapping file says %s; give its section encoding = UTF-8"
+              .formatted(encoding);
     } else if (encoding.equals(UTF_8) && start.matches("(?s)(\377\376|\376\377|.?\0).*")) {
       problem =
           "it is not UTF-8 text; save it as CSV UTF-8, or name its encoding in the mapping file, as"
@@ -59,6 +74,15 @@ public record Input(String name, Path path) {
     }
     if (!problem.isEmpty()) {
       throw new BadFileException(name, 0, problem);
+    }
+  }
+
+  /** Any bytes are text in a one-byte encoding, so such a file has two readings. */
+  private boolean hasUtf8Letters() throws IOException {
+    try (Reader text = Files.newBufferedReader(path, UTF_8)) {
+      return text.transferTo(Writer.nullWriter()) < Files.size(path);
+    } catch (CharacterCodingException _) {
+      return false;
     }
   }
 }

@@ -20,6 +20,8 @@ import java.util.stream.Stream;
 import org.apache.commons.io.FilenameUtils;
 import org.apache.commons.io.IOCase;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.feed.ColumnNames;
+import org.peerlog.feed.Identifiers;
 import org.peerlog.feed.UnitNames;
 import org.peerlog.language.ast.Declaration.Column;
 import org.peerlog.value.Type;
@@ -45,6 +47,8 @@ final class Mapping {
           units {}, repeated = "", product_level = 0, skip_inside_members_parts = false
           """);
 
+  private static final Config FRAME =
+      ConfigFactory.parseString("encoding = UTF-8, separator = \",\", header = []");
   private static final int MOST_WILDCARDS = 3;
 
   private final Config config;
@@ -79,7 +83,23 @@ final class Mapping {
     }
   }
 
-  Layout layout(String name) {
+  /** The relations and tables that have a section. */
+  Set<String> sections() {
+    Set<String> names = keys(config);
+    names.retainAll(layouts.keySet());
+    return names;
+  }
+
+  /** The pattern of a section's {@code file}, or the empty text. */
+  String filePattern(String name) {
+    return section(name).getString("file");
+  }
+
+  Layout layout(String name, Input file) {
+    return file.isFrame() ? layout(FRAME.withFallback(section(name))) : layout(name);
+  }
+
+  private Layout layout(String name) {
     return layouts.computeIfAbsent(name, _ -> layout(section(name)));
   }
 
@@ -88,14 +108,13 @@ final class Mapping {
     return layouts.keySet().stream()
         .filter(
             name ->
-                FilenameUtils.wildcardMatch(
-                    file.baseName(), section(name).getString("file"), IOCase.INSENSITIVE))
+                FilenameUtils.wildcardMatch(file.baseName(), filePattern(name), IOCase.INSENSITIVE))
         .toList();
   }
 
   /** The name of a table's file, if the mapping has it. */
   @Nullable String tableFile(String name) {
-    String file = section(name).getString("file");
+    String file = filePattern(name);
     if (config.hasPath(name) && file.isEmpty()) {
       throw wrong(config, name, "needs file = NAME, a CSV file beside the mapping file");
     }
@@ -135,6 +154,12 @@ final class Mapping {
   }
 
   private static Layout layout(Config section) {
+    Set<String> blanks = texts(section, "blank");
+    Getter<Set<String>> fields =
+        (object, key) ->
+            texts(object, key).stream()
+                .map(text -> blanks.contains(text) ? "" : text)
+                .collect(toSet());
     return new Layout(
         read(section, "encoding", Mapping::charset, "such as UTF-8, windows-1252 or UTF-16"),
         read(section, "separator", s -> s.matches("[,;\t|~^:]{1,7}") ? s : null, "such as \"|\""),
@@ -153,10 +178,10 @@ final class Mapping {
         section.getStringList("header"),
         entries(section.getConfig("columns"), Mapping::text),
         entries(section.getConfig("defaults"), Mapping::text),
-        texts(section, "blank"),
-        entries(section.getConfig("skip"), Mapping::texts),
-        entries(section.getConfig("only"), Mapping::texts),
-        texts(section, "ignore").stream().map(CsvFile::canonical).collect(toSet()),
+        blanks,
+        entries(section.getConfig("skip"), fields),
+        entries(section.getConfig("only"), fields),
+        texts(section, "ignore").stream().map(ColumnNames::canonical).collect(toSet()),
         conversions(section.getConfig("units")),
         read(section, "repeated", text -> text.matches("|sum|one") ? text : null, "sum or one"),
         section.getInt("product_level"),
@@ -208,9 +233,9 @@ final class Mapping {
   /** A list, or one value alone. */
   private static Set<String> texts(Config object, String key) {
     String path = ConfigUtil.joinPath(key);
-    return object.getValue(path).valueType() == ConfigValueType.LIST
-        ? Set.copyOf(object.getStringList(path))
-        : Set.of(object.getString(path));
+    boolean isList = object.getValue(path).valueType() == ConfigValueType.LIST;
+    return (isList ? object.getStringList(path) : List.of(object.getString(path)))
+        .stream().map(Identifiers::normalized).collect(toSet());
   }
 
   private static void allow(Config object, Collection<String> some, Collection<String> more) {

@@ -15,6 +15,10 @@ import java.io.IOException;
 import java.net.URL;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.peerlog.memory.Fuel;
 
 /**
@@ -28,6 +32,13 @@ final class MappingSyntax
 
   /** Of the characters that can add a level, which the parser follows by recursion. */
   private static final int MOST_NESTING = 500;
+
+  /** A text in quotes, a comment, a line's end, or the sign before a value that is no object. */
+  private static final Pattern TOKEN =
+      Pattern.compile(
+          "\"\"\"(?s:.*?)\"\"\"|\"(?:[^\"\\\\]++|\\\\.)*+\"|(?:#|//)[^\n"
+              + "]*|\n"
+              + "|(?<assignment>[=:])(?!\\s*+\\{)");
 
   private final String name;
 
@@ -58,7 +69,30 @@ final class MappingSyntax
     if (!config.isResolved()) {
       throw syntax.refusal("a mapping file can't have ${...} or +=; write the value out");
     }
+    refuseRepeatedKey(file.name(), text, config);
     return config;
+  }
+
+  /** HOCON keeps only a key's last value, and its parser does not tell of the others. */
+  private static void refuseRepeatedKey(String name, String text, Config config) {
+    List<Integer> lines = new ArrayList<>();
+    int line = 1;
+    for (Matcher token = TOKEN.matcher(text); token.find(); ) {
+      if (token.group("assignment") != null) {
+        lines.add(line);
+      }
+      line += (int) token.group().chars().filter(next -> next == '\n').count();
+    }
+    if (lines.size() > config.entrySet().size()) {
+      config
+          .entrySet()
+          .forEach(kept -> lines.remove((Integer) kept.getValue().origin().lineNumber()));
+      throw new BadFileException(
+          name,
+          lines.getFirst(),
+          "this value would be lost, since its key is given again; give each key once, with a list"
+              + " such as [A, B] for several values");
+    }
   }
 
   @Override

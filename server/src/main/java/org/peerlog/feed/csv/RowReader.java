@@ -6,32 +6,39 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.client.StandardRules;
+import org.peerlog.feed.ColumnNames;
 import org.peerlog.feed.Identifiers;
 import org.peerlog.feed.UnitNames;
 import org.peerlog.http.format.Utf8;
 import org.peerlog.language.ast.Declaration.Column;
+import org.peerlog.memory.Fuel;
 import org.peerlog.value.Date;
 import org.peerlog.value.Numeric;
 import org.peerlog.value.Text;
 import org.peerlog.value.Type;
 import org.peerlog.value.Value;
 
-/** Finds a relation's columns in one file, and reads their values as the {@link Layout} says. */
+/**
+ * Finds a relation's columns in one file, and reads their values as the {@link Layout} says.
+ *
+ * <p>Invariant: each line gives a row, is refused, or is among the {@link LeftOutLines}.
+ */
 final class RowReader {
   private final Layout layout;
   private final List<Column> columns;
   private final CsvFile csv;
   private final Validity validity;
   private final UnreadColumns unread;
+  private final LineShape shape;
   private final boolean isStandard;
-  private final boolean[] isIdentifier;
 
   /** For each of the relation's columns, its place in the file, or -1. */
   private final int[] places;
@@ -39,15 +46,23 @@ final class RowReader {
   /** The places of all columns that are read. */
   private final BitSet used = new BitSet();
 
+  /** Those that are not, and that the mapping file does not mention. */
+  private final BitSet ignored = new BitSet();
+
+  /** Those of the ignored that have no name, and have had no value so far. */
+  private final BitSet empty = new BitSet();
+
   private final List<RowFilter> filters = new ArrayList<>();
-  private final List<String> ignored = new ArrayList<>();
-  private final int namedWidth;
-  private final int leastWidth;
+  private final LeftOutLines leftOut = new LeftOutLines();
+
   private int levelPlace = -1;
   private int perPlace = -1;
-  private int unitPlace = -1;
+  private List<Integer> unitPlaces = List.of();
 
-  RowReader(CsvFile csv, Sheet sheet, Date today) {
+  /** What a blank {@code per} stands for. */
+  private BigDecimal usualPer = BigDecimal.ONE;
+
+  RowReader(CsvFile csv, Sheet sheet, CrossReference tables, Date today) {
     String relation = sheet.relation();
     this.layout = sheet.layout();
     this.columns = sheet.columns();
@@ -56,43 +71,85 @@ final class RowReader {
     this.validity = new Validity(csv, layout, today);
     this.unread = new UnreadColumns(csv, sheet);
     this.places = new int[columns.size()];
-    this.isIdentifier = new boolean[columns.size()];
     for (int i = 0; i < places.length; i++) {
       String name = columns.get(i).name();
       boolean isTaken = !layout.columns().containsKey(name) && isMappedToAnother(name);
       places[i] = isTaken ? -1 : use(layout.columns().getOrDefault(name, name));
-      isIdentifier[i] = Identifiers.isIdentifier(relation, name);
     }
     findRoles();
-    this.leastWidth = used.length();
-    if (unitPlace < 0 && Sheet.dropsUnits(relation, columns)) {
+    BitSet tested = findFilters();
+    if (unitPlaces.isEmpty() && Sheet.dropsUnits(relation, columns)) {
       findUnit(sheet.input());
     }
-    int named = 0;
-    for (int place = 0; place < csv.header().size(); place++) {
-      String name = csv.header().get(place);
-      named = name.isEmpty() ? named : place + 1;
-      if (!used.get(place) && !name.isEmpty() && !isDisowned(name) && place != unitPlace) {
-        ignored.add(name);
-        if (isStandard) {
-          validity.suspect(place);
-          unread.add(place);
-        }
+    for (int place = 0, width = csv.namedWidth(); place < width; place++) {
+      if (!used.get(place) && !isDisowned(csv.nameOf(place))) {
+        ignored.set(place);
+        empty.set(place, csv.header().get(place).isEmpty());
+        tested.set(place, isStandard && watch(place, tables));
       }
     }
-    this.namedWidth = named;
+    boolean isTested = !tested.isEmpty();
+    tested.or(used);
+    this.shape = new LineShape(csv, layout, tested, isTested);
+  }
+
+  /** Returns whether the column's name suggests that it matters. */
+  private boolean watch(int place, CrossReference tables) {
+    for (int i = 0; i < places.length; i++) {
+      String name = columns.get(i).name();
+      if (places[i] < 0 && layout.defaults().containsKey(name)) {
+        unread.watchFor(
+            name, place, name.equals("supplier") ? tables::namesAnotherMember : _ -> false);
+      }
+    }
+    return validity.suspect(place) || unread.watch(place, false);
   }
 
   /** The file's columns that are not read, and that the mapping file does not mention. */
   List<String> ignored() {
-    return ignored;
+    return ignored.stream().filter(place -> !empty.get(place)).mapToObj(csv::nameOf).toList();
+  }
+
+  LeftOutLines leftOut() {
+    return leftOut;
+  }
+
+  /** Goes past the header. A line above it that may be a row was sorted there, and is refused. */
+  void skipTitle(String file) throws IOException {
+    int keyPlace = IntStream.of(places).filter(place -> place >= 0).findFirst().orElse(0);
+    while (csv.nextAboveHeader()) {
+      boolean isTitle =
+          filters.stream().anyMatch(filter -> filter.skips(csv.value(filter.place)))
+              || (!csv.isAsFullAsHeader()
+                  && switch (layout.isIndented() ? Likeness.NO_ROW : likeness()) {
+                    case NO_ROW -> true;
+                    case TEXTS -> csv.isEvidentTitle(keyPlace);
+                    case ROW -> false;
+                  });
+      if (!isTitle) {
+        throw new BadFileException(
+            file,
+            csv.line(),
+            ("this looks like a row, but the header is below it; put the header first. If it is a"
+                    + " title, leave an empty line below it, or say skip { \"%s\" = \"%s\" } in the"
+                    + " mapping file")
+                .formatted(csv.nameOf(keyPlace), csv.text(keyPlace)));
+      }
+      leftOut.add(csv.line(), "the title \"%.40s\"".formatted(csv.text(0)));
+    }
   }
 
   boolean next() throws IOException {
     while (csv.next()) {
-      if (!isStandard || !startsLikeHeader() || !csv.repeatsHeader()) {
+      if (!csv.repeatsHeader() || (!isStandard && likeness() != Likeness.NO_ROW)) {
+        for (int place = empty.nextSetBit(0);
+            place >= 0 && place < csv.width();
+            place = empty.nextSetBit(place + 1)) {
+          empty.set(place, CsvFile.isBlank(csv.field(place)));
+        }
         return true;
       }
+      leftOut.add(csv.line(), "the header again");
     }
     return false;
   }
@@ -101,9 +158,14 @@ final class RowReader {
     return csv.line();
   }
 
+  /** Whether the file has one of the relation's columns. */
+  boolean has(int column) {
+    return places[column] >= 0;
+  }
+
   /** What the file calls one of the relation's columns. */
-  private String nameOf(int column) {
-    return places[column] < 0 ? columns.get(column).name() : csv.header().get(places[column]);
+  String nameOf(int column) {
+    return places[column] < 0 ? columns.get(column).name() : csv.nameOf(places[column]);
   }
 
   /** The field that gives the row's depth in an indented bill. */
@@ -112,20 +174,28 @@ final class RowReader {
   }
 
   boolean hasUnits() {
-    return unitPlace >= 0;
+    return !unitPlaces.isEmpty();
   }
 
   /** The unit of the quantity that {@link #values} gives, or null if the file has no units. */
   @Nullable String unit() {
-    if (unitPlace < 0) {
+    if (!hasUnits()) {
       return null;
     }
     return conversion() instanceof Conversion conversion ? conversion.unit() : givenUnit();
   }
 
   private String givenUnit() {
-    String field = csv.text(unitPlace);
-    return layout.blanks().contains(field) ? "" : field;
+    int first = unitPlaces.getFirst();
+    String unit = csv.value(first);
+    for (int other : unitPlaces.subList(1, unitPlaces.size())) {
+      if (!UnitNames.canonical(csv.value(other)).equals(UnitNames.canonical(unit))) {
+        throw new BadFieldException(
+            "%s is \"%s\", but %s is \"%s\"; name the quantity's unit with columns.unit in the mapping file"
+                .formatted(csv.nameOf(first), unit, csv.nameOf(other), csv.value(other)));
+      }
+    }
+    return unit;
   }
 
   private @Nullable Conversion conversion() {
@@ -134,27 +204,51 @@ final class RowReader {
         : layout.conversions().get(UnitNames.canonical(givenUnit()));
   }
 
-  /** Whether the mapping file leaves this row out, by a value or by its dates. */
-  boolean isLeftOut() {
-    if (isStandard && used.cardinality() < namedWidth && csv.swallowsRows()) {
+  void refuseSwallowedRows() {
+    if (csv.hasInnerLine(place -> !isStandard && used.get(place), this::isSwallowedRow)) {
       throw new BadFieldException(
           "a quote on this line is closed on a later one, so the rows between them would be lost;"
               + " double the quote and put its field in quotes, or take the line breaks out of it");
     }
+  }
+
+  /** Whether the mapping file leaves this row out, by a value or by its dates. */
+  boolean isLeftOut() {
+    refuseSwallowedRows();
+    Fuel.spend(filters.size() + unitPlaces.size(), 0);
     for (RowFilter filter : filters) {
-      if (filter.leavesOut(csv)) {
-        if (filter.keeps || filter.place >= csv.width() || csv.width() > namedWidth) {
-          checkWidth(); // Or a line that was cut short or shifted would go without a word.
+      String field = csv.value(filter.place);
+      if (filter.leavesOut(field)) {
+        if (!filter.skips(field) || filter.place >= csv.width() || csv.width() > csv.namedWidth()) {
+          shape.check(); // Or a line that was cut short or shifted would go without a word.
         }
+        leftOut.add(
+            line(),
+            csv.nameOf(filter.place)
+                + " is \""
+                + field.substring(0, Math.min(40, field.length()))
+                + '"');
         return true;
       }
     }
-    checkWidth();
-    if (!validity.holds()) {
+    shape.check();
+    if (validity.whyInvalid() instanceof String reason) {
+      leftOut.add(line(), reason);
       return true;
+    }
+    for (RowFilter filter : filters) {
+      if (filter.doubt(csv.value(filter.place)) instanceof BadFieldException doubt) {
+        throw doubt;
+      }
     }
     unread.check();
     return false;
+  }
+
+  private boolean isSwallowedRow() {
+    Likeness likeness = likeness();
+    return likeness == Likeness.ROW
+        || (likeness == Likeness.TEXTS && csv.width() >= csv.namedWidth());
   }
 
   /** The row's values, with null for each that is absent or blank. */
@@ -166,25 +260,53 @@ final class RowReader {
     return row;
   }
 
-  /** Whether the line has a day or a number where one belongs, and all else that a row needs. */
-  boolean readsAsRow() {
-    if (layout.isIndented()) {
-      return false; // Its levels show whether it was sorted.
-    }
+  private enum Likeness {
+    NO_ROW,
+    /** It has all that a row needs, but only texts, as any line might. */
+    TEXTS,
+    /** It also has a day or a number where one belongs. */
+    ROW
+  }
+
+  private Likeness likeness() {
     try {
       @Nullable Value[] row = values();
       boolean hasDayOrNumber = false;
       for (int i = 0; i < row.length; i++) {
-        boolean mayBeBlank = places[i] < 0 || columns.get(i).name().equals("supplier");
-        if (row[i] == null && !mayBeBlank && fallback(i).equals(CrossReference.BLANK)) {
-          return false;
+        boolean isKey = i == 0 || columns.get(i).name().equals("part");
+        if (row[i] == null && places[i] >= 0 && fallback(i).equals(CrossReference.BLANK) && isKey) {
+          return Likeness.NO_ROW;
         }
         hasDayOrNumber |= row[i] != null && columns.get(i).type() != Type.TEXT;
       }
-      return hasDayOrNumber && isStandard;
+      return hasDayOrNumber ? Likeness.ROW : Likeness.TEXTS;
     } catch (BadFieldException _) {
-      return false;
+      return Likeness.NO_ROW;
     }
+  }
+
+  /**
+   * How many of a product its lines are for, as its own line in an indented bill says.
+   *
+   * @throws BadFieldException if only its quantity says so, which may as well be an order's
+   */
+  BigDecimal baseQuantity() {
+    usualPer = BigDecimal.ONE;
+    for (int i = 0; i < places.length; i++) {
+      if (columns.get(i).name().equals("quantity")
+          && perPlace < 0
+          && !csv.value(places[i]).matches("\\D*|[01]([.,]0*)?")) {
+        throw new BadFieldException(
+            ("%s is \"%s\" for the product, so its lines may be for that many; export the bill for"
+                 + " one, or name a column of base quantities with columns.per in the mapping file")
+                .formatted(nameOf(i), csv.value(places[i])));
+      }
+    }
+    return per();
+  }
+
+  void takeBlankPerFor(BigDecimal base) {
+    usualPer = base;
   }
 
   /** One value of the row, or its {@link #fallback}. */
@@ -224,7 +346,7 @@ final class RowReader {
       return field.length == 0 ? null : new Text(field);
     }
     String text = new String(field, UTF_8);
-    if (layout.blanks().contains(text.strip())) {
+    if (layout.blanks().contains(Identifiers.normalized(text.strip()))) {
       return null;
     }
     text = isText && !layout.trims() ? text : text.strip();
@@ -234,12 +356,10 @@ final class RowReader {
   private Value parse(int i, String text) {
     Type type = columns.get(i).type();
     return switch (type) {
-      // An accent may be part of its letter or follow it, and both are the same name.
-      case TEXT ->
-          Value.of(isIdentifier[i] ? Normalizer.normalize(text, Normalizer.Form.NFC) : text);
+      case TEXT -> Value.of(Identifiers.normalized(text));
       case DATE -> layout.dates().read(nameOf(i), text);
       case INT, DECIMAL -> {
-        Value number = layout.numbers().read(nameOf(i), text, type, csv.separator());
+        Value number = csv.numberStyle(places[i]).read(nameOf(i), text, type, csv.separator());
         yield columns.get(i).name().equals("quantity") ? forOne(converted(number)) : number;
       }
     };
@@ -259,14 +379,10 @@ final class RowReader {
 
   /** Divides a quantity by the number of assemblies that it is for, as {@code ratio} does. */
   private Value forOne(Value quantity) {
-    String field = perPlace < 0 ? "" : csv.text(perPlace);
-    if (field.isEmpty() || layout.blanks().contains(field)) {
+    if (perPlace < 0) {
       return quantity;
     }
-    String column = csv.header().get(perPlace);
-    BigDecimal per =
-        ((Numeric) layout.numbers().read(column, field, Type.DECIMAL, csv.separator()))
-            .toBigDecimal();
+    BigDecimal per = per();
     if (per.signum() > 0
         && Numeric.exactly(
                 ((Numeric) quantity)
@@ -276,37 +392,18 @@ final class RowReader {
       return each;
     }
     throw new BadFieldException(
-        "%s is \"%s\", by which no quantity can be divided".formatted(column, field));
+        "%s is \"%s\", by which no quantity can be divided"
+            .formatted(csv.nameOf(perPlace), per.toPlainString()));
   }
 
-  /** A separator inside a field that has no quotes moves all later fields to the wrong column. */
-  private void checkWidth() {
-    int width = csv.width();
-    if (width == namedWidth || layout.isRagged()) {
-      return;
-    }
-    boolean hasStrayField = width > csv.header().size() && used.cardinality() < namedWidth;
-    for (int place = namedWidth; place < width; place++) {
-      hasStrayField |= !CsvFile.isBlank(csv.field(place));
-    }
-    if (hasStrayField) {
-      throw new BadFieldException(
-          "the line has more than %d fields; put quotes around any field that has a \"%s\" in it"
-              .formatted(namedWidth, csv.separator()));
-    }
-    if (width < leastWidth) {
-      throw new BadFieldException(
-          "the line ends before %s; fill it in, or if the file was cut short, export it again"
-              .formatted(csv.header().get(used.nextSetBit(width))));
-    }
-  }
-
-  /** A cheap test that most rows fail. */
-  private boolean startsLikeHeader() {
-    byte[] last = csv.field(csv.header().size() - 1);
-    String name = csv.header().getLast();
-    return name.isEmpty()
-        || (last.length >= name.length() && (last[0] < 0 || last[0] == name.charAt(0)));
+  private BigDecimal per() {
+    String field = csv.value(perPlace);
+    return field.isEmpty()
+        ? usualPer
+        : ((Numeric)
+                csv.numberStyle(perPlace)
+                    .read(csv.nameOf(perPlace), field, Type.DECIMAL, csv.separator()))
+            .toBigDecimal();
   }
 
   private void findRoles() {
@@ -318,31 +415,49 @@ final class RowReader {
         } else if (role.equals(Layout.PER)) {
           perPlace = use(name);
         } else if (role.equals(Layout.UNIT)) {
-          unitPlace = use(name);
+          unitPlaces = List.of(use(name));
         } else {
           validity.add(use(name), role);
         }
       }
     }
-    layout
-        .skips()
-        .forEach(
-            (name, values) ->
-                filters.add(
-                    new RowFilter(
-                        use(name), values, false, layout.kept().getOrDefault(name, Set.of()))));
-    layout
-        .kept()
-        .forEach((name, values) -> filters.add(new RowFilter(use(name), values, true, Set.of())));
+  }
+
+  /**
+   * Returns their places. A column stays watched for the values that {@code skip} does not list.
+   */
+  private BitSet findFilters() {
+    var found = new BitSet();
+    Set<String> names = new TreeSet<>(layout.skips().keySet());
+    names.addAll(layout.kept().keySet());
+    for (String name : names) {
+      int place = csv.find(name);
+      var filter =
+          new RowFilter(
+              place,
+              csv.nameOf(place),
+              layout.skips().getOrDefault(name, Set.of()),
+              layout.kept().get(name));
+      filters.add(filter);
+      found.set(place);
+      if (!filter.listsAllThatItTakes()
+          && !used.get(place)
+          && !layout.ignored().contains(ColumnNames.canonical(name))) {
+        var _ = unread.watch(place, true);
+      }
+    }
+    used.or(found);
+    return found;
   }
 
   /** Only a mapping file that ignores the column by its name turns the comparison off. */
   private void findUnit(Input file) {
     List<String> names = new ArrayList<>(csv.header());
-    names.replaceAll(name -> layout.ignored().contains(CsvFile.canonical(name)) ? "" : name);
+    names.replaceAll(name -> layout.ignored().contains(ColumnNames.canonical(name)) ? "" : name);
     used.stream().forEach(place -> names.set(place, ""));
-    unitPlace = UnitNames.find(names);
-    if (unitPlace < 0 && !layout.conversions().isEmpty()) {
+    unitPlaces = UnitNames.candidates(names);
+    unitPlaces.forEach(used::set);
+    if (!hasUnits() && !layout.conversions().isEmpty()) {
       throw new BadFileException(
           file.name(), 0, "no column of units was found; give columns.unit in the mapping file");
     }
@@ -357,11 +472,11 @@ final class RowReader {
   }
 
   private boolean isMappedToAnother(String name) {
-    return layout.columns().values().stream().map(CsvFile::canonical).anyMatch(name::equals);
+    return layout.columns().values().stream().map(ColumnNames::canonical).anyMatch(name::equals);
   }
 
   private boolean isDisowned(String name) {
-    return layout.ignored().contains("*") || layout.ignored().contains(CsvFile.canonical(name));
+    return layout.ignored().contains("*") || layout.ignored().contains(ColumnNames.canonical(name));
   }
 
   /**

@@ -1,18 +1,23 @@
 package org.peerlog.feed.csv;
 
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.client.StandardRules;
 import org.peerlog.language.ast.Declaration.Column;
+import org.peerlog.memory.Fuel;
 import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Value;
 
 /** Makes one sheet's rows whole: each with its assembly, its defaults and its supplier's names. */
 final class SheetReader {
+  private static final int ALIAS_BYTES = 256;
+
   private final Sheet sheet;
   private final RowReader reader;
   private final UnitSections sink;
@@ -25,6 +30,17 @@ final class SheetReader {
 
   /** The depths at which the last row was a part from another member. */
   private final BitSet boughtAt = new BitSet();
+
+  /** By depth, the last part as the file writes it. */
+  private final Map<Integer, Value> writtenAt = new HashMap<>();
+
+  /**
+   * For the lines of parts that have several of the buyer's numbers, the one that the file gave.
+   */
+  private final Map<List<Value>, Value> aliasOfLine = new HashMap<>();
+
+  private boolean hasProductLine;
+  private BigDecimal productsBase = BigDecimal.ONE;
 
   SheetReader(
       Sheet sheet,
@@ -48,16 +64,16 @@ final class SheetReader {
     this.sink = new UnitSections(output, sheet, options, this::unitOf);
   }
 
-  /** Returns how many lines were left out. */
-  long readAll(Notes mistakes) throws IOException {
-    long leftOut = 0;
+  void readAll(Notes mistakes) throws IOException {
     if (bills != null) {
       bills.startFile(sheet.input().name(), sink);
     }
     while (reader.next()) {
       try {
-        if (!(bills == null ? readFlat() : readIndented(bills))) {
-          leftOut++;
+        if (bills == null) {
+          readFlat();
+        } else {
+          readIndented(bills);
         }
       } catch (BadFieldException e) {
         mistakes.add(sheet.input().name(), reader.line(), String.valueOf(e.getMessage()));
@@ -67,45 +83,59 @@ final class SheetReader {
       bills.endFile();
     }
     sink.flush();
-    return leftOut;
   }
 
-  private boolean readFlat() throws IOException {
+  private void readFlat() throws IOException {
     if (reader.isLeftOut()) {
-      return false;
+      return;
     }
     @Nullable Value[] row = reader.values();
     if (assembly >= 0) {
-      row[assembly] = tables.number(orFallback(row, assembly));
+      row[assembly] = assemblyNumber(orFallback(row, assembly));
     }
     sink.accept(reader.line(), finish(row));
-    return true;
   }
 
-  private boolean readIndented(IndentedBills bills) throws IOException {
+  private Value assemblyNumber(Value written) {
+    Value number = tables.number(written);
+    tables.storedUnder(written, number);
+    return number;
+  }
+
+  private void readIndented(IndentedBills bills) throws IOException {
     int depth;
     try {
       depth = IndentedBills.depth(reader.level(), sheet.layout());
     } catch (BadFieldException e) {
       if (reader.isLeftOut()) {
-        return false; // Such as a footer.
+        return; // Such as a footer.
       }
       throw e;
     }
-    if (depth == 1 && !reader.valueOf(assembly).equals(CrossReference.BLANK)) {
-      bills.enterProduct(tables.number(reader.valueOf(assembly)), reader.line());
+    if (depth == 1 && !hasProductLine && !reader.valueOf(assembly).equals(CrossReference.BLANK)) {
+      writtenAt.put(0, reader.valueOf(assembly));
+      bills.enterProduct(assemblyNumber(reader.valueOf(assembly)), reader.line());
     }
+    hasProductLine |= depth == 0;
     boolean isInsideLeftOut = bills.enter(depth, reader.line());
     if (sheet.layout().columns().containsKey(Layout.OUTLINE)) {
       bills.checkOutline(depth, reader.level());
     }
-    if (isInsideLeftOut || reader.isLeftOut()) {
-      return false;
+    checkOwnAssembly(depth);
+    if (isInsideLeftOut) {
+      reader.refuseSwallowedRows();
+      reader.leftOut().add(reader.line(), "inside a part whose contents are left out");
+      return;
+    }
+    if (reader.isLeftOut()) {
+      return;
     }
     if (depth == 0) {
-      bills.keep(tables.number(reader.valueOf(part)));
-      return true;
+      bills.keep(assemblyNumber(reader.valueOf(part)));
+      productsBase = reader.baseQuantity();
+      return;
     }
+    reader.takeBlankPerFor(depth == 1 ? productsBase : BigDecimal.ONE);
     if (boughtAt.get(depth - 1)) {
       throw new BadFieldException(
           ("this line is inside \"%s\", which you buy from a member, so audits never read it; move"
@@ -122,7 +152,37 @@ final class SheetReader {
     if (!isMembers || !sheet.layout().skipsInsideMembersParts()) {
       bills.keep(row[part]);
     }
-    return true;
+  }
+
+  /** A line may name its product or its assembly, but no other than its level gives it. */
+  private void checkOwnAssembly(int depth) {
+    if (!reader.has(assembly)) {
+      return;
+    }
+    writtenAt.put(depth, reader.valueOf(part));
+    Value named = reader.valueOf(assembly);
+    if (depth > 0
+        && !named.equals(reader.fallback(assembly))
+        && !named.equals(writtenAt.get(depth - 1))
+        && !named.equals(writtenAt.get(0))) {
+      throw new BadFieldException(
+          ("%s is \"%s\", but the line's level puts it in \"%s\"; if each line names its assembly,"
+                  + " take the levels out of the mapping file's columns")
+              .formatted(reader.nameOf(assembly), named, writtenAt.get(depth - 1)));
+    }
+  }
+
+  /** Lines that only the table of parts makes equal are not repeated, so none of them may go. */
+  private void checkAlias(Value[] row, Value written) {
+    Value earlier = aliasOfLine.putIfAbsent(List.of(row), written);
+    if (earlier == null) {
+      Fuel.spend(0, ALIAS_BYTES + SizeLimits.textBytes(row, row.length));
+    } else if (!earlier.equals(written)) {
+      throw new BadFieldException(
+          ("the table of parts calls both %s and %s \"%s\", so repeated = one would drop a line"
+                  + " that is not repeated; say repeated = sum, or use one of the numbers")
+              .formatted(earlier, written, row[part]));
+    }
   }
 
   /** Fills in what is blank, and puts the suppliers' names and numbers for the buyer's. */
@@ -138,8 +198,14 @@ final class SheetReader {
       row[supplier] = tables.supplier(row[supplier]);
     }
     if (part >= 0) {
+      Value written = row[part];
       row[part] =
-          supplier >= 0 ? tables.numberAt(row[supplier], row[part]) : tables.ownNumber(row[part]);
+          supplier >= 0 ? tables.numberAt(row[supplier], written) : tables.ownNumber(written);
+      if (sheet.relation().equals("revoked")) {
+        tables.storedUnder(written, row[part]);
+      } else if (sheet.layout().repeated().equals("one") && tables.hasAliases(row[part])) {
+        checkAlias(row, written);
+      }
     }
     if (SizeLimits.textBytes(row, row.length) > SizeLimits.ROW_TEXT_BYTES) {
       throw new BadFieldException(SizeLimits.LONG_ROW + "; shorten the row");

@@ -1,82 +1,145 @@
 package org.peerlog.feed.csv;
 
+import static org.peerlog.feed.csv.StateWords.ENDED;
+import static org.peerlog.feed.csv.StateWords.IN_FORCE;
+import static org.peerlog.feed.csv.StateWords.NO;
+import static org.peerlog.feed.csv.StateWords.NOTHING;
+import static org.peerlog.feed.csv.StateWords.YES;
+import static org.peerlog.feed.csv.StateWords.words;
+
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
+import java.util.function.UnaryOperator;
+import org.peerlog.feed.ColumnNames;
+import org.peerlog.memory.Fuel;
 
 /**
- * Watches the columns that are not read, but whose names say that they may withdraw a row or scale
- * its quantity. Where one seems to, the file can be read in two ways, and the mapping must choose.
+ * Watches the columns that are not read, but whose names or values say that they may withdraw a
+ * row, or change it. Where one seems to, the file can be read in two ways, and the mapping must
+ * choose.
  */
 final class UnreadColumns {
-  private static final Set<String> CERTIFICATES =
-      Set.of("certificate", "site_certificate", "waiver");
+  /** A row too many in one of these can pass a part. In a bill, it adds one to the audit. */
+  private static final Set<String> GRANTING =
+      Set.of("certificate", "site_certificate", "waiver", "standard", "raw");
 
-  private static final Pattern STATE =
-      Pattern.compile(".*(status|state)|(is)?(active|valid|current)");
-  private static final Pattern END =
-      Pattern.compile(
-          "(is|date)?(revo[kc]|withdraw|suspen|cancel|delet|obsolete|inactive|superseded).*");
-  private static final Pattern BASE = Pattern.compile("per|base(quantity|qty)|basismenge");
-
-  private static final Predicate<String> IN_FORCE =
+  private static final Predicate<String> STATE =
       words(
-          "valid|active|current|certified|released|approved|issued|ok|g.ltig|aktiv|yes|y|x|true|1");
-  private static final Predicate<String> ENDED =
-      words(
-          "deleted|obsolete|inactive|invalid|cancell?ed|superseded|replaced|withdrawn|no|n|false");
-  private static final Predicate<String> NO = words("no|n|nein|false|0|-|n/a");
-  private static final Predicate<String> ONE = words("1([.,]0{1,2}|[.,]0{4,})?");
+          ".*(status|state|active|valid|standing)(code|flag|id|text|name|desc.*|ind.*|yn)?|(is)?current");
+  private static final Predicate<String> END =
+      words(".*(revo[kc]|withdraw|suspen|cancel|delet|obsolete|inactive|invalid|superseded).*");
+  private static final Predicate<String> BASE = words("per|(bom)?base(quantity|qty)|basismenge");
+  private static final Predicate<String> ONE = words("|1([.,]0{1,2}|[.,]0{4,})?");
+  private static final Map<String, Predicate<String>> OTHER_NAMES =
+      Map.of(
+          "supplier", words(".*(vendor|manufacturer|maker|lieferant|hersteller).*"),
+          "quantity", words(".*(qty|menge).*"));
 
   private final CsvFile csv;
   private final Sheet sheet;
   private final List<Watch> watches = new ArrayList<>();
 
   /**
-   * @param use the setting that would take the column into account, with %s for its name
+   * @param use gives the setting that would take a field into account
    */
-  private record Watch(int place, Predicate<String> isHarmless, String use) {}
+  private record Watch(int place, Predicate<String> isHarmless, UnaryOperator<String> use) {}
+
+  /** Whatever its name, a column that marks some rows as in force says that the others are not. */
+  private static final class MarksAllOrNone implements Predicate<String> {
+    private boolean hasYes;
+    private boolean hasNo;
+    private boolean hasInForce;
+    private boolean hasOther;
+
+    @Override
+    public boolean test(String field) {
+      if (YES.test(field)) {
+        hasYes = true;
+      } else if (NO.test(field) || NOTHING.test(field)) {
+        hasNo = true;
+      } else if (IN_FORCE.test(field)) {
+        hasInForce = true;
+      } else {
+        hasOther = true;
+      }
+      return hasOther ? !hasInForce : !(hasYes && hasNo);
+    }
+  }
 
   UnreadColumns(CsvFile csv, Sheet sheet) {
     this.csv = csv;
     this.sheet = sheet;
   }
 
-  void add(int place) {
-    boolean isBill = sheet.relation().equals("bom");
-    if (!isBill && !CERTIFICATES.contains(sheet.relation())) {
-      return;
+  /**
+   * Watches for a state or a base quantity, and returns whether the column's name suggests one.
+   *
+   * @param hasSkips whether the mapping file leaves lines out by this column, and so knows its
+   *     codes
+   */
+  boolean watch(int place, boolean hasSkips) {
+    boolean grants = GRANTING.contains(sheet.relation());
+    if (!grants && !sheet.relation().equals("bom")) {
+      return false;
     }
-    String name = CsvFile.canonical(csv.header().get(place)).replace("_", "");
-    if (END.matcher(name).matches()) {
-      watches.add(new Watch(place, NO, "only { \"%s\" = \"\" }"));
-    } else if (STATE.matcher(name).matches()) {
-      // A bill's line that should have gone adds a part to the audit; a certificate passes one.
-      watches.add(new Watch(place, isBill ? ENDED.negate() : IN_FORCE, "only { \"%s\" = [...] }"));
-    } else if (isBill && BASE.matcher(name).matches()) {
-      watches.add(new Watch(place, ONE, "columns.per = \"%s\""));
+    String column = csv.nameOf(place);
+    String name = ColumnNames.letters(column);
+    UnaryOperator<String> skip = field -> "skip { \"%s\" = \"%s\" }".formatted(column, field);
+    if (!grants && BASE.test(name)) {
+      watches.add(new Watch(place, ONE, _ -> "columns.per = \"%s\"".formatted(column)));
+      return true;
     }
+    if (END.test(name)) {
+      watches.add(new Watch(place, NO.or(NOTHING), skip));
+      return true;
+    }
+    boolean isState = STATE.test(name);
+    if (isState && grants && !hasSkips) {
+      String only = "only { \"%s\" = [...] }".formatted(column);
+      watches.add(new Watch(place, IN_FORCE.or(YES).or(String::isEmpty), _ -> only));
+    } else if (isState || grants) {
+      watches.add(new Watch(place, (isState ? ENDED.or(NO) : ENDED).negate(), skip));
+    }
+    if (grants && !hasSkips) {
+      watches.add(
+          new Watch(place, new MarksAllOrNone(), _ -> "only { \"%s\" = [...] }".formatted(column)));
+    }
+    return isState;
+  }
+
+  /**
+   * Watches for the values of one of the relation's columns, which the file seems to lack.
+   *
+   * @param belongsThere tells such a value, whatever its column is called
+   */
+  void watchFor(String absent, int place, Predicate<String> belongsThere) {
+    String column = csv.nameOf(place);
+    String name = ColumnNames.letters(column);
+    boolean isNamedSo =
+        name.contains(ColumnNames.letters(absent))
+            || OTHER_NAMES.getOrDefault(absent, _ -> false).test(name);
+    watches.add(
+        new Watch(
+            place,
+            isNamedSo ? String::isEmpty : belongsThere.negate(),
+            _ -> "columns.%s = \"%s\"".formatted(absent, column)));
   }
 
   /** Refuses the current row if one of the columns may change its meaning. */
   void check() {
+    Fuel.spend(watches.size(), 0);
     for (Watch watch : watches) {
-      String field = csv.text(watch.place);
-      if (!field.isEmpty()
-          && !sheet.layout().blanks().contains(field)
-          && !watch.isHarmless.test(field)) {
-        String column = csv.header().get(watch.place);
+      String field = csv.value(watch.place);
+      if (!watch.isHarmless.test(field)) {
+        String column = csv.nameOf(watch.place);
         throw new BadFieldException(
             ("%s is \"%s\", which may change what this line means; in the mapping file, say either"
                     + " %s or ignore = [\"%s\"]")
-                .formatted(column, field, watch.use.formatted(column), column));
+                .formatted(column, field, watch.use.apply(field), column));
       }
     }
-  }
-
-  private static Predicate<String> words(String pattern) {
-    return Pattern.compile(pattern, Pattern.CASE_INSENSITIVE).asMatchPredicate();
   }
 }

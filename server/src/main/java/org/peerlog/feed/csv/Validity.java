@@ -4,6 +4,8 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.feed.ColumnNames;
 import org.peerlog.value.Date;
 
 /**
@@ -39,50 +41,66 @@ final class Validity {
     bounds.add(new Bound(place, role, true));
   }
 
-  /** Watches a column that is not read, if its name is like that of a bound. */
-  void suspect(int place) {
-    String name = CsvFile.canonical(csv.header().get(place)).replace("_", "");
-    if (START.matcher(name).matches()) {
-      bounds.add(new Bound(place, Layout.VALID_FROM, false));
-    } else if (END.matcher(name).matches()) {
-      bounds.add(new Bound(place, Layout.VALID_TO, false));
-    }
+  /** Watches a column that is not read, and says so, if its name is like that of a bound. */
+  boolean suspect(int place) {
+    String name = ColumnNames.letters(csv.nameOf(place));
+    boolean isStart = START.matcher(name).matches();
+    return (isStart || END.matcher(name).matches())
+        && bounds.add(new Bound(place, isStart ? Layout.VALID_FROM : Layout.VALID_TO, false));
   }
 
-  /** Whether the current row is valid today. */
-  boolean holds() {
-    for (int i = 0; i < bounds.size(); i++) {
-      Bound bound = bounds.get(i);
-      String field = csv.text(bound.place);
-      String column = csv.header().get(bound.place);
-      if (field.isEmpty() || layout.blanks().contains(field)) {
+  /** Why the current row is not valid today; null if it is. */
+  @Nullable String whyInvalid() {
+    for (Bound bound : bounds) {
+      String field = csv.value(bound.place);
+      String column = csv.nameOf(bound.place);
+      if (field.isEmpty()) {
         continue;
       }
       if (bound.isMapped) {
         Date day = layout.dates().read(column, field);
-        if (!admitsToday(bound.role, day)) {
-          refusePlaceholder(column, field, day);
-          return false;
+        if (admitsToday(bound.role, day)) {
+          continue;
         }
-      } else if (!(layout.dates().tryToRead(field) instanceof Date day)
-          || !admitsToday(bound.role, day)) {
+        if (bound.role.equals(Layout.VALID_FROM)) {
+          return column + " is still to come";
+        }
+        refusePlaceholder(column, field, day);
+        return column + " has passed";
+      }
+      if (!(layout.dates().tryToRead(field) instanceof Date day) || !admitsToday(bound.role, day)) {
         throw new BadFieldException(
             ("%s is \"%s\", so this line may not be valid today; in the mapping file, say either"
                     + " columns.%s = \"%s\" or ignore = [\"%s\"]")
                 .formatted(column, field, bound.role, column, column));
       }
     }
-    return true;
+    return null;
   }
 
-  /** For "no end", many programs write the first day of their calendar. */
-  private static void refusePlaceholder(String column, String field, Date day) {
-    if (day.epochDay() == 0 || LocalDate.ofEpochDay(day.epochDay()).getYear() <= 1904) {
+  /**
+   * For "no end", many programs write the first day of their calendar. Others write a year such as
+   * 40 or 99, which a spreadsheet puts in the last century.
+   */
+  private void refusePlaceholder(String column, String field, Date end) {
+    LocalDate day = LocalDate.ofEpochDay(end.epochDay());
+    boolean endsALongGoneYear = day.getYear() < 2000 && day.getDayOfYear() == day.lengthOfYear();
+    if (end.epochDay() <= 0 || endsALongGoneYear || startsAfter(end)) {
       throw new BadFieldException(
           ("%s is \"%s\", which often means that the line has no end; if so, say blank = [\"%s\"]"
                   + " in the mapping file, and otherwise skip { \"%s\" = \"%s\" }")
               .formatted(column, field, field, column, field));
     }
+  }
+
+  /** A line that never took effect may end on the eve of its start, but no sooner. */
+  private boolean startsAfter(Date end) {
+    return bounds.stream()
+        .filter(bound -> bound.role.equals(Layout.VALID_FROM))
+        .anyMatch(
+            bound ->
+                layout.dates().tryToRead(csv.value(bound.place)) instanceof Date start
+                    && start.epochDay() > end.epochDay() + 1);
   }
 
   private boolean admitsToday(String role, Date day) {

@@ -27,6 +27,8 @@ public final class CsvScanner {
 
   private final byte[] field = new byte[SizeLimits.TEXT_BYTES];
   private int length;
+  private boolean isQuoted;
+  private boolean endsInput;
   private int rowBytes;
   private long line = 1;
   private long rowLine = 1;
@@ -39,7 +41,7 @@ public final class CsvScanner {
   /**
    * @param separator an ASCII character
    * @param allowsBareQuotes whether a field that does not start with a quote may hold one, as in
-   *     {@code 1/2" bolt}
+   *     {@code 1/2" bolt}, and spaces may stand around one that does
    */
   public CsvScanner(InputStream in, char separator, boolean allowsBareQuotes) {
     this.in = in;
@@ -75,7 +77,16 @@ public final class CsvScanner {
     length = 0;
     fieldsInRow++;
     int first = next();
-    int after = first == '"' ? readQuoted() : readPlain(first);
+    for (; allowsBareQuotes && first == ' '; first = next()) {
+      append(first);
+    }
+    isQuoted = first == '"';
+    length = isQuoted ? 0 : length;
+    int after = isQuoted ? readQuoted() : readPlain(first);
+    while (allowsBareQuotes && after == ' ') {
+      after = next();
+    }
+    endsInput = after == END;
     rowBytes += length;
     if (after == '\r' || after == '\n') {
       endLine(after);
@@ -92,6 +103,15 @@ public final class CsvScanner {
 
   public int length() {
     return length;
+  }
+
+  public boolean isQuoted() {
+    return isQuoted;
+  }
+
+  /** Whether nothing follows the field, not even the end of its line. */
+  public boolean endsInput() {
+    return endsInput;
   }
 
   int rowBytes() {

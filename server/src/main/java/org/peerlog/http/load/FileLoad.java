@@ -60,7 +60,9 @@ final class FileLoad implements LoadRoutes.BodyReader {
     MemoryAccount memory = call.exchange().memory();
     memory.reserve(READING_BYTES);
     Date today = Date.of(LocalDate.now(ZoneOffset.UTC));
-    var feed = new Feed(staging.program(), call.peer().name(), members, today);
+    var feed =
+        new Feed(
+            staging.program(), call.peer().name(), members, today, mode == Section.Mode.REPLACE);
     remarks = feed.remarks();
     Fuel.Payer payer =
         (work, bytes) -> {

@@ -72,23 +72,23 @@ final class UploadedFiles implements Closeable {
   }
 
   private Input add(@Nullable String role, @Nullable String name) {
-    boolean isKnown =
-        "file".equals(role) || "table".equals(role) || ("map".equals(role) && mapping == null);
+    boolean isData = "file".equals(role) || "frame".equals(role);
+    boolean isKnown = isData || "table".equals(role) || ("map".equals(role) && mapping == null);
     if (!isKnown || name == null || saved.size() == MOST_PARTS) {
       throw Refusal.invalid(
-          "each part needs a filename, and the name file, table or map; there may be one map, and"
-              + " 200 parts");
+          "each part needs a filename, and the name file, frame, table or map; there may be one"
+              + " map, and 200 parts");
     }
     try {
       saved.add(Files.createTempFile(Files.createDirectories(folder), "upload", null));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    var input = new Input(baseName(name), saved.getLast());
+    var input = new Input(baseName(name), saved.getLast(), "frame".equals(role));
     if (byName.put(input.name(), input) != null) {
       throw Refusal.invalid("two files are called %s; rename one".formatted(input.name()));
     }
-    if ("file".equals(role)) {
+    if (isData) {
       data.add(input);
     } else if ("map".equals(role)) {
       mapping = input;

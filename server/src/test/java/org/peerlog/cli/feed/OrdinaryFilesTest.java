@@ -181,10 +181,10 @@ class OrdinaryFilesTest {
   }
 
   @Test
-  void textInAnOwnRelationIsSavedAsItIs() throws IOException {
+  void textInAnOwnRelationIsSavedAsItIsButForTheFormOfItsAccents() throws IOException {
     acme.owner("own-rules").installRules(".decl note(id: text, n: int = 7).");
     acme.file("note.csv", "n,id\n,\" A\u0308 \"\n3.0,\n").runAt("own-rules", "sync").expect(0);
     assertThat(acme.owner("own-rules").ask("?- note(I, N).").rows())
-        .containsExactlyInAnyOrder(List.of(" A\u0308 ", 7L), List.of("", 3L));
+        .containsExactlyInAnyOrder(List.of(" Ä ", 7L), List.of("", 3L));
   }
 }
