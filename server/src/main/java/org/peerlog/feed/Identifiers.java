@@ -1,5 +1,6 @@
 package org.peerlog.feed;
 
+import org.peerlog.value.Value;
 import java.text.Normalizer;
 import java.time.Month;
 import java.time.format.TextStyle;
@@ -54,6 +55,18 @@ public final class Identifiers {
   /** An accent may be part of its letter or follow it, and both are the same name. */
   public static String normalized(String name) {
     return Normalizer.normalize(name, Normalizer.Form.NFC);
+  }
+
+  /** As {@link #normalized(String)}. Any other value is given back. */
+  public static Value normalized(Value value) {
+    if (value instanceof Text text) {
+      for (byte each : text.utf8()) {
+        if (each < 0) {
+          return Value.of(normalized(text.toString()));
+        }
+      }
+    }
+    return value;
   }
 
   /** Whether audits match this column's values against others. */

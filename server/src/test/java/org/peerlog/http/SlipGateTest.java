@@ -372,6 +372,20 @@ class SlipGateTest {
   }
 
   @Test
+  void everyWayInPutsAccentsInOneFormAndCanRemoveEither() throws Exception {
+    var apart = FactChange.of("part,BU\u0308GEL");
+    for (Callable<TestApi.Reply> way : waysIn(apart, List.of(), new Random(1))) {
+      acme.set(RULES, List.of());
+      assertThat(needs(way.call())).isEmpty();
+      assertThat(acme.facts()).containsExactly("part,BÜGEL");
+    }
+    acme.set(RULES, apart.appliedTo(acme.facts()));
+    assertThat(needs(acme.post("", new FactChange(apart.added(), List.of())))).isEmpty();
+    assertThat(acme.facts()).isEmpty();
+    assertThat(needs(acme.api.asOwner("PUT /rules", RULES + "raw(\"BU\u0308GEL\")."))).isEqualTo("names");
+  }
+
+  @Test
   void aSmallFileOfBillsThatIsCutShortNeedsTheFlag() throws Exception {
     String rivets =
         IntStream.range(0, 40).mapToObj("bom,DOOR,R%d,smelt,1 "::formatted).collect(joining());

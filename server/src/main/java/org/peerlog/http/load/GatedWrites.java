@@ -1,5 +1,7 @@
 package org.peerlog.http.load;
 
+import java.util.Arrays;
+import org.peerlog.feed.Identifiers;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.vertx.core.Future;
 import java.util.List;
@@ -36,8 +38,7 @@ public final class GatedWrites {
     LoadOptions options =
         LoadOptions.of(call.exchange().request().query()).by(WayIn.FACTS, facts.ifVersion());
     Program rules = call.latest().program();
-    if (SlipGate.guards(rules, facts.add().keySet())
-        || SlipGate.guards(rules, facts.remove().keySet())) {
+    if (needsTheGate(rules, facts.add()) || needsTheGate(rules, facts.remove())) {
       return judgeAndSave(call, facts, options);
     }
     var unjudged = new Write.Facts(facts.remove(), facts.add(), options.ifVersion(), rules);
@@ -50,6 +51,15 @@ public final class GatedWrites {
                         instanceof StaleException
                     ? judgeAndSave(call, facts, options)
                     : Future.failedFuture(failure));
+  }
+
+  private static boolean needsTheGate(Program rules, Map<String, List<Value[]>> rows) {
+    return SlipGate.guards(rules, rows.keySet())
+        || (StandardTables.underlie(rules)
+            && rows.values().stream()
+                .flatMap(List::stream)
+                .flatMap(Arrays::stream)
+                .anyMatch(value -> !Identifiers.normalized(value).equals(value)));
   }
 
   private Future<ObjectNode> judgeAndSave(Call call, Write.Facts facts, LoadOptions options) {

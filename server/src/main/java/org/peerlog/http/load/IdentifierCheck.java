@@ -1,5 +1,7 @@
 package org.peerlog.http.load;
 
+import org.peerlog.language.Program;
+import org.peerlog.store.load.Origin;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.peerlog.bills.Provenance;
@@ -26,6 +28,12 @@ final class IdentifierCheck implements GateCheck {
 
   @Override
   public void check(Proposal write, LoadNotes notes) {
+    if (write.changesRules() && !isNormal(write.after.rules()) && isNormal(write.before.rules())) {
+      notes.problem(
+          (Origin) null,
+          "the rules write an accent as a separate character, so that name would match no fact;"
+              + " save them in Unicode's form NFC");
+    }
     Comparison staged = write.staged;
     for (String relation : staged.relations()) {
       if (relation.equals(Provenance.RELATION)) {
@@ -53,5 +61,9 @@ final class IdentifierCheck implements GateCheck {
         }
       }
     }
+  }
+
+  private static boolean isNormal(Program rules) {
+    return Identifiers.normalized(rules.source()).equals(rules.source());
   }
 }

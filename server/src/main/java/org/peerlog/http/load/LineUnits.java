@@ -1,5 +1,8 @@
 package org.peerlog.http.load;
 
+import java.util.List;
+import java.util.Arrays;
+import org.peerlog.client.Check;
 import static org.peerlog.http.load.StandardTables.BOM;
 import static org.peerlog.language.StandardRelease.UNITS;
 
@@ -43,7 +46,7 @@ final class LineUnits {
   /** The units that the sections name, with the origins of their lines. */
   static RowSorter named(LoadRequest request, Comparison staged) {
     RowSorter units = staged.newSorter();
-    if (request.sections().stream().anyMatch(section -> !unitOf(section).isEmpty())) {
+    if (namesAny(request)) {
       for (RowCursor lines = staged.given(BOM); lines.next(); ) {
         String unit = unitOf(request, lines.origin());
         if (!unit.isEmpty() && lines.row() instanceof Value[] line && line.length > KEY) {
@@ -99,7 +102,11 @@ final class LineUnits {
   /** No option lets this pass: once a unit is lost, no total can tell that it is wrong. */
   static void refuseIfLost(LoadRequest request, Comparison staged, LoadNotes notes) {
     Program rules = staged.before().program();
-    if (!StandardTables.underlie(rules) || StandardRelease.storesUnits(rules)) {
+    if (!StandardTables.underlie(rules)) {
+      refuseMixed(request, staged, notes);
+      return;
+    }
+    if (StandardRelease.storesUnits(rules)) {
       return;
     }
     RowCursor units = named(request, staged).sorted();
@@ -111,5 +118,36 @@ final class LineUnits {
                   + " run `peerlog rules upgrade` with the owner's token, and give the file again")
               .formatted(units.row()[1], UnitNames.describe(units.row()[KEY].toString())));
     }
+  }
+
+  /** Other rules store no units, so each part must have the same one in all the upload's lines. */
+  private static void refuseMixed(LoadRequest request, Comparison staged, LoadNotes notes) {
+    if (request.skips(Check.QUANTITIES) || !namesAny(request)) {
+      return;
+    }
+    RowSorter uses = staged.newSorter();
+    List<String> columns = StandardTables.columnNames(staged.before().program(), BOM);
+    int part = columns.indexOf("part");
+    int supplier = columns.indexOf("supplier");
+    for (RowCursor lines = staged.given(BOM); part >= 0 && lines.next(); ) {
+      Value[] line = lines.row();
+      Value maker = supplier >= 0 && request.isMember(line[supplier]) ? line[supplier] : request.self();
+      uses.add(new Value[] {line[part], maker, Value.of(unitOf(request, lines.origin()))}, lines.origin());
+    }
+    notes.begin(Check.QUANTITIES);
+    Value[] last = null;
+    for (RowCursor sorted = uses.sorted(); sorted.next(); last = sorted.row()) {
+      Value[] use = sorted.row();
+      if (last != null && Arrays.mismatch(last, use) == 2) {
+        notes.problem(
+            sorted,
+            "%s has %s here, but %s in another line, so its total would be wrong; give it one unit"
+                .formatted(use[0], UnitNames.describe(use[2].toString()), UnitNames.describe(last[2].toString())));
+      }
+    }
+  }
+
+  private static boolean namesAny(LoadRequest request) {
+    return request.sections().stream().anyMatch(section -> !unitOf(section).isEmpty());
   }
 }

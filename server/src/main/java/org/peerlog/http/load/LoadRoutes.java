@@ -1,5 +1,6 @@
 package org.peerlog.http.load;
 
+import org.peerlog.feed.Identifiers;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -174,12 +175,16 @@ public final class LoadRoutes {
   }
 
   static Staging stage(Call call, Program rules, LoadTurn turn) {
-    return new Staging(
+    var staging = new Staging(
         rules,
         call.copy().scratchFolder(),
         call.exchange().memory(),
         LoadLimits.DEFAULTS,
         turn::checkWanted);
+    if (StandardTables.underlie(rules)) {
+      staging.normalizeBy(Identifiers::normalized);
+    }
+    return staging;
   }
 
   static Refusal refusal(Exception failure, Exchange exchange) {

@@ -99,7 +99,7 @@ final class StandardTables {
         .indexOf("quantity");
   }
 
-  private static List<String> columnNames(Program rules, String name) {
+  static List<String> columnNames(Program rules, String name) {
     return FactRows.declaration(rules, name) instanceof Declaration declared
         ? declared.columns().stream().map(Column::name).toList()
         : List.of();

@@ -83,10 +83,14 @@ final class UnitCheck implements GateCheck {
     }
 
     private void refuse(Use use, Use other) {
+      String place =
+          use.origin != null && other.origin != null && other.origin.line() > 0
+              ? " on " + RepeatedLines.describe(write.request, other.origin, use.origin)
+              : "";
       String message =
           ("%s has %s, but %s, so it would have no total; give it one unit, convert with bom.units"
                   + " in the mapping file, or `peerlog sync` all your bills with their units")
-              .formatted(write.quote(use.part, use.origin), describe(use), describe(other));
+              .formatted(write.quote(use.part, use.origin), describe(use), describe(other) + place);
       if (use.unit.equals(PIECES) || other.unit.equals(PIECES)) {
         notes.unmatched(use.origin, message);
       } else {

@@ -1,5 +1,7 @@
 package org.peerlog.store.load;
 
+import java.util.Arrays;
+import java.util.function.UnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.file.Path;
@@ -45,6 +47,7 @@ public final class Staging implements AutoCloseable {
   private final Map<String, StagedRelation> relations = new LinkedHashMap<>();
   private @Nullable StagedRelation current;
   private SortedMap<Integer, Value> where = new TreeMap<>();
+  private UnaryOperator<Value> normalForm = UnaryOperator.identity();
   private long rows;
 
   /** In a fork, how many sections the upload has. */
@@ -91,6 +94,11 @@ public final class Staging implements AutoCloseable {
     return fork;
   }
 
+  /** From now on each value is taken in this form, and a row is removed in both. Not in a fork. */
+  public void normalizeBy(UnaryOperator<Value> form) {
+    normalForm = form;
+  }
+
   /** Whether the client sent that row, and no attempt added it. */
   public boolean isUploaded(@Nullable Origin origin) {
     return origin != null && origin.section() < uploadedSections;
@@ -114,6 +122,8 @@ public final class Staging implements AutoCloseable {
     }
     where = byPlace(section, relation.shape);
     if (section.mode() == Section.Mode.REPLACE) {
+      relation.replace(where);
+      where.replaceAll((_, value) -> normalForm.apply(value));
       relation.replace(where);
     } else if (!where.isEmpty()) {
       throw invalid("only a section that replaces rows may have `where`", "leave it out");
@@ -157,7 +167,9 @@ public final class Staging implements AutoCloseable {
    */
   public void add(Value[] given, long line) {
     StagedRelation relation = requireNonNull(current, "no section has begun");
-    Value[] row = relation.shape.fit(given, line);
+    var normal = new Value[given.length];
+    Arrays.setAll(normal, i -> normalForm.apply(given[i]));
+    Value[] row = relation.shape.fit(normal, line);
     if (!where.isEmpty()
         && !where.entrySet().stream()
             .allMatch(each -> row[each.getKey()].equals(each.getValue()))) {
@@ -169,6 +181,9 @@ public final class Staging implements AutoCloseable {
     boolean isWanted = sections.getLast().mode() != Section.Mode.REMOVE;
     (isWanted ? relation.wanted : relation.unwanted)
         .add(row, new Origin(sections.size() - 1, line));
+    if (!isWanted && !Arrays.equals(normal, given)) {
+      relation.unwanted.add(relation.shape.fit(given, line), new Origin(sections.size() - 1, line));
+    }
     relation.difference = null;
     relation.rows++;
     rows++;
