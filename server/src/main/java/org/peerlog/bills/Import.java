@@ -20,7 +20,15 @@ public record Import(
 
   /**
    * @param bill null if the document does not say what is in the part, and empty if nothing is
-   * @param units of those lines that do not count pieces, in their canonical spelling
+   * @param units of the lines that state one, in their canonical spelling
+   * @param isMakerAssumed whether the document names no maker, so that the peer is taken for it
+   * @param isIncomplete whether the document says that it does not list all that is in the part
    */
-  public record Part(String id, String maker, @Nullable List<Line> bill, Map<Line, String> units) {}
+  public record Part(
+      String id,
+      String maker,
+      @Nullable List<Line> bill,
+      Map<Line, String> units,
+      boolean isMakerAssumed,
+      boolean isIncomplete) {}
 }

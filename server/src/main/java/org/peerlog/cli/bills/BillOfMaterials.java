@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.bills.Import.Part;
 import org.peerlog.bills.Import.Product;
 import org.peerlog.bills.Line;
+import org.peerlog.bills.PartKey;
 import org.peerlog.bills.Remarks;
 import org.peerlog.cli.bills.Document.Completeness;
 import org.peerlog.cli.output.Failure;
@@ -41,7 +42,7 @@ final class BillOfMaterials {
   private final Descriptions ofMembers = new Descriptions();
 
   /** By a part's number, and the maker under which totals count it. */
-  private final Map<List<String>, Use> firstUses = new HashMap<>();
+  private final Map<PartKey, Use> firstUses = new HashMap<>();
 
   private record Use(String document, Item item) {}
 
@@ -59,13 +60,15 @@ final class BillOfMaterials {
         graph.hasAll(completeness.doubted()) && !completeness.hasGeneralDoubt()
             ? graph.items(completeness.doubted())
             : graph.kept();
-    Set<List<String>> doubtedParts =
-        doubted.stream().map(item -> List.of(item.id(), item.maker())).collect(toSet());
+    Set<PartKey> doubtedParts = doubted.stream().map(Item::key).collect(toSet());
+    Set<PartKey> doubtedByName =
+        graph.items(completeness.doubted()).stream().map(Item::key).collect(toSet());
     Set<Item> statedEmpty = graph.items(document.statedEmpty());
-    statedEmpty.removeAll(doubted);
+    statedEmpty.removeIf(item -> doubtedParts.contains(item.key()));
     Set<Item> complete = graph.items(completeness.complete());
     boolean mayBeAnExcerpt = completeness.mayBeAnExcerpt() && !complete.contains(root);
-    Set<Part> parts = new LinkedHashSet<>();
+    List<Part> parts = new ArrayList<>();
+    List<Item> unattributed = new ArrayList<>();
     for (Item item : graph.kept()) {
       if (!item.hasNumberAndMakerOf(root)) {
         checkUnit(document, item);
@@ -75,10 +78,23 @@ final class BillOfMaterials {
         continue;
       }
       List<Line> bill = billOf(document, graph, item, statedEmpty.contains(item));
-      (item.maker().equals(naming.owner()) ? own : ofNonMembers).add(document.name(), item, bill);
-      parts.add(new Part(item.id(), item.maker(), bill, unitsOf(graph, item, bill)));
+      boolean isOwn = item.maker().equals(naming.owner());
+      (isOwn ? own : ofNonMembers).add(document.name(), item, bill);
+      boolean isComponent = !item.hasNumberAndMakerOf(root);
+      parts.add(
+          new Part(
+              item.id(),
+              item.maker(),
+              bill,
+              unitsOf(graph, item, bill),
+              isOwn && isComponent && !item.namesItsMaker(),
+              doubtedByName.contains(item.key())));
+      // A part of ours that is only named is a finding, unless the peer knows it already.
+      if (isComponent && item.hasUnknownMaker() && !(isOwn && bill == null)) {
+        unattributed.add(item);
+      }
       boolean isAssembly = item.equals(root) || !graph.contentsOf(item).isEmpty();
-      if ((isAssembly && doubtedParts.contains(List.of(item.id(), item.maker())))
+      if ((isAssembly && doubtedParts.contains(item.key()))
           || (mayBeAnExcerpt && bill != null && !complete.contains(item))) {
         partial.add(item.id());
       }
@@ -92,28 +108,37 @@ final class BillOfMaterials {
                 .filter(each -> !each.name().isEmpty())
                 .map(naming::number)
                 .collect(toSet())));
+    remarks.object(
+        Check.MAKERS,
+        "The supplier of these is blank or NOASSERTION, and a site certificate could pass them: %s."
+            + " Name their makers.",
+        numbers(unattributed));
     remarkOn(graph);
   }
 
   private static Map<Line, String> unitsOf(
       PartGraph graph, Item assembly, @Nullable List<Line> bill) {
-    Map<List<String>, String> byPart = new HashMap<>();
+    Map<PartKey, String> byPart = new HashMap<>();
     for (Item part : graph.contentsOf(assembly).keySet()) {
-      byPart.put(List.of(part.id(), part.maker()), UnitNames.canonical(part.unit()));
+      if (!part.unit().isEmpty()) {
+        byPart.put(part.key(), UnitNames.canonical(part.unit()));
+      }
     }
     Map<Line, String> units = new HashMap<>();
     for (Line line : bill == null ? List.<Line>of() : bill) {
-      units.put(line, byPart.getOrDefault(List.of(line.part(), line.supplier()), ""));
+      if (byPart.get(line.partKey()) instanceof String unit) {
+        units.put(line, unit);
+      }
     }
-    units.values().removeIf(String::isEmpty);
-    return Map.copyOf(units);
+    return units;
   }
 
   /** A part in two units would have no total. */
   private void checkUnit(Document document, Item item) {
     String maker = naming.keepsBillOf(item) ? naming.owner() : item.maker();
     Use first =
-        firstUses.computeIfAbsent(List.of(item.id(), maker), _ -> new Use(document.name(), item));
+        firstUses.computeIfAbsent(
+            new PartKey(item.id(), maker), _ -> new Use(document.name(), item));
     if (!UnitNames.canonical(item.unit()).equals(UnitNames.canonical(first.item.unit()))) {
       throw Failure.badInput(
           ("'%s' has the unit '%s' as %s in %s, and '%s' as %s in %s, so its total would be wrong;"
@@ -166,14 +191,14 @@ final class BillOfMaterials {
     if (graph.contentsOf(assembly).isEmpty()) {
       return isStatedEmpty ? List.of() : null;
     }
-    Map<List<String>, BigDecimal> sums = new LinkedHashMap<>();
+    Map<PartKey, BigDecimal> sums = new LinkedHashMap<>();
     graph
         .contentsOf(assembly)
         .forEach(
             (part, quantity) -> {
               if (part.equals(assembly) || !part.hasNumberAndMakerOf(assembly)) {
-                sums.merge(List.of(part.id(), part.maker()), quantity, BigDecimal::add);
-              } else if (!assembly.equals(graph.root()) || !part.isSamePart(assembly)) {
+                sums.merge(part.key(), quantity, BigDecimal::add);
+              } else {
                 throw Failure.badInput(
                     "%s: %s holds %s, and both would be '%s', which would seem to contain itself. %s"
                         .formatted(
@@ -186,8 +211,8 @@ final class BillOfMaterials {
             });
     List<Line> bill = new ArrayList<>();
     sums.forEach(
-        (part, sum) -> bill.add(new Line(assembly.id(), part.getFirst(), part.getLast(), sum)));
-    return bill.isEmpty() ? null : bill;
+        (part, sum) -> bill.add(new Line(assembly.id(), part.number(), part.maker(), sum)));
+    return bill;
   }
 
   private void remarkOn(PartGraph graph) {

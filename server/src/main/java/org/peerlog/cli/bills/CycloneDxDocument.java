@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.bills.Document.Completeness;
@@ -35,8 +36,16 @@ final class CycloneDxDocument {
     }
   }
 
-  /** From CycloneDX's own list of properties for hardware. */
-  private static final String QUANTITY = "cdx:device:quantity";
+  /** The one in CycloneDX's own list of properties for hardware, or else a tool's. */
+  private static final List<Pattern> QUANTITIES =
+      List.of(
+          Pattern.compile("(?i)cdx:device:quantity"),
+          Pattern.compile("(?i)([^:]*:)?(quantity|qty)"));
+
+  /** The unit in {@code erp:weight:unit} is not that of the quantity. */
+  private static final Pattern OTHER_MEASURE =
+      Pattern.compile(
+          "(?i)(weight|mass|length|width|height|depth|size|dimensions?|volume|price|cost|time):");
 
   private static final Set<String> DOCUMENT_FIELDS =
       words(
@@ -209,6 +218,7 @@ final class CycloneDxDocument {
                 null,
                 null,
                 null,
+                /* isCompanyUnknown= */ false,
                 null,
                 "",
                 List.of()));
@@ -238,33 +248,46 @@ final class CycloneDxDocument {
         && list(node, "externalReferences").anyMatch(link -> "bom".equals(text(link, "type")))) {
       describedElsewhere.add(reference);
     }
-    List<String> quantities =
-        list(node, "properties")
-            .filter(this::isQuantity)
-            .map(property -> tidy(text(property, "value")))
-            .distinct()
-            .toList();
+    String company = manufacturer != null ? manufacturer : company(node, "supplier");
     return new Component(
         tidy(text(node, "name")),
         tidy(text(node, "group")),
         tidy(text(node, "version")),
         tidy(text(node, "purl")),
         reference,
-        manufacturer != null ? manufacturer : company(node, "supplier"),
+        company,
         publisher(node),
-        quantities.isEmpty() ? null : String.join(" and ", quantities),
+        company == null && (node.hasNonNull("manufacturer") || node.hasNonNull("supplier")),
+        quantity(node),
         unit(node),
         partsIn(node));
   }
 
+  /** Several that differ are joined, and so are no number. */
+  private @Nullable String quantity(JsonNode component) {
+    return QUANTITIES.stream()
+        .map(
+            pattern ->
+                list(component, "properties")
+                    .filter(property -> pattern.matcher(nameOf(property)).matches())
+                    .map(property -> tidy(text(property, "value")))
+                    .distinct()
+                    .toList())
+        .filter(values -> !values.isEmpty())
+        .map(values -> String.join(" and ", values))
+        .findFirst()
+        .orElse(null);
+  }
+
   /** CycloneDX has no field for it, so tools use a property of their own, like {@code erp:uom}. */
   private String unit(JsonNode component) {
-    List<JsonNode> properties = list(component, "properties").toList();
+    List<JsonNode> properties =
+        list(component, "properties")
+            .filter(each -> !OTHER_MEASURE.matcher(nameOf(each)).find())
+            .toList();
     int found =
         UnitNames.find(
-            properties.stream()
-                .map(each -> tidy(text(each, "name")).replaceFirst(".*:", ""))
-                .toList());
+            properties.stream().map(each -> nameOf(each).replaceFirst(".*:", "")).toList());
     return found < 0 ? "" : tidy(text(properties.get(found), "value"));
   }
 
@@ -280,11 +303,11 @@ final class CycloneDxDocument {
         .orElse(null);
   }
 
-  private boolean isQuantity(JsonNode property) {
+  private String nameOf(JsonNode property) {
     if (!property.hasNonNull("name")) {
       checkFields(property, "a property", PROPERTY_FIELDS);
     }
-    return QUANTITY.equalsIgnoreCase(tidy(text(property, "name")));
+    return tidy(text(property, "name"));
   }
 
   private @Nullable String company(JsonNode component, String role) {

@@ -1,12 +1,14 @@
 package org.peerlog.cli.bills;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.bills.Line;
+import org.peerlog.bills.PartKey;
 import org.peerlog.cli.output.Failure;
 
 /**
@@ -22,7 +24,7 @@ final class Descriptions {
   /** By number, the first component of each maker and version. */
   private final Map<String, Map<List<String>, Mention>> mentions = new HashMap<>();
 
-  private final Map<List<String>, Mention> firstByNumberAndMaker = new HashMap<>();
+  private final Map<PartKey, Mention> firstByNumberAndMaker = new HashMap<>();
 
   private record Mention(String file, Item item, @Nullable Set<Line> bill) {}
 
@@ -30,9 +32,8 @@ final class Descriptions {
    * @param bill null if the document does not say what is in the component
    */
   void add(String file, Item item, @Nullable List<Line> bill) {
-    var mention = new Mention(file, item, bill == null ? null : Set.copyOf(bill));
-    Mention first =
-        firstByNumberAndMaker.computeIfAbsent(List.of(item.id(), item.maker()), _ -> mention);
+    var mention = new Mention(file, item, bill == null ? null : new HashSet<>(bill));
+    Mention first = firstByNumberAndMaker.computeIfAbsent(item.key(), _ -> mention);
     if (!first.item.group().equals(item.group())) {
       throw clash("components of different groups would both be", first, mention);
     }
@@ -56,8 +57,9 @@ final class Descriptions {
         (id, withBill) -> {
           var all = mentions.getOrDefault(id, Map.of()).values();
           for (Mention named : all) {
-            if (all.stream()
-                .noneMatch(each -> each.bill != null && each.item.isSamePart(named.item))) {
+            if (named.bill == null
+                && all.stream()
+                    .noneMatch(each -> each.bill != null && each.item.isSamePart(named.item))) {
               throw clash(
                   "a part would get the bill of another maker's or version's", withBill, named);
             }

@@ -2,6 +2,7 @@ package org.peerlog.cli.bills;
 
 import static java.util.stream.Collectors.joining;
 
+import java.text.Normalizer;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ record Document(
    *
    * @param company its manufacturer, or else its supplier
    * @param publisher its publisher, or else its authors
+   * @param isCompanyUnknown whether the document has a field for the company, and no name in it
    * @param quantity as it is written
    * @param unit of the quantity, or empty
    */
@@ -41,12 +43,23 @@ record Document(
       @Nullable String reference,
       @Nullable String company,
       @Nullable String publisher,
+      boolean isCompanyUnknown,
       @Nullable String quantity,
       String unit,
       List<Component> components) {
     Component withoutPublisher() {
       return new Component(
-          name, group, version, purl, reference, company, null, quantity, unit, components);
+          name,
+          group,
+          version,
+          purl,
+          reference,
+          company,
+          null,
+          isCompanyUnknown,
+          quantity,
+          unit,
+          components);
     }
   }
 
@@ -60,8 +73,14 @@ record Document(
   record Completeness(
       Set<String> complete, Set<String> doubted, boolean hasGeneralDoubt, boolean mayBeAnExcerpt) {}
 
-  /** A name without the white space that a formatter or an editor has put around or into it. */
+  /**
+   * A name without the white space that a formatter or an editor has put around or into it, and
+   * with each accent as part of its letter.
+   */
   static String tidy(@Nullable String text) {
-    return text == null ? "" : text.strip().lines().map(String::strip).collect(joining(" "));
+    return text == null
+        ? ""
+        : Normalizer.normalize(
+            text.strip().lines().map(String::strip).collect(joining(" ")), Normalizer.Form.NFC);
   }
 }

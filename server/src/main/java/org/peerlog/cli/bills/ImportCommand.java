@@ -204,9 +204,19 @@ public final class ImportCommand implements Callable<Integer> {
               .map(
                   line ->
                       part.units().get(line) instanceof String unit
-                          ? List.of(line.part(), line.supplier(), line.quantity(), unit)
+                          ? List.of(
+                              line.part(),
+                              line.supplier(),
+                              line.quantity(),
+                              unit.isEmpty() ? "each" : unit)
                           : List.of(line.part(), line.supplier(), line.quantity()))
               .toList());
+    }
+    if (part.isMakerAssumed()) {
+      json.put("maker_assumed", true);
+    }
+    if (part.isIncomplete()) {
+      json.put("incomplete", true);
     }
     return json;
   }

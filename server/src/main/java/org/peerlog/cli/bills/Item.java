@@ -1,6 +1,7 @@
 package org.peerlog.cli.bills;
 
 import java.math.BigDecimal;
+import org.peerlog.bills.PartKey;
 import org.peerlog.cli.bills.Document.Component;
 
 /**
@@ -51,6 +52,15 @@ final class Item {
 
   boolean namesItsMaker() {
     return component.company() != null || component.publisher() != null;
+  }
+
+  /** Leaving a maker out means "ours". A blank one, or SPDX's NOASSERTION, means "not known". */
+  boolean hasUnknownMaker() {
+    return component.isCompanyUnknown() && !namesItsMaker();
+  }
+
+  PartKey key() {
+    return new PartKey(id, maker);
   }
 
   /** How a person finds it in its document. */

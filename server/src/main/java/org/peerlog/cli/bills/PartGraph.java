@@ -19,6 +19,7 @@ import java.util.function.Predicate;
 import org.peerlog.cli.bills.Document.Component;
 import org.peerlog.cli.bills.Document.Dependency;
 import org.peerlog.cli.output.Failure;
+import org.peerlog.language.check.StrongComponents;
 
 /**
  * What goes into what in one document.
@@ -62,12 +63,48 @@ final class PartGraph {
     // Whatever is listed is in the product, even where the graph does not say how.
     listed.stream().filter(item -> !users.containsKey(item)).forEach(item -> link(root, item));
     Set<Item> reached = within(List.of(root), _ -> true);
-    listed.stream()
-        .filter(item -> !reached.contains(item))
-        .filter(item -> within(contentsOf(item).keySet(), _ -> true).contains(item))
+    List<Item> unreached = listed.stream().filter(item -> !reached.contains(item)).toList();
+    var loops = new StrongComponents<>(unreached, item -> contentsOf(item).keySet());
+    unreached.stream()
+        .filter(
+            item ->
+                contentsOf(item).keySet().stream().anyMatch(part -> loops.areTogether(item, part)))
         .forEach(onLoop -> link(root, onLoop));
     settleQuantities(users);
+    mergeRepeatsInsideThemselves();
     liftOutOfMembersParts(item -> !nestedIn.containsKey(item) && !placed.contains(item));
+  }
+
+  /**
+   * Tools list a module's main package inside it, under the same name. The two are one part, which
+   * holds all that either does.
+   */
+  private void mergeRepeatsInsideThemselves() {
+    Map<Item, List<Item>> twins = new LinkedHashMap<>();
+    contents.forEach(
+        (assembly, parts) -> {
+          for (Item part : parts.keySet()) {
+            if (!part.equals(assembly) && part.isSamePart(assembly)) {
+              twins.computeIfAbsent(assembly, _ -> new ArrayList<>()).add(part);
+              twins.computeIfAbsent(part, _ -> new ArrayList<>()).add(assembly);
+            }
+          }
+        });
+    while (!twins.isEmpty()) {
+      Set<Item> group = new LinkedHashSet<>();
+      var next = new ArrayDeque<>(List.of(twins.keySet().iterator().next()));
+      while (next.poll() instanceof Item item) {
+        if (twins.remove(item) instanceof List<Item> others) {
+          group.add(item);
+          next.addAll(others);
+        }
+      }
+      Map<Item, BigDecimal> all = new LinkedHashMap<>();
+      group.forEach(
+          item -> contentsOf(item).forEach((part, n) -> all.merge(part, n, BigDecimal::max)));
+      all.keySet().removeAll(group);
+      group.forEach(item -> contents.put(item, all));
+    }
   }
 
   /**

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.peerlog.cli.bills.Document.tidy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.bills.Document.Completeness;
 import org.peerlog.cli.bills.Document.Component;
@@ -32,10 +33,15 @@ import org.spdx.library.model.v2.SpdxFile;
 import org.spdx.library.model.v2.SpdxNoAssertionElement;
 import org.spdx.library.model.v2.SpdxNoneElement;
 import org.spdx.library.model.v2.SpdxPackage;
+import org.spdx.library.model.v2.enumerations.RelationshipType;
 import org.spdx.storage.simple.InMemSpdxStore;
 
 /** Reads an SPDX 2 document in JSON. Its packages are parts, and its files are not. */
 final class SpdxBill {
+  private record Link(String from, RelationshipType kind, String to) {}
+
+  private static final String DOCUMENT = "SPDXRef-DOCUMENT";
+  private static final String NONE = "NONE";
   private static final String NAMESPACE = "urn:peerlog:import";
   private static final Set<String> READ_FIELDS =
       Set.of("SPDXID", "name", "versionInfo", "originator", "supplier");
@@ -57,14 +63,8 @@ final class SpdxBill {
   private final String name;
   private final Map<String, Component> packages = new LinkedHashMap<>();
   private final Set<String> products = new LinkedHashSet<>();
-  private final Set<Dependency> links = new LinkedHashSet<>();
-  private final Set<String> tools = new HashSet<>();
-
-  /** What goes directly into each package or file. */
-  private final Map<String, List<String>> contents = new LinkedHashMap<>();
-
+  private final SpdxLinks links = new SpdxLinks(packages.keySet());
   private final Set<String> statedEmpty = new HashSet<>();
-  private final Set<String> doubted = new HashSet<>();
 
   private SpdxBill(String name) {
     this.name = name;
@@ -82,9 +82,15 @@ final class SpdxBill {
   }
 
   private Document read(ObjectNode json) throws InvalidSPDXAnalysisException {
+    List<Link> setAside = takeLinksFromOtherDocuments(json);
     for (JsonNode each : json.path("packages")) {
       each.path("hasFiles")
-          .forEach(file -> contentsOf(each.path("SPDXID").asText()).add(file.asText()));
+          .forEach(
+              file -> setAside.add(new Link(idOf(each), RelationshipType.CONTAINS, file.asText())));
+    }
+    for (JsonNode each : json.path("snippets")) {
+      setAside.add(
+          new Link(each.path("snippetFromFile").asText(), RelationshipType.CONTAINS, idOf(each)));
     }
     var store = new InMemSpdxStore();
     var copier = new ModelCopyManager();
@@ -92,18 +98,23 @@ final class SpdxBill {
     List<SpdxElement> elements =
         new ArrayList<>(List.of(new SpdxDocument(store, NAMESPACE, copier, false)));
     for (JsonNode each : json.path("packages")) {
-      var part = new SpdxPackage(store, NAMESPACE, each.path("SPDXID").asText(), copier, false);
+      var part = new SpdxPackage(store, NAMESPACE, idOf(each), copier, false);
       packages.put(part.getId(), component(part));
       elements.add(part);
     }
     for (JsonNode each : json.path("files")) {
-      elements.add(new SpdxFile(store, NAMESPACE, each.path("SPDXID").asText(), copier, false));
+      elements.add(new SpdxFile(store, NAMESPACE, idOf(each), copier, false));
     }
     for (SpdxElement element : elements) {
       for (Relationship relationship : element.getRelationships()) {
-        add(element, relationship);
+        add(
+            new Link(
+                element.getId(),
+                relationship.getRelationshipType(),
+                idOf(relationship.getRelatedSpdxElement().orElseThrow())));
       }
     }
+    setAside.forEach(this::add);
     if (products.isEmpty() && packages.size() == 1) {
       products.addAll(packages.keySet());
     }
@@ -113,42 +124,69 @@ final class SpdxBill {
               .formatted(name, products.size()));
     }
     String product = products.iterator().next();
-    Set<String> notShipped = notShipped(product);
-    links.removeIf(link -> notShipped.contains(link.user()));
-    doubted.removeAll(notShipped);
+    Set<String> notShipped = links.finish(product);
+    List<Dependency> dependencies = new ArrayList<>();
+    Set<String> doubted = new HashSet<>();
+    for (String assembly : packages.keySet()) {
+      for (String part :
+          notShipped.contains(assembly) ? Set.<String>of() : links.partsOf(assembly)) {
+        if (part.equals(SpdxLinks.UNKNOWN)) {
+          doubted.add(assembly);
+        } else {
+          dependencies.add(new Dependency(assembly, part));
+        }
+      }
+    }
     return new Document(
         name,
         requireNonNull(packages.remove(product)),
         List.of(),
         packages.values().stream().filter(each -> !notShipped.contains(each.reference())).toList(),
-        List.copyOf(links),
+        dependencies,
         packages.values().stream().filter(each -> notShipped.contains(each.reference())).toList(),
         statedEmpty,
         new Completeness(Set.of(), doubted, false, false));
   }
 
-  /** What only builds or tests the product, with all that only those lead to. */
-  private Set<String> notShipped(String product) {
-    Set<String> ofTools = within(tools);
-    Set<String> others = new HashSet<>(contents.keySet());
-    others.removeAll(ofTools);
-    others.add(product);
-    ofTools.removeAll(within(others));
-    return ofTools;
-  }
-
-  private List<String> contentsOf(String element) {
-    return contents.computeIfAbsent(element, _ -> new ArrayList<>());
-  }
-
-  /** The elements, and all that goes into them at any depth. */
-  private Set<String> within(Set<String> elements) {
-    Set<String> found = new HashSet<>(elements);
-    var next = new ArrayDeque<>(elements);
-    while (next.poll() instanceof String element) {
-      contents.getOrDefault(element, List.of()).stream().filter(found::add).forEach(next::add);
+  /** SPDX allows them, but the library can't hold them. */
+  private List<Link> takeLinksFromOtherDocuments(ObjectNode json) {
+    List<Link> taken = new ArrayList<>();
+    ArrayNode others = json.arrayNode();
+    for (JsonNode each : json.path("relationships")) {
+      if (!each.path("spdxElementId").asText().startsWith("DocumentRef-")) {
+        others.add(each);
+        continue;
+      }
+      String kind = each.path("relationshipType").asText();
+      try {
+        taken.add(
+            new Link(
+                SpdxLinks.UNKNOWN,
+                RelationshipType.valueOf(kind),
+                each.path("relatedSpdxElement")
+                    .asText()
+                    .replaceFirst("^DocumentRef-.*", SpdxLinks.UNKNOWN)));
+      } catch (IllegalArgumentException _) {
+        throw Failure.badInput(
+            "%s is not valid SPDX: '%s' is no relationship".formatted(name, kind));
+      }
     }
-    return found;
+    if (!taken.isEmpty()) {
+      json.set("relationships", others);
+    }
+    return taken;
+  }
+
+  private static String idOf(JsonNode element) {
+    return element.path("SPDXID").asText();
+  }
+
+  private static String idOf(SpdxElement element) {
+    return switch (element) {
+      case SpdxNoneElement _ -> NONE;
+      case SpdxNoAssertionElement _, ExternalSpdxElement _ -> SpdxLinks.UNKNOWN;
+      default -> element.getId();
+    };
   }
 
   /** Without licences and the like, whose mistakes would get a sound bill refused. */
@@ -187,21 +225,21 @@ final class SpdxBill {
     }
   }
 
-  private void add(SpdxElement from, Relationship relationship)
-      throws InvalidSPDXAnalysisException {
-    SpdxElement to = relationship.getRelatedSpdxElement().orElseThrow();
-    switch (relationship.getRelationshipType()) {
-      case DESCRIBES -> describe(from, to);
-      case DESCRIBED_BY -> describe(to, from);
-      case CONTAINS, DEPENDS_ON, STATIC_LINK, DYNAMIC_LINK, HAS_PREREQUISITE -> link(from, to);
-      case CONTAINED_BY,
-          DEPENDENCY_OF,
+  private void add(Link link) {
+    switch (link.kind) {
+      case DESCRIBES -> describe(link.from, link.to);
+      case DESCRIBED_BY -> describe(link.to, link.from);
+      case CONTAINS -> link(link.from, link.to, links::contains);
+      case CONTAINED_BY -> link(link.to, link.from, links::contains);
+      case DEPENDS_ON, STATIC_LINK, DYNAMIC_LINK, HAS_PREREQUISITE ->
+          link(link.from, link.to, links::uses);
+      case DEPENDENCY_OF,
           RUNTIME_DEPENDENCY_OF,
           OPTIONAL_DEPENDENCY_OF,
           OPTIONAL_COMPONENT_OF,
           PREREQUISITE_FOR,
           PACKAGE_OF ->
-          link(to, from);
+          link(link.to, link.from, links::uses);
       case BUILD_DEPENDENCY_OF,
           DEV_DEPENDENCY_OF,
           TEST_DEPENDENCY_OF,
@@ -210,42 +248,37 @@ final class SpdxBill {
           DEV_TOOL_OF,
           TEST_TOOL_OF,
           TEST_OF ->
-          tools.add(from.getId());
+          links.addTool(link.from);
       default -> {} // It says nothing of what is in a part.
     }
   }
 
-  private void describe(SpdxElement document, SpdxElement subject) {
-    if (document instanceof SpdxDocument && subject instanceof SpdxPackage) {
-      products.add(subject.getId());
+  private void describe(String document, String subject) {
+    if (document.equals(DOCUMENT) && packages.containsKey(subject)) {
+      products.add(subject);
     }
   }
 
-  private void link(SpdxElement assembly, SpdxElement part) {
-    if (!(assembly instanceof SpdxDocument)) {
-      contentsOf(assembly.getId()).add(part.getId());
-    }
-    if (!(assembly instanceof SpdxPackage)) {
-      return;
-    }
-    switch (part) {
-      case SpdxPackage _ -> links.add(new Dependency(assembly.getId(), part.getId()));
-      case SpdxNoneElement _ -> statedEmpty.add(assembly.getId());
-      case SpdxNoAssertionElement _, ExternalSpdxElement _ -> doubted.add(assembly.getId());
-      default -> {} // A file or a snippet.
+  private void link(String assembly, String part, BiConsumer<String, String> how) {
+    if (part.equals(NONE)) {
+      statedEmpty.add(assembly);
+    } else if (!List.of(DOCUMENT, NONE, SpdxLinks.UNKNOWN).contains(assembly)) {
+      how.accept(assembly, part);
     }
   }
 
   private static Component component(SpdxPackage part) throws InvalidSPDXAnalysisException {
-    String maker = company(part.getOriginator());
+    String originator = company(part.getOriginator());
+    String maker = originator != null ? originator : company(part.getSupplier());
     return new Component(
         tidy(part.getName().orElse("")),
         "",
         part.getVersionInfo().map(Document::tidy).filter(SpdxBill::isKnown).orElse(""),
         "",
         part.getId(),
-        maker != null ? maker : company(part.getSupplier()),
+        maker,
         null,
+        maker == null && (part.getOriginator().isPresent() || part.getSupplier().isPresent()),
         null,
         "",
         List.of());

@@ -86,10 +86,14 @@ public final class ImportRequest {
     String id = null;
     String maker = null;
     List<Value[]> rows = null;
+    boolean isMakerAssumed = false;
+    boolean isIncomplete = false;
     for (String field = in.nextField(); field != null; field = in.nextField()) {
       switch (field) {
         case "id" -> id = name(in);
         case "maker" -> maker = name(in);
+        case "maker_assumed" -> isMakerAssumed = in.flag();
+        case "incomplete" -> isIncomplete = in.flag();
         case "bill" -> rows = list(in, JsonInput::row);
         default -> throw in.unknownField();
       }
@@ -98,7 +102,7 @@ public final class ImportRequest {
       throw in.mustBe("a part with an id and a maker");
     }
     if (rows == null) {
-      return new Part(id, maker, null, Map.of());
+      return new Part(id, maker, null, Map.of(), isMakerAssumed, isIncomplete);
     }
     List<Line> bill = new ArrayList<>();
     Map<Line, String> units = new HashMap<>();
@@ -116,7 +120,7 @@ public final class ImportRequest {
         units.put(bill.getLast(), unit);
       }
     }
-    return new Part(id, maker, bill, units);
+    return new Part(id, maker, bill, units, isMakerAssumed, isIncomplete);
   }
 
   private static Check check(JsonInput in) throws IOException {
