@@ -1,58 +1,49 @@
 package org.peerlog.bills;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import org.peerlog.store.load.RowCursor;
+import org.peerlog.store.load.RowSorter;
 import org.peerlog.store.load.Section;
 import org.peerlog.store.load.Section.Mode;
 import org.peerlog.store.load.Staging;
-import org.peerlog.value.Numeric;
 import org.peerlog.value.Value;
 
-/** The rows that an import removes and adds, by relation. */
+/**
+ * Rows to remove and add, in any order. They wait in the load's file. A row that is both removed
+ * and added stays.
+ */
 public final class Edits {
-  private final Map<String, List<Value[]>> removed = new LinkedHashMap<>();
-  private final Map<String, List<Value[]>> added = new LinkedHashMap<>();
+  private final Staging staging;
+  private final Map<String, RowSorter> removed = new LinkedHashMap<>();
+  private final Map<String, RowSorter> added = new LinkedHashMap<>();
 
-  void remove(String relation, Value... row) {
-    put(removed, relation, row);
+  public Edits(Staging staging) {
+    this.staging = staging;
   }
 
-  void add(String relation, Value... row) {
-    put(added, relation, row);
+  public void remove(String relation, Value... row) {
+    removed.computeIfAbsent(relation, _ -> staging.newSorter()).add(row, null);
   }
 
-  public void putIn(Staging staging) {
-    removed.forEach((relation, rows) -> stage(staging, new Section(relation, Mode.REMOVE), rows));
-    added.forEach((relation, rows) -> stage(staging, new Section(relation, Mode.ADD), rows));
+  public void add(String relation, Value... row) {
+    added.computeIfAbsent(relation, _ -> staging.newSorter()).add(row, null);
   }
 
-  private static void stage(Staging staging, Section section, List<Value[]> rows) {
-    staging.begin(section);
-    for (int i = 0; i < rows.size(); i++) {
-      staging.add(rows.get(i), i + 1);
-    }
+  /** Makes the rows so far part of the load. */
+  public void stage() {
+    stage(removed, Mode.REMOVE);
+    stage(added, Mode.ADD);
   }
 
-  static Value[] row(Line line, Value... more) {
-    Value quantity = Numeric.exactly(line.quantity());
-    if (quantity == null) {
-      throw new ImportRefusedException("%s is too many.".formatted(line));
-    }
-    var row =
-        new ArrayList<Value>(
-            List.of(
-                Value.of(line.assembly()),
-                Value.of(line.part()),
-                Value.of(line.supplier()),
-                quantity));
-    Collections.addAll(row, more);
-    return row.toArray(Value.NONE);
-  }
-
-  private static void put(Map<String, List<Value[]>> rows, String relation, Value[] row) {
-    rows.computeIfAbsent(relation, _ -> new ArrayList<>()).add(StoredFacts.paid(row));
+  private void stage(Map<String, RowSorter> sorters, Mode mode) {
+    sorters.forEach(
+        (relation, sorter) -> {
+          staging.begin(new Section(relation, mode));
+          for (RowCursor rows = sorter.sorted(); rows.next(); ) {
+            staging.add(rows.row(), 0);
+          }
+        });
+    sorters.clear();
   }
 }

@@ -1,5 +1,7 @@
 package org.peerlog.bills;
 
+import org.peerlog.memory.Fuel;
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -9,6 +11,11 @@ import org.peerlog.client.Check;
 /** What some documents say about a peer's products, whatever their format was. */
 public record Import(
     List<Product> products, Tables tables, boolean force, Set<Check> skipped, boolean dryRun) {
+  /** Those of all the documents, with any repeats. */
+  Stream<Part> parts() {
+    return products.stream().flatMap(product -> product.parts.stream()).peek(_ -> Fuel.spend(1, 0));
+  }
+
   /**
    * One document. It is known by its product, so a later one for that product takes its place.
    *

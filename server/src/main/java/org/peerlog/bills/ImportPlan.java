@@ -1,84 +1,66 @@
 package org.peerlog.bills;
 
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.BiConsumer;
 import java.util.stream.Stream;
-import org.peerlog.bills.Import.Part;
 import org.peerlog.bills.Import.Product;
 import org.peerlog.client.Check;
-import org.peerlog.feed.Spelling;
 import org.peerlog.language.Program;
 import org.peerlog.language.StandardRelease;
-import org.peerlog.memory.Fuel;
 import org.peerlog.store.Snapshot;
 import org.peerlog.value.Value;
 
-/**
- * The one write that puts an import's bills in place of a peer's earlier ones.
- *
- * <p>Invariant: a document has the last word on its own product's bill. From a component's bill it
- * removes only lines that no other source gave, unless it is forced. Otherwise a shallow or old
- * document could erase the very line that makes an audit fail.
- */
+/** The one write that puts an import's documents in place of a peer's earlier ones. */
 public final class ImportPlan {
   /**
    * @param parts how many of the peer's own the documents have
    * @param lines all that the documents give
    */
-  public record Outcome(
-      Edits edits, int parts, List<Line> lines, int added, int removed, List<String> notes) {}
+  public record Outcome(int parts, List<Line> lines, int added, long removed, Remarks remarks) {}
 
-  /** So many new products are compared with every stored part, for a slip or a revision. */
-  private static final int MOST_COMPARED = 200;
+  /**
+   * @param maySeeStoredValues false for a loader's token, which may write but not read
+   */
+  public record Importer(String owner, Set<String> members, boolean maySeeStoredValues) {}
 
   private final Import request;
   private final Tables tables;
   private final String owner;
+  private final Program rules;
   private final boolean isStandard;
-  private final boolean hasRaw;
   private final StoredFacts stored;
   private final Provenance provenance;
   private final NewBills given;
-  private final ImportedUnits units;
-  private final Set<Line> removed = new LinkedHashSet<>();
+  private final LineChanges lines;
+  private final RawParts raw;
   private final Remarks remarks;
-  private final Edits edits = new Edits();
+  private final Edits edits;
 
-  private ImportPlan(Import request, Snapshot snapshot, String owner, Set<String> members) {
-    Program rules = snapshot.program();
+  private ImportPlan(Import request, Importer importer, Snapshot snapshot, Edits edits) {
+    this.rules = snapshot.program();
     this.request = request;
-    this.remarks = new Remarks(request.force(), request.skipped());
+    this.edits = edits;
+    this.remarks = new Remarks(request.force(), request.skipped(), importer.maySeeStoredValues);
     this.tables = request.tables();
-    this.owner = owner;
+    this.owner = importer.owner;
     this.isStandard = tables.areStandardIn(rules);
-    this.hasRaw = tables.hasRawIn(rules);
-    this.stored = new StoredFacts(snapshot, tables.links(), isStandard);
-    this.provenance = new Provenance(stored, tables.hasBom() && Provenance.isDeclaredIn(rules));
-    this.given = new NewBills(request, owner, members, stored, isStandard);
-    this.units =
-        new ImportedUnits(
-            request,
-            given,
-            stored,
-            isStandard && tables.hasBom() && StandardRelease.storesUnits(rules));
+    this.stored = new StoredFacts(snapshot, tables);
+    this.provenance = new Provenance(stored, edits, tables.hasBom() && Provenance.isDeclaredIn(rules));
+    this.given = new NewBills(request, owner, importer.members, stored, provenance, isStandard);
+    this.lines = new LineChanges(given, stored, provenance);
+    this.raw = new RawParts(given, lines, stored, provenance, edits);
   }
 
   /**
-   * @throws ImportRefusedException if the import could make an audit wrong
+   * The edits are made even if the outcome has objections, so that the gate can add its own.
+   *
+   * @throws ImportRefusedException for what no option overrides
    */
-  public static Outcome of(Import request, Snapshot snapshot, String owner, Set<String> members) {
+  public static Outcome of(Import request, Importer importer, Snapshot snapshot, Edits edits) {
     Program rules = snapshot.program();
     Tables tables = request.tables();
     if (Tables.arity(rules, tables.parts()) < 1 || Tables.arity(rules, tables.links()) < 3) {
@@ -86,296 +68,148 @@ public final class ImportPlan {
           "The rules must declare %s(id: text) and %s(assembly: text, part: text, supplier: text)."
               .formatted(tables.parts(), tables.links()));
     }
-    return new ImportPlan(request, snapshot, owner, members).plan();
+    return new ImportPlan(request, importer, snapshot, edits).plan();
   }
 
   private Outcome plan() {
-    given
-        .bills()
-        .forEach(
-            (id, bill) ->
-                stored.billOf(id).stream()
-                    .filter(line -> !bill.contains(line))
-                    .forEach(removed::add));
-    check();
-    refuseObjections();
+    long replaced = lines.replaced().count();
     remarks.note(
-        "This replaces the earlier bills of: %s. They lose "
-            + (removed.size() == 1 ? "1 line." : removed.size() + " lines."),
-        assemblies(removed.stream()));
-    if (isStandard) {
-      removeUnusedBills();
-    }
-    if (isStandard && tables.hasBom()) {
-      units.check(removed, remarks); // Only now is it known which lines stay.
-      refuseObjections();
-    }
+        "This replaces the earlier bills of: %s. They lose " + (replaced == 1 ? "1 line." : replaced + " lines."),
+        lines.shortened());
+    remarks.note(
+        "Nothing has these parts any more, so their bills are removed: %s.", lines.dropped().stream().map(remarks::quote));
     List<Line> added = editBills();
     if (request.dryRun()) {
-      remarks.note("These lines would be removed: %s.", removed);
+      remarks.note("These lines would be removed: %s.", lines.removed().map(remarks::quote));
       remarks.note("These lines would be added: %s.", added);
     }
-    units.update(removed, edits);
+    if (isStandard && tables.hasBom()) {
+      new ImportedUnits(request, given, lines, stored).update(StandardRelease.storesUnits(rules), edits, remarks);
+    }
     editLists();
     listProducts();
-    provenance.update(
-        given.products(), given.bills(), given.givers(), removed, request.force(), edits);
+    lines.recordSources();
     noteWhatStays();
-    return new Outcome(
-        edits,
-        given.own().size(),
-        given.lines().toList(),
-        added.size(),
-        removed.size(),
-        Stream.concat(remarks.objections().stream(), remarks.notes().stream()).toList());
-  }
-
-  private void refuseObjections() {
-    if (!remarks.missingOptions().isEmpty()) {
-      throw new ImportRefusedException(
-          String.join("\n", remarks.objections())
-              + "\nTo import it as it is, use "
-              + remarks.missingOptions()
-              + ".");
+    if (tables.hasRawIn(rules)) {
+      raw.update(request, remarks);
     }
+    check();
+    return new Outcome(given.own().size(), given.lines().toList(), added.size(), lines.removed().count(), remarks);
   }
 
   private void check() {
     if (isStandard) {
-      SharedNumbers.check(given, stored, owner);
-      OtherProducts.check(given, stored, hasRaw, remarks);
+      new SharedNumbers(given, lines, stored, owner, remarks).check();
+      new OtherProducts(given, lines, stored).check(raw, remarks);
     }
     if (isStandard && tables.hasBom()) {
       remarks.object(
-          "The documents leave out these lines of their components' bills, which came from"
-              + " elsewhere: %s. Add them, or import the component's own document first."
+          "The documents leave out these lines, which came from"
+              + " elsewhere: %s. Add them, or take them out of that source first."
               + (provenance.isRecorded()
                   ? ""
                   : " These rules do not record what an import gave; `peerlog rules upgrade` mends"
                       + " that."),
-          removed.stream()
-              .filter(line -> !given.products().contains(line.assembly()) && !isOnlyOurs(line))
-              .map(line -> "%s (%s)".formatted(line, otherSources(line)))
-              .toList());
+          lines.overruled().map(this::withItsOtherSources));
     }
     remarks.object(
         "The documents say that nothing is in these products, which have bills: %s.",
-        assemblies(
-            removed.stream()
-                .filter(line -> given.products().contains(line.assembly()))
-                .filter(line -> given.billAfter(line.assembly()).isEmpty())));
-    remarks.object(
-        Check.ASSEMBLIES,
-        "These would be new products, and an audit by the stored number would still be of the old"
-            + " bill: %s.",
-        renamedProducts());
+        lines.shortened().stream().filter(id -> given.products().contains(id) && !lines.hasBillAfter(id)));
+    new NewNumbers(request, given, stored, remarks).check();
+    Set<String> everReached = new ChargedNames();
     remarks.object(
         Check.EXCLUDED,
         "The document says that these components are not in its product, but bills that it does not"
             + " give have them: %s. Say what is in those assemblies, or that nothing is.",
         request.products().stream()
-            .flatMap(product -> excludedButKept(product).stream())
-            .collect(toCollection(TreeSet::new)));
+            .filter(product -> !product.excluded().isEmpty())
+            .flatMap(product -> excludedButKept(product, everReached).stream()));
   }
 
-  /** The new products that are a stored one with a group, a version or another spelling. */
-  private Set<String> renamedProducts() {
-    Set<String> found = new TreeSet<>();
-    BiConsumer<Product, String> compare =
-        (product, known) -> {
-          if (!given.own().contains(known) && !stored.billOf(known).isEmpty()) {
-            found.add("%s beside %s".formatted(product.id(), known));
-          }
-        };
-    Map<String, List<Product>> bySkeleton =
-        request.products().stream()
-            .filter(each -> !given.isListed(each.id()) && stored.billOf(each.id()).isEmpty())
-            .collect(groupingBy(each -> Spelling.skeleton(each.name())));
-    bySkeleton.values().forEach(all -> all.forEach(each -> compare.accept(each, each.name())));
-    if (!bySkeleton.isEmpty()) {
-      List<Product> first =
-          bySkeleton.values().stream().flatMap(List::stream).limit(MOST_COMPARED).toList();
-      stored.forEachKey(
-          tables.parts(),
-          known -> {
-            bySkeleton
-                .getOrDefault(Spelling.skeleton(known), List.of())
-                .forEach(product -> compare.accept(product, known));
-            first.stream()
-                .filter(product -> Spelling.isOneSlipApart(product.name(), known))
-                .forEach(product -> compare.accept(product, known));
-          });
+  private String withItsOtherSources(Line line) {
+    if (!remarks.maySeeStoredValues()) {
+      return "a line in " + line.assembly();
     }
-    return found;
-  }
-
-  private boolean isOnlyOurs(Line line) {
-    return given.products().containsAll(provenance.sourcesOf(line));
-  }
-
-  private String otherSources(Line line) {
-    return Remarks.list(
+    Stream<String> sources =
         provenance.sourcesOf(line).stream()
             .filter(source -> !given.products().contains(source))
-            .map(
-                source ->
-                    source.equals(Provenance.OTHER_SOURCE)
-                        ? "no recorded document"
-                        : "the document of " + source)
-            .toList());
-  }
-
-  /** An assembly that is only named, or has only excluded components, keeps its stored bill. */
-  private Set<String> excludedButKept(Product product) {
-    Set<String> found = new HashSet<>();
-    if (product.excluded().isEmpty()) {
-      return found;
-    }
-    Set<String> held = new HashSet<>();
-    for (Part part : product.parts()) {
-      Stream.ofNullable(part.bill()).flatMap(List::stream).forEach(line -> held.add(line.part()));
-    }
-    Set<String> reached = new HashSet<>(Set.of(product.id()));
-    var next = new ArrayDeque<>(reached);
-    while (next.poll() instanceof String id) {
-      for (Line line : given.billAfter(id)) {
-        Fuel.spend(2, 0);
-        if (product.excluded().contains(line.part())
-            && !(given.gives(id) && held.contains(line.part()))) {
-          found.add(line.part() + " in " + id);
-        }
-        if (given.leadsToBillHere(line) && reached.add(line.part())) {
-          next.add(line.part());
-        }
-      }
-    }
-    return found;
+            .map(source -> source.equals(Provenance.FILES) ? "no recorded document" : "the document of " + source);
+    return "%s (%s)".formatted(line, Remarks.list(sources));
   }
 
   /**
-   * Removes the bills that only the removed lines led to. A non-member's would be taken over by the
-   * next part with its number, and one of the peer's own would pass for a product.
+   * An assembly that is only named, or has only excluded components, keeps its stored bill.
+   *
+   * @param everReached pays once for the names that the products' walks hold in turn
    */
-  private void removeUnusedBills() {
-    Set<String> used = new HashSet<>(given.own());
-    given.lines().filter(given::leadsToBillHere).forEach(line -> used.add(line.part()));
-    Map<String, List<Line>> unused = new LinkedHashMap<>();
-    var next = new ArrayDeque<>(removed);
-    while (next.poll() instanceof Line line) {
-      String id = line.part();
-      if (!used.contains(id) && !unused.containsKey(id) && goesWithItsLastUse(line)) {
-        unused.put(id, stored.billOf(id));
-        next.addAll(stored.billOf(id));
-      }
+  private Set<String> excludedButKept(Product product, Set<String> everReached) {
+    Set<String> held =
+        product.parts().stream().flatMap(part -> Stream.ofNullable(part.bill())).flatMap(List::stream).map(Line::part).collect(toSet());
+    Set<String> found = new ChargedNames();
+    Set<String> reached = new HashSet<>(Set.of(product.id()));
+    var next = new ArrayDeque<>(reached);
+    while (next.poll() instanceof String id) {
+      given
+          .billAfter(id)
+          .forEach(
+              line -> {
+                if (product.excluded().contains(line.part()) && !(given.gives(id) && held.contains(line.part()))) {
+                  found.add(line.part() + " in " + (held.contains(id) ? id : remarks.quote(id)));
+                }
+                if (given.leadsToBillHere(line) && reached.add(line.part())) {
+                  everReached.add(line.part());
+                  next.add(line.part());
+                }
+              });
     }
-    // Bills may buy each other, so what stays is found from the lines that stay.
-    unused.keySet().stream()
-        .flatMap(id -> stored.usesOf(id).stream())
-        .filter(line -> !removed.contains(line) && !unused.containsKey(line.assembly()))
-        .forEach(next::add);
-    while (next.poll() instanceof Line line) {
-      if (given.leadsToBillHere(line) && unused.remove(line.part()) instanceof List<Line> bill) {
-        next.addAll(bill);
-      }
-    }
-    unused.values().forEach(removed::addAll);
-    remarks.note(
-        "Nothing has these parts any more, so their bills are removed: %s.", unused.keySet());
-  }
-
-  private boolean goesWithItsLastUse(Line use) {
-    List<Line> bill = stored.billOf(use.part());
-    return !bill.isEmpty()
-        && (use.supplier().equals(owner)
-            ? bill.stream().allMatch(this::isOnlyOurs) && !stored.lists("product", use.part())
-            : given.isOutside(use.supplier()) && !given.isListed(use.part()));
+    return found;
   }
 
   /** Returns the lines that are new. */
   private List<Line> editBills() {
-    for (String id : assemblies(removed.stream())) {
-      stored.rows(tables.links(), 0, id).stream()
-          .filter(row -> removed.contains(stored.line(row)))
-          .forEach(row -> edits.remove(tables.links(), row));
-    }
-    Set<Line> before =
-        given.bills().keySet().stream().flatMap(id -> stored.billOf(id).stream()).collect(toSet());
-    List<Line> added = given.lines().filter(line -> !before.contains(line)).toList();
-    for (Line line : added) {
-      edits.add(tables.links(), Arrays.copyOf(Edits.row(line), isStandard ? 4 : 3));
-    }
+    Stream.concat(lines.shortened().stream(), lines.dropped().stream())
+        .flatMap(id -> stored.rows(tables.links(), Value.of(id)))
+        .filter(row -> !lines.stays(stored.line(row)))
+        .forEach(row -> edits.remove(tables.links(), row));
+    List<Line> added = given.lines().filter(line -> !stored.has(line)).toList();
+    added.forEach(line -> edits.add(tables.links(), stored.row(line)));
     return added;
   }
 
   private void editLists() {
     given.own().forEach(id -> list(tables.parts(), id));
-    Set<String> nonMembers = new LinkedHashSet<>();
-    given.nonMembersByNumber().values().forEach(nonMembers::addAll);
-    nonMembers.forEach(name -> list("outside", name));
+    given.nonMembers().forEach(name -> list("outside", name));
     remarks.note(
         "These suppliers are not members, so their parts will never be certified: %s. If one is a"
             + " member under another name, say so with --supplier.",
-        nonMembers);
-    for (String id : hasRaw ? given.bills().keySet() : Set.<String>of()) {
-      if (given.isRaw(id)) {
-        list("raw", id);
-      } else if (stored.lists("raw", id)) {
-        edits.remove("raw", Value.of(id));
-      }
-    }
+        given.nonMembers());
   }
 
-  /** Where the peer lists its products, an audit of all of them would pass over one that is not. */
+  /**
+   * Where the peer lists its products, an audit of all of them would pass over one that is not. An
+   * empty list stands for all of them, and stays empty.
+   */
   private void listProducts() {
-    if (!isStandard || !tables.hasBom() || !stored.listsAny("product")) {
-      return;
+    given.products().forEach(id -> provenance.set(id, Provenance.DESCRIBED, id, given.bills().getOrDefault(id, Set.of()).isEmpty() || !given.giversOf(id).contains(id)));
+    if (isStandard && tables.hasBom() && Tables.arity(rules, "product") == 1 && !stored.isEmpty("product")) {
+      remarks.note("These go into product: %s.", given.products().stream().filter(id -> !stored.lists("product", id)));
+      given.products().forEach(id -> list("product", id));
     }
-    Set<String> used =
-        given.lines().filter(given::leadsToBillHere).map(Line::part).collect(toSet());
-    List<String> unlisted =
-        given.products().stream()
-            .filter(id -> !used.contains(id) && !stored.lists("product", id))
-            .filter(
-                id ->
-                    stored.usesOf(id).stream()
-                        .noneMatch(line -> given.leadsToBillHere(line) && !removed.contains(line)))
-            .toList();
-    unlisted.forEach(id -> list("product", id));
-    remarks.note("These go into product: %s.", unlisted);
   }
 
   private void list(String relation, String key) {
     if (!stored.lists(relation, key)) {
       edits.add(relation, Value.of(key));
+      provenance.setFromFiles(relation, key, false);
     }
   }
 
   private void noteWhatStays() {
     remarks.note(
         "The document does not say what is in these products, so their bills stay as they are: %s.",
-        given.products().stream().filter(id -> !given.gives(id)).toList());
+        given.products().stream().filter(id -> !given.gives(id)));
     remarks.note(
         "The document lists nothing in these components, so they keep their stored bills: %s.",
-        given.notEmptied().stream().filter(id -> !given.gives(id)).toList());
-    if (hasRaw) {
-      remarks.note(
-          "These go into raw, since the document states that they contain nothing: %s.",
-          given.own().stream().filter(given::isRaw).toList());
-      remarks.note(
-          "The document does not say what is in these parts of yours, so an audit will report them:"
-              + " %s. Import or load a bill for each, or list it in raw if it has none.",
-          given.own().stream()
-              .filter(id -> !given.gives(id) && stored.billOf(id).isEmpty())
-              .filter(id -> !stored.lists("raw", id))
-              .toList());
-    }
-    remarks.note(
-        "You make parts with these numbers too, so what is in the non-members' ones is left out:"
-            + " %s.",
-        given.namesakes());
-  }
-
-  private static Set<String> assemblies(Stream<Line> lines) {
-    return lines.map(Line::assembly).collect(toCollection(LinkedHashSet::new));
+        given.notEmptied().stream().filter(id -> !given.gives(id)));
   }
 }

@@ -2,15 +2,12 @@ package org.peerlog.bills;
 
 import static org.peerlog.language.StandardRelease.UNITS;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Stream;
-import org.peerlog.client.Check;
 import org.peerlog.feed.UnitNames;
 import org.peerlog.value.Value;
 
@@ -19,118 +16,73 @@ import org.peerlog.value.Value;
  * a line that is stored already keeps its own, and a new one counts pieces.
  */
 final class ImportedUnits {
+  private static final int UNIT = 3;
+
   private final NewBills given;
+  private final LineChanges lines;
   private final StoredFacts stored;
-  private final boolean areStored;
   private final Map<Line, String> stated = new HashMap<>();
+  private final List<Line> overruled = new ArrayList<>();
 
-  /** By assembly. */
-  private final Map<String, Map<Line, String>> storedUnits = new HashMap<>();
-
-  /**
-   * @param areStored whether the rules have a relation for units
-   */
-  ImportedUnits(Import request, NewBills given, StoredFacts stored, boolean areStored) {
+  ImportedUnits(Import request, NewBills given, LineChanges lines, StoredFacts stored) {
     this.given = given;
+    this.lines = lines;
     this.stored = stored;
-    this.areStored = areStored;
-    request.products().forEach(each -> each.parts().forEach(part -> stated.putAll(part.units())));
+    request.parts().forEach(part -> part.units().forEach(this::state));
+  }
+
+  private void state(Line line, String unit) {
+    if (stated.put(line, unit) instanceof String other && !other.equals(unit)) {
+      throw new ImportRefusedException("%s has two units.".formatted(line));
+    }
   }
 
   /**
-   * Objects to a part whose unit is not that of its other lines, given or staying.
+   * Leaves each assembly that the import touches with the units of its lines, and no others.
    *
+   * @param areStored whether the rules have a relation for units
    * @throws ImportRefusedException if a line has a unit that the rules can't store
    */
-  void check(Set<Line> removed, Remarks remarks) {
-    if (!areStored && !stated.isEmpty()) {
+  void update(boolean areStored, Edits edits, Remarks remarks) {
+    if (!areStored) {
+      refuseUnits();
+      return;
+    }
+    Stream.concat(given.bills().keySet().stream(), lines.dropped().stream())
+        .flatMap(id -> stored.rows(UNITS, Value.of(id)))
+        .forEach(row -> edits.remove(UNITS, row));
+    boolean hasNone = stored.isEmpty(UNITS);
+    given.lines().filter(line -> !hasNone || stated.containsKey(line)).forEach(line -> update(line, edits));
+    remarks.object("Another source gave these lines in another unit: %s.", overruled);
+  }
+
+  private void update(Line line, Edits edits) {
+    Value[] row = stored.row(line);
+    boolean isStored = stored.has(line);
+    List<Value[]> before = isStored ? stored.rows(UNITS, Arrays.copyOf(row, UNIT)).toList() : List.of();
+    String earlier = before.isEmpty() ? "" : UnitNames.canonical(before.getLast()[UNIT].toString());
+    String unit = stated.getOrDefault(line, earlier);
+    if (unit.equals(earlier)) {
+      before.forEach(kept -> edits.add(UNITS, kept));
+      return;
+    }
+    if (isStored && !given.products().contains(line.assembly()) && !given.isOnlyOurs(line)) {
+      overruled.add(line);
+    }
+    if (!unit.isEmpty()) {
+      row[UNIT] = Value.of(unit);
+      edits.add(UNITS, row);
+    }
+  }
+
+  private void refuseUnits() {
+    String parts =
+        Remarks.list(stated.entrySet().stream().filter(each -> !each.getValue().isEmpty()).map(each -> each.getKey().part()));
+    if (!parts.isEmpty()) {
       throw new ImportRefusedException(
           ("This peer's rules can't store the units of: %s. Totals would count them as pieces. Run"
                   + " `peerlog rules upgrade` with the owner's token, and import again.")
-              .formatted(
-                  Remarks.list(
-                      stated.keySet().stream().map(Line::part).sorted().distinct().toList())));
+              .formatted(parts));
     }
-    Map<List<String>, Line> firsts = new HashMap<>();
-    Set<String> mixed = new TreeSet<>();
-    for (Line line : given.lines().toList()) {
-      Line first = firsts.putIfAbsent(countedAs(line), line);
-      (first == null ? staying(line, removed) : Stream.of(first))
-          .filter(other -> !unitOf(other).equals(unitOf(line)))
-          .findFirst()
-          .ifPresent(
-              other ->
-                  mixed.add(
-                      "%s has %s, but %s".formatted(line.part(), describe(line), describe(other))));
-    }
-    remarks.object(
-        Check.QUANTITIES,
-        "These would have no total: %s. Give each part one unit. If a stored line lacks its unit,"
-            + " give its document again with these.",
-        mixed);
-  }
-
-  /** The part's other stored lines, unless neither it nor any of them has a unit. */
-  private Stream<Line> staying(Line line, Set<Line> removed) {
-    if (unitOf(line).isEmpty() && (!areStored || stored.rows(UNITS, 1, line.part()).isEmpty())) {
-      return Stream.empty();
-    }
-    return stored.usesOf(line.part()).stream()
-        .filter(other -> !removed.contains(other) && countedAs(other).equals(countedAs(line)));
-  }
-
-  /** Leaves each assembly that the import touches with the units of its lines, and no others. */
-  void update(Set<Line> removed, Edits edits) {
-    if (!areStored) {
-      return;
-    }
-    Set<String> assemblies = new LinkedHashSet<>(given.bills().keySet());
-    removed.forEach(line -> assemblies.add(line.assembly()));
-    for (String assembly : assemblies) {
-      Set<List<Value>> wanted = new HashSet<>();
-      for (Line line : given.billAfter(assembly)) {
-        if (!removed.contains(line) && !unitOf(line).isEmpty()) {
-          wanted.add(
-              Stream.of(assembly, line.part(), line.supplier(), unitOf(line))
-                  .<Value>map(Value::of)
-                  .toList());
-        }
-      }
-      for (Value[] row : stored.rows(UNITS, 0, assembly)) {
-        if (!wanted.remove(List.of(row))) {
-          edits.remove(UNITS, row);
-        }
-      }
-      wanted.forEach(row -> edits.add(UNITS, row.toArray(Value.NONE)));
-    }
-  }
-
-  /** Totals count a non-member's part as its buyer's. */
-  private List<String> countedAs(Line line) {
-    return List.of(line.part(), given.leadsToBillHere(line) ? "" : line.supplier());
-  }
-
-  private String describe(Line line) {
-    return UnitNames.describe(unitOf(line)) + " in " + line.assembly();
-  }
-
-  private String unitOf(Line line) {
-    return stated.get(line) instanceof String unit
-        ? unit
-        : storedUnits.computeIfAbsent(line.assembly(), this::read).getOrDefault(line, "");
-  }
-
-  private Map<Line, String> read(String assembly) {
-    Map<List<String>, String> byPart = new HashMap<>();
-    for (Value[] row : areStored ? stored.rows(UNITS, 0, assembly) : List.<Value[]>of()) {
-      byPart.put(List.of(row[1].toString(), row[2].toString()), row[3].toString());
-    }
-    Map<Line, String> byLine = new HashMap<>();
-    for (Line line : stored.billOf(assembly)) {
-      if (byPart.get(List.of(line.part(), line.supplier())) instanceof String unit) {
-        byLine.put(line, UnitNames.canonical(unit));
-      }
-    }
-    return byLine;
   }
 }

@@ -2,7 +2,6 @@ package org.peerlog.bills;
 
 import java.math.BigDecimal;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -12,6 +11,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.peerlog.bills.Import.Part;
 import org.peerlog.bills.Import.Product;
+import org.peerlog.memory.Fuel;
 
 /**
  * The bills that an import's documents give, laid over the stored ones.
@@ -20,106 +20,136 @@ import org.peerlog.bills.Import.Product;
  * that number too, and so are those that only it leads to.
  */
 final class NewBills {
+  /** A small hash set, and its entry in a map. */
+  static final int SET_BYTES = 256;
+
   private final String owner;
   private final Set<String> members;
   private final StoredFacts stored;
+  private final Provenance provenance;
   private final Tables tables;
   private final boolean isStandard;
 
   private final Set<String> products = new LinkedHashSet<>();
   private final Set<String> own = new LinkedHashSet<>();
-  private final Map<String, Set<String>> nonMembersByNumber = new LinkedHashMap<>();
+  private final Set<String> boughtNumbers = new LinkedHashSet<>();
+  private final Set<String> nonMembers = new LinkedHashSet<>();
   private final Map<String, Set<Line>> bills = new LinkedHashMap<>();
   private final Map<String, Set<String>> givers = new HashMap<>();
   private final Set<String> notEmptied = new LinkedHashSet<>();
+
+  /** The bills of non-members' parts that are not among {@link #bills}. */
+  private final Map<String, Set<Line>> leftOut = new HashMap<>();
+
   private final Set<String> namesakes = new LinkedHashSet<>();
 
   NewBills(
-      Import request, String owner, Set<String> members, StoredFacts stored, boolean isStandard) {
+      Import request, String owner, Set<String> members, StoredFacts stored, Provenance provenance, boolean isStandard) {
     this.owner = owner;
     this.members = members;
     this.stored = stored;
+    this.provenance = provenance;
     this.tables = request.tables();
     this.isStandard = isStandard;
     for (Product product : request.products()) {
       products.add(product.id());
-      product.parts().forEach(this::name);
-    }
-    Map<String, Set<Line>> bought = new HashMap<>();
-    for (Product product : request.products()) {
       for (Part part : product.parts()) {
+        name(part);
         if (part.bill() instanceof List<Line> bill) {
-          describe(product, part, bill, part.maker().equals(owner) ? bills : bought);
+          describe(product, part.id(), bill, part.maker().equals(owner) ? bills : leftOut);
         }
       }
     }
     var lines = new ArrayDeque<>(lines().toList());
     while (lines.poll() instanceof Line line) {
-      if (!members.contains(line.supplier())
-          && bought.remove(line.part()) instanceof Set<Line> bill) {
-        bills.put(line.part(), bill);
-        lines.addAll(bill);
+      Fuel.spend(1, 0);
+      String id = line.part();
+      if (!members.contains(line.supplier()) && !namesakes.contains(id) && leftOut.get(id) instanceof Set<Line> bill) {
+        if (isMadeHere(id)) {
+          namesakes.add(id);
+        } else {
+          leftOut.remove(id);
+          bills.put(id, bill);
+          lines.addAll(bill);
+        }
       }
     }
+    request.products().forEach(this::recordGiver);
   }
 
   private void name(Part part) {
+    Fuel.spend(2, 0);
     if (part.maker().equals(owner)) {
       own.add(part.id());
     } else if (isStandard && !members.contains(part.maker())) {
-      nonMembersByNumber.computeIfAbsent(part.id(), _ -> new LinkedHashSet<>()).add(part.maker());
+      boughtNumbers.add(part.id());
+      nonMembers.add(part.maker());
     } else {
       throw new ImportRefusedException(
           "%s answers for its own part '%s'.".formatted(part.maker(), part.id()));
     }
   }
 
-  private void describe(Product product, Part part, List<Line> bill, Map<String, Set<Line>> into) {
-    String id = part.id();
-    if (!part.maker().equals(owner) && (own.contains(id) || isListed(id))) {
-      namesakes.add(id);
-      return;
-    }
+  private void describe(Product product, String id, List<Line> bill, Map<String, Set<Line>> into) {
     // Generators call every leaf empty, also an assembly that they did not look into.
     if (bill.isEmpty()
         && !id.equals(product.id())
-        && stored.billOf(id).stream().anyMatch(line -> !product.excluded().contains(line.part()))) {
+        && stored.billOf(id).anyMatch(line -> !product.excluded().contains(line.part()))) {
       notEmptied.add(id);
       return;
     }
-    // The owner has listed it and not called it raw, so its missing bill stays a finding.
-    if (bill.isEmpty()
-        && !id.equals(product.id())
-        && isListed(id)
-        && stored.billOf(id).isEmpty()
-        && !stored.lists("raw", id)
-        && !cameFromADocument(id)) {
-      return;
-    }
-    Set<Line> lines = new LinkedHashSet<>();
+    Fuel.spend(1, bill.isEmpty() ? 0 : SET_BYTES);
+    Set<Line> lines = bill.isEmpty() ? Set.of() : new LinkedHashSet<>();
     for (Line line : bill) {
+      Fuel.spend(2, 0);
       lines.add(isStandard ? line : new Line(id, line.part(), line.supplier(), BigDecimal.ONE));
     }
     if (!into.computeIfAbsent(id, _ -> lines).equals(lines)) {
       throw new ImportRefusedException("There are different bills for '%s'.".formatted(id));
     }
-    givers.computeIfAbsent(id, _ -> new LinkedHashSet<>()).add(product.id());
   }
 
-  private boolean cameFromADocument(String id) {
-    return stored.usesOf(id).stream()
-        .flatMap(use -> stored.rows(Provenance.RELATION, 0, use.assembly()).stream())
-        .anyMatch(
-            row ->
-                row.length == 5
-                    && row[1].toString().equals(id)
-                    && !row[4].toString().equals(Provenance.OTHER_SOURCE));
+  private void recordGiver(Product product) {
+    for (Part part : product.parts()) {
+      String id = part.id();
+      if (part.bill() instanceof List<Line> said
+          && bills.get(id) instanceof Set<Line> bill
+          && said.isEmpty() == bill.isEmpty()
+          && (part.maker().equals(owner) || !leftOut.containsKey(id))) {
+        Fuel.spend(2, SET_BYTES);
+        givers.computeIfAbsent(id, _ -> new LinkedHashSet<>()).add(product.id());
+      }
+    }
   }
 
-  /** Whether the peer lists the number as its own. Other parts' relations share {@code bom}. */
+  /** A list of materials has bought ones too, so a row in {@code part} is not enough. */
+  private boolean isMadeHere(String id) {
+    return own.contains(id)
+        || stored.usesOf(id).anyMatch(line -> isOwn(line) && !gives(line.assembly()) && !isOnlyOurs(line))
+        || (isListed(id) && hasABillOfItsOwn(id));
+  }
+
+  /** Whether a line of the stored bill is there for another reason than that it is a component. */
+  boolean hasABillOfItsOwn(String id) {
+    return stored
+        .billOf(id)
+        .map(provenance::sourcesOf)
+        .anyMatch(sources -> sources.contains(id) || sources.equals(List.of(Provenance.FILES)));
+  }
+
+  /** Whether a stored line came from no other source than these products' documents. */
+  boolean isOnlyOurs(Line line) {
+    return products.containsAll(provenance.sourcesOf(line));
+  }
+
+  /** Whether the peer lists the number. Other parts' relations share {@code bom}. */
   boolean isListed(String id) {
     return stored.lists(tables.parts(), id)
-        || (tables.hasBom() && stored.lists(Tables.USUAL.parts(), id));
+        || (tables.hasBom() && !tables.equals(Tables.USUAL) && stored.lists(Tables.USUAL.parts(), id));
+  }
+
+  boolean isOwn(Line line) {
+    return line.supplier().equals(owner);
   }
 
   /** A company that has joined is not asked for as long as it is still listed in outside. */
@@ -131,29 +161,34 @@ final class NewBills {
 
   /** Another member answers for its own parts, so a line that buys one leads to no bill here. */
   boolean leadsToBillHere(Line line) {
-    return line.supplier().equals(owner) || isOutside(line.supplier());
+    return isOwn(line) || isOutside(line.supplier());
   }
 
-  /** What is in an assembly once the import is saved. */
-  Collection<Line> billAfter(String id) {
-    return bills.get(id) instanceof Set<Line> bill ? bill : stored.billOf(id);
+  /** What is in an assembly that the import does not drop, once it is saved. */
+  Stream<Line> billAfter(String id) {
+    return bills.get(id) instanceof Set<Line> bill ? paid(bill.stream()) : stored.billOf(id);
   }
 
   boolean changesBillOf(String id) {
-    return bills.get(id) instanceof Set<Line> bill && !bill.equals(Set.copyOf(stored.billOf(id)));
+    return bills.get(id) instanceof Set<Line> bill
+        && !(stored.billOf(id).allMatch(bill::contains) && stored.billOf(id).count() >= bill.size());
   }
 
   boolean gives(String id) {
     return bills.containsKey(id);
   }
 
-  /** Whether a document says that nothing goes into this part of the peer's. */
-  boolean isRaw(String id) {
-    return own.contains(id) && gives(id) && billAfter(id).isEmpty();
+  Stream<Line> lines() {
+    return paid(bills.values().stream().flatMap(Set::stream));
   }
 
-  Stream<Line> lines() {
-    return bills.values().stream().flatMap(Set::stream);
+  private static Stream<Line> paid(Stream<Line> lines) {
+    return lines.peek(_ -> Fuel.spend(1, 0));
+  }
+
+  /** The stored lines of an assembly that its new bill lacks. */
+  Stream<Line> replacedLinesOf(String id) {
+    return bills.get(id) instanceof Set<Line> bill ? stored.billOf(id).filter(line -> !bill.contains(line)) : Stream.empty();
   }
 
   /** By assembly. */
@@ -161,9 +196,9 @@ final class NewBills {
     return bills;
   }
 
-  /** By assembly, the products whose documents give its bill. */
-  Map<String, Set<String>> givers() {
-    return givers;
+  /** The products whose documents give an assembly's bill. */
+  Set<String> giversOf(String id) {
+    return givers.getOrDefault(id, Set.of());
   }
 
   Set<String> products() {
@@ -175,9 +210,13 @@ final class NewBills {
     return own;
   }
 
-  /** By number, the non-members that supply a part. */
-  Map<String, Set<String>> nonMembersByNumber() {
-    return nonMembersByNumber;
+  /** The numbers of non-members' parts. */
+  Set<String> boughtNumbers() {
+    return boughtNumbers;
+  }
+
+  Set<String> nonMembers() {
+    return nonMembers;
   }
 
   /** The components that a document calls empty, and that keep their stored bills. */
@@ -185,8 +224,9 @@ final class NewBills {
     return notEmptied;
   }
 
-  /** The non-members' parts whose bills are left out, since the peer makes those numbers too. */
-  Set<String> namesakes() {
-    return namesakes;
+  /** What is in non-members' parts and is not saved, since the peer makes those numbers too. */
+  Stream<Line> lostLines() {
+    return paid(namesakes.stream().flatMap(id -> leftOut.getOrDefault(id, Set.of()).stream()))
+        .filter(line -> bills.get(line.assembly()) instanceof Set<Line> bill ? !bill.contains(line) : !stored.has(line));
   }
 }

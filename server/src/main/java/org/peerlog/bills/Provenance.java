@@ -1,41 +1,78 @@
 package org.peerlog.bills;
 
-import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.peerlog.language.Program;
 import org.peerlog.language.ast.Declaration;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.value.Value;
 
 /**
- * Which products' documents gave each line of {@code bom}, as the relation {@code imported} records
- * it. Under rules that do not declare it, no line is known to come from a document.
+ * The sources of a peer's rows: its files, or a product's document. The relation {@code imported}
+ * records them, in three kinds of row, and no audit reads it.
  *
- * <p>A row whose line is not in {@code bom} means nothing, and goes when that assembly is next
- * imported. So whoever removes a line by other means need not know of this relation.
+ * <ul>
+ *   <li>A line of {@code bom} and a source that gave it. A line with no such row is the files'.
+ *   <li>{@code (number, "", list, 0, "")}: the files do not give that number's row in {@code part},
+ *       {@code raw}, {@code product} or {@code outside}. Which documents do follows from their
+ *       lines, and from the next kind.
+ *   <li>{@code (number, "", statement, 0, product)}: what a document says that no line shows.
+ * </ul>
+ *
+ * <p>Under rules that do not declare the relation, every row counts as the files'.
  */
 public final class Provenance {
   public static final String RELATION = "imported";
 
-  /** In place of a product: something other than a document gave the line too. */
-  public static final String OTHER_SOURCE = "";
+  /** In place of a product: a file, or any other write that is no import. */
+  public static final String FILES = "";
+
+  /** The statement that a part of the peer's contains nothing. */
+  public static final String EMPTY = "is empty";
+
+  /** The statement of a document that gives its product no line. */
+  public static final String DESCRIBED = "is described";
+
+  /** One row. Its line has no part if it is not about a line. */
+  public record Entry(Line line, String source) {
+    public boolean isOfALine() {
+      return !line.part().isEmpty();
+    }
+
+    public boolean isOfADocument() {
+      return !source.equals(FILES);
+    }
+
+    /** Whether the source is the document of that very assembly. */
+    public boolean isOwnDocument() {
+      return source.equals(number());
+    }
+
+    public String number() {
+      return line.assembly();
+    }
+
+    public boolean says(String listOrStatement) {
+      return !isOfALine() && line.supplier().equals(listOrStatement);
+    }
+  }
 
   private static final List<String> COLUMNS =
       List.of("assembly", "part", "supplier", "quantity", "product");
-  private static final int PRODUCT = 4;
+  private static final int SOURCE = 4;
+  private static final Value NO_PART = Value.of("");
 
   private final StoredFacts stored;
+  private final Edits edits;
   private final boolean isRecorded;
-  private final Map<String, Map<Line, Set<String>>> byAssembly = new HashMap<>();
+  private final boolean isEmpty;
 
-  Provenance(StoredFacts stored, boolean isRecorded) {
+  public Provenance(StoredFacts stored, Edits edits, boolean isRecorded) {
     this.stored = stored;
+    this.edits = edits;
     this.isRecorded = isRecorded;
+    this.isEmpty = !isRecorded || stored.isEmpty(RELATION);
   }
 
   /** A member may have a relation of that name for something else. */
@@ -50,77 +87,76 @@ public final class Provenance {
     return isRecorded;
   }
 
+  public boolean isEmpty() {
+    return isEmpty;
+  }
+
+  public Entry entry(Value[] row) {
+    return new Entry(stored.line(row), row[SOURCE].toString());
+  }
+
+  /** They mean nothing unless the line is stored. */
+  public Stream<Entry> entriesOf(Line line) {
+    return entries(stored.row(line));
+  }
+
+  Stream<Entry> entriesOfBill(String assembly) {
+    return entries(Value.of(assembly)).filter(Entry::isOfALine);
+  }
+
+  Stream<Entry> entriesOfDocument(String product) {
+    return isEmpty ? Stream.empty() : stored.rowsWith(RELATION, SOURCE, product).map(this::entry);
+  }
+
+  /** The stored lines of an assembly that documents gave. */
+  public Stream<Entry> importedLinesOf(String assembly) {
+    return entriesOfBill(assembly).filter(entry -> entry.isOfADocument() && stored.has(entry.line));
+  }
+
   /** Of a stored line. It is never empty. */
-  Set<String> sourcesOf(Line line) {
-    return recorded(line.assembly()).getOrDefault(line, Set.of(OTHER_SOURCE));
+  List<String> sourcesOf(Line line) {
+    List<String> sources = entriesOf(line).map(Entry::source).toList();
+    return sources.isEmpty() ? List.of(FILES) : sources;
   }
 
-  /**
-   * Records who gives each line once the import is saved.
-   *
-   * @param givers the documents that give each new bill
-   * @param removed the stored lines that go
-   * @param takesOver whether the documents also take over the lines of other origin that they give
-   */
-  void update(
-      Set<String> products,
-      Map<String, Set<Line>> bills,
-      Map<String, Set<String>> givers,
-      Set<Line> removed,
-      boolean takesOver,
-      Edits edits) {
-    if (!isRecorded) {
-      return;
-    }
-    Set<String> assemblies = new LinkedHashSet<>(bills.keySet());
-    removed.forEach(line -> assemblies.add(line.assembly()));
-    for (String product : products) {
-      stored.rows(RELATION, PRODUCT, product).forEach(row -> assemblies.add(row[0].toString()));
-    }
-    for (String assembly : assemblies) {
-      Set<Line> before = Set.copyOf(stored.billOf(assembly));
-      Map<Line, Set<String>> after = new HashMap<>();
-      for (Line line : bills.getOrDefault(assembly, before)) {
-        Set<String> sources = new TreeSet<>(before.contains(line) ? sourcesOf(line) : Set.of());
-        if (bills.containsKey(assembly)) {
-          sources.removeAll(products);
-          sources.addAll(givers.getOrDefault(assembly, Set.of()));
-          if (takesOver || products.contains(assembly)) {
-            sources.remove(OTHER_SOURCE);
-          }
-        } else if (!products.containsAll(sources)) {
-          // A line stays a document's after it has stopped giving it, unless it has another source.
-          sources.removeIf(source -> products.contains(source) && !source.equals(assembly));
-        }
-        if (!removed.contains(line) && !sources.equals(Set.of(OTHER_SOURCE))) {
-          after.put(line, sources);
-        }
-      }
-      difference(recorded(assembly), after, row -> edits.remove(RELATION, row));
-      difference(after, recorded(assembly), row -> edits.add(RELATION, row));
+  /** The products whose documents make a statement about a number. */
+  public Stream<String> whoSays(String number, String statement) {
+    return entries(Value.of(number), NO_PART, Value.of(statement)).map(Entry::source);
+  }
+
+  /** Of a stored row of a list. */
+  public boolean isFromFiles(String list, String number) {
+    return whoSays(number, list).findAny().isEmpty();
+  }
+
+  public void setFromFiles(String list, String number, boolean isFromFiles) {
+    set(number, list, FILES, !isFromFiles);
+  }
+
+  public void set(Line line, String source, boolean isGiven) {
+    Value[] row = Arrays.copyOf(stored.row(line), SOURCE + 1);
+    row[SOURCE] = Value.of(source);
+    set(row, isGiven);
+  }
+
+  public void set(String number, String statement, String source, boolean isMade) {
+    set(new Value[] {Value.of(number), NO_PART, Value.of(statement), Value.of(0), Value.of(source)}, isMade);
+  }
+
+  private void set(Value[] row, boolean holds) {
+    if (isRecorded && holds) {
+      edits.add(RELATION, row);
+    } else if (!isEmpty) {
+      edits.remove(RELATION, row);
     }
   }
 
-  private static void difference(
-      Map<Line, Set<String>> these, Map<Line, Set<String>> those, Consumer<Value[]> rows) {
-    these.forEach(
-        (line, sources) ->
-            sources.stream()
-                .filter(source -> !those.getOrDefault(line, Set.of()).contains(source))
-                .forEach(source -> rows.accept(Edits.row(line, Value.of(source)))));
+  /** Takes back a statement, whichever documents made it. */
+  public void retract(String number, String statement) {
+    whoSays(number, statement).forEach(source -> set(number, statement, source, false));
   }
 
-  private Map<Line, Set<String>> recorded(String assembly) {
-    return byAssembly.computeIfAbsent(
-        assembly,
-        _ -> {
-          Map<Line, Set<String>> sources = new HashMap<>();
-          for (Value[] row : isRecorded ? stored.rows(RELATION, 0, assembly) : List.<Value[]>of()) {
-            sources
-                .computeIfAbsent(stored.line(row), _ -> new TreeSet<>())
-                .add(row[PRODUCT].toString());
-          }
-          return sources;
-        });
+  private Stream<Entry> entries(Value... start) {
+    return isEmpty ? Stream.empty() : stored.rows(RELATION, start).map(this::entry);
   }
 }

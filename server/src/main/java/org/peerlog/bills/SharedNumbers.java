@@ -1,69 +1,101 @@
 package org.peerlog.bills;
 
-import static java.util.stream.Collectors.toSet;
+import static java.util.stream.Collectors.toCollection;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.peerlog.client.Check;
+import org.peerlog.memory.Fuel;
 
 /**
  * Keeps an import from mixing up two companies' parts. The standard rules keep what is in a
  * non-member's part under its number alone, so only the lines that buy it say whose bill that is.
  */
 final class SharedNumbers {
-  private SharedNumbers() {}
+  private final NewBills given;
+  private final LineChanges lines;
+  private final StoredFacts stored;
+  private final String owner;
+  private final Remarks remarks;
+  private final List<String> adopting = new ArrayList<>();
+
+  SharedNumbers(NewBills given, LineChanges lines, StoredFacts stored, String owner, Remarks remarks) {
+    this.given = given;
+    this.lines = lines;
+    this.stored = stored;
+    this.owner = owner;
+    this.remarks = remarks;
+  }
 
   /**
    * Refuses to change what is in a non-member's part that the documents do not describe, and to let
    * a part of theirs take over that part's bill.
    */
-  static void check(NewBills given, StoredFacts stored, String owner) {
+  void check() {
     Map<String, Set<String>> makers = new LinkedHashMap<>();
     given
         .lines()
-        .filter(line -> given.isOutside(line.supplier()))
+        .filter(line -> given.isOutside(line.supplier()) && !given.own().contains(line.part()))
         .forEach(
-            line ->
-                makers
-                    .computeIfAbsent(line.part(), _ -> new LinkedHashSet<>())
-                    .add(line.supplier()));
-    given.own().forEach(id -> makers.put(id, Set.of(owner)));
-    makers.forEach(
-        (id, described) -> {
-          // The bill of a number that the peer lists is known to be its own.
-          if (!given.isListed(id) && (given.gives(id) || !stored.billOf(id).isEmpty())) {
-            check(id, described, given, stored);
-          }
-        });
+            line -> {
+              Fuel.spend(2, NewBills.SET_BYTES);
+              makers.computeIfAbsent(line.part(), _ -> new LinkedHashSet<>()).add(line.supplier());
+            });
+    makers.forEach(this::check);
+    given.own().forEach(id -> check(id, Set.of(owner)));
+    remarks.object(
+        Check.ASSEMBLIES,
+        "These components would get a stored bill that nothing uses, and that may be a bought part's: %s. If it is theirs, list them in part.",
+        adopting);
+    remarks.object(
+        Check.ASSEMBLIES,
+        "You make parts with these numbers too, and a peer keeps one bill for each number, so audits would miss what is in the non-members' ones: %s. Give them different names.",
+        given.lostLines());
   }
 
-  private static void check(String id, Set<String> described, NewBills given, StoredFacts stored) {
-    List<Line> buyers = stored.usesOf(id);
-    Set<String> known = buyers.stream().map(Line::supplier).collect(toSet());
+  private void check(String id, Set<String> described) {
+    boolean hasBill = stored.hasBill(id);
+    if (!hasBill && !lines.hasBillAfter(id)) {
+      return;
+    }
+    Set<String> known = stored.usesOf(id).map(Line::supplier).collect(toCollection(ChargedNames::new));
+    boolean isOwn = described.contains(owner);
+    boolean wasBought = known.stream().anyMatch(given::isOutside);
+    boolean wasOwn = known.contains(owner) || stored.lists("product", id);
+    // The bill of a number that the peer lists is its own, unless only a purchase brought it.
+    if (given.isListed(id)
+        && (isOwn || !given.gives(id))
+        && (!hasBill || wasOwn || !wasBought || given.hasABillOfItsOwn(id))) {
+      return;
+    }
     boolean borrows = !given.gives(id) && !known.containsAll(described);
     boolean replaces = given.changesBillOf(id);
-    String makers = String.join(" or ", described);
-    for (Line line : buyers) {
-      boolean isAnothers = given.isOutside(line.supplier()) && !described.contains(line.supplier());
-      if (isAnothers && (borrows || (replaces && !given.gives(line.assembly())))) {
-        throw new ImportRefusedException(
-            ("%s has '%s' from %s, and this '%s' is from %s. A peer keeps one bill for each number,"
-                 + " so each would seem to hold what is in the other. Give them different names.")
-                .formatted(line.assembly(), id, line.supplier(), id, makers));
-      }
-    }
-    // A bill that no line buys is the peer's own, since an import leaves no other behind.
-    boolean takesOwn =
-        given.gives(id)
-            && !stored.billOf(id).isEmpty()
-            && known.stream().noneMatch(given::isOutside);
-    if ((borrows || takesOwn) && described.stream().allMatch(given::isOutside)) {
+    stored
+        .usesOf(id)
+        .filter(line -> !described.contains(line.supplier()) && given.leadsToBillHere(line))
+        .filter(line -> borrows || (replaces && lines.stays(line) && !given.gives(line.assembly())))
+        .findFirst()
+        .ifPresent(
+            line -> {
+              throw new ImportRefusedException(
+                  ("%s has '%s' from %s, and this '%s' is from %s. A peer keeps one bill for each number,"
+                       + " so each would seem to hold what is in the other. Give them different names.")
+                      .formatted(remarks.quote(line.assembly()), id, remarks.quote(line.supplier()), id, Remarks.list(described.stream())));
+            });
+    boolean isOthersBill = hasBill && !wasBought && !stored.billOf(id).allMatch(given::isOnlyOurs);
+    if (!isOwn && isOthersBill && (replaces || wasOwn)) {
       throw new ImportRefusedException(
           ("There is a bill for '%s' already, and nothing says that it is that of the part from %s."
                   + " Give this part another name, or remove that bill.")
-              .formatted(id, makers));
+              .formatted(id, Remarks.list(described.stream())));
+    }
+    // A member's first files may come in any order, so its bills may come before any part.
+    if (isOwn && borrows && !wasOwn && !given.products().contains(id) && !stored.isEmpty(Tables.USUAL.parts())) {
+      adopting.add(id);
     }
   }
 }

@@ -2,10 +2,14 @@ package org.peerlog.bills;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Spliterators;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.peerlog.language.ast.Declaration;
 import org.peerlog.language.ast.Index;
 import org.peerlog.language.ast.Relation;
@@ -13,81 +17,77 @@ import org.peerlog.memory.Fuel;
 import org.peerlog.store.Page;
 import org.peerlog.store.Snapshot;
 import org.peerlog.value.Numeric;
+import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Value;
 
-/** A peer's facts at one version, looked up by one column. What has been read is kept. */
-final class StoredFacts {
+/**
+ * A peer's facts at one version. Rows are read a page at a time and are not kept, and each one
+ * spends fuel.
+ */
+public final class StoredFacts {
   /** A row's values and its place in a list, beside its text. */
-  private static final int ROW_BYTES = 250;
+  private static final int ROW_BYTES = 300;
 
   private final Snapshot snapshot;
   private final String links;
   private final boolean hasQuantities;
-  private final Map<Column, Map<String, List<Value[]>>> kept = new HashMap<>();
 
-  private record Column(String relation, int position) {}
+  /** In place of an index that the rules lack. A relation is looked up by one other column. */
+  private final Map<String, Map<String, List<Value[]>>> grouped = new HashMap<>();
 
-  StoredFacts(Snapshot snapshot, String links, boolean hasQuantities) {
+  public StoredFacts(Snapshot snapshot, Tables tables) {
     this.snapshot = snapshot;
-    this.links = links;
-    this.hasQuantities = hasQuantities;
+    this.links = tables.links();
+    this.hasQuantities = tables.areStandardIn(snapshot.program());
   }
 
-  List<Line> billOf(String assembly) {
-    return rows(links, 0, assembly).stream().map(this::line).toList();
+  Stream<Line> billOf(String assembly) {
+    return rows(links, Value.of(assembly)).map(this::line);
+  }
+
+  boolean hasBill(String assembly) {
+    return lists(links, assembly);
+  }
+
+  public boolean has(Line line) {
+    return rows(links, row(line)).findAny().isPresent();
   }
 
   /** The lines that have a part of this number, from any supplier. */
-  List<Line> usesOf(String part) {
-    return rows(links, 1, part).stream().map(this::line).toList();
+  Stream<Line> usesOf(String part) {
+    return rowsWith(links, 1, part).map(this::line);
   }
 
-  boolean lists(String relation, String key) {
-    return !rows(relation, 0, key).isEmpty();
+  public boolean lists(String relation, String key) {
+    return rows(relation, Value.of(key)).findAny().isPresent();
   }
 
-  /** Whether a relation of one column is stored and has a row. */
-  boolean listsAny(String relation) {
+  public boolean isEmpty(String relation) {
+    return rows(relation).findAny().isEmpty();
+  }
+
+  /** The rows that start with these values. A relation that is not stored has none. */
+  Stream<Value[]> rows(String relation, Value... start) {
     List<Index> indexes = indexesOf(relation);
-    if (indexes.isEmpty() || indexes.getFirst().columns().size() != 1) {
-      return false;
-    }
-    Page page = snapshot.read(indexes.getFirst(), Value.NONE);
-    while (page.rows() == 0 && page.rest() != null) {
-      page = page.rest().get();
-    }
-    return page.rows() > 0;
+    return indexes.isEmpty() ? Stream.empty() : read(indexes.getFirst(), start);
   }
 
-  /** The rows with this value in a column. A relation that is not stored has none. */
-  List<Value[]> rows(String relation, int column, String key) {
-    List<Index> indexes = indexesOf(relation);
-    if (indexes.isEmpty()) {
-      return List.of();
+  /** The rows with this value in a column. */
+  Stream<Value[]> rowsWith(String relation, int column, String key) {
+    for (Index index : indexesOf(relation)) {
+      if (index.columns().getFirst() == column) {
+        return read(index, Value.of(key));
+      }
     }
-    Index index =
-        indexes.stream()
-            .filter(each -> each.columns().indexOf(column) == 0)
-            .findFirst()
-            .orElse(null);
-    var place = new Column(relation, column);
-    if (index == null) {
-      return kept.computeIfAbsent(place, _ -> grouped(indexes.getFirst(), column))
-          .getOrDefault(key, List.of());
-    }
-    return kept.computeIfAbsent(place, _ -> new HashMap<>())
-        .computeIfAbsent(
-            key,
-            _ -> {
-              Fuel.spend(20, 80);
-              List<Value[]> rows = new ArrayList<>();
-              read(index, new Value[] {Value.of(key)}, row -> rows.add(paid(row)));
-              return rows;
-            });
+    return grouped
+        .computeIfAbsent(relation, _ -> group(relation, column))
+        .getOrDefault(key, List.of())
+        .stream()
+        .peek(_ -> Fuel.spend(1, 0));
   }
 
   /** The line that a row starts with. Without quantities, each counts as 1. */
-  Line line(Value[] row) {
+  public Line line(Value[] row) {
     return new Line(
         row[0].toString(),
         row[1].toString(),
@@ -95,51 +95,62 @@ final class StoredFacts {
         hasQuantities && row[3] instanceof Numeric number ? number.toBigDecimal() : BigDecimal.ONE);
   }
 
-  /** Goes through a whole relation's first column, and keeps nothing. */
-  void forEachKey(String relation, Consumer<String> action) {
-    indexesOf(relation).stream()
-        .limit(1)
-        .forEach(index -> read(index, Value.NONE, row -> action.accept(row[0].toString())));
-  }
-
-  /** Charges the request for keeping a row. */
-  static Value[] paid(Value[] row) {
-    long bytes = ROW_BYTES;
-    for (Value value : row) {
-      bytes += value.mostEncodedBytes();
+  Value[] row(Line line) {
+    Value quantity = Numeric.exactly(line.quantity());
+    if (quantity == null) {
+      throw new ImportRefusedException("%s is too many.".formatted(line));
     }
-    Fuel.spend(5, bytes);
-    return row;
+    Value[] row = {Value.of(line.assembly()), Value.of(line.part()), Value.of(line.supplier()), quantity};
+    return hasQuantities ? row : Arrays.copyOf(row, 3);
   }
 
   private List<Index> indexesOf(String name) {
     return snapshot.program().relation(name) instanceof Relation relation
             && relation.declaration() instanceof Declaration declaration
+            && relation.arity() > 0
         ? declaration.indexes()
         : List.of();
   }
 
-  private Map<String, List<Value[]>> grouped(Index index, int column) {
-    Map<String, List<Value[]>> rows = new HashMap<>();
-    read(
-        index,
-        Value.NONE,
-        row -> rows.computeIfAbsent(row[column].toString(), _ -> new ArrayList<>()).add(paid(row)));
-    return rows;
+  private Map<String, List<Value[]>> group(String relation, int column) {
+    Map<String, List<Value[]>> groups = new HashMap<>();
+    rows(relation)
+        .forEach(
+            row -> {
+              Fuel.spend(5, ROW_BYTES + 3L * SizeLimits.textBytes(row, row.length));
+              groups.computeIfAbsent(row[column].toString(), _ -> new ArrayList<>()).add(row);
+            });
+    return groups;
   }
 
-  private void read(Index index, Value[] key, Consumer<Value[]> action) {
-    int width = index.columns().size();
-    for (Page page = snapshot.read(index, key); ; page = page.rest().get()) {
-      for (int i = 0; i < page.rows(); i++) {
-        var row = new Value[width];
-        System.arraycopy(page.cells(), i * width, row, 0, width);
-        Fuel.spend(5, 0);
-        action.accept(row);
+  private Stream<Value[]> read(Index index, Value... key) {
+    Fuel.spend(20, 0);
+    return StreamSupport.stream(new Rows(snapshot.read(index, key), index.columns().size()), false);
+  }
+
+  private static final class Rows extends Spliterators.AbstractSpliterator<Value[]> {
+    private final int width;
+    private Page page;
+    private int taken;
+
+    Rows(Page first, int width) {
+      super(Long.MAX_VALUE, ORDERED);
+      this.page = first;
+      this.width = width;
+    }
+
+    @Override
+    public boolean tryAdvance(Consumer<? super Value[]> action) {
+      for (; taken == page.rows(); taken = 0) {
+        if (page.rest() == null) {
+          return false;
+        }
+        page = page.rest().get();
       }
-      if (page.rest() == null) {
-        return;
-      }
+      Fuel.spend(5, 0);
+      taken++;
+      action.accept(Arrays.copyOfRange(page.cells(), (taken - 1) * width, taken * width));
+      return true;
     }
   }
 }

@@ -47,7 +47,7 @@ final class BillOfMaterials {
   private record Use(String document, Item item) {}
 
   BillOfMaterials(Naming naming, Set<Check> skipped) {
-    this.remarks = new Remarks(/* isForced= */ false, skipped);
+    this.remarks = new Remarks(/* isForced= */ false, skipped, /* maySeeStoredValues= */ true);
     this.naming = naming;
   }
 

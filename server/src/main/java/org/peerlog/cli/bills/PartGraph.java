@@ -76,7 +76,7 @@ final class PartGraph {
   }
 
   /**
-   * Tools list a module's main package inside it, under the same name. The two are one part, which
+   * Tools list a module's main package inside it, under the same name and version. The two are one part, which
    * holds all that either does.
    */
   private void mergeRepeatsInsideThemselves() {
@@ -84,7 +84,7 @@ final class PartGraph {
     contents.forEach(
         (assembly, parts) -> {
           for (Item part : parts.keySet()) {
-            if (!part.equals(assembly) && part.isSamePart(assembly)) {
+            if (!part.equals(assembly) && part.isSamePart(assembly) && (assembly.equals(root) || !(assembly.version() + part.version()).isEmpty())) {
               twins.computeIfAbsent(assembly, _ -> new ArrayList<>()).add(part);
               twins.computeIfAbsent(part, _ -> new ArrayList<>()).add(assembly);
             }

@@ -1,5 +1,12 @@
 package org.peerlog.http.format;
 
+import static java.util.Objects.requireNonNull;
+import org.peerlog.value.SizeLimits;
+import java.util.function.LongConsumer;
+import java.util.HashSet;
+import java.text.Normalizer;
+import java.io.UncheckedIOException;
+import java.io.InputStream;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -30,13 +37,40 @@ public final class ImportRequest {
   /** A part or a line, and its entries in the sets that a plan makes of them. */
   private static final int ELEMENT_BYTES = 300;
 
-  private ImportRequest() {}
+private static final int UNIT_BYTES = 150;
+private static final int LINE_VALUES = 4;
 
-  public static Import read(byte[] body) {
-    return JsonInput.read(body, EXAMPLE, ImportRequest::read);
+  private final LongConsumer onProgress;
+  private long elements;
+
+  private ImportRequest(LongConsumer onProgress) {
+    this.onProgress = onProgress;
   }
 
-  private static Import read(JsonInput in) throws IOException {
+  /**
+   * The body is not kept, so only the memory that the payer grants limits its size.
+   *
+   * @param onProgress hears how many parts and lines have arrived
+   */
+  public static Import read(InputStream body, Fuel.Payer payer, LongConsumer onProgress) throws IOException {
+    JsonInput in = JsonInput.ofStream(body, EXAMPLE);
+    try {
+      return Fuel.paidBy(payer, () -> {
+        try {
+          return in.explaining(new ImportRequest(onProgress)::whole);
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      });
+    } catch (UncheckedIOException e) {
+      throw requireNonNull(e.getCause());
+    }
+  }
+
+  private Import whole(JsonInput in) throws IOException {
+    if (in.nextInStream() != JsonToken.START_OBJECT) {
+      throw in.mustBe("a JSON object");
+    }
     List<Product> products = List.of();
     String parts = Tables.USUAL.parts();
     String links = Tables.USUAL.links();
@@ -45,7 +79,7 @@ public final class ImportRequest {
     boolean dryRun = false;
     for (String field = in.nextKey(); field != null; field = in.nextKey()) {
       switch (field) {
-        case "products" -> products = list(in, ImportRequest::product);
+        case "products" -> products = list(in, this::product);
         case "part_relation" -> parts = name(in);
         case "link_relation" -> links = name(in);
         case "force" -> force = in.flag();
@@ -54,13 +88,14 @@ public final class ImportRequest {
         default -> throw in.unknownField();
       }
     }
-    if (products.isEmpty()) {
+    if (in.nextInStream() != null) { throw in.invalid("there is more after the body's object"); }
+ if (products.isEmpty()) {
       throw in.invalid("the body has no products");
     }
     return new Import(products, new Tables(parts, links), force, Set.copyOf(skipped), dryRun);
   }
 
-  private static Product product(JsonInput in) throws IOException {
+  private Product product(JsonInput in) throws IOException {
     in.expect(JsonToken.START_OBJECT, "an object");
     String id = null;
     String name = null;
@@ -70,7 +105,7 @@ public final class ImportRequest {
       switch (field) {
         case "id" -> id = name(in);
         case "name" -> name = name(in);
-        case "parts" -> parts = list(in, ImportRequest::part);
+        case "parts" -> parts = list(in, this::part);
         case "excluded" -> excluded = list(in, ImportRequest::name);
         default -> throw in.unknownField();
       }
@@ -78,10 +113,10 @@ public final class ImportRequest {
     if (id == null || parts.stream().map(Part::id).noneMatch(id::equals)) {
       throw in.mustBe("a product whose id is among its parts");
     }
-    return new Product(id, name == null ? id : name, parts, Set.copyOf(excluded));
+    return new Product(id, name == null ? id : name, parts, new HashSet<>(excluded));
   }
 
-  private static Part part(JsonInput in) throws IOException {
+  private Part part(JsonInput in) throws IOException {
     in.expect(JsonToken.START_OBJECT, "an object");
     String id = null;
     String maker = null;
@@ -94,7 +129,7 @@ public final class ImportRequest {
         case "maker" -> maker = name(in);
         case "maker_assumed" -> isMakerAssumed = in.flag();
         case "incomplete" -> isIncomplete = in.flag();
-        case "bill" -> rows = list(in, JsonInput::row);
+        case "bill" -> rows = list(in, ImportRequest::row);
         default -> throw in.unknownField();
       }
     }
@@ -107,17 +142,14 @@ public final class ImportRequest {
     List<Line> bill = new ArrayList<>();
     Map<Line, String> units = new HashMap<>();
     for (Value[] row : rows) {
-      if (!((row.length == 3 || (row.length == 4 && row[3] instanceof Text))
-          && row[0] instanceof Text part
-          && row[1] instanceof Text supplier
+      if (!((row.length == 3 || (row.length == LINE_VALUES && row[3] instanceof Text))
+          && row[0] instanceof Text part && part.utf8().length > 0 && row[1] instanceof Text supplier && supplier.utf8().length > 0
           && row[2] instanceof Numeric quantity)) {
         throw in.mustBe(
             "a part whose bill has rows of a part, a supplier, a quantity and perhaps a unit");
       }
-      bill.add(new Line(id, part.toString(), supplier.toString(), quantity.toBigDecimal()));
-      String unit = row.length == 4 ? UnitNames.canonical(row[3].toString()) : "";
-      if (!unit.isEmpty()) {
-        units.put(bill.getLast(), unit);
+      bill.add(new Line(id, kept(part), kept(supplier), quantity.toBigDecimal()));
+      if (row.length == LINE_VALUES) { Fuel.spend(2, UNIT_BYTES); units.put(bill.getLast(), UnitNames.canonical(kept((Text) row[3])));
       }
     }
     return new Part(id, maker, bill, units, isMakerAssumed, isIncomplete);
@@ -133,17 +165,31 @@ public final class ImportRequest {
 
   private static String name(JsonInput in) throws IOException {
     if (in.value() instanceof Text text && text.utf8().length > 0) {
-      return text.toString();
+      return kept(text);
     }
     throw in.mustBe("text that is not empty");
   }
 
-  private static <T> List<T> list(JsonInput in, JsonInput.Shape<T> element) throws IOException {
+  /** It waits as it came until its part's id has come too. */
+  private static Value[] row(JsonInput in) throws IOException {
+    Value[] row = in.row(LINE_VALUES);
+    Fuel.spend(1, SizeLimits.textBytes(row, row.length));
+    return row;
+  }
+
+  /** An accent may be part of its letter or follow it, and both are the same name. */
+  private static String kept(Text name) {
+    Fuel.spend(2, 2L * name.utf8().length);
+    return Normalizer.normalize(name.toString(), Normalizer.Form.NFC);
+  }
+
+  private <T> List<T> list(JsonInput in, JsonInput.Shape<T> element) throws IOException {
     in.expect(JsonToken.START_ARRAY, "an array");
     List<T> all = new ArrayList<>();
     while (in.nextElement()) {
       Fuel.spend(4, ELEMENT_BYTES);
-      all.add(element.read(in));
+      onProgress.accept(++elements);
+ all.add(element.read(in));
     }
     return all;
   }

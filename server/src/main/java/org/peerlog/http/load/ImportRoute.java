@@ -1,24 +1,34 @@
 package org.peerlog.http.load;
 
+import org.peerlog.memory.MemoryAccount;
+import org.peerlog.client.Check;
+import org.peerlog.bills.Remarks;
+import java.util.stream.Stream;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.vertx.core.Future;
-import java.io.UncheckedIOException;
-import java.util.Collection;
-import java.util.OptionalLong;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.bills.Edits;
 import org.peerlog.bills.Import;
 import org.peerlog.bills.ImportPlan;
+import org.peerlog.bills.ImportPlan.Importer;
 import org.peerlog.bills.ImportPlan.Outcome;
 import org.peerlog.bills.ImportRefusedException;
 import org.peerlog.bills.Line;
-import org.peerlog.client.StandardRules;
-import org.peerlog.copy.WriteHold;
 import org.peerlog.directory.Directory;
-import org.peerlog.http.exchange.Bodies;
+import org.peerlog.http.exchange.BodyStream;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Exchange;
 import org.peerlog.http.exchange.FairSemaphore;
@@ -26,105 +36,127 @@ import org.peerlog.http.exchange.HttpLimits;
 import org.peerlog.http.exchange.Json;
 import org.peerlog.http.exchange.Refusal;
 import org.peerlog.http.format.ImportRequest;
-import org.peerlog.language.Program;
-import org.peerlog.memory.Fuel;
 import org.peerlog.store.Snapshot;
-import org.peerlog.store.StaleException;
-import org.peerlog.store.Write;
+import org.peerlog.store.load.Comparison;
+import org.peerlog.store.load.Origin;
 import org.peerlog.store.load.Staging;
+import org.peerlog.value.Value;
 
-/**
- * Saves bills of materials as one version.
- *
- * <p>Invariant: the plan is made from the very facts that it changes. Other writes to the relations
- * that it reads wait meanwhile, and queries go on.
- */
+/** Saves bills of materials as one version: a {@link Load} whose rows an {@link ImportPlan} gives. */
 public final class ImportRoute {
-  private final Bodies bodies;
+  /** A line in a dry run's reply, which shares its names with the request. */
+  private static final int ROW_BYTES = 240;
+
   private final Supplier<Directory> directory;
   private final FairSemaphore uploads;
+  private final Duration patience;
 
-  public ImportRoute(Bodies bodies, Supplier<Directory> directory, HttpLimits limits) {
-    this.bodies = bodies;
+  public ImportRoute(Supplier<Directory> directory, HttpLimits limits) {
     this.directory = directory;
     this.uploads = new FairSemaphore(limits.uploads());
+    this.patience = limits.patience();
   }
 
   public Future<?> importBills(Call call) {
     Exchange exchange = call.exchange();
-    return bodies.read(
-        exchange,
-        ImportRequest::read,
-        request -> exchange.onOwnThread(() -> run(call, request)).compose(exchange::reply));
+    var turn = new LoadTurn(exchange, uploads);
+    var body = new BodyStream(exchange, patience, turn::waitedForClient);
+    return exchange.onOwnThread(() -> exchange.encode(run(call, body, turn))).compose(reply -> exchange.reply("application/json", reply));
   }
 
-  private ObjectNode run(Call call, Import request) throws InterruptedException {
-    try (var turn = new LoadTurn(call.exchange(), uploads)) {
-      // A peer that has never been written is taken to have the standard rules.
-      boolean isNew = call.latest().version() == 0;
-      Snapshot first = isNew ? new EmptyPeer(Program.parse(StandardRules.text())) : call.latest();
-      if (request.dryRun()) {
-        Outcome plan = plan(call, request, first, turn);
-        ObjectNode reply = summary(plan, first.version()).put("dry_run", true);
-        rows(plan.lines(), reply.putArray("rows"));
-        return reply;
+  private ObjectNode run(Call call, InputStream body, LoadTurn turn) throws InterruptedException {
+    try (turn;
+        Staging staging = LoadRoutes.stage(call, LoadRoutes.rulesOf(call).get(), turn)) {
+      Import documents = ImportRequest.read(body, turn, turn::received);
+      var options = LoadOptions.ofImport(documents.dryRun(), documents.force(), documents.skipped());
+      var request = new LoadRequest(call, directory.get(), options, staging.sections());
+      var merge = new ImportMerge(documents);
+      try {
+        return merge.reply(new Load(request, staging, new LoadProgress(call.peer().id(), ""), turn, merge).run(), call.exchange().memory());
+      } catch (Refusal e) {
+        throw e.details().has("problems") ? merge.refusal(e.details()) : e;
       }
-      if (isNew) {
-        var _ = plan(call, request, first, turn); // A refusal must leave it at version 0.
-      }
-      boolean installedRules = isNew && Load.installFirstRules(call, first.program());
-      return save(call, request, turn).put("installed_rules", installedRules);
     } catch (ImportRefusedException e) {
       throw Refusal.invalid(String.valueOf(e.getMessage()));
-    } catch (StaleException | UncheckedIOException e) {
-      throw Thread.interrupted()
-          ? call.exchange().whyInterrupted()
-          : Refusal.unavailable("the import was not saved; send it again: " + e.getMessage());
+    } catch (IOException | RuntimeException e) {
+      throw LoadRoutes.refusal(e, call.exchange());
     }
   }
 
-  private ObjectNode save(Call call, Import request, LoadTurn turn) throws InterruptedException {
-    try (WriteHold hold = call.copy().holdWrites(request.tables().allThatAreRead())) {
-      Snapshot before = call.latest();
-      Outcome plan = plan(call, request, before, turn);
-      try (Staging staging = LoadRoutes.stage(call, before.program(), turn)) {
-        plan.edits().putIn(staging);
-        Write write = staging.compareWith(before, _ -> {}).toWrite(OptionalLong.empty(), _ -> {});
-        return summary(plan, Load.await(hold.write(write)));
+  private static final class ImportMerge implements Merge {
+    /** Stands for the plan's objections among the gate's, which would cut them short. */
+    private static final String OBJECTS = "the import has objections";
+
+    private final Import documents;
+
+    /** Of the latest attempt. */
+    private @Nullable Outcome plan;
+
+    ImportMerge(Import documents) {
+      this.documents = documents;
+    }
+
+    @Override
+    public void merge(LoadRequest request, Staging attempt, Snapshot before) {
+      Set<String> members = request.members().stream().map(Value::toString).collect(toSet());
+      var importer = new Importer(request.self().toString(), members, request.maySeeStoredValues());
+      var edits = new Edits(attempt);
+      plan = ImportPlan.of(documents, importer, before, edits);
+      edits.stage();
+    }
+
+    @Override
+    public void check(LoadRequest request, Comparison staged, LoadNotes notes) {
+      if (!requireNonNull(plan).remarks().missingOptions().isEmpty()) {
+        notes.problem((Origin) null, OBJECTS);
       }
     }
-  }
 
-  private Outcome plan(Call call, Import request, Snapshot before, LoadTurn turn) {
-    Set<String> members =
-        directory.get().peers().stream().map(peer -> peer.name().toString()).collect(toSet());
-    return Fuel.paidBy(
-        (_, bytes) -> {
-          call.exchange().memory().reserve(bytes);
-          turn.checkWanted();
-        },
-        () -> ImportPlan.of(request, before, call.peer().name().toString(), members));
-  }
+    /** One message with the plan's objections and the gate's, and every option that they need. */
+    ImportRefusedException refusal(JsonNode verdict) {
+      Remarks remarks = requireNonNull(plan).remarks();
+      List<String> reasons = new ArrayList<>(remarks.objections());
+      messages(verdict, "problems").filter(message -> !message.equals(OBJECTS)).forEach(reasons::add);
+      String needs = verdict.path("needs").asText();
+      Stream.of(Check.values()).filter(check -> needs.contains(check.toString())).forEach(remarks::fail);
+      String options = remarks.missingOptions();
+      if (!options.isEmpty()) {
+        reasons.add("To import it as it is, use " + options + ".");
+      }
+      return new ImportRefusedException(String.join("\n", reasons));
+    }
 
-  private static ObjectNode summary(Outcome plan, long version) {
-    ObjectNode reply =
-        Json.object()
-            .put("version", version)
-            .put("parts", plan.parts())
-            .put("lines", plan.lines().size())
-            .put("added", plan.added())
-            .put("removed", plan.removed());
-    plan.notes().forEach(reply.putArray("notes")::add);
-    return reply;
-  }
+    private static Stream<String> messages(JsonNode report, String kind) {
+      long more = report.path("more_" + kind).asLong();
+      return Stream.concat(
+          report.path(kind).valueStream().map(note -> note.path("message").asText()),
+          more == 0 ? Stream.empty() : Stream.of("There are %d more %s.".formatted(more, kind)));
+    }
 
-  private static void rows(Collection<Line> lines, ArrayNode into) {
-    for (Line line : lines) {
-      into.addArray()
-          .add(line.assembly())
-          .add(line.part())
-          .add(line.supplier())
-          .add(line.quantity().toPlainString());
+    ObjectNode reply(ObjectNode report, MemoryAccount memory) {
+      Outcome outcome = requireNonNull(plan);
+      ObjectNode reply =
+          Json.object()
+              .put("version", report.path("version").asLong())
+              .put("parts", outcome.parts())
+              .put("lines", outcome.lines().size())
+              .put("added", outcome.added())
+              .put("removed", outcome.removed());
+      Stream.concat(outcome.remarks().objections().stream(), Stream.concat(outcome.remarks().notes().stream(), messages(report, "warnings")))
+          .forEach(reply.putArray("notes")::add);
+      if (!documents.dryRun()) {
+        return reply.put("installed_rules", report.path("installed_rules").asBoolean());
+      }
+      memory.reserve((long) ROW_BYTES * outcome.lines().size());
+      ArrayNode rows = reply.put("dry_run", true).putArray("rows");
+      for (Line line : outcome.lines()) {
+        rows.addArray()
+            .add(line.assembly())
+            .add(line.part())
+            .add(line.supplier())
+            .add(line.quantity().toPlainString());
+      }
+      return reply;
     }
   }
 }
