@@ -1,12 +1,12 @@
 package org.peerlog.bills;
 
-import org.peerlog.memory.Fuel;
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.client.Check;
+import org.peerlog.memory.Fuel;
 
 /** What some documents say about a peer's products, whatever their format was. */
 public record Import(

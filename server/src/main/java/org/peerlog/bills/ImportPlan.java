@@ -49,7 +49,8 @@ public final class ImportPlan {
     this.owner = importer.owner;
     this.isStandard = tables.areStandardIn(rules);
     this.stored = new StoredFacts(snapshot, tables);
-    this.provenance = new Provenance(stored, edits, tables.hasBom() && Provenance.isDeclaredIn(rules));
+    this.provenance =
+        new Provenance(stored, edits, tables.hasBom() && Provenance.isDeclaredIn(rules));
     this.given = new NewBills(request, owner, importer.members, stored, provenance, isStandard);
     this.lines = new LineChanges(given, stored, provenance);
     this.raw = new RawParts(given, lines, stored, provenance, edits);
@@ -74,17 +75,20 @@ public final class ImportPlan {
   private Outcome plan() {
     long replaced = lines.replaced().count();
     remarks.note(
-        "This replaces the earlier bills of: %s. They lose " + (replaced == 1 ? "1 line." : replaced + " lines."),
+        "This replaces the earlier bills of: %s. They lose "
+            + (replaced == 1 ? "1 line." : replaced + " lines."),
         lines.shortened());
     remarks.note(
-        "Nothing has these parts any more, so their bills are removed: %s.", lines.dropped().stream().map(remarks::quote));
+        "Nothing has these parts any more, so their bills are removed: %s.",
+        lines.dropped().stream().map(remarks::quote));
     List<Line> added = editBills();
     if (request.dryRun()) {
       remarks.note("These lines would be removed: %s.", lines.removed().map(remarks::quote));
       remarks.note("These lines would be added: %s.", added);
     }
     if (isStandard && tables.hasBom()) {
-      new ImportedUnits(request, given, lines, stored).update(StandardRelease.storesUnits(rules), edits, remarks);
+      new ImportedUnits(request, given, lines, stored)
+          .update(StandardRelease.storesUnits(rules), edits, remarks);
     }
     editLists();
     listProducts();
@@ -94,7 +98,8 @@ public final class ImportPlan {
       raw.update(request, remarks);
     }
     check();
-    return new Outcome(given.own().size(), given.lines().toList(), added.size(), lines.removed().count(), remarks);
+    return new Outcome(
+        given.own().size(), given.lines().toList(), added.size(), lines.removed().count(), remarks);
   }
 
   private void check() {
@@ -114,7 +119,21 @@ public final class ImportPlan {
     }
     remarks.object(
         "The documents say that nothing is in these products, which have bills: %s.",
-        lines.shortened().stream().filter(id -> given.products().contains(id) && !lines.hasBillAfter(id)));
+        lines.shortened().stream()
+            .filter(id -> given.products().contains(id) && !lines.hasBillAfter(id)));
+    remarks.object(
+        Check.INCOMPLETE,
+        "These components have documents of their own, and an audit would take the few lines given"
+            + " here for their whole bills: %s. Import those documents first.",
+        request
+            .parts()
+            .filter(part -> part.isIncomplete() && part.bill() != null)
+            .map(Import.Part::id)
+            .distinct()
+            .filter(
+                id ->
+                    !given.giversOf(id).contains(id)
+                        && stored.billOf(id).allMatch(given::isOnlyOurs)));
     new NewNumbers(request, given, stored, remarks).check();
     Set<String> everReached = new ChargedNames();
     remarks.object(
@@ -133,7 +152,11 @@ public final class ImportPlan {
     Stream<String> sources =
         provenance.sourcesOf(line).stream()
             .filter(source -> !given.products().contains(source))
-            .map(source -> source.equals(Provenance.FILES) ? "no recorded document" : "the document of " + source);
+            .map(
+                source ->
+                    source.equals(Provenance.FILES)
+                        ? "no recorded document"
+                        : "the document of " + source);
     return "%s (%s)".formatted(line, Remarks.list(sources));
   }
 
@@ -144,7 +167,11 @@ public final class ImportPlan {
    */
   private Set<String> excludedButKept(Product product, Set<String> everReached) {
     Set<String> held =
-        product.parts().stream().flatMap(part -> Stream.ofNullable(part.bill())).flatMap(List::stream).map(Line::part).collect(toSet());
+        product.parts().stream()
+            .flatMap(part -> Stream.ofNullable(part.bill()))
+            .flatMap(List::stream)
+            .map(Line::part)
+            .collect(toSet());
     Set<String> found = new ChargedNames();
     Set<String> reached = new HashSet<>(Set.of(product.id()));
     var next = new ArrayDeque<>(reached);
@@ -153,7 +180,8 @@ public final class ImportPlan {
           .billAfter(id)
           .forEach(
               line -> {
-                if (product.excluded().contains(line.part()) && !(given.gives(id) && held.contains(line.part()))) {
+                if (product.excluded().contains(line.part())
+                    && !(given.gives(id) && held.contains(line.part()))) {
                   found.add(line.part() + " in " + (held.contains(id) ? id : remarks.quote(id)));
                 }
                 if (given.leadsToBillHere(line) && reached.add(line.part())) {
@@ -190,9 +218,23 @@ public final class ImportPlan {
    * empty list stands for all of them, and stays empty.
    */
   private void listProducts() {
-    given.products().forEach(id -> provenance.set(id, Provenance.DESCRIBED, id, given.bills().getOrDefault(id, Set.of()).isEmpty() || !given.giversOf(id).contains(id)));
-    if (isStandard && tables.hasBom() && Tables.arity(rules, "product") == 1 && !stored.isEmpty("product")) {
-      remarks.note("These go into product: %s.", given.products().stream().filter(id -> !stored.lists("product", id)));
+    given
+        .products()
+        .forEach(
+            id ->
+                provenance.set(
+                    id,
+                    Provenance.DESCRIBED,
+                    id,
+                    given.bills().getOrDefault(id, Set.of()).isEmpty()
+                        || !given.giversOf(id).contains(id)));
+    if (isStandard
+        && tables.hasBom()
+        && Tables.arity(rules, "product") == 1
+        && !stored.isEmpty("product")) {
+      remarks.note(
+          "These go into product: %s.",
+          given.products().stream().filter(id -> !stored.lists("product", id)));
       given.products().forEach(id -> list("product", id));
     }
   }

@@ -2,7 +2,7 @@ package org.peerlog.bills;
 
 /** An import would make some bill untrue, so nothing has changed. The message says why. */
 public final class ImportRefusedException extends RuntimeException {
-  ImportRefusedException(String why) {
+  public ImportRefusedException(String why) {
     super("nothing was imported. " + why, null, false, false);
   }
 }

@@ -52,14 +52,18 @@ final class ImportedUnits {
         .flatMap(id -> stored.rows(UNITS, Value.of(id)))
         .forEach(row -> edits.remove(UNITS, row));
     boolean hasNone = stored.isEmpty(UNITS);
-    given.lines().filter(line -> !hasNone || stated.containsKey(line)).forEach(line -> update(line, edits));
+    given
+        .lines()
+        .filter(line -> !hasNone || stated.containsKey(line))
+        .forEach(line -> update(line, edits));
     remarks.object("Another source gave these lines in another unit: %s.", overruled);
   }
 
   private void update(Line line, Edits edits) {
     Value[] row = stored.row(line);
     boolean isStored = stored.has(line);
-    List<Value[]> before = isStored ? stored.rows(UNITS, Arrays.copyOf(row, UNIT)).toList() : List.of();
+    List<Value[]> before =
+        isStored ? stored.rows(UNITS, Arrays.copyOf(row, UNIT)).toList() : List.of();
     String earlier = before.isEmpty() ? "" : UnitNames.canonical(before.getLast()[UNIT].toString());
     String unit = stated.getOrDefault(line, earlier);
     if (unit.equals(earlier)) {
@@ -77,7 +81,10 @@ final class ImportedUnits {
 
   private void refuseUnits() {
     String parts =
-        Remarks.list(stated.entrySet().stream().filter(each -> !each.getValue().isEmpty()).map(each -> each.getKey().part()));
+        Remarks.list(
+            stated.entrySet().stream()
+                .filter(each -> !each.getValue().isEmpty())
+                .map(each -> each.getKey().part()));
     if (!parts.isEmpty()) {
       throw new ImportRefusedException(
           ("This peer's rules can't store the units of: %s. Totals would count them as pieces. Run"

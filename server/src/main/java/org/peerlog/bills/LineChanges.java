@@ -36,7 +36,9 @@ final class LineChanges {
     this.stored = stored;
     this.provenance = provenance;
     this.shortened =
-        given.bills().keySet().stream().filter(id -> given.replacedLinesOf(id).findAny().isPresent()).toList();
+        given.bills().keySet().stream()
+            .filter(id -> given.replacedLinesOf(id).findAny().isPresent())
+            .toList();
     this.noLongerGiven =
         given.products().stream()
             .flatMap(provenance::entriesOfDocument)
@@ -47,13 +49,15 @@ final class LineChanges {
   }
 
   /**
-   * A non-member's bill that stayed would be taken over by the next part with its number, and one of
-   * the peer's own would pass for a product.
+   * A non-member's bill that stayed would be taken over by the next part with its number, and one
+   * of the peer's own would pass for a product.
    */
   private void findDroppedBills() {
     Set<String> seen = new ChargedNames();
     var next = new ArrayDeque<String>();
-    Stream.concat(noLongerGiven.stream(), partsHere(replaced())).filter(seen::add).forEach(next::add);
+    Stream.concat(noLongerGiven.stream(), partsHere(replaced()))
+        .filter(seen::add)
+        .forEach(next::add);
     while (next.poll() instanceof String id) {
       if (isOnlyAComponent(id)) {
         dropped.add(id);
@@ -62,10 +66,14 @@ final class LineChanges {
     }
     // Bills may buy each other, so what stays is found from the lines that stay.
     Stream<Line> uses = dropped.stream().flatMap(stored::usesOf).filter(this::stays);
-    partsHere(Stream.concat(uses, given.lines())).filter(id -> dropped.contains(id) && seen.remove(id)).forEach(next::add);
+    partsHere(Stream.concat(uses, given.lines()))
+        .filter(id -> dropped.contains(id) && seen.remove(id))
+        .forEach(next::add);
     while (next.poll() instanceof String id) {
       dropped.remove(id);
-      partsHere(stored.billOf(id)).filter(part -> dropped.contains(part) && seen.remove(part)).forEach(next::add);
+      partsHere(stored.billOf(id))
+          .filter(part -> dropped.contains(part) && seen.remove(part))
+          .forEach(next::add);
     }
   }
 
@@ -78,7 +86,10 @@ final class LineChanges {
         && !given.gives(id)
         && stored.hasBill(id)
         && !stored.lists("product", id)
-        && stored.billOf(id).map(provenance::sourcesOf).noneMatch(sources -> sources.contains(FILES) || sources.contains(id));
+        && stored
+            .billOf(id)
+            .map(provenance::sourcesOf)
+            .noneMatch(sources -> sources.contains(FILES) || sources.contains(id));
   }
 
   /** Of a stored line. */
@@ -119,7 +130,9 @@ final class LineChanges {
       return given.replacedLinesOf(id).filter(line -> !given.isOnlyOurs(line));
     }
     return provenance.importedLinesOf(id).anyMatch(Entry::isOwnDocument)
-        ? given.replacedLinesOf(id).filter(line -> !given.isOnlyOurs(line) && !provenance.sourcesOf(line).contains(id))
+        ? given
+            .replacedLinesOf(id)
+            .filter(line -> !given.isOnlyOurs(line) && !provenance.sourcesOf(line).contains(id))
         : Stream.empty();
   }
 
@@ -134,7 +147,9 @@ final class LineChanges {
       return sources;
     }
     return sources.stream()
-        .filter(source -> !given.products().contains(source) || (!isGiven && source.equals(line.assembly())))
+        .filter(
+            source ->
+                !given.products().contains(source) || (!isGiven && source.equals(line.assembly())))
         .toList();
   }
 
@@ -147,7 +162,9 @@ final class LineChanges {
   }
 
   private void recordSourcesOf(String id) {
-    provenance.entriesOfBill(id).forEach(entry -> provenance.set(entry.line(), entry.source(), false));
+    provenance
+        .entriesOfBill(id)
+        .forEach(entry -> provenance.set(entry.line(), entry.source(), false));
     boolean hadBill = stored.hasBill(id);
     // Force settles a bill on which the sources disagreed, and takes no other from the files.
     boolean takesOver = hadBill && overruledIn(id).findAny().isPresent();

@@ -44,7 +44,12 @@ final class NewBills {
   private final Set<String> namesakes = new LinkedHashSet<>();
 
   NewBills(
-      Import request, String owner, Set<String> members, StoredFacts stored, Provenance provenance, boolean isStandard) {
+      Import request,
+      String owner,
+      Set<String> members,
+      StoredFacts stored,
+      Provenance provenance,
+      boolean isStandard) {
     this.owner = owner;
     this.members = members;
     this.stored = stored;
@@ -64,7 +69,9 @@ final class NewBills {
     while (lines.poll() instanceof Line line) {
       Fuel.spend(1, 0);
       String id = line.part();
-      if (!members.contains(line.supplier()) && !namesakes.contains(id) && leftOut.get(id) instanceof Set<Line> bill) {
+      if (!members.contains(line.supplier())
+          && !namesakes.contains(id)
+          && leftOut.get(id) instanceof Set<Line> bill) {
         if (isMadeHere(id)) {
           namesakes.add(id);
         } else {
@@ -125,7 +132,9 @@ final class NewBills {
   /** A list of materials has bought ones too, so a row in {@code part} is not enough. */
   private boolean isMadeHere(String id) {
     return own.contains(id)
-        || stored.usesOf(id).anyMatch(line -> isOwn(line) && !gives(line.assembly()) && !isOnlyOurs(line))
+        || stored
+            .usesOf(id)
+            .anyMatch(line -> isOwn(line) && !gives(line.assembly()) && !isOnlyOurs(line))
         || (isListed(id) && hasABillOfItsOwn(id));
   }
 
@@ -145,7 +154,9 @@ final class NewBills {
   /** Whether the peer lists the number. Other parts' relations share {@code bom}. */
   boolean isListed(String id) {
     return stored.lists(tables.parts(), id)
-        || (tables.hasBom() && !tables.equals(Tables.USUAL) && stored.lists(Tables.USUAL.parts(), id));
+        || (tables.hasBom()
+            && !tables.equals(Tables.USUAL)
+            && stored.lists(Tables.USUAL.parts(), id));
   }
 
   boolean isOwn(Line line) {
@@ -171,7 +182,8 @@ final class NewBills {
 
   boolean changesBillOf(String id) {
     return bills.get(id) instanceof Set<Line> bill
-        && !(stored.billOf(id).allMatch(bill::contains) && stored.billOf(id).count() >= bill.size());
+        && !(stored.billOf(id).allMatch(bill::contains)
+            && stored.billOf(id).count() >= bill.size());
   }
 
   boolean gives(String id) {
@@ -188,7 +200,9 @@ final class NewBills {
 
   /** The stored lines of an assembly that its new bill lacks. */
   Stream<Line> replacedLinesOf(String id) {
-    return bills.get(id) instanceof Set<Line> bill ? stored.billOf(id).filter(line -> !bill.contains(line)) : Stream.empty();
+    return bills.get(id) instanceof Set<Line> bill
+        ? stored.billOf(id).filter(line -> !bill.contains(line))
+        : Stream.empty();
   }
 
   /** By assembly. */
@@ -227,6 +241,10 @@ final class NewBills {
   /** What is in non-members' parts and is not saved, since the peer makes those numbers too. */
   Stream<Line> lostLines() {
     return paid(namesakes.stream().flatMap(id -> leftOut.getOrDefault(id, Set.of()).stream()))
-        .filter(line -> bills.get(line.assembly()) instanceof Set<Line> bill ? !bill.contains(line) : !stored.has(line));
+        .filter(
+            line ->
+                bills.get(line.assembly()) instanceof Set<Line> bill
+                    ? !bill.contains(line)
+                    : !stored.has(line));
   }
 }

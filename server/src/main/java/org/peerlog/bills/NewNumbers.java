@@ -1,19 +1,18 @@
 package org.peerlog.bills;
 
-import org.peerlog.memory.Fuel;
-import java.util.ArrayList;
-import java.util.List;
 import static java.util.stream.Collectors.toSet;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.peerlog.bills.Import.Part;
 import org.peerlog.bills.Import.Product;
 import org.peerlog.client.Check;
-
 import org.peerlog.feed.Spelling;
+import org.peerlog.memory.Fuel;
 
 /**
  * Objects to a part that is new to the peer, and is probably one that it knows under another name
@@ -25,10 +24,9 @@ final class NewNumbers {
   private final StoredFacts stored;
   private final Remarks remarks;
   private final Revisions revisions = new Revisions();
-  
 
-/** The new products, by each of their {@link Spelling#keys}. */
-private final Map<String, List<Product>> products = new HashMap<>();
+  /** The new products, by each of their {@link Spelling#keys}. */
+  private final Map<String, List<Product>> products = new HashMap<>();
 
   /** The components that name no maker, and that no stored line calls the peer's own. */
   private final Set<String> assumed;
@@ -44,9 +42,17 @@ private final Map<String, List<Product>> products = new HashMap<>();
     this.stored = stored;
     this.remarks = remarks;
     this.assumed =
-        request.parts().filter(Part::isMakerAssumed).map(Part::id).distinct()
-            .filter(id -> !given.products().contains(id) && stored.usesOf(id).noneMatch(given::isOwn))
-            .filter(id -> !(given.isListed(id) && given.hasABillOfItsOwn(id)) || stored.usesOf(id).anyMatch(given::leadsToBillHere))
+        request
+            .parts()
+            .filter(Part::isMakerAssumed)
+            .map(Part::id)
+            .distinct()
+            .filter(
+                id -> !given.products().contains(id) && stored.usesOf(id).noneMatch(given::isOwn))
+            .filter(
+                id ->
+                    !(given.isListed(id) && given.hasABillOfItsOwn(id))
+                        || stored.usesOf(id).anyMatch(given::leadsToBillHere))
             .collect(toSet());
   }
 
@@ -55,9 +61,9 @@ private final Map<String, List<Product>> products = new HashMap<>();
       if (!stored.hasBill(product.id()) && !given.isListed(product.id())) {
         revisions.add(product.id(), product.name());
         for (String key : Spelling.keys(product.name())) {
-  Fuel.spend(2, NewBills.SET_BYTES + 2L * key.length());
-  products.computeIfAbsent(key, _ -> new ArrayList<>()).add(product);
-}
+          Fuel.spend(2, NewBills.SET_BYTES + 2L * key.length());
+          products.computeIfAbsent(key, _ -> new ArrayList<>()).add(product);
+        }
       }
     }
     Stream.concat(given.own().stream(), given.boughtNumbers().stream())
@@ -75,11 +81,13 @@ private final Map<String, List<Product>> products = new HashMap<>();
         renamedProducts);
     remarks.object(
         Check.ASSEMBLIES,
-        "These would be new parts, and would pass without what is in the stored ones: %s. Spell them alike.",
+        "These would be new parts, and would pass without what is in the stored ones: %s. Spell"
+            + " them alike.",
         renamedComponents);
     remarks.object(
         Check.MAKERS,
-        "These name no maker, so they would be your own, but you buy such a part: %s. Name their makers.",
+        "These name no maker, so they would be your own, but you buy such a part: %s. Name their"
+            + " makers.",
         bought);
   }
 
@@ -98,7 +106,11 @@ private final Map<String, List<Product>> products = new HashMap<>();
       revisions
           .ofOnePart(line.part())
           .filter(assumed::contains)
-          .forEach(id -> bought.add("%s beside %s".formatted(id, remarks.quote(line.part() + " from " + line.supplier()))));
+          .forEach(
+              id ->
+                  bought.add(
+                      "%s beside %s"
+                          .formatted(id, remarks.quote(line.part() + " from " + line.supplier()))));
     }
   }
 
@@ -137,11 +149,17 @@ private final Map<String, List<Product>> products = new HashMap<>();
   /** As if they had been imported first. Within one document, two components are two parts. */
   private void compareWithOtherDocuments() {
     Map<String, String> suppliers = new HashMap<>();
-    request.products().forEach(product -> purchases(product).forEach(line -> suppliers.put(line.part(), line.supplier())));
+    request
+        .products()
+        .forEach(
+            product ->
+                purchases(product).forEach(line -> suppliers.put(line.part(), line.supplier())));
     for (Product product : request.products()) {
       Set<String> boughtHere = purchases(product).map(Line::part).collect(toSet());
       for (Part part : product.parts()) {
-        if (part.isMakerAssumed() && !boughtHere.contains(part.id()) && suppliers.get(part.id()) instanceof String supplier) {
+        if (part.isMakerAssumed()
+            && !boughtHere.contains(part.id())
+            && suppliers.get(part.id()) instanceof String supplier) {
           bought.add("%1$s beside %1$s from %2$s".formatted(part.id(), supplier));
         }
       }

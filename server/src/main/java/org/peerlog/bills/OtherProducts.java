@@ -30,7 +30,10 @@ final class OtherProducts {
         .forEach(changed::add);
     // The first line that buys such a number makes the peer's own part a finding in every audit.
     given.boughtNumbers().stream()
-        .filter(id -> given.isListed(id) && stored.usesOf(id).noneMatch(line -> given.isOutside(line.supplier())))
+        .filter(
+            id ->
+                given.isListed(id)
+                    && stored.usesOf(id).noneMatch(line -> given.isOutside(line.supplier())))
         .forEach(changed::add);
     changed.removeAll(given.products());
     Set<String> others = undescribedHolders(changed);
@@ -38,9 +41,14 @@ final class OtherProducts {
       return;
     }
     remarks.object(
-        "These parts get another bill, enter part, enter or leave raw, or are yours and would count as bought from a non-member:"
-            + " %s.",
-        changed.stream().map(id -> given.own().contains(id) || given.boughtNumbers().contains(id) ? id : remarks.quote(id)));
+        "These parts get another bill, enter part, enter or leave raw, or are yours and would count"
+            + " as bought from a non-member: %s.",
+        changed.stream()
+            .map(
+                id ->
+                    given.own().contains(id) || given.boughtNumbers().contains(id)
+                        ? id
+                        : remarks.quote(id)));
     remarks.object(
         "That changes these too, which the documents do not describe: %s. If the parts differ"
             + " between products, give them different names. If not, import all of those products'"
@@ -58,7 +66,12 @@ final class OtherProducts {
     var next = new ArrayDeque<>(changed);
     while (next.poll() instanceof String id) {
       if (!given.products().contains(id)) {
-        stored.usesOf(id).filter(line -> lines.stays(line) && given.leadsToBillHere(line)).map(Line::assembly).filter(holders::add).forEach(next::add);
+        stored
+            .usesOf(id)
+            .filter(line -> lines.stays(line) && given.leadsToBillHere(line))
+            .map(Line::assembly)
+            .filter(holders::add)
+            .forEach(next::add);
       }
     }
     Stream.concat(
@@ -68,7 +81,12 @@ final class OtherProducts {
         .forEach(next::add);
     while (next.poll() instanceof String id) {
       if (!given.gives(id)) {
-        stored.billOf(id).filter(given::leadsToBillHere).map(Line::part).filter(holders::remove).forEach(next::add);
+        stored
+            .billOf(id)
+            .filter(given::leadsToBillHere)
+            .map(Line::part)
+            .filter(holders::remove)
+            .forEach(next::add);
       }
     }
     return holders;

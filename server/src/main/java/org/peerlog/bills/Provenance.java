@@ -140,7 +140,9 @@ public final class Provenance {
   }
 
   public void set(String number, String statement, String source, boolean isMade) {
-    set(new Value[] {Value.of(number), NO_PART, Value.of(statement), Value.of(0), Value.of(source)}, isMade);
+    set(
+        new Value[] {Value.of(number), NO_PART, Value.of(statement), Value.of(0), Value.of(source)},
+        isMade);
   }
 
   private void set(Value[] row, boolean holds) {

@@ -32,7 +32,8 @@ final class RawParts {
   private final Set<String> leaving = new ChargedNames();
   private final List<String> contradicted = new ArrayList<>();
 
-  RawParts(NewBills given, LineChanges lines, StoredFacts stored, Provenance provenance, Edits edits) {
+  RawParts(
+      NewBills given, LineChanges lines, StoredFacts stored, Provenance provenance, Edits edits) {
     this.given = given;
     this.lines = lines;
     this.stored = stored;
@@ -41,23 +42,33 @@ final class RawParts {
   }
 
   void update(Import request, Remarks remarks) {
-    Set<String> incomplete = request.parts().filter(Part::isIncomplete).map(Part::id).collect(toSet());
+    Set<String> incomplete =
+        request.parts().filter(Part::isIncomplete).map(Part::id).collect(toSet());
     given.own().forEach(id -> update(id, incomplete.contains(id)));
     Stream<String> calledEmpty =
-        given.products().stream().flatMap(provenance::entriesOfDocument).filter(entry -> entry.says(EMPTY)).map(Entry::number);
+        given.products().stream()
+            .flatMap(provenance::entriesOfDocument)
+            .filter(entry -> entry.says(EMPTY))
+            .map(Entry::number);
     Stream.of(calledEmpty, lines.removed().map(Line::part), given.boughtNumbers().stream())
         .flatMap(ids -> ids)
         .filter(id -> !given.own().contains(id))
-        .filter(id -> !provenance.isFromFiles(RAW, id) || provenance.whoSays(id, EMPTY).findAny().isPresent())
+        .filter(
+            id ->
+                !provenance.isFromFiles(RAW, id)
+                    || provenance.whoSays(id, EMPTY).findAny().isPresent())
         .collect(toCollection(ChargedNames::new))
         .forEach(id -> update(id, /* isIncomplete= */ false));
 
     remarks.object(
-        "The documents call the contents of these parts incomplete or unknown, but another source calls them raw: %s. They would leave raw.",
+        "The documents call the contents of these parts incomplete or unknown, but another source"
+            + " calls them raw: %s. They would leave raw.",
         contradicted);
-    remarks.note("These go into raw, since the document states that they contain nothing: %s.", entering);
     remarks.note(
-        "These leave raw: %s.", leaving.stream().map(id -> given.own().contains(id) ? id : remarks.quote(id)));
+        "These go into raw, since the document states that they contain nothing: %s.", entering);
+    remarks.note(
+        "These leave raw: %s.",
+        leaving.stream().map(id -> given.own().contains(id) ? id : remarks.quote(id)));
     remarks.note(
         "The document does not say what is in these parts of yours, so an audit will report them:"
             + " %s. Import or load a bill for each, or list it in raw if it has none.",
@@ -100,7 +111,12 @@ final class RawParts {
       callers.add(id);
     }
     if (!earlier.isEmpty()) {
-      stored.usesOf(id).filter(given::isOwn).flatMap(line -> lines.keptSources(line).stream()).filter(earlier::contains).forEach(callers::add);
+      stored
+          .usesOf(id)
+          .filter(given::isOwn)
+          .flatMap(line -> lines.keptSources(line).stream())
+          .filter(earlier::contains)
+          .forEach(callers::add);
     }
     return callers;
   }
@@ -109,7 +125,9 @@ final class RawParts {
     return given.isListed(id) && provenance.isFromFiles(Tables.USUAL.parts(), id);
   }
 
-  /** A part that nothing has stays in {@code part}, and would pass for a product if it were not raw. */
+  /**
+   * A part that nothing has stays in {@code part}, and would pass for a product if it were not raw.
+   */
   private boolean isLeftOver(String id) {
     return !given.own().contains(id)
         && !given.boughtNumbers().contains(id)

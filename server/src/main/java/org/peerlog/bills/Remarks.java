@@ -1,8 +1,5 @@
 package org.peerlog.bills;
 
-import org.peerlog.memory.Fuel;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.Stream;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
@@ -10,7 +7,10 @@ import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 import org.peerlog.client.Check;
+import org.peerlog.memory.Fuel;
 
 /**
  * What an import has to tell its user. Each remark is about some names, and is left out if none.
@@ -18,8 +18,8 @@ import org.peerlog.client.Check;
 public final class Remarks {
   private static final int MOST_NAMES = 50;
 
-/** On its way into a reply. */
-private static final int COPIES_OF_A_REMARK = 3;
+  /** On its way into a reply. */
+  private static final int COPIES_OF_A_REMARK = 3;
 
   private final List<String> notes = new ArrayList<>();
   private final List<String> objections = new ArrayList<>();
@@ -27,7 +27,7 @@ private static final int COPIES_OF_A_REMARK = 3;
   private final boolean isForced;
   private final Set<Check> skipped;
   private final boolean maySeeStoredValues;
- private boolean needsForce;
+  private boolean needsForce;
 
   /**
    * @param maySeeStoredValues false for a loader's token, which may write but not read

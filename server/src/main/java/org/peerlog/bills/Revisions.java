@@ -13,20 +13,24 @@ import org.peerlog.feed.Spelling;
 import org.peerlog.memory.Fuel;
 
 /**
- * Finds, by keys, the numbers that are some name in another spelling, or with or without a group,
- * a revision or a version. Two revisions of one stem do not match: an audit of either is true.
+ * Finds, by keys, the numbers that are some name in another spelling, or with or without a group, a
+ * revision or a version. Two revisions of one stem do not match: an audit of either is true.
  */
 final class Revisions {
   private record Entry(String id, String stem, boolean isWhole, boolean isSure) {}
 
   private static final int ENTRY_BYTES = 200;
   private static final int LONGEST_SUFFIX = 100;
-  private static final String WORD = "(rev(ision)?|ver(sion)?|iss(ue)?|rel(ease)?|index|mk|mark|build)";
+  private static final String WORD =
+      "(rev(ision)?|ver(sion)?|iss(ue)?|rel(ease)?|index|mk|mark|build)";
 
   /** These can be nothing else: {@code _Rev_B}, {@code -v2}, {@code @B}, {@code -1.2.0}. */
   private static final Pattern SURE =
       Pattern.compile(
-          "(?i)[\\W_]*" + WORD + "([\\W_]+\\w|\\d|[a-z]\\b).*|[\\W_]+v\\.? ?\\d.*|@.+|[^\\p{L}\\d.]+\\d+(\\.\\d+){2,}.*");
+          "(?i)[\\W_]*"
+              + WORD
+              + "([\\W_]+\\w|\\d|[a-z]\\b).*|[\\W_]+v\\.?"
+              + " ?\\d.*|@.+|[^\\p{L}\\d.]+\\d+(\\.\\d+){2,}.*");
 
   /** These may also be how the next part is numbered: {@code -B}, {@code (2)}, {@code :latest}. */
   private static final Pattern LIKELY =

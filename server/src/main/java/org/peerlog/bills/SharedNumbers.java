@@ -23,7 +23,8 @@ final class SharedNumbers {
   private final Remarks remarks;
   private final List<String> adopting = new ArrayList<>();
 
-  SharedNumbers(NewBills given, LineChanges lines, StoredFacts stored, String owner, Remarks remarks) {
+  SharedNumbers(
+      NewBills given, LineChanges lines, StoredFacts stored, String owner, Remarks remarks) {
     this.given = given;
     this.lines = lines;
     this.stored = stored;
@@ -49,11 +50,13 @@ final class SharedNumbers {
     given.own().forEach(id -> check(id, Set.of(owner)));
     remarks.object(
         Check.ASSEMBLIES,
-        "These components would get a stored bill that nothing uses, and that may be a bought part's: %s. If it is theirs, list them in part.",
+        "These components would get a stored bill that nothing uses, and that may be a bought"
+            + " part's: %s. If it is theirs, list them in part.",
         adopting);
     remarks.object(
         Check.ASSEMBLIES,
-        "You make parts with these numbers too, and a peer keeps one bill for each number, so audits would miss what is in the non-members' ones: %s. Give them different names.",
+        "You make parts with these numbers too, and a peer keeps one bill for each number, so"
+            + " audits would miss what is in the non-members' ones: %s. Give them different names.",
         given.lostLines());
   }
 
@@ -62,7 +65,8 @@ final class SharedNumbers {
     if (!hasBill && !lines.hasBillAfter(id)) {
       return;
     }
-    Set<String> known = stored.usesOf(id).map(Line::supplier).collect(toCollection(ChargedNames::new));
+    Set<String> known =
+        stored.usesOf(id).map(Line::supplier).collect(toCollection(ChargedNames::new));
     boolean isOwn = described.contains(owner);
     boolean wasBought = known.stream().anyMatch(given::isOutside);
     boolean wasOwn = known.contains(owner) || stored.lists("product", id);
@@ -82,9 +86,15 @@ final class SharedNumbers {
         .ifPresent(
             line -> {
               throw new ImportRefusedException(
-                  ("%s has '%s' from %s, and this '%s' is from %s. A peer keeps one bill for each number,"
-                       + " so each would seem to hold what is in the other. Give them different names.")
-                      .formatted(remarks.quote(line.assembly()), id, remarks.quote(line.supplier()), id, Remarks.list(described.stream())));
+                  ("%s has '%s' from %s, and this '%s' is from %s. A peer keeps one bill for each"
+                          + " number, so each would seem to hold what is in the other. Give them"
+                          + " different names.")
+                      .formatted(
+                          remarks.quote(line.assembly()),
+                          id,
+                          remarks.quote(line.supplier()),
+                          id,
+                          Remarks.list(described.stream())));
             });
     boolean isOthersBill = hasBill && !wasBought && !stored.billOf(id).allMatch(given::isOnlyOurs);
     if (!isOwn && isOthersBill && (replaces || wasOwn)) {
@@ -94,7 +104,11 @@ final class SharedNumbers {
               .formatted(id, Remarks.list(described.stream())));
     }
     // A member's first files may come in any order, so its bills may come before any part.
-    if (isOwn && borrows && !wasOwn && !given.products().contains(id) && !stored.isEmpty(Tables.USUAL.parts())) {
+    if (isOwn
+        && borrows
+        && !wasOwn
+        && !given.products().contains(id)
+        && !stored.isEmpty(Tables.USUAL.parts())) {
       adopting.add(id);
     }
   }

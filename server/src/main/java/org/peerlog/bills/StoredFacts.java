@@ -100,7 +100,9 @@ public final class StoredFacts {
     if (quantity == null) {
       throw new ImportRefusedException("%s is too many.".formatted(line));
     }
-    Value[] row = {Value.of(line.assembly()), Value.of(line.part()), Value.of(line.supplier()), quantity};
+    Value[] row = {
+      Value.of(line.assembly()), Value.of(line.part()), Value.of(line.supplier()), quantity
+    };
     return hasQuantities ? row : Arrays.copyOf(row, 3);
   }
 

@@ -64,7 +64,10 @@ final class BillOfMaterials {
     Set<PartKey> doubtedByName =
         graph.items(completeness.doubted()).stream().map(Item::key).collect(toSet());
     Set<Item> statedEmpty = graph.items(document.statedEmpty());
-    statedEmpty.removeIf(item -> doubtedParts.contains(item.key()));
+    Set<PartKey> describedElsewhere =
+        graph.items(completeness.describedElsewhere()).stream().map(Item::key).collect(toSet());
+    statedEmpty.removeIf(
+        item -> doubtedParts.contains(item.key()) || describedElsewhere.contains(item.key()));
     Set<Item> complete = graph.items(completeness.complete());
     boolean mayBeAnExcerpt = completeness.mayBeAnExcerpt() && !complete.contains(root);
     List<Part> parts = new ArrayList<>();
@@ -81,6 +84,11 @@ final class BillOfMaterials {
       boolean isOwn = item.maker().equals(naming.owner());
       (isOwn ? own : ofNonMembers).add(document.name(), item, bill);
       boolean isComponent = !item.hasNumberAndMakerOf(root);
+      // Only the node knows whether these meet a row in raw, or a bill from the other document.
+      boolean isIncomplete =
+          bill == null
+              ? doubtedByName.contains(item.key())
+              : isComponent && describedElsewhere.contains(item.key()) && !complete.contains(item);
       parts.add(
           new Part(
               item.id(),
@@ -88,9 +96,9 @@ final class BillOfMaterials {
               bill,
               unitsOf(graph, item, bill),
               isOwn && isComponent && !item.namesItsMaker(),
-              doubtedByName.contains(item.key())));
+              isIncomplete));
       // A part of ours that is only named is a finding, unless the peer knows it already.
-      if (isComponent && item.hasUnknownMaker() && !(isOwn && bill == null)) {
+      if (isComponent && graph.isMakerInDoubt(item) && !(isOwn && bill == null)) {
         unattributed.add(item);
       }
       boolean isAssembly = item.equals(root) || !graph.contentsOf(item).isEmpty();
@@ -110,8 +118,8 @@ final class BillOfMaterials {
                 .collect(toSet())));
     remarks.object(
         Check.MAKERS,
-        "The supplier of these is blank or NOASSERTION, and a site certificate could pass them: %s."
-            + " Name their makers.",
+        "The maker of these is blank, NOASSERTION, or in doubt since they are nested in others'"
+            + " parts, and a site certificate could pass them: %s. Name their makers.",
         numbers(unattributed));
     remarkOn(graph);
   }

@@ -113,7 +113,6 @@ final class CycloneDxDocument {
     entries.stream()
         .filter(entry -> entry.dependsOn().isEmpty())
         .forEach(entry -> statedEmpty.add(entry.reference()));
-    statedEmpty.removeAll(describedElsewhere);
     return new Document(
         name, product, publishers(), components, dependencies, excluded, statedEmpty, completeness);
   }
@@ -179,6 +178,7 @@ final class CycloneDxDocument {
             .flatMap(doubt -> doubt.subjects().stream())
             .filter(reference -> !nonParts.contains(reference))
             .collect(toSet()),
+        describedElsewhere,
         compositions.stream()
             .anyMatch(
                 each -> each.isDoubt() && each.subjects().isEmpty() && !each.hasVulnerabilities()),

@@ -165,6 +165,11 @@ final class CycloneDxXml {
     List<Element> children = new ArrayList<>();
     for (Node node = element.getFirstChild(); node != null; node = node.getNextSibling()) {
       String namespace = node.getNamespaceURI();
+      if (namespace != null && namespace.endsWith("/XInclude")) {
+        throw new SAXException(
+            "<%s> includes another file, which is not read; put its content there"
+                .formatted(element.getLocalName()));
+      }
       if (node instanceof Element child
           && (namespace == null
               || Objects.equals(namespace, own)

@@ -47,6 +47,10 @@ record Document(
       @Nullable String quantity,
       String unit,
       List<Component> components) {
+    boolean namesNobody() {
+      return company == null && publisher == null;
+    }
+
     Component withoutPublisher() {
       return new Component(
           name,
@@ -67,11 +71,16 @@ record Document(
 
   /**
    * @param doubted components whose contents are called incomplete or unknown
+   * @param describedElsewhere components that link to a document of their own
    * @param hasGeneralDoubt whether it calls something incomplete without saying what
    * @param mayBeAnExcerpt as a report of vulnerabilities may be, which looks just like a bill
    */
   record Completeness(
-      Set<String> complete, Set<String> doubted, boolean hasGeneralDoubt, boolean mayBeAnExcerpt) {}
+      Set<String> complete,
+      Set<String> doubted,
+      Set<String> describedElsewhere,
+      boolean hasGeneralDoubt,
+      boolean mayBeAnExcerpt) {}
 
   /**
    * A name without the white space that a formatter or an editor has put around or into it, and

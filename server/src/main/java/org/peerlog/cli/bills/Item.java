@@ -51,7 +51,7 @@ final class Item {
   }
 
   boolean namesItsMaker() {
-    return component.company() != null || component.publisher() != null;
+    return !component.namesNobody();
   }
 
   /** Leaving a maker out means "ours". A blank one, or SPDX's NOASSERTION, means "not known". */

@@ -37,6 +37,11 @@ final class PartGraph {
   private final Map<Item, Map<Item, BigDecimal>> contents = new LinkedHashMap<>();
 
   private final Map<Item, Item> nestedIn = new HashMap<>();
+
+  /** By name, how many components name no maker. */
+  private final Map<String, Integer> namelessUses = new HashMap<>();
+
+  private final Set<Item> ofGuessedMaker = new HashSet<>();
   private final Set<Item> kept = new LinkedHashSet<>();
   private final Set<Item> lifted = new LinkedHashSet<>();
   private final Set<Item> leftOut = new LinkedHashSet<>();
@@ -47,6 +52,8 @@ final class PartGraph {
     this.document = document;
     this.naming = naming;
     this.root = naming.product(document);
+    countNameless(document.product().components());
+    countNameless(document.components());
     add(document.product(), root, root.maker());
     List<Item> listed = new ArrayList<>();
     for (Component each : document.components()) {
@@ -75,16 +82,25 @@ final class PartGraph {
     liftOutOfMembersParts(item -> !nestedIn.containsKey(item) && !placed.contains(item));
   }
 
+  private void countNameless(List<Component> components) {
+    for (Component each : components) {
+      namelessUses.merge(each.name(), each.namesNobody() ? 1 : 0, Integer::sum);
+      countNameless(each.components());
+    }
+  }
+
   /**
-   * Tools list a module's main package inside it, under the same name and version. The two are one part, which
-   * holds all that either does.
+   * Tools list a module's main package inside it, under the same name and version. The two are one
+   * part, which holds all that either does.
    */
   private void mergeRepeatsInsideThemselves() {
     Map<Item, List<Item>> twins = new LinkedHashMap<>();
     contents.forEach(
         (assembly, parts) -> {
           for (Item part : parts.keySet()) {
-            if (!part.equals(assembly) && part.isSamePart(assembly) && (assembly.equals(root) || !(assembly.version() + part.version()).isEmpty())) {
+            if (!part.equals(assembly)
+                && part.isSamePart(assembly)
+                && (assembly.equals(root) || !(assembly.version() + part.version()).isEmpty())) {
               twins.computeIfAbsent(assembly, _ -> new ArrayList<>()).add(part);
               twins.computeIfAbsent(part, _ -> new ArrayList<>()).add(assembly);
             }
@@ -190,15 +206,18 @@ final class PartGraph {
           "%s: two components have the bom-ref '%s'; give each its own"
               .formatted(document.name(), reference));
     }
-    // A library's author did not write the libraries that happen to be installed below it.
-    String maker =
+    boolean hasOnlyAnAuthor =
         component.company() == null
-                && naming.keepsBillOf(item)
-                && !item.maker().equals(naming.owner())
-            ? usualMaker
-            : item.maker();
+            && naming.keepsBillOf(item)
+            && !item.maker().equals(naming.owner());
+    String company = hasOnlyAnAuthor ? usualMaker : item.maker();
     for (Component each : component.components()) {
-      Item inner = add(each, item(each, maker), maker);
+      // A library that is installed below several others was not written by each one's author.
+      boolean isShared = namelessUses.getOrDefault(each.name(), 0) > 1;
+      Item inner = add(each, item(each, isShared ? company : item.maker()), company);
+      if (each.namesNobody() && !inner.maker().equals(item.maker())) {
+        ofGuessedMaker.add(inner);
+      }
       link(item, inner);
       nestedIn.put(inner, item);
     }
@@ -253,6 +272,11 @@ final class PartGraph {
   /** What the owner's bills would not have led to, and goes directly into the product. */
   Set<Item> lifted() {
     return lifted;
+  }
+
+  /** Whether the document gives reason to doubt the maker that the part is taken to have. */
+  boolean isMakerInDoubt(Item item) {
+    return item.hasUnknownMaker() || ofGuessedMaker.contains(item);
   }
 
   /** Those that would be the owner's, if they were not inside another member's part. */

@@ -290,7 +290,11 @@ public final class Exchange {
   }
 
   public Future<?> reply(JsonNode body) {
-    return reply("application/json", Buffer.buffer(body.toString() + '\n'));
+    Future<Buffer> encoded =
+        JsonReply.ifSmall(body) instanceof Buffer small
+            ? Future.succeededFuture(small)
+            : onOwnThread(() -> JsonReply.charged(body, memory));
+    return encoded.compose(bytes -> reply("application/json", bytes));
   }
 
   /** A large body is held until the client has read it, so there may be no memory for it. */

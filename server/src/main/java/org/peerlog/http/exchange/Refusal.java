@@ -165,6 +165,11 @@ public final class Refusal extends RuntimeException {
     return this;
   }
 
+  /** The fields of its error. */
+  public JsonNode details() {
+    return error;
+  }
+
   public int status() {
     return status;
   }

@@ -1,19 +1,19 @@
 package org.peerlog.http.format;
 
 import static java.util.Objects.requireNonNull;
-import org.peerlog.value.SizeLimits;
-import java.util.function.LongConsumer;
-import java.util.HashSet;
-import java.text.Normalizer;
-import java.io.UncheckedIOException;
-import java.io.InputStream;
+
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.peerlog.bills.Import;
 import org.peerlog.bills.Import.Part;
 import org.peerlog.bills.Import.Product;
@@ -23,6 +23,7 @@ import org.peerlog.client.Check;
 import org.peerlog.feed.UnitNames;
 import org.peerlog.memory.Fuel;
 import org.peerlog.value.Numeric;
+import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
@@ -37,8 +38,8 @@ public final class ImportRequest {
   /** A part or a line, and its entries in the sets that a plan makes of them. */
   private static final int ELEMENT_BYTES = 300;
 
-private static final int UNIT_BYTES = 150;
-private static final int LINE_VALUES = 4;
+  private static final int UNIT_BYTES = 150;
+  private static final int LINE_VALUES = 4;
 
   private final LongConsumer onProgress;
   private long elements;
@@ -52,16 +53,19 @@ private static final int LINE_VALUES = 4;
    *
    * @param onProgress hears how many parts and lines have arrived
    */
-  public static Import read(InputStream body, Fuel.Payer payer, LongConsumer onProgress) throws IOException {
+  public static Import read(InputStream body, Fuel.Payer payer, LongConsumer onProgress)
+      throws IOException {
     JsonInput in = JsonInput.ofStream(body, EXAMPLE);
     try {
-      return Fuel.paidBy(payer, () -> {
-        try {
-          return in.explaining(new ImportRequest(onProgress)::whole);
-        } catch (IOException e) {
-          throw new UncheckedIOException(e);
-        }
-      });
+      return Fuel.paidBy(
+          payer,
+          () -> {
+            try {
+              return in.explaining(new ImportRequest(onProgress)::whole);
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          });
     } catch (UncheckedIOException e) {
       throw requireNonNull(e.getCause());
     }
@@ -88,8 +92,10 @@ private static final int LINE_VALUES = 4;
         default -> throw in.unknownField();
       }
     }
-    if (in.nextInStream() != null) { throw in.invalid("there is more after the body's object"); }
- if (products.isEmpty()) {
+    if (in.nextInStream() != null) {
+      throw in.invalid("there is more after the body's object");
+    }
+    if (products.isEmpty()) {
       throw in.invalid("the body has no products");
     }
     return new Import(products, new Tables(parts, links), force, Set.copyOf(skipped), dryRun);
@@ -143,13 +149,18 @@ private static final int LINE_VALUES = 4;
     Map<Line, String> units = new HashMap<>();
     for (Value[] row : rows) {
       if (!((row.length == 3 || (row.length == LINE_VALUES && row[3] instanceof Text))
-          && row[0] instanceof Text part && part.utf8().length > 0 && row[1] instanceof Text supplier && supplier.utf8().length > 0
+          && row[0] instanceof Text part
+          && part.utf8().length > 0
+          && row[1] instanceof Text supplier
+          && supplier.utf8().length > 0
           && row[2] instanceof Numeric quantity)) {
         throw in.mustBe(
             "a part whose bill has rows of a part, a supplier, a quantity and perhaps a unit");
       }
       bill.add(new Line(id, kept(part), kept(supplier), quantity.toBigDecimal()));
-      if (row.length == LINE_VALUES) { Fuel.spend(2, UNIT_BYTES); units.put(bill.getLast(), UnitNames.canonical(kept((Text) row[3])));
+      if (row.length == LINE_VALUES) {
+        Fuel.spend(2, UNIT_BYTES);
+        units.put(bill.getLast(), UnitNames.canonical(kept((Text) row[3])));
       }
     }
     return new Part(id, maker, bill, units, isMakerAssumed, isIncomplete);
@@ -189,7 +200,7 @@ private static final int LINE_VALUES = 4;
     while (in.nextElement()) {
       Fuel.spend(4, ELEMENT_BYTES);
       onProgress.accept(++elements);
- all.add(element.read(in));
+      all.add(element.read(in));
     }
     return all;
   }

@@ -1,9 +1,5 @@
 package org.peerlog.http.load;
 
-import org.peerlog.memory.MemoryAccount;
-import org.peerlog.client.Check;
-import org.peerlog.bills.Remarks;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
@@ -15,10 +11,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.bills.Edits;
 import org.peerlog.bills.Import;
@@ -27,6 +23,8 @@ import org.peerlog.bills.ImportPlan.Importer;
 import org.peerlog.bills.ImportPlan.Outcome;
 import org.peerlog.bills.ImportRefusedException;
 import org.peerlog.bills.Line;
+import org.peerlog.bills.Remarks;
+import org.peerlog.client.Check;
 import org.peerlog.directory.Directory;
 import org.peerlog.http.exchange.BodyStream;
 import org.peerlog.http.exchange.Call;
@@ -36,13 +34,16 @@ import org.peerlog.http.exchange.HttpLimits;
 import org.peerlog.http.exchange.Json;
 import org.peerlog.http.exchange.Refusal;
 import org.peerlog.http.format.ImportRequest;
+import org.peerlog.memory.MemoryAccount;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.load.Comparison;
 import org.peerlog.store.load.Origin;
 import org.peerlog.store.load.Staging;
 import org.peerlog.value.Value;
 
-/** Saves bills of materials as one version: a {@link Load} whose rows an {@link ImportPlan} gives. */
+/**
+ * Saves bills of materials as one version: a {@link Load} whose rows an {@link ImportPlan} gives.
+ */
 public final class ImportRoute {
   /** A line in a dry run's reply, which shares its names with the request. */
   private static final int ROW_BYTES = 240;
@@ -51,7 +52,8 @@ public final class ImportRoute {
   private final FairSemaphore uploads;
   private final Duration patience;
 
-  public ImportRoute(Supplier<Directory> directory, HttpLimits limits) {
+  public ImportRoute(
+      org.peerlog.http.exchange.Bodies bodies, Supplier<Directory> directory, HttpLimits limits) {
     this.directory = directory;
     this.uploads = new FairSemaphore(limits.uploads());
     this.patience = limits.patience();
@@ -61,25 +63,34 @@ public final class ImportRoute {
     Exchange exchange = call.exchange();
     var turn = new LoadTurn(exchange, uploads);
     var body = new BodyStream(exchange, patience, turn::waitedForClient);
-    return exchange.onOwnThread(() -> exchange.encode(run(call, body, turn))).compose(reply -> exchange.reply("application/json", reply));
+    return exchange.onOwnThread(() -> run(call, body, turn)).compose(exchange::reply);
   }
 
   private ObjectNode run(Call call, InputStream body, LoadTurn turn) throws InterruptedException {
     try (turn;
-        Staging staging = LoadRoutes.stage(call, LoadRoutes.rulesOf(call).get(), turn)) {
+        Staging staging =
+            LoadRoutes.stage(
+                call,
+                call.latest().version() == 0
+                    ? org.peerlog.language.Program.parse(org.peerlog.client.StandardRules.text())
+                    : call.latest().program(),
+                turn)) {
       Import documents = ImportRequest.read(body, turn, turn::received);
-      var options = LoadOptions.ofImport(documents.dryRun(), documents.force(), documents.skipped());
+      var options =
+          LoadOptions.ofImport(documents.dryRun(), documents.force(), documents.skipped());
       var request = new LoadRequest(call, directory.get(), options, staging.sections());
       var merge = new ImportMerge(documents);
       try {
-        return merge.reply(new Load(request, staging, new LoadProgress(call.peer().id(), ""), turn, merge).run(), call.exchange().memory());
+        return merge.reply(
+            new Load(request, staging, new LoadProgress(call.peer().id(), ""), turn, merge).run(),
+            call.exchange().memory());
       } catch (Refusal e) {
         throw e.details().has("problems") ? merge.refusal(e.details()) : e;
       }
     } catch (ImportRefusedException e) {
       throw Refusal.invalid(String.valueOf(e.getMessage()));
     } catch (IOException | RuntimeException e) {
-      throw LoadRoutes.refusal(e, call.exchange());
+      throw Refusal.of(e);
     }
   }
 
@@ -116,9 +127,13 @@ public final class ImportRoute {
     ImportRefusedException refusal(JsonNode verdict) {
       Remarks remarks = requireNonNull(plan).remarks();
       List<String> reasons = new ArrayList<>(remarks.objections());
-      messages(verdict, "problems").filter(message -> !message.equals(OBJECTS)).forEach(reasons::add);
+      messages(verdict, "problems")
+          .filter(message -> !message.equals(OBJECTS))
+          .forEach(reasons::add);
       String needs = verdict.path("needs").asText();
-      Stream.of(Check.values()).filter(check -> needs.contains(check.toString())).forEach(remarks::fail);
+      Stream.of(Check.values())
+          .filter(check -> needs.contains(check.toString()))
+          .forEach(remarks::fail);
       String options = remarks.missingOptions();
       if (!options.isEmpty()) {
         reasons.add("To import it as it is, use " + options + ".");
@@ -142,7 +157,9 @@ public final class ImportRoute {
               .put("lines", outcome.lines().size())
               .put("added", outcome.added())
               .put("removed", outcome.removed());
-      Stream.concat(outcome.remarks().objections().stream(), Stream.concat(outcome.remarks().notes().stream(), messages(report, "warnings")))
+      Stream.concat(
+              outcome.remarks().objections().stream(),
+              Stream.concat(outcome.remarks().notes().stream(), messages(report, "warnings")))
           .forEach(reply.putArray("notes")::add);
       if (!documents.dryRun()) {
         return reply.put("installed_rules", report.path("installed_rules").asBoolean());

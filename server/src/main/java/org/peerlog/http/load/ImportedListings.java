@@ -97,7 +97,10 @@ final class ImportedListings {
   }
 
   private void needForce(String list, String number) {
-    rows.needForce(list, "this would remove %s from %s, where a document put it; add that row to the file".formatted(rows.quote(number), list));
+    rows.needForce(
+        list,
+        "this would remove %s from %s, where a document put it; add that row to the file"
+            .formatted(rows.quote(number), list));
   }
 
   private void forget(String list, String number) {
@@ -117,7 +120,12 @@ final class ImportedListings {
       if (entry.isOfADocument()
           && (entry.isOfALine() ? lines.has(entries.sortKey(width)) : entry.says(DESCRIBED))) {
         Value[] row = entries.row();
-        boolean listsAssembly = entry.isOwnDocument() ? !list.equals(OUTSIDE) : list.equals(PART) && !row[0].equals(last) && !provenance.isFromFiles(PART, entry.number());
+        boolean listsAssembly =
+            entry.isOwnDocument()
+                ? !list.equals(OUTSIDE)
+                : list.equals(PART)
+                    && !row[0].equals(last)
+                    && !provenance.isFromFiles(PART, entry.number());
         last = row[0];
         if (listsAssembly) {
           given.add(new Value[] {row[0]}, null);
@@ -149,7 +157,8 @@ final class ImportedListings {
         rows.edits.remove(PRODUCT, left.row());
         forget(PRODUCT, numberAt(left));
       }
-    } else if (rows.stored.isEmpty(PRODUCT) && StandardTables.fits(upload.before().program(), PRODUCT)) {
+    } else if (rows.stored.isEmpty(PRODUCT)
+        && StandardTables.fits(upload.before().program(), PRODUCT)) {
       var inFiles = new KeyGroups(upload.given(PRODUCT));
       for (RowCursor imported = givenByDocuments(PRODUCT); imported.next(); ) {
         if (!inFiles.has(imported.sortKey(1))) {
@@ -181,7 +190,9 @@ final class ImportedListings {
     }
   }
 
-  /** What {@code imported} says of one number. Each "by files" holds only if there is such a row. */
+  /**
+   * What {@code imported} says of one number. Each "by files" holds only if there is such a row.
+   */
   private final class RawPart {
     final Value number;
     boolean isListedByFiles = true;
@@ -215,7 +226,10 @@ final class ImportedListings {
           rows.edits.remove(RAW, number);
           provenance.retract(name, RAW);
           if (isALeaf) {
-            rows.warn(PART, "%s leaves raw: only a document called it empty, and the files list it without calling it raw".formatted(rows.quote(name)));
+            rows.warn(
+                PART,
+                "%s leaves raw: only a document called it empty, and the files list it without calling it raw"
+                    .formatted(rows.quote(name)));
           }
         }
       } else if (!mayBeRaw || !isCalledEmpty) {
@@ -227,7 +241,10 @@ final class ImportedListings {
         rows.edits.add(RAW, number);
         provenance.setFromFiles(RAW, name, false);
         if (!rows.stored.lists(RAW, name)) {
-          rows.warn(PART, "%s becomes raw: the files have dropped it, and a document calls it empty".formatted(rows.quote(name)));
+          rows.warn(
+              PART,
+              "%s becomes raw: the files have dropped it, and a document calls it empty"
+                  .formatted(rows.quote(name)));
         }
       }
     }

@@ -56,7 +56,8 @@ final class ImportedRows {
   /** Returns null if the upload can touch nothing that a document gave. */
   static @Nullable ImportedRows merge(LoadRequest request, Staging attempt, Snapshot before) {
     if (!Provenance.isDeclaredIn(before.program())
-        || (!attempt.relations().contains(BOM) && Collections.disjoint(attempt.relations(), ImportedListings.LISTS))) {
+        || (!attempt.relations().contains(BOM)
+            && Collections.disjoint(attempt.relations(), ImportedListings.LISTS))) {
       return null;
     }
     var rows = new ImportedRows(request, attempt, before);
@@ -108,23 +109,31 @@ final class ImportedRows {
       Line line = stored.line(removed.row());
       if (!line.assembly().equals(assembly)) {
         assembly = line.assembly();
-        staysWhole = isSynced && !inFiles.has(removed.sortKey(1)) && provenance.importedLinesOf(assembly).findAny().isPresent();
+        staysWhole =
+            isSynced
+                && !inFiles.has(removed.sortKey(1))
+                && provenance.importedLinesOf(assembly).findAny().isPresent();
       }
-      Entry document = provenance.entriesOf(line).filter(Entry::isOfADocument).findFirst().orElse(null);
+      Entry document =
+          provenance.entriesOf(line).filter(Entry::isOfADocument).findFirst().orElse(null);
       boolean isNamed = named.has(removed.sortKey(width));
       if (staysWhole && !isNamed) {
         keep(BOM, removed);
         provenance.set(line, Provenance.FILES, false);
         if (document == null) {
-          warn(BOM, "%s stays in the imported bill of %s, for which the files have no line; to remove it, give that bill's other lines"
-              .formatted(quote(line.part()), quote(assembly)));
+          warn(
+              BOM,
+              "%s stays in the imported bill of %s, for which the files have no line; to remove it, give that bill's other lines"
+                  .formatted(quote(line.part()), quote(assembly)));
         }
         continue;
       }
       forget(line);
       if (document != null && !isNamed) {
-        needForce(BOM, "this would remove %s from the bill of %s, where the document of %s put it; add that line to the file, or import a document without it"
-            .formatted(quote(line.part()), quote(assembly), quote(document.source())));
+        needForce(
+            BOM,
+            "this would remove %s from the bill of %s, where the document of %s put it; add that line to the file, or import a document without it"
+                .formatted(quote(line.part()), quote(assembly), quote(document.source())));
       }
     }
   }
@@ -145,7 +154,9 @@ final class ImportedRows {
   }
 
   KeyGroups namedForRemoval(String relation, int columns) {
-    return new KeyGroups(attempt.relations().contains(relation) ? attempt.unwanted(relation) : RowCursor.empty(), columns);
+    return new KeyGroups(
+        attempt.relations().contains(relation) ? attempt.unwanted(relation) : RowCursor.empty(),
+        columns);
   }
 
   void keep(String relation, RowCursor at) {
@@ -178,7 +189,8 @@ final class ImportedRows {
         (relation, count) ->
             notes.warning(
                 request.firstSectionOf(relation),
-                "%s also keeps %d imported %s".formatted(relation, count, count == 1 ? "row" : "rows")));
+                "%s also keeps %d imported %s"
+                    .formatted(relation, count, count == 1 ? "row" : "rows")));
     if (!request.isForced() && !problems.isEmpty()) {
       notes.needs("force");
       problems.forEach(note -> notes.problem(request.firstSectionOf(note.relation), note.message));
@@ -189,10 +201,16 @@ final class ImportedRows {
   /** A line in another unit is another line. */
   private void checkUnits(Comparison staged) {
     var imported = new KeyGroups(staged.after(Provenance.RELATION), LineUnits.KEY);
-    for (RowCursor units = staged.removed(UNITS); staged.relations().contains(BOM) && units.next(); ) {
+    for (RowCursor units = staged.removed(UNITS);
+        staged.relations().contains(BOM) && units.next(); ) {
       if (imported.has(units.sortKey(LineUnits.KEY))) {
-        needForce(BOM, "this would change the unit of %s in the bill of %s, where a document put it; give that line the unit %s"
-            .formatted(quote(units.row()[1].toString()), quote(units.row()[0].toString()), quote(units.row()[LineUnits.KEY].toString())));
+        needForce(
+            BOM,
+            "this would change the unit of %s in the bill of %s, where a document put it; give that line the unit %s"
+                .formatted(
+                    quote(units.row()[1].toString()),
+                    quote(units.row()[0].toString()),
+                    quote(units.row()[LineUnits.KEY].toString())));
       }
     }
   }

@@ -1,6 +1,5 @@
 package org.peerlog.http.load;
 
-import org.peerlog.value.Numeric;
 import static org.peerlog.http.load.StandardTables.BOM;
 
 import java.util.Arrays;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import org.peerlog.client.Check;
 import org.peerlog.store.load.RowCursor;
+import org.peerlog.value.Numeric;
 import org.peerlog.value.Value;
 
 /**

@@ -1,8 +1,5 @@
 package org.peerlog.http.load;
 
-import org.peerlog.language.Program;
-import org.peerlog.language.StandardRelease;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -10,6 +7,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.peerlog.language.Program;
+import org.peerlog.language.StandardRelease;
 import org.peerlog.language.ast.Declaration;
 import org.peerlog.language.ast.Declaration.Column;
 import org.peerlog.language.ast.Index;

@@ -1,16 +1,18 @@
 package org.peerlog.http.load;
 
+import org.jspecify.annotations.Nullable;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.load.Comparison;
 import org.peerlog.store.load.Staging;
 
 /** Merges the rows that a client sent with the stored facts. */
 final class UploadMerge implements Merge {
-  private final ImportedLinesCheck sources = new ImportedLinesCheck();
+  /** Of the latest attempt. */
+  private @Nullable ImportedRows imported;
 
   @Override
   public void merge(LoadRequest request, Staging attempt, Snapshot before) {
-    sources.rewrite(request, attempt);
+    imported = ImportedRows.merge(request, attempt, before);
   }
 
   @Override
@@ -23,7 +25,9 @@ final class UploadMerge implements Merge {
   @Override
   public void check(LoadRequest request, Comparison staged, LoadNotes notes) {
     RemovalGuard.check(request, staged, notes);
-    sources.check(request, staged, notes);
+    if (imported != null) {
+      imported.check(staged, notes);
+    }
     LineUnits.refuseIfLost(request, staged, notes);
   }
 }

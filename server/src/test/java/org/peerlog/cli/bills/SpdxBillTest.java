@@ -94,7 +94,7 @@ class SpdxBillTest {
   @Test
   void aTestDependencyThatAFileLinksIsInTheProduct() {
     read("", DESCRIBES, "PIN TEST_DEPENDENCY_OF DOOR", "FILE STATIC_LINK PIN");
-    assertThat(bill.lines()).containsOnly("DOOR HINGE acme 1", "DOOR PIN acme 1");
+    assertThat(bill.lines()).containsOnly("DOOR HINGE acme 1", "HINGE PIN acme 1");
   }
 
   @Test
