@@ -133,7 +133,7 @@ class LoadAndImportIT {
           {"name": "hinge", "supplier": {"name": "Doors Ltd"}, "components": [{"name": "brass"}],
            "properties": [{"name": "cdx:device:quantity", "value": "5"}]}]
         """;
-    Launcher.Result imported = importProduct("door", door);
+    Launcher.Result imported = importProduct("door", door, "--skip-check", "assemblies");
     cluster
         .owner("a")
         .write(new Changes().add("bom", "gate", "hinge", "Doors Ltd", 2).add("raw", "steel"));
@@ -152,7 +152,7 @@ class LoadAndImportIT {
                 .lines()
                 .skip(1))
         .containsOnly("hinge,a,1", "steel,a,1", "hinge,non-member Doors Ltd,5");
-    assertThat(imported.err()).contains("non-members' ones is left out: hinge.");
+    assertThat(imported.err()).contains("non-members' ones: 1 of brass from Doors Ltd in hinge.");
     cluster.owner("a").write(new Changes().remove("raw", "steel"));
   }
 
@@ -187,13 +187,16 @@ class LoadAndImportIT {
     assertThat(cluster.owner("fresh").ask("?- bom(A, P, S, Q).").rows()).hasSize(3);
   }
 
-  private Launcher.Result importProduct(String name, String rest) throws Exception {
+  private Launcher.Result importProduct(String name, String rest, String... options)
+      throws Exception {
     String document =
         """
         {"bomFormat": "CycloneDX", "specVersion": "1.6", "metadata": {"component": {"name": "%s"}}, %s}
         """
             .formatted(name, rest);
-    return run("a", "import", Files.writeString(folder.resolve("bill.json"), document)).expect(0);
+    Path file = Files.writeString(folder.resolve("bill.json"), document);
+    return run("a", Stream.concat(Stream.of("import", file), Stream.of(options)).toArray())
+        .expect(0);
   }
 
   private static Launcher.Result run(String peer, Object... words) throws Exception {

@@ -22,15 +22,19 @@ final class Revisions {
   private static final int ENTRY_BYTES = 200;
   private static final int LONGEST_SUFFIX = 100;
   private static final String WORD =
-      "(rev(ision)?|ver(sion)?|iss(ue)?|rel(ease)?|index|mk|mark|build)";
+      "(rev(ision)?|ver(sion)?|iss(ue)?|release|index|mk|mark|build)";
 
   /** These can be nothing else: {@code _Rev_B}, {@code -v2}, {@code @B}, {@code -1.2.0}. */
   private static final Pattern SURE =
       Pattern.compile(
-          "(?i)[\\W_]*"
-              + WORD
-              + "([\\W_]+\\w|\\d|[a-z]\\b).*|[\\W_]+v\\.?"
-              + " ?\\d.*|@.+|[^\\p{L}\\d.]+\\d+(\\.\\d+){2,}.*");
+          String.join(
+              "|",
+              "[\\W_]*" + WORD + "([\\W_]*\\d.*|[\\W_]+[a-z]{1,2}(\\d.*|[)\\]])?)",
+              "[\\W_]*rev[a-z]\\d*[)\\]]?",
+              "[\\W_]+v\\.? ?\\d.*",
+              "@.+",
+              "[^\\p{L}\\d.]+\\d+(\\.\\d+){2}.*"),
+          Pattern.CASE_INSENSITIVE);
 
   /** These may also be how the next part is numbered: {@code -B}, {@code (2)}, {@code :latest}. */
   private static final Pattern LIKELY =

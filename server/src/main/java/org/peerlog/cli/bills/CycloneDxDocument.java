@@ -281,14 +281,19 @@ final class CycloneDxDocument {
 
   /** CycloneDX has no field for it, so tools use a property of their own, like {@code erp:uom}. */
   private String unit(JsonNode component) {
-    List<JsonNode> properties =
+    List<String> units =
         list(component, "properties")
             .filter(each -> !OTHER_MEASURE.matcher(nameOf(each)).find())
+            .filter(each -> UnitNames.find(List.of(nameOf(each).replaceFirst(".*:", ""))) == 0)
+            .map(each -> tidy(text(each, "value")))
+            .filter(unit -> !unit.isEmpty())
             .toList();
-    int found =
-        UnitNames.find(
-            properties.stream().map(each -> nameOf(each).replaceFirst(".*:", "")).toList());
-    return found < 0 ? "" : tidy(text(properties.get(found), "value"));
+    if (units.stream().map(UnitNames::canonical).distinct().count() > 1) {
+      throw Failure.badInput(
+          "%s: the properties of '%s' give the units %s; leave only that of its quantity"
+              .formatted(name, tidy(text(component, "name")), String.join(" and ", units)));
+    }
+    return units.isEmpty() ? "" : units.getFirst();
   }
 
   private @Nullable String publisher(JsonNode component) {

@@ -109,8 +109,8 @@ public final class ImportCommand implements Callable<Integer> {
       split = ",",
       order = 6,
       description =
-          "Save what this check refuses: incomplete, assemblies, excluded, makers, names or"
-              + " quantities.")
+          "Save what this check refuses: incomplete, assemblies, excluded, makers, names,"
+              + " quantities, revocations or outside.")
   Set<Check> skipped = EnumSet.noneOf(Check.class);
 
   @Mixin Target target = new Target();

@@ -52,8 +52,7 @@ public final class ImportRoute {
   private final FairSemaphore uploads;
   private final Duration patience;
 
-  public ImportRoute(
-      org.peerlog.http.exchange.Bodies bodies, Supplier<Directory> directory, HttpLimits limits) {
+  public ImportRoute(Supplier<Directory> directory, HttpLimits limits) {
     this.directory = directory;
     this.uploads = new FairSemaphore(limits.uploads());
     this.patience = limits.patience();
@@ -63,18 +62,19 @@ public final class ImportRoute {
     Exchange exchange = call.exchange();
     var turn = new LoadTurn(exchange, uploads);
     var body = new BodyStream(exchange, patience, turn::waitedForClient);
-    return exchange.onOwnThread(() -> run(call, body, turn)).compose(exchange::reply);
+    return exchange
+        .onOwnThread(() -> run(call, body, turn))
+        .compose(reply -> send(exchange, reply));
+  }
+
+  /** Only a dry run's reply can be large. */
+  private static Future<?> send(Exchange exchange, ObjectNode reply) {
+    return reply.has("dry_run") ? exchange.reply(reply) : Load.reply(exchange, reply);
   }
 
   private ObjectNode run(Call call, InputStream body, LoadTurn turn) throws InterruptedException {
     try (turn;
-        Staging staging =
-            LoadRoutes.stage(
-                call,
-                call.latest().version() == 0
-                    ? org.peerlog.language.Program.parse(org.peerlog.client.StandardRules.text())
-                    : call.latest().program(),
-                turn)) {
+        Staging staging = LoadRoutes.stage(call, LoadRoutes.rulesOf(call).get(), turn)) {
       Import documents = ImportRequest.read(body, turn, turn::received);
       var options =
           LoadOptions.ofImport(documents.dryRun(), documents.force(), documents.skipped());
@@ -90,7 +90,7 @@ public final class ImportRoute {
     } catch (ImportRefusedException e) {
       throw Refusal.invalid(String.valueOf(e.getMessage()));
     } catch (IOException | RuntimeException e) {
-      throw Refusal.of(e);
+      throw LoadRoutes.refusal(e, call.exchange());
     }
   }
 

@@ -1,11 +1,11 @@
 package org.peerlog.http.load;
 
-import org.peerlog.value.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.peerlog.store.load.RowCursor;
 import org.peerlog.store.load.StagedRow;
+import org.peerlog.value.Value;
 
 /**
  * A cursor's rows, grouped by their first columns. Another cursor can be merged with it, so keys

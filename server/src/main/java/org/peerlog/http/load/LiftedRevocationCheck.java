@@ -1,6 +1,5 @@
 package org.peerlog.http.load;
 
-import org.peerlog.client.Check;
 import static org.peerlog.http.load.StandardTables.BOM;
 import static org.peerlog.http.load.StandardTables.REVOKED;
 import static org.peerlog.http.load.StandardTables.SITE_CERTIFICATE;
@@ -11,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.peerlog.client.Check;
 import org.peerlog.feed.Spelling;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.load.RowCursor;
@@ -87,8 +87,9 @@ final class LiftedRevocationCheck implements GateCheck {
     boolean isCertifiedAnew =
         Coverage.without(now.granted(), was.granted()).stream()
             .anyMatch(added -> added.from().compareTo(revocation.day()) > 0);
-    return !isCertifiedAnew && Coverage.without(now.held, was.held).stream()
-        .anyMatch(held -> held.lastsTo(write.today) && was.endedBy(revocation).contains(held));
+    return !isCertifiedAnew
+        && Coverage.without(now.held, was.held).stream()
+            .anyMatch(held -> held.lastsTo(write.today) && was.endedBy(revocation).contains(held));
   }
 
   private static boolean stillCounts(

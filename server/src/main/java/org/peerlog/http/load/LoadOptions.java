@@ -83,7 +83,13 @@ public record LoadOptions(
   /** An import has these two in its body, and may skip checks there too. */
   static LoadOptions ofImport(boolean isDryRun, boolean isForced, Set<Check> skipped) {
     return new LoadOptions(
-        OptionalLong.empty(), isDryRun, skipped.contains(Check.REVOCATIONS), isForced, skipped, "", WayIn.IMPORT);
+        OptionalLong.empty(),
+        isDryRun,
+        skipped.contains(Check.REVOCATIONS),
+        isForced,
+        skipped,
+        "",
+        WayIn.IMPORT);
   }
 
   /** For a request that may have its condition in its body. */

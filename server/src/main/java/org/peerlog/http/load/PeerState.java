@@ -1,7 +1,7 @@
 package org.peerlog.http.load;
 
-import static org.peerlog.http.load.StandardTables.PRODUCT;
 import static org.peerlog.http.load.StandardTables.BOM;
+import static org.peerlog.http.load.StandardTables.PRODUCT;
 
 import java.util.List;
 import java.util.function.Consumer;

@@ -2,8 +2,6 @@ package org.peerlog.http.load;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -11,12 +9,8 @@ import org.peerlog.language.Program;
 import org.peerlog.language.StandardRelease;
 import org.peerlog.language.ast.Declaration;
 import org.peerlog.language.ast.Declaration.Column;
-import org.peerlog.language.ast.Index;
 import org.peerlog.language.ast.Relation;
-import org.peerlog.store.Page;
-import org.peerlog.store.Snapshot;
 import org.peerlog.store.entry.FactRows;
-import org.peerlog.value.Value;
 
 /** The standard relations, and what a peer's rules have made of them. */
 final class StandardTables {
@@ -54,11 +48,7 @@ final class StandardTables {
           Coverage.VOUCHED_FOR,
           List.of("part", "supplier", "standard", "from", "until"));
 
-  private final Snapshot stored;
-
-  StandardTables(Snapshot stored) {
-    this.stored = stored;
-  }
+  private StandardTables() {}
 
   /** Whether rules are built on the standard ones, however they have been edited. */
   static boolean underlie(Program rules) {
@@ -93,46 +83,5 @@ final class StandardTables {
     return FactRows.declaration(rules, name) instanceof Declaration declared
         ? declared.columns().stream().map(Column::name).toList()
         : List.of();
-  }
-
-  /** None if the relation is not stored. */
-  List<Column> columns(String name) {
-    return stored.program().relation(name) instanceof Relation relation
-            && relation.declaration() instanceof Declaration declaration
-        ? declaration.columns()
-        : List.of();
-  }
-
-  /** Whether a row starts with these values. */
-  boolean has(String relation, Value... key) {
-    return !rows(relation, key, 1).isEmpty();
-  }
-
-  /** The rows that start with these values. */
-  List<Value[]> rows(String relation, Value... key) {
-    return rows(relation, key, Integer.MAX_VALUE);
-  }
-
-  private List<Index> indexes(String name) {
-    return requireNonNull(requireNonNull(stored.program().relation(name)).declaration()).indexes();
-  }
-
-  private List<Value[]> rows(String name, Value[] key, int most) {
-    return columns(name).isEmpty() ? new ArrayList<>() : rows(indexes(name).getFirst(), key, most);
-  }
-
-  private List<Value[]> rows(Index index, Value[] key, int most) {
-    List<Value[]> rows = new ArrayList<>();
-    int width = columns(index.relation()).size();
-    Page page = stored.read(index, key);
-    while (true) {
-      for (int i = 0; i < page.rows() && rows.size() < most; i++) {
-        rows.add(Arrays.copyOfRange(page.cells(), i * width, (i + 1) * width));
-      }
-      if (rows.size() == most || page.rest() == null) {
-        return rows;
-      }
-      page = page.rest().get();
-    }
   }
 }

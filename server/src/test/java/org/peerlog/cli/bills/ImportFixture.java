@@ -9,6 +9,9 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,6 +32,7 @@ import org.peerlog.cli.InProcessCluster;
 import org.peerlog.cli.InProcessCluster.Result;
 import org.peerlog.client.Answer;
 import org.peerlog.client.Changes;
+import org.peerlog.client.Cluster;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.Query;
 import org.peerlog.client.StandardRules;
@@ -47,6 +51,10 @@ abstract class ImportFixture {
           .decl draft(id: text).
           .decl draft_bom(assembly: text, part: text, supplier: text, quantity: decimal).
           """;
+
+  /** Among an import's arguments. A loader's messages do not show stored values. */
+  static final String AS_OWNER = "as the owner";
+
   static final String EXPIRED = "expired on 2024-03-31";
   static final String NO_BILL = "no bill of materials, and not listed as raw";
 
@@ -112,9 +120,12 @@ abstract class ImportFixture {
 
   /** Each argument is an option or a document. */
   Result run(Object... arguments) throws IOException {
-    List<Object> words = new ArrayList<>(List.of("import", "--token", loaderToken));
+    List<Object> words = new ArrayList<>(List.of("import"));
     for (Object each : arguments) {
       words.add(each instanceof String option ? option : write(each));
+    }
+    if (!words.remove(AS_OWNER)) {
+      words.addAll(List.of("--token", loaderToken));
     }
     return cluster.run("acme", words.toArray());
   }
@@ -133,11 +144,28 @@ abstract class ImportFixture {
     return reasons;
   }
 
+  @CanIgnoreReturnValue
   String expect(int exitCode, int versions, Object... arguments) throws IOException {
     long before = acme.status().version();
     Result result = run(arguments).expect(exitCode);
     assertThat(acme.status().version()).isEqualTo(before + versions);
     return result.err();
+  }
+
+  /** Sends a request to acme's primary, as its owner. */
+  HttpResponse<String> http(String method, String path, String type, String body)
+      throws IOException, InterruptedException {
+    try (var nodes = Cluster.read(folder);
+        var client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      Cluster.Peer peer = nodes.peer("acme");
+      return client.send(
+          HttpRequest.newBuilder(peer.primary().url().resolve("/v1/peers/acme" + path))
+              .header("Authorization", "Bearer " + peer.ownerToken())
+              .header("Content-Type", type)
+              .method(method, HttpRequest.BodyPublishers.ofString(body))
+              .build(),
+          HttpResponse.BodyHandlers.ofString());
+    }
   }
 
   Path write(Object document) throws IOException {
@@ -220,10 +248,11 @@ abstract class ImportFixture {
     }
 
     Json times(int quantity) {
-      node.putArray("properties")
-          .addObject()
-          .put("name", "cdx:device:quantity")
-          .put("value", Integer.toString(quantity));
+      return property("cdx:device:quantity", Integer.toString(quantity));
+    }
+
+    Json property(String name, String value) {
+      node.withArrayProperty("properties").addObject().put("name", name).put("value", value);
       return this;
     }
 

@@ -98,9 +98,23 @@ class ImportedAuditTest extends ImportFixture {
   }
 
   @Test
+  void aComponentWithADocumentOfItsOwnDoesNotPassOnAFewLines() throws IOException {
+    Json frame = part("FRAME", pin());
+    frame.node.putArray("externalReferences").addObject().put("type", "bom");
+    assertThat(refuses(door(frame))).contains("FRAME", "--skip-check incomplete");
+    imports(product("FRAME", pin()));
+    imports(door(frame));
+  }
+
+  @Test
+  void aMemberInAnotherSpellingIsNotTakenForANonMember() throws IOException {
+    assertThat(refuses(door(part("PIN").from("RivetCo")))).contains("--skip-check outside");
+  }
+
+  @Test
   void aShortBillOfAComponentDoesNotEraseALoadedLine() throws IOException {
     add("bom HINGE PIN rivet-co 1");
-    assertThat(refuses(product("DOOR", part("HINGE", part("00417").times(4)))))
+    assertThat(refuses(AS_OWNER, product("DOOR", part("HINGE", part("00417").times(4)))))
         .contains("1 of PIN from rivet-co in HINGE");
   }
 
@@ -122,7 +136,7 @@ class ImportedAuditTest extends ImportFixture {
   @ParameterizedTest
   @ValueSource(strings = {"Door", "D0OR", "DOOR\u00a0", "DO\u200bOR", "DÖOR"})
   void aProductThatLooksLikeAStoredOneIsRefused(String name) throws IOException {
-    assertThat(refuses(product(name, pin()))).contains("beside DOOR");
+    assertThat(refuses(AS_OWNER, product(name, pin()))).contains("beside DOOR");
   }
 
   @Test
@@ -141,7 +155,7 @@ class ImportedAuditTest extends ImportFixture {
   void anOptionDoesNotRenameAStoredProductUnlessForced(String option) throws IOException {
     Json door = door(pin());
     door.node.withObject("/metadata/component").put("version", "B").put("group", "doors");
-    assertThat(refuses(door, option)).contains("beside DOOR");
+    assertThat(refuses(AS_OWNER, door, option)).contains("beside DOOR");
     imports(door, option, "--force", "--skip-check", "assemblies");
     imports(door, option);
   }
@@ -238,7 +252,7 @@ class ImportedAuditTest extends ImportFixture {
 
   @Test
   void aDryRunSaysWhatWouldChangeAndSavesNothing() throws IOException {
-    assertThat(expect(0, 0, product("DOOR", part("HINGE").times(2), pin()), "--dry-run"))
+    assertThat(expect(0, 0, AS_OWNER, product("DOOR", part("HINGE").times(2), pin()), "--dry-run"))
         .contains("removed: 1 of LATCH from rivet-co in DOOR.")
         .contains("added: 1 of PIN from rivet-co in DOOR.");
   }
@@ -255,7 +269,7 @@ class ImportedAuditTest extends ImportFixture {
   void aRefusalNamesAllThatForceWouldOverride() throws IOException {
     Json door = product("DOOR", part("HINGE", pin()));
     door.node.putArray("compositions").addObject().put("aggregate", "incomplete");
-    assertThat(refuses(door)).contains("incomplete", "4 of 00417 from acme in HINGE");
+    assertThat(refuses(AS_OWNER, door)).contains("incomplete", "4 of 00417 from acme in HINGE");
   }
 
   private static Json door(Json... more) {

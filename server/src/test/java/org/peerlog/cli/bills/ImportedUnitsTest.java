@@ -12,9 +12,10 @@ class ImportedUnitsTest extends ImportFixture {
   @Test
   void aSecondImportInAnotherUnitIsRefused() throws IOException {
     imports(product("A", rivets(500, "g")));
-    assertThat(refuses(product("B", rivets(1, "kg"))))
+    assertThat(refuses(AS_OWNER, product("B", rivets(1, "kg"))))
         .contains("RIVET has the unit \"kg\" in B, but the unit \"g\" in A");
-    assertThat(refuses("--force", product("B", rivets(1, "EA")))).contains("no unit in B");
+    assertThat(refuses(AS_OWNER, "--force", product("B", rivets(1, "EA"))))
+        .contains("no unit in B");
     imports(product("B", rivets(1000, "G")));
     assertThat(rows("bom_unit")).containsOnly("A RIVET rivet-co g", "B RIVET rivet-co g");
   }
@@ -55,6 +56,27 @@ class ImportedUnitsTest extends ImportFixture {
         .contains("RIVET", "peerlog rules upgrade");
     cluster.run("fresh", "rules", "upgrade").expect(0);
     cluster.run("fresh", "import", bill).expect(0);
+  }
+
+  @Test
+  void aUnitThatIsStatedReplacesTheStoredOne() throws IOException {
+    imports(product("A", rivets(5, "g")));
+    imports(product("A", rivets(5, "EA")));
+    assertThat(rows("bom_unit")).isEmpty();
+  }
+
+  @Test
+  void aToolsQuantityIsReadWithItsUnitAndNotWithThatOfAWeight() throws IOException {
+    Json rivets = part("RIVET").from("Rivet Co").property("erp:weight:unit", "kg");
+    imports(product("A", rivets.property("erp:quantity", "250").property("erp:uom", "g")));
+    assertThat(rows("bom")).containsOnly("A RIVET rivet-co 250");
+    assertThat(rows("bom_unit")).containsOnly("A RIVET rivet-co g");
+  }
+
+  @Test
+  void propertiesThatGiveTwoUnitsAreRefused() throws IOException {
+    assertThat(refuses(product("A", rivets(5, "g").property("stock uom", "kg"))))
+        .contains("the units g and kg");
   }
 
   private static Json rivets(int quantity, String unit) {

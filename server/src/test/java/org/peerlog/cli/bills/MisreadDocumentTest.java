@@ -282,6 +282,61 @@ class MisreadDocumentTest {
     assertThat(lines()).containsOnly("P a %s 1".formatted(company));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"supplier: {name: ''}", "supplier: {}", "manufacturer: {name: ' '}"})
+  void aBlankCompanyIsNotTakenForUs(String company) {
+    json(
+        "name: 'P'",
+        "components: [{name: 'a', 'bom-ref': 'a', %s}], dependencies: [{ref: 'a'}]"
+            .formatted(company));
+    assertThat(bill.remarks()).contains("could pass them: a.");
+  }
+
+  @Test
+  void whatIsNestedInAPublishersComponentIsThatPublishers() {
+    json(
+        "name: 'P'",
+        "components: [{name: 'a', publisher: 'Waves', components: [{name: 'b', components: [{name:"
+            + " 'c'}]}]}]");
+    assertThat(lines()).containsOnly("P a Waves 1", "a b Waves 1", "b c Waves 1");
+  }
+
+  @Test
+  void aLibraryBelowSeveralAuthorsIsNotMadeOursAndRawInSilence() {
+    json(
+        "name: 'P'",
+        "components: [{name: 'a', author: 'Ann', components: [{name: 'c', 'bom-ref': 'c'}]}, {name:"
+            + " 'b', author: 'Bob', components: [{name: 'c'}]}], dependencies: [{ref: 'c'}]");
+    assertThat(bill.remarks()).contains("could pass them: c.");
+  }
+
+  @Test
+  void aDoubtAboutOneUseOfAPartCountsForAll() {
+    json(
+        "name: 'P'",
+        "components: [{name: 'a', 'bom-ref': 'left'}, {name: 'a', 'bom-ref': 'right'}],"
+            + " dependencies: [{ref: 'left'}], compositions: [{aggregate: 'incomplete', assemblies:"
+            + " ['right']}]");
+    assertThat(bill.raw()).isEmpty();
+  }
+
+  @Test
+  void aModuleAndThePackageOfItsNameAreOnePart() {
+    json(
+        "name: 'P'",
+        "components: [{name: 'm', version: '1', components: [{name: 'a'},"
+            + " {name: 'm', version: '1', components: [{name: 'b'}]}]}]");
+    bill.finish();
+    assertThat(lines()).containsOnly("P m acme 1", "m a acme 1", "m b acme 1");
+  }
+
+  @Test
+  void anIncludedFileIsNotTakenForAnExtension() {
+    String include = "<xi:include xmlns:xi='http://www.w3.org/2001/XInclude' href='pin.xml'/>";
+    assertThatThrownBy(() -> xml(part("a", "") + include, ""))
+        .hasMessageContaining("includes another file");
+  }
+
   private void json(String product, String rest) {
     String document =
         "{bomFormat: 'CycloneDX', specVersion: '1.7', metadata: {component: {%s}}, %s}"

@@ -29,7 +29,7 @@ class ReimportTest extends ImportFixture {
     imports(product("A", part("GEAR", rivet().times(2), part("SHIM")), part("OLD", part("CAM"))));
     imports(product("A", part("GEAR", rivet().times(5))));
     assertThat(rows("bom")).containsOnly("A GEAR acme 1", "GEAR RIVET rivet-co 5");
-    assertThat(rows("imported")).containsOnly("A GEAR acme 1 A", "GEAR RIVET rivet-co 5 A");
+    assertThat(importedLines()).containsOnly("A GEAR acme 1 A", "GEAR RIVET rivet-co 5 A");
   }
 
   @Test
@@ -44,7 +44,8 @@ class ReimportTest extends ImportFixture {
   void aLineThatTwoDocumentsGiveOutlivesAChangeOfOne() throws IOException {
     imports(product("A", part("GEAR", rivet(), part("SHIM"))));
     imports(product("B", part("GEAR", rivet(), part("SHIM"))));
-    assertThat(refuses(product("A", part("GEAR", rivet())))).contains("SHIM", "document of B");
+    assertThat(refuses(AS_OWNER, product("A", part("GEAR", rivet()))))
+        .contains("SHIM", "document of B");
     imports(product("A", part("PIPE")));
     assertThat(audit("B")).containsKeys("RIVET", "SHIM");
     imports(product("B", part("GEAR", rivet())));
@@ -62,7 +63,7 @@ class ReimportTest extends ImportFixture {
   void aLoadedLineOutlivesTheDocumentThatGaveItToo() throws IOException {
     add("part GEAR", "bom GEAR SHIM acme 1", "bom A GEAR acme 1");
     imports(product("A", part("GEAR", rivet(), part("SHIM"))));
-    assertThat(refuses(product("A", part("GEAR", rivet())))).contains("1 of SHIM");
+    assertThat(refuses(AS_OWNER, product("A", part("GEAR", rivet())))).contains("1 of SHIM");
     imports(product("A", part("GEAR", part("SHIM"))));
     imports(product("A", part("PIPE")));
     assertThat(rows("bom")).containsOnly("A PIPE acme 1", "GEAR SHIM acme 1");
@@ -74,7 +75,7 @@ class ReimportTest extends ImportFixture {
     add("bom GEAR RIVET rivet-co 2", "bom GEAR SHIM acme 1");
     imports(product("A", part("GEAR").times(3)));
     Json revised = product("A", part("GEAR", rivet().times(5), part("SHIM")).times(3));
-    assertThat(refuses(revised)).contains("2 of RIVET from rivet-co in GEAR");
+    assertThat(refuses(AS_OWNER, revised)).contains("2 of RIVET from rivet-co in GEAR");
     imports(revised, "--force");
     imports(product("A", part("GEAR", rivet().times(5)).times(3)));
     assertThat(rows("bom")).containsOnly("A GEAR acme 3", "GEAR RIVET rivet-co 5");
@@ -87,7 +88,7 @@ class ReimportTest extends ImportFixture {
       imports(product("A", part("GEAR", rivet())));
       imports(product("A", part("GEAR", rivet()).times(2)));
       Json revised = product("A", part("GEAR", part("SHIM")));
-      assertThat(refuses(revised)).contains("no recorded document", "rules upgrade");
+      assertThat(refuses(AS_OWNER, revised)).contains("no recorded document", "rules upgrade");
       imports(revised, "--force");
       assertThat(rows("bom")).containsOnly("A GEAR acme 1", "GEAR SHIM acme 1");
     } finally {
@@ -124,8 +125,7 @@ class ReimportTest extends ImportFixture {
     assertThat(rows("bom")).containsOnly("A FIRMWARE acme 1", "FIRMWARE PIN rivet-co 1");
 
     acme.load(bom(Section.replace("bom"), "A FIRMWARE acme").force(true));
-    acme.load(bom(Section.replace("bom"), "A FIRMWARE acme"));
-    assertThat(rows("bom")).containsOnly("A FIRMWARE acme 1");
+    assertThat(rows("bom")).containsOnly("A FIRMWARE acme 1", "FIRMWARE PIN rivet-co 1");
   }
 
   @Test
@@ -136,9 +136,10 @@ class ReimportTest extends ImportFixture {
         Load.of(
             out -> {
               out.section(Section.replace("product"));
+              out.row(1, new Object[] {"NEW"});
               out.section(Section.replace("outside"));
             }));
-    assertThat(rows("product")).containsOnly("HATCH");
+    assertThat(rows("product")).containsOnly("HATCH", "NEW");
     assertThat(rows("outside")).containsOnly("Zenith");
   }
 
@@ -150,19 +151,20 @@ class ReimportTest extends ImportFixture {
   }
 
   @Test
-  void aNewProductJoinsTheListOfProductsButAComponentDoesNot() throws IOException {
+  void everyDocumentsProductJoinsAListOfProductsThatIsInUse() throws IOException {
     imports(product("DOOR", part("HINGE")));
     assertThat(rows("product")).isEmpty();
     add("product DOOR");
     imports(product("HINGE", rivet()));
     imports(product("HATCH", rivet()));
-    assertThat(rows("product")).containsOnly("DOOR", "HATCH");
+    assertThat(rows("product")).containsOnly("DOOR", "HINGE", "HATCH");
   }
 
   @Test
   void aProductUnderARevisionsNameIsRefused() throws IOException {
     imports(product("DOOR", rivet()));
-    assertThat(refuses(product("DOOR rev B", rivet()))).contains("DOOR rev B beside DOOR");
+    assertThat(refuses(AS_OWNER, product("DOOR rev B", rivet())))
+        .contains("DOOR rev B beside DOOR");
   }
 
   @Test
@@ -178,7 +180,7 @@ class ReimportTest extends ImportFixture {
   void aLineThatAFileGivesAfterADocumentOutlivesThatDocument() throws IOException {
     imports(product("A", part("GEAR", rivet(), part("SHIM"))));
     assertThat(acme.load(bom(Section.add("bom"), "GEAR RIVET rivet-co")).rows()).isOne();
-    assertThat(refuses(product("A", part("GEAR", part("SHIM"))))).contains("1 of RIVET");
+    assertThat(refuses(AS_OWNER, product("A", part("GEAR", part("SHIM"))))).contains("1 of RIVET");
     imports(product("A", part("GEAR", rivet())));
   }
 
@@ -212,7 +214,7 @@ class ReimportTest extends ImportFixture {
     }
     String n = String.join("", audit("A").keySet()).replaceAll("\\D", "");
     assertThat(rows("bom")).containsOnly("A P" + n + " acme 1", "A RIVET rivet-co " + n);
-    assertThat(rows("imported")).hasSize(2);
+    assertThat(importedLines()).hasSize(2);
   }
 
   @Test
@@ -227,7 +229,7 @@ class ReimportTest extends ImportFixture {
   @Test
   void anImportDoesNotChangeAProductThatOnlyNamesItsComponent() throws IOException {
     imports(product("A", part("GEAR", part("SHIM"))), product("B", part("GEAR")));
-    assertThat(refuses(product("A", part("GEAR", rivet())))).contains("not describe: B.");
+    assertThat(refuses(AS_OWNER, product("A", part("GEAR", rivet())))).contains("not describe: B.");
     imports(product("A", part("PIPE")));
     assertThat(audit("B")).containsKey("SHIM");
   }
@@ -235,7 +237,7 @@ class ReimportTest extends ImportFixture {
   @Test
   void anImportIntoOtherLinksMakesNoPartRaw() throws IOException {
     certify("OLD", "GEAR");
-    add("bom OLD GEAR acme 1");
+    add("part OLD", "bom OLD GEAR acme 1");
     Json document = product("NEW", part("GEAR")).dependency("GEAR");
     refuses(document);
     imports(document, "--links", "draft_bom", "--parts", "draft");
@@ -266,22 +268,30 @@ class ReimportTest extends ImportFixture {
     Json nameless = part("BOLT");
     nameless.node.withObject("/supplier").putArray("url").add("https://distco.example");
     refuses(product("A", nameless));
-    assertThat(refuses(document)).contains("would count as bought from a non-member: BOLT");
+    assertThat(refuses(AS_OWNER, document))
+        .contains("would count as bought from a non-member: BOLT");
     imports(document, "--force");
     assertThat(audit("A")).containsEntry("BOLT", "bought from non-member DistCo");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"other", "joined"})
-  void aBillGoesWithTheLastLineFromASupplierInOutside(String supplier) throws IOException {
-    listOutside(supplier);
-    add("outside Waves", "part ONE", "part TWO", "bom ONE VALVE Waves 1");
-    add("bom TWO VALVE " + supplier + " 1", "bom VALVE RIVET rivet-co 1");
+  @Test
+  void anImportedBillGoesWithTheLastLineThatBuysIt() throws IOException {
+    imports(product("ONE", part("VALVE", rivet()).from("Waves")));
+    imports(product("TWO", part("VALVE").from("Waves")));
     imports(product("ONE", part("PIPE")));
     assertThat(audit("TWO")).containsKey("RIVET");
     imports(product("TWO", part("PIPE")));
     imports(product("NEW", part("VALVE")));
     assertThat(audit("NEW")).doesNotContainKey("RIVET");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"other", "joined"})
+  void anOwnPartDoesNotTakeOverTheLoadedBillOfOneThatWasBought(String supplier) throws IOException {
+    listOutside(supplier);
+    add("part TWO", "bom TWO VALVE " + supplier + " 1", "bom VALVE RIVET rivet-co 1");
+    imports(product("TWO", part("PIPE")));
+    assertThat(refuses(product("NEW", part("VALVE")))).contains("may be a bought part's: VALVE");
   }
 
   @ParameterizedTest
@@ -296,8 +306,8 @@ class ReimportTest extends ImportFixture {
   void nothingBelowALeftOutBillIsSaved() throws IOException {
     Json bought = part("HINGE", part("PIN", rivet()).from("Waves")).from("Doors");
     Json document = product("A", part("HINGE"), bought.with("bom-ref", "bought"));
-    imports(document, "--force");
-    imports(document, "--force");
+    imports(document, "--skip-check", "assemblies");
+    imports(document, "--skip-check", "assemblies");
     assertThat(rows("bom")).containsOnly("A HINGE acme 1", "A HINGE Doors 1");
   }
 
@@ -305,26 +315,37 @@ class ReimportTest extends ImportFixture {
   void aPartOfWhichNothingIsSavedBlocksNoImport() throws IOException {
     Json bought = part("HINGE", part("PIN", rivet()).from("Waves")).from("Waves");
     Json door = product("DOOR", bought, part("HINGE", part("LEAF")).with("bom-ref", "own"));
-    imports(door);
-    imports(door);
+    imports(door, "--skip-check", "assemblies");
+    imports(door, "--skip-check", "assemblies");
     imports(product("GATE", part("PIN", part("WIRE")).from("Other")));
-    imports(door);
+    imports(door, "--skip-check", "assemblies");
   }
 
   @Test
   void aBoughtPartsContentsNeverReplaceAnOwnBill() throws IOException {
     add("part PUMP", "bom PUMP SEAL acme 1", "bom VALVE SEAL acme 1");
     imports(
-        product("RIG", part("PUMP", part("ROTOR")).from("Waves")), "--parts", "draft", "--force");
-    refuses(product("RIG2", part("VALVE", part("ROTOR")).from("Waves")), "--force");
+        product("RIG", part("PUMP", part("ROTOR")).from("Waves")),
+        "--parts",
+        "draft",
+        "--force",
+        "--skip-check",
+        "assemblies");
+    refuses(
+        product("RIG2", part("VALVE", part("ROTOR")).from("Waves")),
+        "--force",
+        "--skip-check",
+        "assemblies");
     assertThat(rows("bom"))
         .containsOnly("PUMP SEAL acme 1", "VALVE SEAL acme 1", "RIG PUMP Waves 1");
   }
 
   @Test
-  void aBoughtPartDoesNotAdoptAnEqualBillOfOurs() throws IOException {
+  void aBoughtPartDoesNotTakeAnEqualBillOfOursAwayWithIt() throws IOException {
     add("bom PUMP SEAL acme 1");
-    refuses(product("RIG", part("PUMP", part("SEAL").from("acme")).from("Waves")));
+    imports(product("RIG", part("PUMP", part("SEAL").from("acme")).from("Waves")));
+    imports(product("RIG", rivet()));
+    assertThat(rows("bom")).contains("PUMP SEAL acme 1");
   }
 
   @Test
@@ -359,7 +380,7 @@ class ReimportTest extends ImportFixture {
   void anExcludedComponentLeavesABillOnceTheDocumentSaysWhatIsInIt() throws IOException {
     imports(product("D", part("GEAR", part("JIG"))));
     Json corrected = product("D", part("GEAR", part("JIG").excluded()));
-    assertThat(refuses(corrected)).contains("JIG in GEAR");
+    assertThat(refuses(AS_OWNER, corrected)).contains("JIG in GEAR");
     imports(corrected.dependency("GEAR"));
     assertThat(rows("bom")).containsOnly("D GEAR acme 1");
   }
@@ -389,6 +410,10 @@ class ReimportTest extends ImportFixture {
     refuses(ours, other);
     imports(other);
     refuses(ours);
+  }
+
+  private List<String> importedLines() throws IOException {
+    return rows("imported").stream().filter(row -> !row.contains("  ")).toList();
   }
 
   /** A file of one line, with the quantity 1. */

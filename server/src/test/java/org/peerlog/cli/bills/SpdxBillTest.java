@@ -97,6 +97,46 @@ class SpdxBillTest {
     assertThat(bill.lines()).containsOnly("DOOR HINGE acme 1", "HINGE PIN acme 1");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"FILE STATIC_LINK PIN", "PIN DEPENDENCY_OF FILE", "FILE CONTAINS PIN"})
+  void aFilesLinksAreThoseOfItsPackage(String link) {
+    read("", DESCRIBES, link);
+    assertThat(bill.lines()).containsOnly("DOOR HINGE acme 1", "HINGE PIN acme 1");
+  }
+
+  @Test
+  void aLinkToAFileLeadsToItsPackage() {
+    read("", DESCRIBES, "PIN STATIC_LINK FILE");
+    assertThat(bill.lines()).containsOnly("DOOR PIN acme 1", "PIN HINGE acme 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DocumentRef-other:SPDXRef-CAM CONTAINED_BY HINGE",
+        "FILE DYNAMIC_LINK DocumentRef-other:SPDXRef-CAM"
+      })
+  void aPartInAnotherDocumentMakesABillIncompleteHoweverItIsLinked(String link) {
+    read("", DESCRIBES, "HINGE CONTAINS PIN", link);
+    assertThat(bill.partial()).containsOnly("HINGE");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"BUILD_TOOL_OF", "CONTAINS", "AMENDS"})
+  void aLinkFromAnotherDocumentThatBringsNoPartChangesNothing(String kind) {
+    read("", DESCRIBES, "DocumentRef-other:SPDXRef-CAM " + kind + " DOOR");
+    assertThat(bill.lines()).containsOnly("DOOR HINGE acme 1", "DOOR PIN acme 1");
+    assertThat(bill.partial()).isEmpty();
+  }
+
+  @Test
+  void aSupplierThatIsNotAssertedIsNotTakenForUsWhereThePartCouldPass() {
+    read(", 'supplier': 'NOASSERTION'", DESCRIBES);
+    assertThat(bill.remarks()).isEmpty();
+    read(", 'supplier': 'NOASSERTION'", DESCRIBES, "PIN CONTAINS NONE");
+    assertThat(bill.remarks()).contains("could pass them: PIN.");
+  }
+
   @Test
   void onlyALinkToNoneMakesAPartRaw() {
     read("", DESCRIBES, "PIN CONTAINS NONE", "HINGE CONTAINS FILE");
@@ -179,8 +219,11 @@ class SpdxBillTest {
 
   private static String relationship(String words) {
     String[] word = words.split(" ", -1);
-    return "{'spdxElementId': 'SPDXRef-%s', 'relationshipType': '%s', 'relatedSpdxElement': '%s'}"
-        .formatted(
-            word[0], word[1], word[2].matches("NO.*|Document.*") ? word[2] : "SPDXRef-" + word[2]);
+    return "{'spdxElementId': '%s', 'relationshipType': '%s', 'relatedSpdxElement': '%s'}"
+        .formatted(element(word[0]), word[1], element(word[2]));
+  }
+
+  private static String element(String word) {
+    return word.matches("NO.*|Document.*") ? word : "SPDXRef-" + word;
   }
 }

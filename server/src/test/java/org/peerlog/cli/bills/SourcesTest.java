@@ -1,0 +1,207 @@
+package org.peerlog.cli.bills;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.peerlog.client.Changes;
+import org.peerlog.client.Load;
+import org.peerlog.client.Section;
+
+/** Files and documents each replace only their own rows. */
+class SourcesTest extends ImportFixture {
+  @Test
+  void theSameDocumentTwiceMakesNoListedPartRaw() throws IOException {
+    add("part GEARBOX");
+    imports(withEmptyGearbox());
+    imports(withEmptyGearbox());
+    assertThat(rows("raw")).isEmpty();
+  }
+
+  @Test
+  void aSyncThatListsAPartOverrulesTheDocumentThatCalledItEmpty() throws IOException {
+    imports(withEmptyGearbox());
+    acme.load(sync("part GEARBOX"));
+    assertThat(rows("raw")).isEmpty();
+  }
+
+  @Test
+  void aSyncKeepsThePartsOfAnImportedBill() throws IOException {
+    imports(withEmptyGearbox());
+    acme.load(sync("part BOLT", "raw BOLT", "bom"));
+    assertThat(rows("part")).containsOnly("DOOR", "GEARBOX", "BOLT");
+    assertThat(rows("raw")).containsOnly("GEARBOX", "BOLT");
+  }
+
+  @Test
+  void aPartLeavesRawWhenItsDocumentStopsCallingItEmpty() throws IOException {
+    imports(withEmptyGearbox());
+    imports(product("DOOR", part("GEARBOX")));
+    assertThat(rows("raw")).isEmpty();
+    imports(withEmptyGearbox());
+    imports(product("DOOR", pin()));
+    imports(product("WING", part("GEARBOX")));
+    assertThat(rows("raw")).isEmpty();
+  }
+
+  @Test
+  void whatIsBelowAnAssemblyThatIsOnlyNamedStaysRaw() throws IOException {
+    imports(product("DOOR", part("HINGE", part("SHIM"))).dependency("SHIM"));
+    imports(product("DOOR", part("HINGE")));
+    acme.load(sync("part", "raw", "bom"));
+    assertThat(rows("raw")).containsOnly("SHIM");
+  }
+
+  @Test
+  void aDocumentThatCallsARawPartIncompleteDisagreesWithTheFiles() throws IOException {
+    add("part GEARBOX", "raw GEARBOX");
+    Json door = product("DOOR", part("GEARBOX"));
+    door.node
+        .putArray("compositions")
+        .addObject()
+        .put("aggregate", "incomplete")
+        .putArray("assemblies")
+        .add("GEARBOX");
+    assertThat(refuses(door)).contains("calls them raw: GEARBOX", "--force");
+    imports(door, "--force");
+    assertThat(rows("raw")).isEmpty();
+  }
+
+  @Test
+  void aRowThatWasAlsoWrittenByHandOutlivesItsDocument() throws IOException {
+    imports(product("DOOR", part("GEARBOX"), part("HINGE", pin())).dependency("GEARBOX"));
+    add("raw GEARBOX", "bom HINGE PIN rivet-co 1");
+    imports(product("DOOR", part("GEARBOX")));
+    assertThat(rows("raw")).containsOnly("GEARBOX");
+    assertThat(rows("bom")).contains("HINGE PIN rivet-co 1");
+  }
+
+  @Test
+  void aSyncBringsBackNoRowThatWasRemovedByHand() throws IOException {
+    add("product HATCH");
+    imports(withEmptyGearbox());
+    acme.write(new Changes().remove("raw", "GEARBOX").remove("product", "DOOR"));
+    acme.load(sync("product HATCH", "part HATCH", "raw"));
+    assertThat(rows("raw")).isEmpty();
+    assertThat(rows("product")).containsOnly("HATCH");
+  }
+
+  @Test
+  void aForcedSyncRemovesOnlyWhatItsRefusalListed() throws IOException {
+    add("product DOOR");
+    imports(product("DOOR", pin()), product("WING", pin()));
+    Load night = sync("product DOOR", "part DOOR", "bom DOOR PIN rivet-co 2");
+    assertThatThrownBy(() -> acme.load(night)).hasMessageContaining("from the bill of DOOR");
+    acme.load(night.force(true));
+    assertThat(rows("bom")).containsOnly("DOOR PIN rivet-co 2", "WING PIN rivet-co 1");
+    assertThat(rows("product")).containsOnly("DOOR", "WING");
+  }
+
+  @Test
+  void aForcedImportTakesOverNoBillThatItsRefusalDidNotList() throws IOException {
+    add("part HINGE", "part GEAR", "bom HINGE PIN rivet-co 1", "bom GEAR LATCH rivet-co 1");
+    imports(product("DOOR", part("HINGE", pin()), part("GEAR", part("CAM"))), "--force");
+    imports(product("DOOR", pin()));
+    assertThat(rows("bom")).containsOnly("DOOR PIN rivet-co 1", "HINGE PIN rivet-co 1");
+  }
+
+  @Test
+  void neitherASyncNorTheSameDocumentDropsALineThatWasLoadedIntoAnImportedBill()
+      throws IOException {
+    Json door = product("DOOR", part("LATCH").from("rivet-co"));
+    imports(door);
+    add("bom DOOR PIN rivet-co 1");
+    acme.load(sync("bom"));
+    assertThat(refuses(door)).contains("came from elsewhere", "--force");
+    assertThat(audit("DOOR")).containsEntry("PIN", EXPIRED);
+  }
+
+  @Test
+  void aLoadedBillOfANonMembersPartOutlivesARevisionThatLacksIt() throws IOException {
+    add("part DOOR", "outside Forge", "bom DOOR PANEL Forge 1", "bom PANEL PIN rivet-co 4");
+    imports(product("DOOR", part("PIPE")));
+    imports(product("DOOR", part("PANEL").from("Forge")).dependency("PANEL"));
+    assertThat(audit("DOOR")).containsEntry("PIN", EXPIRED);
+  }
+
+  @Test
+  void theFirstListOfProductsGetsTheImportedOnes() throws IOException {
+    imports(product("WING", pin()), product("FLAP"));
+    acme.load(sync("product DOOR"));
+    assertThat(rows("product")).containsOnly("DOOR", "WING", "FLAP");
+    acme.load(sync("product"));
+    assertThat(rows("product")).isEmpty();
+    add("product DOOR");
+    assertThat(rows("product")).containsOnly("DOOR", "WING", "FLAP");
+  }
+
+  @Test
+  void aSyncChangesTheUnitOfAnImportedLineOnlyByForce() throws IOException {
+    imports(product("DOOR", pin().times(500).property("unit", "g")));
+    Load night = sync("bom DOOR PIN rivet-co 500");
+    assertThatThrownBy(() -> acme.load(night)).hasMessageContaining("the unit of PIN");
+    acme.load(night.force(true));
+    assertThat(rows("bom_unit")).isEmpty();
+  }
+
+  @Test
+  void aPutKeepsNoImportedRowInSilence() throws Exception {
+    add("product HATCH", "part HATCH");
+    imports(product("DOOR", pin()));
+    assertThat(put("product", "id\nHATCH\n")).contains("\"needs\":\"force\"", "DOOR");
+    assertThat(put("product?force=true", "id\nHATCH\n")).contains("\"removed\":1");
+    String header = "assembly,part,supplier,quantity\n";
+    assertThat(put("bom", header)).contains("\"needs\":\"force\"", "DOOR");
+    assertThat(put("bom?force=true", header)).contains("\"removed\":1");
+    assertThat(rows("bom")).isEmpty();
+  }
+
+  /** Release 0.2.0 recorded the sources of lines, and nothing else. */
+  @Test
+  void aDocumentOfTheLastReleaseKeepsItsRows() throws IOException {
+    add(
+        "product HATCH",
+        "product DOOR",
+        "part DOOR",
+        "part GEARBOX",
+        "outside Forge",
+        "bom DOOR GEARBOX acme 1",
+        "bom DOOR TAPE Forge 1",
+        "imported DOOR GEARBOX acme 1 DOOR",
+        "imported DOOR TAPE Forge 1 DOOR");
+    acme.load(sync("product HATCH", "part HATCH", "outside", "bom"));
+    assertThat(rows("product")).containsOnly("HATCH", "DOOR");
+    assertThat(rows("part")).containsOnly("HATCH", "DOOR", "GEARBOX");
+    assertThat(rows("outside")).containsOnly("Forge");
+    assertThat(rows("bom")).hasSize(2);
+  }
+
+  private static Json withEmptyGearbox() {
+    return product("DOOR", part("GEARBOX")).dependency("GEARBOX");
+  }
+
+  private static Json pin() {
+    return part("PIN").from("rivet-co");
+  }
+
+  /** Each file is a relation and at most one row, with spaces between the values. */
+  private static Load sync(String... files) {
+    Load.Rows rows =
+        out -> {
+          for (String file : files) {
+            String[] words = file.split(" ", -1);
+            out.section(Section.replace(words[0]));
+            if (words.length > 1) {
+              out.row(1, (Object[]) Arrays.copyOfRange(words, 1, words.length));
+            }
+          }
+        };
+    return Load.of(rows).allowRemovals(true);
+  }
+
+  private String put(String address, String csv) throws Exception {
+    return http("PUT", "/facts/" + address, "text/csv", csv).body();
+  }
+}
