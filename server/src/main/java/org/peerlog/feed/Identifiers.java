@@ -1,6 +1,5 @@
 package org.peerlog.feed;
 
-import org.peerlog.value.Value;
 import java.text.Normalizer;
 import java.time.Month;
 import java.time.format.TextStyle;
@@ -12,6 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.client.StandardRules;
 import org.peerlog.value.Text;
+import org.peerlog.value.Value;
 
 /** Finds part numbers and other names that were damaged on their way into a file. */
 public final class Identifiers {

@@ -73,7 +73,7 @@ class LoadRoutesTest {
   }
 
   @Test
-  void aDryRunCountsAndShowsWhatALoadThenChanges() throws IOException {
+  void aDryRunCountsAndShowsWhatALoadThenChanges() throws Exception {
     Load load =
         Load.of(
             out -> {

@@ -382,7 +382,8 @@ class SlipGateTest {
     acme.set(RULES, apart.appliedTo(acme.facts()));
     assertThat(needs(acme.post("", new FactChange(apart.added(), List.of())))).isEmpty();
     assertThat(acme.facts()).isEmpty();
-    assertThat(needs(acme.api.asOwner("PUT /rules", RULES + "raw(\"BU\u0308GEL\")."))).isEqualTo("names");
+    assertThat(needs(acme.api.asOwner("PUT /rules", RULES + "raw(\"BU\u0308GEL\").")))
+        .isEqualTo("names");
   }
 
   @Test

@@ -1,9 +1,8 @@
 package org.peerlog.http.load;
 
-import java.util.Arrays;
-import org.peerlog.feed.Identifiers;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.vertx.core.Future;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -12,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.peerlog.directory.Directory;
+import org.peerlog.feed.Identifiers;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.FairSemaphore;
 import org.peerlog.http.exchange.Json;

@@ -1,15 +1,15 @@
 package org.peerlog.http.load;
 
-import org.peerlog.language.Program;
-import org.peerlog.store.load.Origin;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.peerlog.bills.Provenance;
 import org.peerlog.client.Check;
 import org.peerlog.feed.Identifiers;
+import org.peerlog.language.Program;
 import org.peerlog.language.ast.Declaration.Column;
 import org.peerlog.store.entry.RowCheck;
 import org.peerlog.store.load.Comparison;
+import org.peerlog.store.load.Origin;
 import org.peerlog.store.load.RowCursor;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;

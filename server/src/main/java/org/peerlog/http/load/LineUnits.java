@@ -1,13 +1,13 @@
 package org.peerlog.http.load;
 
-import java.util.List;
-import java.util.Arrays;
-import org.peerlog.client.Check;
 import static org.peerlog.http.load.StandardTables.BOM;
 import static org.peerlog.language.StandardRelease.UNITS;
 
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.client.Check;
 import org.peerlog.feed.SectionOptions;
 import org.peerlog.feed.UnitNames;
 import org.peerlog.language.Program;
@@ -131,8 +131,11 @@ final class LineUnits {
     int supplier = columns.indexOf("supplier");
     for (RowCursor lines = staged.given(BOM); part >= 0 && lines.next(); ) {
       Value[] line = lines.row();
-      Value maker = supplier >= 0 && request.isMember(line[supplier]) ? line[supplier] : request.self();
-      uses.add(new Value[] {line[part], maker, Value.of(unitOf(request, lines.origin()))}, lines.origin());
+      Value maker =
+          supplier >= 0 && request.isMember(line[supplier]) ? line[supplier] : request.self();
+      uses.add(
+          new Value[] {line[part], maker, Value.of(unitOf(request, lines.origin()))},
+          lines.origin());
     }
     notes.begin(Check.QUANTITIES);
     Value[] last = null;
@@ -142,7 +145,10 @@ final class LineUnits {
         notes.problem(
             sorted,
             "%s has %s here, but %s in another line, so its total would be wrong; give it one unit"
-                .formatted(use[0], UnitNames.describe(use[2].toString()), UnitNames.describe(last[2].toString())));
+                .formatted(
+                    use[0],
+                    UnitNames.describe(use[2].toString()),
+                    UnitNames.describe(last[2].toString())));
       }
     }
   }

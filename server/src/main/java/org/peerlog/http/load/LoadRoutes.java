@@ -1,6 +1,5 @@
 package org.peerlog.http.load;
 
-import org.peerlog.feed.Identifiers;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -19,6 +18,7 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.peerlog.client.StandardRules;
 import org.peerlog.directory.Directory;
+import org.peerlog.feed.Identifiers;
 import org.peerlog.http.exchange.BodyStream;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Exchange;
@@ -175,12 +175,13 @@ public final class LoadRoutes {
   }
 
   static Staging stage(Call call, Program rules, LoadTurn turn) {
-    var staging = new Staging(
-        rules,
-        call.copy().scratchFolder(),
-        call.exchange().memory(),
-        LoadLimits.DEFAULTS,
-        turn::checkWanted);
+    var staging =
+        new Staging(
+            rules,
+            call.copy().scratchFolder(),
+            call.exchange().memory(),
+            LoadLimits.DEFAULTS,
+            turn::checkWanted);
     if (StandardTables.underlie(rules)) {
       staging.normalizeBy(Identifiers::normalized);
     }

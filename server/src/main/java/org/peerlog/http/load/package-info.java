@@ -1,7 +1,8 @@
 /**
  * Every way to change a peer's facts or rules, each of which is one version or changes nothing.
  * Start at {@link org.peerlog.http.load.LoadRoutes}, which reads an upload into a {@code Load}. Its
- * {@code Merge} adds what follows from the stored facts, and the {@code SlipGate} judges the result.
+ * {@code Merge} adds what follows from the stored facts, and the {@code SlipGate} judges the
+ * result.
  *
  * <p>The gate's checks compare the peer as it is with the peer as the write would leave it, and ask
  * its own rules about both. Names are alike if they differ only in case, accents, spaces,

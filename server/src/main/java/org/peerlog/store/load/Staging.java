@@ -1,11 +1,10 @@
 package org.peerlog.store.load;
 
-import java.util.Arrays;
-import java.util.function.UnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,6 +13,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.Program;
 import org.peerlog.language.ast.Declaration;
