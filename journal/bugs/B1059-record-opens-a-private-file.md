@@ -1,0 +1,18 @@
+# B1059: `--record` opens a private file to other users
+
+- Status: open
+- Promises: P78
+- Tests: operations/record_opens_a_private_file.py
+- Kind: security
+- Symptom: `--record FILE` replaces a file of mode 600 by one that every user of the machine can read.
+- Workaround: Keep records in a private folder, or set `umask 077`.
+
+## How it showed
+
+An independent test of the operator's tools found it at a82eeb51. It needs plain use.
+
+A record is given mode 600. After the next `audit --record` to that file, under the usual umask, it has mode 644. Shown in 3 of 3 runs; the control passes.
+
+## Cause
+
+AuditRecord.java:101 uses `TextFiles.replace`, whose draft takes the umask's mode and not that of the file that it replaces.
