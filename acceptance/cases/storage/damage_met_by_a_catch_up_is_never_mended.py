@@ -41,8 +41,10 @@ def case():
         states = {role: status(cluster, "acme", role) for role in roles(cluster, "acme")}
         need("can't be read" in str(states), f"the copies are out of step for another reason: {states}")
         tries = (cluster.node_folder(primary) / "node.log").read_text().count("sending a checkpoint")
-        return [f"after 45 s and {tries} checkpoints, the damaged primary is {states['primary']['state']}, and the second replica is "
-                f"{states['second_replica']['state']}: {states['second_replica']['reason']}"]
+        return [
+            f"after 45 s and {tries} checkpoints, the damaged primary is {states['primary']['state']}, and the second replica is "
+            f"{states['second_replica']['state']}: {states['second_replica']['reason']}"
+        ]
 
 
 main(case)
