@@ -1,0 +1,20 @@
+# B1003: an old disk loses disclosures, and shows no gap
+
+- Status: open
+- Promises: P92
+- Tests: storage/old_disk_hides_disclosures.py
+- Kind: security
+- Symptom: If a node's `data/` goes back to a copy that was made while it was stopped, its disclosure log loses every later entry, and shows no gap.
+- Workaround: Keep the present `data/disclosures/` when you put an old `data/` back.
+
+## How it showed
+
+An independent test of the core found it at a82eeb51. It needs one old disk.
+
+Stop a node with SIGTERM, copy its `data/`, and start it. Write a fact, and let an auditor read it. Kill the node, put the copy back, and start it.
+It catches up. Expected: the read, or a gap. Got: an empty log. In the control the copy is made after a kill, and the log has a gap.
+
+## Cause
+
+`DisclosureLog.begin` believes `.stopped`, which is in `data/` and goes back with it. The fix of B207 covers only a folder that is missing.
+Put the run's id in that file and in a note outside `data/`, and add a gap unless they agree.
