@@ -1,7 +1,7 @@
 // Signs in, then shows the view that the address names.
 
 import { Client } from "./api/client.js";
-import { address, adoptLinkToken, endSession, isAnotherLink, savedSession } from "./api/session.js";
+import { address, adoptLinkToken, endSession, savedSession } from "./api/session.js";
 import { askView } from "./ask/view.js";
 import { dataView } from "./owner/data.js";
 import { disclosuresView } from "./owner/disclosures.js";
@@ -14,7 +14,11 @@ import { problem } from "./ui/notice.js";
 import { signInView } from "./ui/sign-in.js";
 import { uploadView } from "./upload/view.js";
 
-/** Each view is made once, as `{element, shown}`, and keeps its state while another is on show. */
+/**
+ * Each view is made once, as `{element, shown, ask}`, and keeps its state while another is on show.
+ * `ask` is called when the view is first shown, when a link leads to it, and after each change that
+ * this tab makes to the peer.
+ */
 const VIEWS = [
   { id: "portfolio", title: "Portfolio", make: portfolioView, roles: ["owner", "auditor"] },
   { id: "ask", title: "Ask", make: askView, roles: ["owner", "auditor"] },
@@ -25,12 +29,15 @@ const VIEWS = [
   { id: "disclosures", title: "Disclosures", make: disclosuresView, roles: ["owner"] },
 ];
 
+/** @returns {() => void} shows the view that the address names */
 function showConsole(client, status) {
   const { caller } = status;
   const views = VIEWS.filter((view) => view.roles.includes(caller.role)).map((view) => ({
     ...view,
     link: h("a", { href: `#view=${view.id}` }, view.title),
+    mustAsk: true,
   }));
+  let current = views[0];
   const main = h("main");
   const who = caller.name === caller.role ? caller.role : `${caller.name}, ${caller.role}`;
   document.body.replaceChildren(
@@ -51,7 +58,8 @@ function showConsole(client, status) {
 
   function route() {
     const wanted = address().has("ask") ? "ask" : address().get("view");
-    const current = views.find((view) => view.id === wanted) ?? views[0];
+    current = views.find((view) => view.id === wanted) ?? views[0];
+    current.mustAsk ||= address().has("ask") || address().has("peer");
     if (!current.made) {
       current.made = current.make(client, status);
       main.append(current.made.element);
@@ -62,9 +70,20 @@ function showConsole(client, status) {
     }
     document.title = `${current.title} · ${client.peer} · Peerlog`;
     current.made.shown?.();
+    askIfDue();
   }
-  addEventListener("hashchange", route);
+
+  function askIfDue() {
+    if (current.mustAsk) current.made.ask?.();
+    current.mustAsk = false;
+  }
+
+  client.onChange = () => {
+    for (const view of views) view.mustAsk = true;
+    askIfDue();
+  };
   route();
+  return route;
 }
 
 function signOut() {
@@ -75,14 +94,18 @@ function signOut() {
 
 async function start() {
   adoptLinkToken();
-  // Opening a link over an open console changes only the fragment, which loads nothing. The last
-  // verdict would then stand under another question.
-  addEventListener("hashchange", () => (adoptLinkToken() || isAnotherLink()) && location.reload());
+  /** @type {(() => void) | undefined} */
+  let route;
+  // A link that is opened over the console changes at most the fragment, which loads nothing.
+  addEventListener("popstate", () => {
+    if (adoptLinkToken() || !savedSession() || !route) location.reload();
+    else route();
+  });
   const session = savedSession();
   if (!session) return document.body.replaceChildren(signInView(address().get("peer")));
   const client = new Client(session);
   try {
-    showConsole(client, await client.get("/status"));
+    route = showConsole(client, await client.get("/status"));
   } catch (error) {
     document.body.replaceChildren(signInView(session.peer, problem("Could not sign in", error)));
   }

@@ -1,3 +1,5 @@
+import { visible } from "../ui/text.js";
+
 /** A longer value is cut, and is shown whole when its row is opened or the mouse rests on it. */
 const MAX_CHARACTERS = 64;
 /** Measuring is slow, so past this many rows only a value with more characters is measured. */
@@ -27,12 +29,12 @@ export class ColumnWidths {
 
   /**
    * @param {unknown[][]} rows an array that only grows
-   * @param {HTMLElement} grid
+   * @param {HTMLElement} table holds the grid
    */
-  fit(rows, grid) {
+  fit(rows, table) {
     for (; this.#rowsSeen < rows.length; this.#rowsSeen++) {
       rows[this.#rowsSeen].forEach((value, index) => {
-        const text = String(value).slice(0, MAX_CHARACTERS);
+        const text = visible(value).slice(0, MAX_CHARACTERS);
         const column = this.#columns[index];
         if (this.#rowsSeen >= MEASURED_ROWS && text.length <= column.characters) return;
         column.characters = Math.max(column.characters, text.length);
@@ -40,7 +42,7 @@ export class ColumnWidths {
       });
     }
     const widths = this.#columns.map(({ pixels }) => Math.ceil(pixels) + PADDING_PIXELS);
-    grid.style.setProperty("--widths", widths.map((px) => `minmax(${px}px, ${px}fr)`).join(" "));
-    grid.style.setProperty("--least-width", `${widths.reduce((sum, px) => sum + px)}px`);
+    table.style.setProperty("--widths", widths.map((px) => `minmax(${px}px, ${px}fr)`).join(" "));
+    table.style.setProperty("--least-width", `${widths.reduce((sum, px) => sum + px)}px`);
   }
 }

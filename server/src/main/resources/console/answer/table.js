@@ -126,7 +126,7 @@ export class Table {
       shown.length === this.#rows.length ? all : `${number(shown.length)} of ${all}`,
     );
     this.#invitation.hidden = !shown.length;
-    this.#widths.fit(this.#rows, this.#grid.element);
+    this.#widths.fit(this.#rows, this.element);
     this.#grid.show(shown);
   }
 

@@ -2,7 +2,7 @@
 
 import { button, fill, h } from "../ui/dom.js";
 import { sign } from "../ui/notice.js";
-import { count, duration, number, sentence, visible, words } from "../ui/text.js";
+import { count, duration, moment, number, sentence, visible, words } from "../ui/text.js";
 
 const STATES = {
   running: ["working", "Running"],
@@ -37,6 +37,22 @@ const WAITS = {
 
 export function missingList(missing) {
   return peerList("Missing peers", missing, REASONS);
+}
+
+/**
+ * @param {{peer: string, reason: string}[]} waiting
+ * @returns {HTMLElement | false}
+ */
+export function waitingList(waiting) {
+  return waiting.length > 0 && peerList("Awaited peers", waiting, WAITS);
+}
+
+/**
+ * @param {import("./answer.js").Answer} answer
+ * @returns {HTMLElement} for every verdict, since a page may stay open for days
+ */
+export function askedTime({ askedAt }) {
+  return h("time", { datetime: askedAt.toISOString() }, `Asked on ${moment(askedAt)}.`);
 }
 
 function peerList(label, peers, reasons) {
@@ -84,7 +100,7 @@ export class VerdictBanner {
     const { rows, askedAt, waiting } = this.answer;
     if (waiting !== this.#shownWaiting) {
       this.#shownWaiting = waiting;
-      fill(this.#waits, waiting.length > 0 && peerList("Awaited peers", waiting, WAITS));
+      fill(this.#waits, waitingList(waiting));
     }
     fill(this.#progress, `${count(rows.length, "row")} so far, ${duration(Date.now() - askedAt)}`);
   }
@@ -104,6 +120,7 @@ export class VerdictBanner {
       h("h2", {}, title),
       finding,
       h("p", {}, h("b", {}, `${visible(this.subject)}. `), this.#explanation()),
+      verdict && h("p", {}, askedTime(this.answer)),
       state === "running" && this.#waits,
       state === "incomplete" && missingList(verdict.missing),
     );
@@ -112,7 +129,7 @@ export class VerdictBanner {
       this.#actions,
       state === "running"
         ? button("Cancel", () => this.answer.cancel())
-        : state !== "complete" && !this.#isMistake() && button("Ask again", this.askAgain),
+        : !this.#isMistake() && button("Ask again", this.askAgain),
       verdict && this.exports,
     );
     if (hadFocus) this.#actions.querySelector("button")?.focus();

@@ -13,7 +13,8 @@ const REDRAW_MILLIS = 100;
 
 /** All that is shown of one answer: its verdict, its rows, their picture, and the proof of one. */
 export class AnswerView {
-  #panes = h("div.panes");
+  #rowPanes = h("div.panes.wraps");
+  #panes = h("div.panes", {}, this.#rowPanes);
   #client;
   #answer;
   #inquiry;
@@ -59,7 +60,7 @@ export class AnswerView {
         flag: this.#inquiry.flag,
         open: this.#inquiry.hasTotals ? undefined : (row) => this.#explain(row),
       });
-      this.#panes.append(this.#table.element);
+      this.#rowPanes.append(this.#table.element);
     }
     this.#table?.catchUp();
   }

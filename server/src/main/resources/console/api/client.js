@@ -19,6 +19,8 @@ export class Refusal extends Error {
 export class Client {
   #token;
   #isAuditor;
+  /** Hears that the peer's facts or rules may have been changed through this client. */
+  onChange = () => {};
 
   constructor({ peer, token }, isAuditor = false) {
     this.peer = peer;
@@ -50,7 +52,15 @@ export class Client {
       throw new Error(
         "This node holds the replica. Make changes in the primary's console, which Data links to.",
       );
-    return parse(await (await this.#request(method, path, body, undefined, this.#token)).text());
+    try {
+      const reply = parse(await (await this.#request(method, path, body, undefined, this.#token)).text());
+      if (!reply.dry_run) this.onChange();
+      return reply;
+    } catch (error) {
+      const isRefused = error instanceof Refusal && error.status < 500;
+      if (!isRefused) this.onChange();
+      throw error;
+    }
   }
 
   /** Yields an answer's lines as they arrive. Aborting hangs up, which cancels the query. */

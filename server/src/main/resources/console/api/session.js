@@ -7,18 +7,8 @@ export function address() {
   return new URLSearchParams(location.hash.slice(1));
 }
 
-/** The address that this page last gave itself. */
-let ownAddress;
-
 export function setAddress(parameters) {
-  ownAddress = String(new URLSearchParams(parameters));
-  history.replaceState(null, "", `#${ownAddress}`);
-}
-
-/** Whether the address names a peer or a question that is not the one on show. */
-export function isAnotherLink() {
-  const link = address();
-  return (link.has("peer") || link.has("ask")) && String(link) !== ownAddress;
+  history.replaceState(null, "", `#${new URLSearchParams(parameters)}`);
 }
 
 /** Signs in from `#peer=…&token=…`, if the address is such a link, and says whether it was. */

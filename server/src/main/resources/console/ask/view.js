@@ -2,11 +2,11 @@
 
 import { Answer } from "../answer/answer.js";
 import { AnswerView } from "../answer/view.js";
-import { address, setAddress } from "../api/session.js";
+import { address } from "../api/session.js";
 import { Editor } from "../editor/editor.js";
 import { button, field, fill, form, h } from "../ui/dom.js";
 import { notice, problem } from "../ui/notice.js";
-import { sentence } from "../ui/text.js";
+import { sentence, visible } from "../ui/text.js";
 import { inquiry } from "./saved-query.js";
 
 const DEADLINES = [
@@ -40,6 +40,47 @@ export function askView(client, status) {
   let current;
   /** The first form's, so that an audit typed by hand shows its findings too. */
   let usualFlag;
+  /** @type {{fragment: string, query?: string} | undefined} the question on show, as Back finds it */
+  let place;
+  /** @type {Set<string>} Back asks no written query but these: the tab's history outlasts a sign-out. */
+  const written = new Set();
+
+  /**
+   * Gives a question its own entry in the browser's history.
+   *
+   * @param {Record<string, string>} parameters its address
+   * @param {string} [query] a written one, which is kept out of the address
+   */
+  function remember(parameters, query) {
+    const fragment = `#${new URLSearchParams({ peer: client.peer, ...parameters })}`;
+    const isAnother = place && (place.fragment !== fragment || place.query !== query);
+    place = { fragment, query };
+    history[isAnother ? "pushState" : "replaceState"](query, "", fragment);
+  }
+
+  function restoreAddress() {
+    if (place && !address().has("ask") && !written.has(history.state))
+      history.replaceState(place.query, "", place.fragment);
+  }
+
+  /** The last verdict goes first, so that it never stands under a question that can't be asked. */
+  async function askAddress() {
+    const questions = await offered;
+    const link = address();
+    if (!link.has("ask") && !written.has(history.state)) return;
+    place = undefined;
+    current?.dispose();
+    fill(result);
+    const linked = link.has("ask") ? questions.find((each) => each.id === link.get("ask")) : free;
+    if (!linked) {
+      const why = `The link names the form “${visible(link.get("ask"))}”, which this node has not offered.`;
+      fill(result, notice("bad", "Not asked.", why));
+      return;
+    }
+    choose(linked);
+    linked.fillIn(link);
+    linked.element.requestSubmit();
+  }
 
   function ask(asked) {
     current?.dispose();
@@ -49,7 +90,7 @@ export function askView(client, status) {
     return answer.ended;
   }
 
-  /** A question is `{title, element, submit}`. */
+  /** A question is `{title, element, fillIn}`. */
   function choose(chosen) {
     for (const choice of choices.children) choice.ariaPressed = String(choice === chosen.choice);
     chosen.element.querySelector("button.primary").before(deadlineField);
@@ -62,7 +103,8 @@ export function askView(client, status) {
     async function submit() {
       const query = editor.text;
       editor.clearError();
-      setAddress({ peer: client.peer, view: "ask" });
+      written.add(query);
+      remember({ view: "ask" }, query);
       const question = { query };
       const { error } = await ask({ name: "query", title: "Your query", question, flag: usualFlag });
       if (error && editor.text === query) editor.showError(error);
@@ -74,17 +116,19 @@ export function askView(client, status) {
       h("p.hint", {}, "Ctrl+Enter asks."),
       h("button.primary", {}, "Ask"),
     );
-    return { title: "Write a query", element, editor };
+    function fillIn() {
+      editor.text = history.state;
+    }
+    return { title: "Write a query", element, editor, fillIn };
   }
 
-  function savedQuestion(saved, link) {
+  function savedQuestion(saved) {
     const parameters = saved.parameters ?? [];
     const inputs = parameters.map(({ name, example, type }) =>
       h("input", {
         name,
         required: true,
-        // A field would drop a line break, and so ask about another part.
-        value: link.get("ask") === saved.id ? link.get(name)?.replace(/[\r\n]/g, "\uFFFD") : example,
+        value: example,
         placeholder: example,
         // A link that is not in UTF-8 is read with U+FFFD, and would ask about another part.
         pattern: type === "int" ? "-?[0-9]+" : "[^\\uFFFD]*",
@@ -93,8 +137,13 @@ export function askView(client, status) {
       }),
     );
     const values = () => Object.fromEntries(inputs.map((input) => [input.name, input.value]));
+    /** @param {URLSearchParams} link */
+    function fillIn(link) {
+      // A field would drop a line break, and so ask about another part.
+      for (const input of inputs) input.value = link.get(input.name)?.replace(/[\r\n]/g, "\uFFFD") ?? "";
+    }
     function submit() {
-      setAddress({ peer: client.peer, ask: saved.id, ...values() });
+      remember({ ask: saved.id, ...values() });
       ask(inquiry(saved, values(), client.peer));
     }
     async function edit() {
@@ -116,30 +165,28 @@ export function askView(client, status) {
       h("button.primary", {}, "Ask"),
       h("p.hint", {}, saved.description, " ", button("Edit as a query", edit, { class: "link" })),
     );
-    return { id: saved.id, title: saved.title, element };
+    return { id: saved.id, title: saved.title, element, fillIn };
   }
 
   function offer(savedQueries) {
-    const link = address();
     usualFlag = savedQueries[0]?.flag;
-    const questions = [...savedQueries.map((saved) => savedQuestion(saved, link)), free];
+    const questions = [...savedQueries.map(savedQuestion), free];
     for (const each of questions) each.choice = button(each.title, () => choose(each));
     fill(
       choices,
       questions.map((each) => each.choice),
     );
-    const linked = questions.find((each) => each.id === link.get("ask"));
-    choose(linked ?? questions[0]);
-    linked?.element.requestSubmit();
+    choose(questions[0]);
+    return questions;
   }
 
   const free = freeQuestion();
-  client
+  const offered = client
     .get("/saved-queries")
     .then(({ queries }) => offer(queries))
     .catch((error) => {
-      offer([]);
       fill(result, problem("Could not read the saved queries", error));
+      return offer([]);
     });
   return {
     element: h(
@@ -150,6 +197,8 @@ export function askView(client, status) {
       h("section.card", {}, choices, question),
       result,
     ),
+    shown: restoreAddress,
+    ask: askAddress,
   };
 }
 

@@ -2,20 +2,25 @@
 // shared parts and supply loops cost nothing.
 
 import { Answer } from "../answer/answer.js";
-import { missingList } from "../answer/verdict.js";
+import { askedTime, missingList, waitingList } from "../answer/verdict.js";
 import { button, fill, h } from "../ui/dom.js";
-import { notice, problem } from "../ui/notice.js";
-import { count, number, visible } from "../ui/text.js";
+import { notice } from "../ui/notice.js";
+import { count, number, sentence, visible } from "../ui/text.js";
 import { partKey } from "./findings.js";
 import { partGraph, wayTo } from "./part-graph.js";
 
 /** @import {Part} from "./part-graph.js" */
 
 const PARTS_AT_ONCE = 200;
+const PROGRESS_MILLIS = 500;
+/** For the lines of an incomplete audit, which has already waited for its missing peers. */
+const SHORT_DEADLINE_MILLIS = 5_000;
 
 /**
+ * Each tree is a new audit, and says when it was asked: the table beside it may be older.
+ *
  * @param {import("../api/client.js").Client} client
- * @returns {{element: HTMLElement, show: (product: string, terms: object, wanted?: string) => Promise<void>}}
+ * @returns {{element: HTMLElement, show: (product: string, wanted?: string) => Promise<void>}}
  */
 export function treePane(client) {
   const bar = h("div.bar");
@@ -25,41 +30,46 @@ export function treePane(client) {
 
   /**
    * @param {object} question
-   * @returns {Promise<Answer | null>} null if it failed, or another product has been chosen
+   * @param {unknown[]} meanwhile what to say until it ends
+   * @returns {Promise<Answer | null>} null if another tree has been asked for since
    */
-  async function ask(question) {
+  async function ask(question, meanwhile) {
     latest?.cancel();
     const answer = (latest = new Answer(client, question));
+    const waits = h("div");
+    const cancel = button("Cancel", () => answer.cancel(), { class: "link" });
+    fill(body, notice("working", "Auditing…", cancel, meanwhile, waits));
+    const timer = setInterval(() => fill(waits, waitingList(answer.waiting)), PROGRESS_MILLIS);
     await answer.ended;
-    if (answer !== latest) return null;
-    if (!answer.verdict) fill(body, problem("Could not audit it", answer.error));
-    return answer.verdict ? answer : null;
+    clearInterval(timer);
+    return answer === latest ? answer : null;
   }
 
   /**
    * @param {string} product
-   * @param {object} terms the versions and the day at which to ask
    * @param {string} [wanted] the key of a part to show the way to
    */
-  async function show(product, terms, wanted) {
+  async function show(product, wanted) {
     const link = new URLSearchParams({ peer: client.peer, ask: "upstream", part: product });
     const title = h("h2", {}, visible(product));
     fill(bar, title, h("a", { href: `#${link}` }, "Evidence and proofs"));
-    fill(body, notice("working", "Auditing…"));
-    const audit = await ask({ ...terms, form: "upstream", parameters: { part: product } });
-    const lines = audit && (await ask({ ...audit.repetition, form: "upstream.edges" }));
-    if (!audit || !lines) return;
+    const again = button("Audit again", () => show(product, wanted), { class: "link" });
+    const audit = await ask({ form: "upstream", parameters: { part: product } }, []);
+    if (!audit) return;
+    if (!audit.verdict) {
+      const why = audit.state === "cancelled" ? "You stopped the audit." : sentence(audit.error.message);
+      fill(body, notice("bad", "No verdict.", why, " ", again));
+      return;
+    }
+    const deadline = audit.state === "complete" ? {} : { deadline_ms: SHORT_DEADLINE_MILLIS };
+    const edges = { ...audit.repetition, ...deadline, form: "upstream.edges" };
+    const lines = await ask(edges, [h("p", {}, `${headline(audit)} The tree is still to come.`)]);
+    if (!lines) return;
     const rootKey = partKey({ part: product, maker: client.peer });
     const parts = partGraph(audit, lines.rows, rootKey);
     const root = parts.get(rootKey);
-    /** @type {any} */
-    const doubt = [audit, lines].find((each) => each.state !== "complete")?.verdict;
     const tree = h("ul.tree");
-    fill(
-      body,
-      doubt && notice("warning", "Incomplete.", "Parts may be missing.", missingList(doubt.missing)),
-      tree,
-    );
+    fill(body, verdictNotice(audit, lines, again), tree);
     if (!root) return;
     const reveal = (/** @type {string} */ key) => {
       fill(tree, branch(root, wayTo(parts.get(key) ?? root), []));
@@ -70,6 +80,29 @@ export function treePane(client) {
   }
 
   return { element: h("section.card.parts", {}, bar, body), show };
+}
+
+/**
+ * @param {Answer} audit one with a verdict
+ * @returns {string}
+ */
+function headline({ state, verdict }) {
+  const findings = count(verdict.findings, "finding");
+  if (state === "complete") return `Complete, with ${verdict.findings ? findings : "no findings"}.`;
+  return verdict.findings ? `Incomplete, with at least ${findings}.` : "Incomplete.";
+}
+
+/**
+ * @param {Answer} audit one with a verdict
+ * @param {Answer} lines
+ * @param {HTMLElement} again
+ * @returns {HTMLElement}
+ */
+function verdictNotice(audit, lines, again) {
+  const doubt = [audit, lines].find((each) => each.state !== "complete");
+  const tone = doubt ? "warning" : audit.verdict.findings === 0 ? "good" : "alert";
+  const gaps = doubt && [h("p", {}, "Parts, or lines of their bills, may be missing."), doubt.verdict && missingList(doubt.verdict.missing)];
+  return notice(tone, headline(audit), askedTime(audit), " ", again, gaps);
 }
 
 /**

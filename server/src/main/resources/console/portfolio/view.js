@@ -19,7 +19,7 @@ const MOST_SUGGESTIONS = 20;
 /**
  * @param {import("../api/client.js").Client} client
  * @param {any} status the copy's
- * @returns {{element: HTMLElement}}
+ * @returns {{element: HTMLElement, ask: () => Promise<void>}}
  */
 export function portfolioView(client, status) {
   const verdict = h("div");
@@ -27,8 +27,8 @@ export function portfolioView(client, status) {
   const tree = treePane(client);
   /** @type {string[]} */
   let ownParts = [];
-  /** The portfolio's versions and day, so that a tree agrees with the table. */
-  let terms = {};
+  /** @type {Answer | undefined} */
+  let latest;
 
   /**
    * @param {string} product
@@ -36,12 +36,12 @@ export function portfolioView(client, status) {
    */
   function openTree(product, wanted) {
     if (!tree.element.isConnected) panes.append(tree.element);
-    tree.show(product, terms, wanted);
+    tree.show(product, wanted);
   }
 
   async function ask() {
-    terms = {};
-    const answer = new Answer(client, { form: "portfolio", parameters: {}, sign: true });
+    latest?.cancel();
+    const answer = (latest = new Answer(client, { form: "portfolio", parameters: {}, sign: true }));
     /** @type {ReturnType<typeof changesPane> | undefined} */
     let changes = undefined;
     const banner = new VerdictBanner(answer, "All products", ask, [
@@ -62,8 +62,8 @@ export function portfolioView(client, status) {
     if (!answer.verdict) return banner.show();
 
     const { as_of, today } = answer.repetition;
-    terms = { as_of, today };
-    const catalogue = await new Answer(client, { ...terms, query: "?- catalogue(P, Kind)." }).ended;
+    const catalogue = await new Answer(client, { as_of, today, query: "?- catalogue(P, Kind)." }).ended;
+    if (answer !== latest) return;
     ownParts = [...new Set(catalogue.rows.map(([part]) => String(part)))].sort();
     const listed = catalogue.rows.filter(([, kind]) => kind === "product").map(([part]) => String(part));
     const isComplete = answer.state === "complete";
@@ -94,7 +94,6 @@ export function portfolioView(client, status) {
     banner.show(summary(findings, products, isComplete, catalogue.state === "complete"));
   }
 
-  ask();
   return {
     element: h(
       "div.view.fills.portfolio",
@@ -104,6 +103,7 @@ export function portfolioView(client, status) {
       verdict,
       panes,
     ),
+    ask,
   };
 }
 

@@ -4,6 +4,7 @@ import { parse, stringify } from "../api/json.js";
 import { Day, Decimal } from "../api/values.js";
 
 const FORMAT = "peerlog-audit-record/2";
+const RECORD_IN_REPORT = /<script type="application\/json" id="record">([^<]*)<\/script>/;
 const UTF_8 = new TextEncoder();
 
 export async function toRecord({ peer, question, verdict, columns, rows }) {
@@ -35,12 +36,13 @@ export function recordText({ rows, ...rest }) {
     .join(",\n")}\n  ]\n}\n`;
 }
 
-/** Throws unless the text is a record that matches its digest. */
+/** Throws unless the text is a record that matches its digest, or a report that holds one. */
 export async function readRecord(text) {
+  const inReport = text.trimStart().startsWith("<") && RECORD_IN_REPORT.exec(text);
   let record;
   let actual;
   try {
-    record = parse(text);
+    record = parse(inReport ? inReport[1] : text);
     if (record.format === FORMAT) actual = await digest(record);
   } catch (cause) {
     throw new Error("It is not an audit record, or it is damaged.", { cause });
@@ -48,7 +50,7 @@ export async function readRecord(text) {
   if (!actual) throw new Error(`It is not an audit record in the format ${FORMAT}.`);
   if (actual !== record.digest)
     throw new Error("It does not match its digest: it was changed after it was exported.");
-  return record;
+  return { ...record, isFromReport: Boolean(inReport) };
 }
 
 async function digest(record) {

@@ -50,7 +50,7 @@ function slot(label, changed, alternative) {
   const summary = h("div");
   const input = h("input", {
     type: "file",
-    accept: ".json",
+    accept: ".json,.html",
     onchange: () => input.files[0] && self.load(input.files[0].text().then(readRecord)),
   });
   let latest;
@@ -100,7 +100,9 @@ function describe(record, isLive) {
       notice("warning", "Asked for another day.", `Its rules took today to be ${visible(today)}.`),
     isOfThePast(record) &&
       notice("warning", "Asked of the past.", "It read versions that its asker chose, not the latest."),
-    h("pre.query", {}, query.split("\n").map(visible).join("\n")),
+    record.isFromReport &&
+      notice("plain", "Only the report's record was read.", "“peerlog verify” also checks what its page shows."),
+    h("pre.query", {}, query.replace(/[^ \n][^\n]*/g, (unindented) => visible(unindented))),
     values.length > 0 && h("pre.query", {}, values.join("\n")),
   ];
 }

@@ -1,8 +1,8 @@
 // How values and amounts read.
 
-const INVISIBLE = /[\p{Cc}\p{Cf}\p{Zl}\p{Zp}\p{Default_Ignorable_Code_Point}\u2800]|(?! )\p{Zs}|^ | $/gu;
+const INVISIBLE = /[\p{Cc}\p{Cf}\p{Zl}\p{Zp}\p{Default_Ignorable_Code_Point}\u2800]|(?! )\p{Zs}|(?<=^| ) | $/gu;
 
-/** Spells out invisible characters, unusual spaces and a space at either end, with which one part number could pass for another. */
+/** Spells out invisible characters, unusual or repeated spaces and a space at either end, with which one part number could pass for another. */
 export function visible(value) {
   const hex = (character) => character.codePointAt(0).toString(16).toUpperCase().padStart(4, "0");
   return String(value).replace(INVISIBLE, (character) => `‹U+${hex(character)}›`);
