@@ -28,7 +28,7 @@ final class Copies {
   /** How a replica refuses a write. */
   private static final int MISDIRECTED = 421;
 
-  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(1500);
+  static final Duration PROBE_TIMEOUT = Duration.ofMillis(1500);
   private static final Duration LONGEST_SILENCE = Duration.ofSeconds(30);
 
   /** One connection may be lost while its node still answers on others. */
@@ -49,6 +49,9 @@ final class Copies {
    * The node that has been shown the whole token, and has not since said that it is the replica.
    */
   private volatile @Nullable URI primary;
+
+  /** The node that took a query over from a silent one, for as long as its answers are complete. */
+  private volatile @Nullable URI substitute;
 
   Copies(HttpClient http, List<URI> nodes, String peer, String token, boolean asAuditor) {
     if (nodes.isEmpty()) {
@@ -74,6 +77,17 @@ final class Copies {
 
   List<URI> nodes() {
     return nodes;
+  }
+
+  /** Begins with any substitute, so that a silent node delays only one query. */
+  List<URI> nodesToQuery() {
+    URI first = substitute;
+    return nodes.stream().sorted(Comparator.comparing(node -> !node.equals(first))).toList();
+  }
+
+  void noteOutcome(URI node, Outcome outcome, boolean tookOver) {
+    boolean isSubstitute = tookOver || node.equals(substitute);
+    substitute = isSubstitute && outcome instanceof Outcome.Complete ? node : null;
   }
 
   Copies only(URI node) {
@@ -108,7 +122,8 @@ final class Copies {
   private InputStream fetch(URI node, Call call, Turns turns) throws IOException {
     var reply = open(node, call);
     var watchdog =
-        new Watchdog(reply, silence -> worthWaiting(node, reply.isDone(), silence, turns));
+        new Watchdog(
+            reply, Watchdog.SILENCE, silence -> worthWaiting(node, reply.isDone(), silence, turns));
     try {
       HttpResponse<InputStream> response = watchdog.response();
       InputStream body = watchdog.watched(response.body());
@@ -140,7 +155,7 @@ final class Copies {
   private <T> T fromFirstAble(Attempt<T> attempt) throws IOException {
     var problems = new StringJoiner("; ");
     int notFound = 0;
-    var turns = new Turns(nodes, this::responds);
+    var turns = new Turns(nodes, this::responds, PROBE_TIMEOUT);
     while (turns.next() instanceof URI node) {
       try {
         return attempt.at(node, turns);
@@ -271,17 +286,8 @@ final class Copies {
   }
 
   private boolean claimsToBePrimary(URI node) throws IOException {
-    Copies one = only(node);
-    try {
-      byte[] status = one.read(Call.get("/status", LONGEST_SILENCE));
-      return !Json.MAPPER.readTree(status).path("role").asText().equals("replica");
-    } catch (RefusedException e) {
-      if (e.status() == 401) {
-        // A copy that is still waiting for its tokens says so here, but not when asked its status.
-        var _ = one.read(Call.get("/members", LONGEST_SILENCE));
-      }
-      throw e;
-    }
+    byte[] status = only(node).read(Call.get("/status", LONGEST_SILENCE));
+    return !Json.MAPPER.readTree(status).path("role").asText().equals("replica");
   }
 
   Future<HttpResponse<InputStream>> open(URI node, Call call) {

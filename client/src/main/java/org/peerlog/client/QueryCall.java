@@ -29,7 +29,9 @@ final class QueryCall {
     this.copies = copies;
     this.query = query;
     this.listener = listener;
-    this.turns = new Turns(copies.nodes(), copies::responds);
+    this.turns =
+        new Turns(
+            copies.nodesToQuery(), copies::responds, withinShare(Copies.PROBE_TIMEOUT, query));
   }
 
   Outcome run() throws IOException {
@@ -39,7 +41,9 @@ final class QueryCall {
     while (turns.next() instanceof URI node) {
       var stream = new AnswerStream(listener);
       try {
-        return attempt(node, remaining, stream);
+        Outcome outcome = attempt(node, remaining, stream);
+        copies.noteOutcome(node, outcome, turns.hasLeftSilentNode());
+        return outcome;
       } catch (RefusedException e) {
         if (e.status() == 429) {
           return new Outcome.Busy(e.retryAfter());
@@ -67,7 +71,9 @@ final class QueryCall {
   }
 
   private Outcome attempt(URI node, Duration deadline, AnswerStream stream) throws IOException {
-    try (var watchdog = new Watchdog(copies.open(node, call(deadline)), _ -> worthWaiting(node))) {
+    Duration interval = withinShare(Watchdog.SILENCE, query);
+    try (var watchdog =
+        new Watchdog(copies.open(node, call(deadline)), interval, _ -> worthWaiting(node))) {
       HttpResponse<InputStream> response = watchdog.response();
       InputStream body = watchdog.watched(response.body());
       if (response.statusCode() != 200) {
@@ -80,6 +86,12 @@ final class QueryCall {
   /** With nowhere else to go, even a node that seems dead is the best hope. */
   private boolean worthWaiting(URI node) {
     return remaining().plus(GRACE).isPositive() && !turns.leaves(node);
+  }
+
+  /** Leaving a silent node takes two waits, which leave the next copy half of the deadline. */
+  private static Duration withinShare(Duration usualWait, Query query) {
+    Duration share = query.deadline().dividedBy(4);
+    return share.isPositive() && share.compareTo(usualWait) < 0 ? share : usualWait;
   }
 
   private Duration remaining() {

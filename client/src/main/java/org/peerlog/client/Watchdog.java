@@ -19,9 +19,11 @@ import org.jspecify.annotations.Nullable;
  * watchdog then asks whether waiting is still worth it. Time spent in the caller is not silence.
  */
 final class Watchdog implements AutoCloseable {
-  private static final Duration SILENCE = Duration.ofMillis(500);
+  /** How long a node is silent before the watchdog asks, unless the caller has little time. */
+  static final Duration SILENCE = Duration.ofMillis(500);
 
   private final Future<HttpResponse<InputStream>> reply;
+  private final Duration interval;
   private final Predicate<Duration> worthWaiting;
   private final Thread thread;
   private volatile @Nullable InputStream body;
@@ -33,7 +35,11 @@ final class Watchdog implements AutoCloseable {
   /**
    * @param worthWaiting is told how long the node has been silent
    */
-  Watchdog(Future<HttpResponse<InputStream>> reply, Predicate<Duration> worthWaiting) {
+  Watchdog(
+      Future<HttpResponse<InputStream>> reply,
+      Duration interval,
+      Predicate<Duration> worthWaiting) {
+    this.interval = interval;
     this.reply = reply;
     this.worthWaiting = worthWaiting;
     this.thread = Thread.startVirtualThread(this::watch);
@@ -93,7 +99,7 @@ final class Watchdog implements AutoCloseable {
       while (true) {
         Object before = wait;
         long startNanos = System.nanoTime();
-        Thread.sleep(SILENCE);
+        Thread.sleep(interval);
         boolean isSilent = before != null && before.equals(wait);
         boolean givesUp = isSilent && !worthWaiting.test(silence);
         silence = isSilent ? silence.plusNanos(System.nanoTime() - startNanos) : Duration.ZERO;

@@ -158,6 +158,24 @@ class PeerClientTest {
   }
 
   @Test
+  void aShortDeadlineReachesTheOneCopyThatResponds() throws IOException {
+    PeerClient client = client(node(_ -> {}), node(_ -> {}), healthy());
+    assertThat(client.ask(Query.of("?- q.").within(Duration.ofSeconds(2))).rows())
+        .isEqualTo(NEW_ANSWER);
+  }
+
+  @Test
+  void aSilentNodeDelaysOnlyOneQuery() throws IOException {
+    var methods = new CopyOnWriteArrayList<String>();
+    PeerClient client =
+        client(node(unanswered -> methods.add(unanswered.getRequestMethod())), healthy());
+    for (int i = 0; i < 3; i++) {
+      assertThat(client.ask("?- q.").rows()).isEqualTo(NEW_ANSWER);
+    }
+    assertThat(methods).containsOnlyOnce("POST");
+  }
+
+  @Test
   void aNodeThatFallsSilentInMidAnswerIsPassedOver() throws IOException {
     URI stalls =
         node(
