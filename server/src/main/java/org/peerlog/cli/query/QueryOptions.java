@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.cli.input.NameValueOption;
 import org.peerlog.cli.input.Source;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.client.PeerClient;
@@ -55,6 +56,7 @@ final class QueryOptions {
   @Option(
       names = {"-p", "--param"},
       paramLabel = "NAME=VALUE",
+      parameterConsumer = NameValueOption.class,
       order = 14,
       description =
           "The value of $NAME in the query. It is text, unless it is given as in days:number=90"
@@ -82,7 +84,11 @@ final class QueryOptions {
     for (var parameter : parameters.entrySet()) {
       String[] nameAndKind = parameter.getKey().split(":", 2);
       String kind = nameAndKind.length > 1 ? nameAndKind[1] : "text";
-      query = query.with(nameAndKind[0], value(kind, parameter.getValue()));
+      Object value = value(kind, parameter.getValue());
+      if (!query.parameters().getOrDefault(nameAndKind[0], value).equals(value)) {
+        throw Failure.badInput(nameAndKind[0] + " is given two values");
+      }
+      query = query.with(nameAndKind[0], value);
     }
     return query;
   }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.peerlog.cli.input.NameValueOption;
 import org.peerlog.cli.input.Source;
 import org.peerlog.cli.input.Target;
 import org.peerlog.cli.output.Exit;
@@ -45,6 +46,7 @@ public final class WhyCommand implements Callable<Integer> {
   @Option(
       names = "--row",
       paramLabel = "COLUMN=VALUE",
+      parameterConsumer = NameValueOption.class,
       order = 1,
       description = "Pick the row with this value. Repeat it for more columns.")
   Map<String, String> wanted = new LinkedHashMap<>();
