@@ -1,10 +1,8 @@
 # B801: the Portfolio's Audit button audits the past, so a revoked product looks clean
 
-- Status: open
+- Status: mended
 - Promises: P102, P215
-- Tests: clients/audit_button_reads_the_past.py
-- Kind: false-pass
-- Symptom: The Portfolio's Audit button audits the past, so a revoked product looks clean.
+- Tests: ConsoleFreshnessIT
 
 ## How it showed
 
@@ -14,4 +12,9 @@ Open the Portfolio. A supplier then revokes a certificate. Type the product's nu
 
 ## Cause
 
-console/portfolio/view.js:39 passes `terms`, the `as_of` and `today` of the page's first answer, to every tree. So a tab left open overnight would miss expiries too. Let the button ask with no terms, and date the other trees.
+console/portfolio/view.js gave every tree the `as_of` and `today` of the page's first answer, so that it would agree with the table.
+
+## Fix
+
+Every tree is a new audit, whether the button or a row asked for it. It has its own verdict, with the node's count, the time, and "Audit again".
+Keeping the table's versions for a chosen row was rejected: a click looks like a question, and would still have shown the past. So a tree can now differ from an older table beside it, and both are dated.

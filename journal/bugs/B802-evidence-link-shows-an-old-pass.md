@@ -1,10 +1,8 @@
 # B802: "Evidence and proofs" shows the green verdict of the last visit
 
-- Status: open
+- Status: mended
 - Promises: P102
-- Tests: clients/evidence_link_shows_an_old_pass.py
-- Kind: false-pass
-- Symptom: "Evidence and proofs" shows the green verdict of the last visit.
+- Tests: ConsoleFreshnessIT
 
 ## How it showed
 
@@ -14,4 +12,8 @@ Follow a product's link "Evidence and proofs", and return to Portfolio. A suppli
 
 ## Cause
 
-console/api/session.js:21. `isAnotherLink()` compares with `ownAddress`, which a change of view does not clear, so the link only uncovers the old view. This is a remnant of B44. Clear it in `route()`, or ask in `shown()`.
+console/api/session.js asked a link only if it differed from the last address that the page had given itself. A change of view did not clear that. This was a remnant of B44.
+
+## Fix
+
+An address that names a question is always asked, whether a link, Back or the address bar led to it. Nothing is compared, and the page is loaded again only for another peer or token. The last verdict is removed first, so it can't stand under a link that can't be asked.

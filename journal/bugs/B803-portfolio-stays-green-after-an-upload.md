@@ -1,10 +1,8 @@
 # B803: the Portfolio stays green after the console's own Upload, and can't be asked again
 
-- Status: open
+- Status: mended
 - Promises: P102, P215
-- Tests: clients/portfolio_stays_green_after_an_upload.py
-- Kind: false-pass
-- Symptom: The Portfolio stays green after the console's own Upload, and can't be asked again.
+- Tests: ConsoleFreshnessIT
 
 ## How it showed
 
@@ -14,4 +12,9 @@ Open the Portfolio, upload a revocation of the product, and return. It is still 
 
 ## Cause
 
-console/portfolio/view.js:97 asks once, and has no `shown()`. answer/verdict.js:115 hides "Ask again" for a complete answer, and line 135 leaves out the time. Always offer both, and ask again after a change made in this tab.
+The Portfolio asked once. The banner left out the time, and hid "Ask again" for a complete answer.
+
+## Fix
+
+Every banner says when it was asked, and offers "Ask again". A change that this tab makes, or may have made, to facts or rules has Portfolio and Ask asked again when they are next on show, or at once if one is.
+Asking on every change of view was rejected: a portfolio is costly, and a page that stays in view grows old all the same.

@@ -1,10 +1,8 @@
 # B805: Back skips questions, and the address loses the one on show
 
-- Status: open
+- Status: mended
 - Promises: P95
-- Tests: clients/address_loses_the_question.py
-- Kind: operations
-- Symptom: Back skips questions, and the address loses the one on show.
+- Tests: ConsoleFreshnessIT
 
 ## How it showed
 
@@ -14,4 +12,8 @@ Audit HOOK and then DOOR in Ask. Back leads to the Portfolio, and not to HOOK. A
 
 ## Cause
 
-console/api/session.js:15 uses `replaceState` for questions too, and main.js:32 gives each view a fixed address. Push a question's address, and restore it when Ask is shown.
+Questions replaced the history's entry, and each view had a fixed address.
+
+## Fix
+
+Each question gets an entry in the history, and Ask puts its question back into the address when it is shown. A written query stays out of the address; Back finds it until the page is loaded again.

@@ -1,10 +1,8 @@
 # B806: with a supplier down, the tree takes 60 s and has no Cancel
 
-- Status: open
+- Status: mended
 - Promises: P215
 - Tests: clients/tree_waits_twice_with_no_cancel.py
-- Kind: crash
-- Symptom: With a supplier down, the tree takes 60 s and has no Cancel.
 
 ## How it showed
 
@@ -14,4 +12,8 @@ Kill both copies of a supplier, and press Audit in the Portfolio. "Auditing…" 
 
 ## Cause
 
-console/portfolio/tree.js:49 asks the audit and then its edges, each with a deadline of 30 s, and shows nothing until both end. Show the first verdict at once, with the banner's waiting list and Cancel.
+console/portfolio/tree.js asked the audit and then its lines, each with a deadline of 30 s, and showed nothing until both had ended.
+
+## Fix
+
+While it runs, the tree names the peers that it waits for, and offers Cancel. The audit's verdict is shown as soon as it comes. The lines of an incomplete audit get 5 s, and the tree says that some may be missing. The case now has its tree after 35 s.

@@ -1,10 +1,8 @@
 # B808: Compare calls a sound report damaged
 
-- Status: open
+- Status: mended
 - Promises: P215
-- Tests: clients/compare_refuses_a_report.py
-- Kind: operations
-- Symptom: Compare calls a sound report damaged.
+- Tests: ConsoleFreshnessIT
 
 ## How it showed
 
@@ -14,4 +12,8 @@ Choose a page from `peerlog report` in Compare. It says "It is not an audit reco
 
 ## Cause
 
-console/record/record.js:43 reads only JSON. Take the record out of the page, or say that only records are read.
+console/record/record.js read only JSON.
+
+## Fix
+
+`readRecord` takes the record out of a report. The console does not make the page again, as `peerlog verify` does, so Compare says that only the record was read.

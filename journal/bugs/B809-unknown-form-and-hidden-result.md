@@ -1,10 +1,8 @@
 # B809: a link to an unknown form is silent, and Result and Note are out of view at 1280 px
 
-- Status: open
+- Status: mended
 - Promises: P95
 - Tests: clients/unknown_form_and_hidden_result.py
-- Kind: operations
-- Symptom: A link to an unknown form is silent, and Result and Note are out of view at 1280 px.
 
 ## How it showed
 
@@ -14,4 +12,8 @@ An independent test of the clients found it at a82eeb51. It needs plain use.
 
 ## Cause
 
-console/ask/view.js:132 falls back in silence; show a notice. answer/column-widths.js:43 gives each column its full width, beside the picture; put Result first, or the picture below.
+console/ask/view.js fell back on the first form in silence. The table always shared its width with the picture.
+
+## Fix
+
+A link to a form that the node lacks says so. The picture goes below the table unless all the columns fit beside it.

@@ -1,10 +1,8 @@
 # B851: with a deadline of 2 s, the command line never asks the other copy
 
-- Status: open
+- Status: mended
 - Promises: P97
-- Tests: clients/short_deadline_never_reaches_the_other_copy.py
-- Kind: operations
-- Symptom: With a deadline of 2 s, the command line never asks the other copy.
+- Tests: PeerClientTest
 
 ## How it showed
 
@@ -14,4 +12,9 @@ The first address is paused, and the second is serving. `query --deadline 2s` ex
 
 ## Cause
 
-leaving a silent node takes 0.5 s of silence and a probe of 1.5 s. QueryCall.java:60 then finds no time left. The Java client does not remember the silent node, so every later query fails too. Probe the copies together, within a share of the deadline, and begin with the one that answered last.
+Leaving a silent node took 0.5 s of silence and a probe of 1.5 s, whatever the deadline, and the other copies were then probed one by one. The Java client did not remember the silent node.
+
+## Fix
+
+The silence and the probe each take at most a quarter of the deadline. All copies are probed at once, and the first that responds is asked next, so two silent nodes cost no more than one. Later queries begin with that copy for as long as its answers are complete.
+Beginning with whichever copy answered last was tried first. It changed the order after any refusal, which costs no time, so only silence is remembered.

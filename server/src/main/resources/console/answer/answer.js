@@ -14,7 +14,9 @@ export class Answer {
   rows = [];
   /** The peers that the running query waits for, each as `{peer, reason}`. */
   waiting = [];
+  /** @type {any} */
   verdict = null;
+  /** @type {any} */
   error = null;
   #abort = new AbortController();
 
