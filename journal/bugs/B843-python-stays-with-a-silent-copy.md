@@ -1,10 +1,8 @@
 # B843: Python stays with a silent copy until the query's deadline
 
-- Status: open
+- Status: mended
 - Promises: P212
 - Tests: clients/python_stays_with_a_silent_copy.py
-- Kind: crash
-- Symptom: Python stays with a silent copy until the query's deadline.
 
 ## How it showed
 
@@ -14,4 +12,8 @@ The asked node is paused during a query with `deadline=600`. The other copy answ
 
 ## Cause
 
-python/peerlog/_copies.py:56 probes only before the request. After that, only the read timeout of `deadline + 5` applies. Probe during silence, as Watchdog.java does.
+python/peerlog/_copies.py probed a node only before the request.
+
+## Fix
+
+The watch of B842 probes the asked node every second. If it does not answer and another copy does, the request is broken off, and the others are asked. The silent node gets a second turn, in case they can't serve. python/tests/test_copies.py shows it too.

@@ -1,21 +1,24 @@
 """Sends requests to the nodes that hold one peer, and chooses among them."""
 
 import ipaddress
-import os
 import random
 import ssl
 import time
+from collections.abc import Callable
+from functools import partial
 from typing import Any
 from urllib.parse import quote, urlsplit
 
 import httpx
 
 from . import _tokens
+from ._connections import BrokenOffError, Connections
 from ._errors import BusyError, RefusedError, UnavailableError
 from ._values import parse
 
 PROBE_SECONDS = 2.0
 CONNECT_SECONDS = 10.0
+LONGEST_SILENCE_SECONDS = 30.0
 NO_COPY = "this node has no copy of that peer"
 
 
@@ -42,19 +45,10 @@ class Copies:
         self._nodes = [node_address(url) for url in urls]
         self._token = token
         self._busy_wait = busy_wait
-        self._trust = trust
-        self._clients: dict[int, httpx.Client] = {}
-
-    @property
-    def _http(self) -> httpx.Client:
-        """One for each process. Forked workers that shared a socket would read each other's answers."""
-        process = os.getpid()
-        return self._clients.get(process) or self._clients.setdefault(
-            process, httpx.Client(verify=self._trust, trust_env=False, headers={"Accept": "application/json"})
-        )
+        self._connections = Connections(trust)
 
     def close(self) -> None:
-        self._http.close()
+        self._connections.close()
 
     def read(self, path: str, body: str | None = None, timeout: float = 30) -> Any:
         """The whole reply of one copy. The one that answered last is asked first, and one that seems dead last."""
@@ -66,17 +60,29 @@ class Copies:
             if is_probed and not self._responds(node):
                 turns.append((node, False))
                 continue
+            gives_up = partial(self._should_leave, node, [other for other, _ in turns])
             try:
-                reply = self._send(method, node, path, token, timeout, content=body)
+                reply = self._send(method, node, path, token, timeout, gives_up, content=body)
             except UnavailableError as problem:
                 problems.append(str(problem))
+                if is_probed and isinstance(problem.__cause__, BrokenOffError):
+                    turns.append((node, False))  # It may be only paused, and the others unable to serve.
                 continue
             self._nodes = sorted(self._nodes, key=node.__ne__)
             return reply
         raise UnavailableError("; ".join(problems))
 
     def write(self, path: str, timeout: float, **body: Any) -> Any:
-        return self._send("POST", self._primary(), path, self._token, timeout, **body)
+        """A write may rightly take hours, so it is awaited for as long as its node answers probes."""
+        node, heard_at = self._primary(), time.monotonic()
+
+        def is_gone() -> bool:
+            nonlocal heard_at
+            if self._responds(node):
+                heard_at = time.monotonic()
+            return time.monotonic() - heard_at > LONGEST_SILENCE_SECONDS
+
+        return self._send("POST", node, path, self._token, timeout, is_gone, **body)
 
     def _primary(self) -> str:
         token, problems = _tokens.read_only(self._token), []
@@ -93,22 +99,34 @@ class Copies:
                 problems.append(str(problem))
         raise UnavailableError("nothing was sent. " + "; ".join(problems))
 
+    def _should_leave(self, node: str, others: list[str]) -> bool:
+        """With nowhere else to go, even a node that seems dead is the best hope."""
+        return bool(others) and not self._responds(node) and any(map(self._responds, others))
+
     def _responds(self, node: str) -> bool:
         try:
-            return self._http.get(f"{node}/healthz", timeout=PROBE_SECONDS).is_success
+            return not self._connections.request("GET", node, "/healthz", timeout=PROBE_SECONDS).is_server_error
         except httpx.HTTPError:
             return False
 
-    def _send(self, method: str, node: str, path: str, token: str, timeout: float, **body: Any) -> Any:
+    def _send(
+        self,
+        method: str,
+        node: str,
+        path: str,
+        token: str,
+        timeout: float,
+        gives_up: Callable[[], bool] | None = None,
+        **body: Any,
+    ) -> Any:
         """A 429 has changed nothing, so even a write is sent again after it."""
-        url = f"{node}/v1/peers/{quote(self.peer, safe='')}{path}"
+        path = f"/v1/peers/{quote(self.peer, safe='')}{path}"
+        limits = httpx.Timeout(timeout, connect=CONNECT_SECONDS)
         headers = {"Authorization": f"Bearer {token}"}
         give_up_at = time.monotonic() + self._busy_wait
         while True:
             try:
-                response = self._http.request(
-                    method, url, headers=headers, timeout=httpx.Timeout(timeout, connect=CONNECT_SECONDS), **body
-                )
+                response = self._connections.request(method, node, path, gives_up, headers=headers, timeout=limits, **body)
             except httpx.HTTPError as problem:
                 raise UnavailableError(f"{node}: {problem}") from problem
             try:

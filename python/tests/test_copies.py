@@ -4,6 +4,7 @@ import http.server
 import signal
 import ssl
 import threading
+import time
 from contextlib import contextmanager
 
 import httpx
@@ -105,6 +106,54 @@ def test_a_replica_that_calls_itself_the_primary_is_not_believed(demo):
         with pytest.raises(peerlog.UnavailableError, match="nothing was sent"):
             connect(demo, url).sync(STANDARDS)
         assert all(token.startswith("Bearer plr_") for token in tokens)
+
+
+@contextmanager
+def falling_silent(demo, word, seconds=20):
+    """Stands before the primary. From the first reply with that word on, it holds all replies for that long."""
+    silent, awake = threading.Event(), threading.Event()
+
+    def hold(url, body):
+        if word in body:
+            silent.set()
+        if silent.is_set():
+            awake.wait(seconds)
+            awake.set()
+        return body
+
+    with relay(demo, demo.primary, edit=hold) as (url, _):
+        try:
+            yield url, awake
+        finally:
+            awake.set()
+
+
+def test_a_copy_that_falls_silent_after_it_is_asked_is_left(demo):
+    with falling_silent(demo, b'"columns"') as (url, awake):
+        assert connect(demo, url, demo.replica).query("?- X = 1.", deadline=600).rows == [(1,)]
+        assert not awake.is_set()
+
+
+def test_a_silent_copy_is_asked_again_if_the_other_cannot_serve(demo):
+    refusal = (503, b'{"error": {"message": "catching up"}}')
+    with falling_silent(demo, b'"columns"', 5) as (url, _), relay(demo, demo.replica, [refusal]) as (other, _):
+        assert connect(demo, url, other).query("?- X = 1.").rows == [(1,)]
+
+
+def test_a_write_is_awaited_only_while_its_node_responds(demo, monkeypatch):
+    def delay(url, body):
+        time.sleep(4 if b'"added"' in body else 0)
+        return body
+
+    monkeypatch.setattr("peerlog._copies.LONGEST_SILENCE_SECONDS", 2.5)
+    monkeypatch.setattr("peerlog._copies.Copies._primary", lambda _: url)
+    with relay(demo, demo.primary, edit=delay) as (url, _):
+        assert connect(demo, url).sync(STANDARDS).version
+    with (
+        falling_silent(demo, b'"added"') as (url, _),
+        pytest.raises(peerlog.UnavailableError, match="stopped responding"),
+    ):
+        connect(demo, url).sync(STANDARDS)
 
 
 def test_an_audit_goes_on_while_the_primary_is_paused(demo, acme):
