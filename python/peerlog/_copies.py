@@ -126,7 +126,9 @@ class Copies:
         give_up_at = time.monotonic() + self._busy_wait
         while True:
             try:
-                response = self._connections.request(method, node, path, gives_up, headers=headers, timeout=limits, **body)
+                response = self._connections.request(
+                    method, node, path, gives_up, headers=headers, timeout=limits, **body
+                )
             except httpx.HTTPError as problem:
                 raise UnavailableError(f"{node}: {problem}") from problem
             try:
