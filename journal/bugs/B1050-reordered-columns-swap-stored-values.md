@@ -1,11 +1,8 @@
 # B1050: reordering a relation's columns swaps the meaning of its stored values
 
-- Status: open
+- Status: mended
 - Promises: P63, P66
 - Tests: operations/reordered_columns_swap_stored_values.py
-- Kind: false-pass
-- Symptom: If new rules put a stored relation's columns of one type in another order, its facts keep their old order, and a recalled part can pass.
-- Workaround: Load the relation again with `sync` straight after such a change.
 
 ## How it showed
 
@@ -16,3 +13,7 @@ A member has `.decl recall(notice: text, part: text).`, loaded by column names, 
 ## Cause
 
 `Declaration.conflictWith` (Declaration.java:66) compares only the types and defaults of the existing positions. It refuses an old name at a new position only beyond the old arity. While there are facts, refuse any old name that changes its position.
+
+## Fix
+
+While a relation has facts, no column may take the name that another had. A store whose history has such a change still opens as before.

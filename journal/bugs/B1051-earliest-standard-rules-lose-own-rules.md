@@ -1,11 +1,8 @@
 # B1051: the upgrade steps drop the own rules of a member with format 1's standard rules
 
-- Status: open
+- Status: mended
 - Promises: P105, P152, P202
 - Tests: operations/earliest_standard_rules_lose_own_rules.py
-- Kind: false-pass
-- Symptom: `rules upgrade` does not know the standard rules of f03994ff, and the command that it advises drops the member's own rules. `status` does not call those rules old.
-- Workaround: Save `peerlog rules get` first, and add your own rules to the new standard ones by hand.
 
 ## How it showed
 
@@ -16,3 +13,7 @@ The member has added `status("PIN", "recalled").` After the upgrade `status` say
 ## Cause
 
 `StandardRules.releases` lacks that text, so `StandardUpgrade.isBuiltOnStandardRules` is false, and RulesCommand.java:110 then replaces the program unguarded. `StandardRelease.underlies` needs `evidence`, which those rules lack.
+
+## Fix
+
+The node's guard on own rules holds whatever the installed program is built on, so the install needs `--discard-own-rules`.

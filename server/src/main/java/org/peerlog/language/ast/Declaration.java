@@ -55,9 +55,29 @@ public record Declaration(List<Column> columns, List<Index> indexes, Span span) 
 
   /**
    * Why the facts of an earlier declaration can't become this one's, or null if they can. They can
-   * if this keeps its types and defaults, and adds only columns that have defaults, at the end.
+   * if this keeps its types and defaults, moves no column, and adds only columns that have
+   * defaults, at the end.
    */
   public @Nullable String conflictWith(Declaration earlier) {
+    if (misfit(earlier) instanceof String misfit) {
+      return misfit;
+    }
+    List<String> before = earlier.columns.stream().map(Column::name).toList();
+    for (int i = 0; i < before.size(); i++) {
+      String name = columns.get(i).name();
+      if (before.contains(name) && !before.get(i).equals(name)) {
+        return "move the column " + name;
+      }
+    }
+    return null;
+  }
+
+  /** Whether the earlier one's facts fit these columns, whatever those are called. */
+  public boolean holdsFactsOf(Declaration earlier) {
+    return misfit(earlier) == null;
+  }
+
+  private @Nullable String misfit(Declaration earlier) {
     if (columns.size() < earlier.columns.size()) {
       return "lose a column";
     }

@@ -93,7 +93,7 @@ final class Catalog {
     for (StoredIndex index : next.indexes()) {
       Declaration old = FactRows.declaration(newest.program(), index.relation());
       Declaration shape = requireNonNull(FactRows.declaration(next.program(), index.relation()));
-      if (index.id() >= newest.nextId() && old != null && shape.conflictWith(old) == null) {
+      if (index.id() >= newest.nextId() && old != null && shape.holdsFactsOf(old)) {
         StoredIndex source = newest.indexes(index.relation()).getFirst();
         budget.build(() -> copy(source, index, shape, next.version(), budget));
       }
