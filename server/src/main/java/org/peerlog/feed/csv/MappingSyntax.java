@@ -15,8 +15,7 @@ import java.io.IOException;
 import java.net.URL;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.peerlog.memory.Fuel;
@@ -75,7 +74,7 @@ final class MappingSyntax
 
   /** HOCON keeps only a key's last value, and its parser does not tell of the others. */
   private static void refuseRepeatedKey(String name, String text, Config config) {
-    List<Integer> lines = new ArrayList<>();
+    var lines = new ArrayDeque<Integer>();
     int line = 1;
     for (Matcher token = TOKEN.matcher(text); token.find(); ) {
       if (token.group("assignment") != null) {
@@ -86,7 +85,7 @@ final class MappingSyntax
     if (lines.size() > config.entrySet().size()) {
       config
           .entrySet()
-          .forEach(kept -> lines.remove((Integer) kept.getValue().origin().lineNumber()));
+          .forEach(kept -> lines.removeLastOccurrence(kept.getValue().origin().lineNumber()));
       throw new BadFileException(
           name,
           lines.getFirst(),
