@@ -1,11 +1,8 @@
 # B1053: an interrupted `authority rotate` can't be finished, and its advice retires every node's certificate
 
-- Status: open
+- Status: mended
 - Promises: P93
 - Tests: operations/interrupted_rotation_issues_no_certificates.py
-- Kind: operations
-- Symptom: If `authority rotate` is cut short, running it again advises `retire`, after which no node has a valid certificate.
-- Workaround: Before `retire`, admit a renewal from every node, and install it.
 
 ## How it showed
 
@@ -16,3 +13,7 @@ The command is killed after it has saved the directory. Run again, it says to ru
 ## Cause
 
 AuthorityFolder.java:193 publishes before it issues, line 182 refuses a second run, and `retireFormerKey` does not look at `issued/`. Let `rotate` finish its work, and have `retire` check. By the code, `remove` and `retire` likewise can't be repeated after a stop between `directory.txt` and `ca.pem` (line 350), which leaves `ca.pem` without the revocation.
+
+## Fix
+
+`rotate` issues whatever certificates are lacking, and `retire` refuses while any is. After any step that was cut short, the next first writes `ca.pem` again from the saved directory.

@@ -1,11 +1,8 @@
 # B1054: an authority's folder that is restored from before the upgrade signs unchecked
 
-- Status: open
+- Status: mended
 - Promises: P196
 - Tests: operations/restored_authority_of_0_1_0_signs.py
-- Kind: security
-- Symptom: An authority's folder that is restored from a backup of 0.1.0 signs at once, though it lacks later removals and moves.
-- Workaround: Back the folder up again after its first step in the new release, and always give a restored one a node's `directory.txt`.
 
 ## How it showed
 
@@ -16,3 +13,7 @@ After the upgrade a member is removed. The folder is restored from its backup of
 ## Cause
 
 `StaleDirectory.checkFolder` (StaleDirectory.java:27) takes a missing `last-signed.txt` for no doubt, and 0.1.0 wrote none. Ask for `--directory-is-latest` once.
+
+## Fix
+
+A folder with no note vouches for nothing, and needs `--directory-is-latest` once.

@@ -1,11 +1,8 @@
 # B1059: `--record` opens a private file to other users
 
-- Status: open
+- Status: mended
 - Promises: P78
 - Tests: operations/record_opens_a_private_file.py
-- Kind: security
-- Symptom: `--record FILE` replaces a file of mode 600 by one that every user of the machine can read.
-- Workaround: Keep records in a private folder, or set `umask 077`.
 
 ## How it showed
 
@@ -16,3 +13,7 @@ A record is given mode 600. After the next `audit --record` to that file, under 
 ## Cause
 
 AuditRecord.java:101 uses `TextFiles.replace`, whose draft takes the umask's mode and not that of the file that it replaces.
+
+## Fix
+
+A draft is created with the mode of the file that it replaces.

@@ -8,6 +8,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.function.Function;
 import org.peerlog.file.Durable;
@@ -62,7 +63,10 @@ public final class TextFiles {
     }
   }
 
-  /** A reader, or a restart after a crash, finds all of the old text or all of the new. */
+  /**
+   * A reader, or a restart after a crash, finds all of the old text or all of the new. A private
+   * file stays private.
+   */
   public static void replace(Path file, String text) {
     rename(draft(file, text), file);
   }
@@ -92,6 +96,12 @@ public final class TextFiles {
   private static Path draft(Path file, String text) {
     Path draft = file.resolveSibling(file.getFileName() + "." + ProcessHandle.current().pid());
     try {
+      if (isPosix(file) && Files.exists(file)) {
+        var mode = Files.getPosixFilePermissions(file);
+        Files.deleteIfExists(draft);
+        mode.add(PosixFilePermission.OWNER_WRITE);
+        Files.createFile(draft, PosixFilePermissions.asFileAttribute(mode));
+      }
       Files.writeString(
           draft,
           text,

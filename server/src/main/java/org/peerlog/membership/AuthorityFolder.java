@@ -23,6 +23,7 @@ import org.peerlog.directory.Peer;
 import org.peerlog.trust.Authority;
 import org.peerlog.trust.AuthorityChain;
 import org.peerlog.trust.Claims;
+import org.peerlog.trust.Credentials;
 import org.peerlog.trust.Dismissal;
 import org.peerlog.trust.Endpoint;
 import org.peerlog.trust.JoinRequest;
@@ -180,8 +181,12 @@ public final class AuthorityFolder {
     locked(
         before -> {
           if (before.authorities().isRotating()) {
-            throw new ConfigException(
-                "the last rotation is not finished; run `peerlog authority retire` first");
+            if (notReissued(before.register()).isEmpty()) {
+              throw new ConfigException(
+                  "the last rotation is not finished; run `peerlog authority retire` first");
+            }
+            reissue(before.register());
+            return;
           }
           Instant now = Instant.now();
           var next = Authority.create(now);
@@ -191,17 +196,32 @@ public final class AuthorityFolder {
           Files.deleteIfExists(key); // Left by an attempt that was cut short, and never named.
           TextFiles.createSecret(key, Pem.of(next.keys()));
           publish(before.register(), chain);
-          for (Register.Node node : before.register().nodes()) {
-            X509Certificate last = issued(node.address().name());
-            Duration left = Duration.between(now, last.getNotAfter().toInstant());
-            if (left.isPositive()) {
-              var same =
-                  new JoinRequest(
-                      Claims.of(last), Endpoint.of(node.address()), last.getPublicKey());
-              issued.replace(node.address().name(), next.issue(same, now, left));
-            }
-          }
+          reissue(before.register());
         });
+  }
+
+  private void reissue(Register register) {
+    Authority next = current();
+    for (Register.Node node : notReissued(register)) {
+      Instant now = Instant.now();
+      X509Certificate last = issued(node.address().name());
+      var same = new JoinRequest(Claims.of(last), Endpoint.of(node.address()), last.getPublicKey());
+      Duration left = Duration.between(now, last.getNotAfter().toInstant());
+      issued.replace(node.address().name(), next.issue(same, now, left));
+    }
+  }
+
+  /** The nodes whose certificates still hold, and are not by the newest key. */
+  private List<Register.Node> notReissued(Register register) {
+    X509Certificate newest = certificate();
+    return register.nodes().stream()
+        .filter(
+            node -> {
+              X509Certificate last = issued(node.address().name());
+              return last.getNotAfter().toInstant().isAfter(Instant.now())
+                  && !Credentials.isIssuedByOneOf(List.of(newest), last);
+            })
+        .toList();
   }
 
   /** Ends a rotation: a node that has not installed its new certificate is cut off. */
@@ -211,6 +231,11 @@ public final class AuthorityFolder {
           if (!before.authorities().isRotating()) {
             throw new ConfigException(
                 "there is no former key to retire; `peerlog authority rotate` makes a new one");
+          }
+          if (!notReissued(before.register()).isEmpty()) {
+            throw new ConfigException(
+                "the rotation was cut short; run `peerlog authority rotate` again, and have each"
+                    + " node install its new certificate");
           }
           publish(before.register(), before.authorities().withFormerRetired());
           Files.deleteIfExists(keyFile(before.authorities().links().size() - 1));
@@ -368,6 +393,10 @@ public final class AuthorityFolder {
       SignedDirectory before = directory();
       if (!isVouchedFor) {
         stale.checkFolder(before.serial());
+      }
+      // A step that was cut short may have saved the directory alone, and can't be taken again.
+      if (!stale.isNoted(before.serial())) {
+        TextFiles.replace(certificateFile(), trustFile(before.register(), before.authorities()));
       }
       step.take(before);
       stale.noteSigned(directory().serial());

@@ -22,15 +22,20 @@ record StaleDirectory(Path root) {
     TextFiles.replace(noteFile(), note(serial));
   }
 
+  boolean isNoted(long serial) {
+    return Files.exists(noteFile()) && TextFiles.read(noteFile()).equals(note(serial));
+  }
+
   /** A directory with a higher serial than the note's has been copied in, which is the remedy. */
   void checkFolder(long serial) {
     if (!Files.exists(noteFile())) {
-      return;
+      throw refusal(
+          root + " has no note of what it last signed, so it may be an old backup.", serial);
     }
     String noted = TextFiles.read(noteFile());
     String notedSerial = noted.substring(0, Math.max(0, noted.indexOf(' ')));
     boolean isCopiedIn = notedSerial.matches("\\d{1,18}") && Long.parseLong(notedSerial) < serial;
-    if (!isCopiedIn && !noted.equals(note(serial))) {
+    if (!isCopiedIn && !isNoted(serial)) {
       throw refusal(
           root + " has been restored or copied since it last signed, and may lack later changes.",
           serial);
