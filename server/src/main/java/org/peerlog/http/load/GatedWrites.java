@@ -2,6 +2,7 @@ package org.peerlog.http.load;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.vertx.core.Future;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -10,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.peerlog.directory.Directory;
+import org.peerlog.feed.Identifiers;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.FairSemaphore;
 import org.peerlog.http.exchange.Json;
@@ -36,9 +38,7 @@ public final class GatedWrites {
     LoadOptions options =
         LoadOptions.of(call.exchange().request().query()).by(WayIn.FACTS, facts.ifVersion());
     Program rules = call.latest().program();
-    if (options.isDryRun()
-        || SlipGate.guards(rules, facts.add().keySet())
-        || SlipGate.guards(rules, facts.remove().keySet())) {
+    if (needsTheGate(rules, facts.add()) || needsTheGate(rules, facts.remove())) {
       return judgeAndSave(call, facts, options);
     }
     var unjudged = new Write.Facts(facts.remove(), facts.add(), options.ifVersion(), rules);
@@ -51,6 +51,15 @@ public final class GatedWrites {
                         instanceof StaleException
                     ? judgeAndSave(call, facts, options)
                     : Future.failedFuture(failure));
+  }
+
+  private static boolean needsTheGate(Program rules, Map<String, List<Value[]>> rows) {
+    return SlipGate.guards(rules, rows.keySet())
+        || (StandardTables.underlie(rules)
+            && rows.values().stream()
+                .flatMap(List::stream)
+                .flatMap(Arrays::stream)
+                .anyMatch(value -> !Identifiers.normalized(value).equals(value)));
   }
 
   private Future<ObjectNode> judgeAndSave(Call call, Write.Facts facts, LoadOptions options) {
@@ -129,7 +138,7 @@ public final class GatedWrites {
 
   private static ObjectNode brief(ObjectNode report) {
     return report.path("warnings").isEmpty()
-        ? report.retain("version", "dry_run")
-        : report.retain("version", "dry_run", "warnings", "more_warnings");
+        ? report.retain("version")
+        : report.retain("version", "warnings", "more_warnings");
   }
 }

@@ -5,9 +5,11 @@ import java.util.stream.IntStream;
 import org.peerlog.bills.Provenance;
 import org.peerlog.client.Check;
 import org.peerlog.feed.Identifiers;
+import org.peerlog.language.Program;
 import org.peerlog.language.ast.Declaration.Column;
 import org.peerlog.store.entry.RowCheck;
 import org.peerlog.store.load.Comparison;
+import org.peerlog.store.load.Origin;
 import org.peerlog.store.load.RowCursor;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
@@ -26,6 +28,12 @@ final class IdentifierCheck implements GateCheck {
 
   @Override
   public void check(Proposal write, LoadNotes notes) {
+    if (write.changesRules() && !isNormal(write.after.rules()) && isNormal(write.before.rules())) {
+      notes.problem(
+          (Origin) null,
+          "the rules write an accent as a separate character, so that name would match no fact;"
+              + " save them in Unicode's form NFC");
+    }
     Comparison staged = write.staged;
     for (String relation : staged.relations()) {
       if (relation.equals(Provenance.RELATION)) {
@@ -34,7 +42,10 @@ final class IdentifierCheck implements GateCheck {
       List<Column> columns = RowCheck.of(write.after.rules(), relation).declaration().columns();
       int[] identifiers =
           IntStream.range(0, columns.size())
-              .filter(i -> Identifiers.isIdentifier(relation, columns.get(i).name()))
+              .filter(
+                  i ->
+                      Identifiers.isIdentifier(relation, columns.get(i).name())
+                          || StandardTables.isIdentifier(write.after.rules(), relation, i))
               .toArray();
       for (RowCursor added = staged.added(relation); identifiers.length > 0 && added.next(); ) {
         Value[] row = added.row();
@@ -50,5 +61,9 @@ final class IdentifierCheck implements GateCheck {
         }
       }
     }
+  }
+
+  private static boolean isNormal(Program rules) {
+    return Identifiers.normalized(rules.source()).equals(rules.source());
   }
 }

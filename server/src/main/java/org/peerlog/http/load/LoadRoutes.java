@@ -18,6 +18,7 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.peerlog.client.StandardRules;
 import org.peerlog.directory.Directory;
+import org.peerlog.feed.Identifiers;
 import org.peerlog.http.exchange.BodyStream;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Exchange;
@@ -174,12 +175,17 @@ public final class LoadRoutes {
   }
 
   static Staging stage(Call call, Program rules, LoadTurn turn) {
-    return new Staging(
-        rules,
-        call.copy().scratchFolder(),
-        call.exchange().memory(),
-        LoadLimits.DEFAULTS,
-        turn::checkWanted);
+    var staging =
+        new Staging(
+            rules,
+            call.copy().scratchFolder(),
+            call.exchange().memory(),
+            LoadLimits.DEFAULTS,
+            turn::checkWanted);
+    if (StandardTables.underlie(rules)) {
+      staging.normalizeBy(Identifiers::normalized);
+    }
+    return staging;
   }
 
   static Refusal refusal(Exception failure, Exchange exchange) {

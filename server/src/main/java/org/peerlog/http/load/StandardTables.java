@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.peerlog.feed.Identifiers;
 import org.peerlog.language.Program;
 import org.peerlog.language.StandardRelease;
 import org.peerlog.language.ast.Declaration;
@@ -72,6 +73,15 @@ final class StandardTables {
             .allMatch(each -> !own.contains(each) || own.indexOf(each) == standard.indexOf(each));
   }
 
+  /** Whether a standard table's column holds names, whatever the rules call it. */
+  static boolean isIdentifier(Program rules, String table, int column) {
+    List<String> standard = COLUMNS.getOrDefault(table, List.of());
+    return column < standard.size()
+        && Identifiers.isIdentifier(table, standard.get(column))
+        && underlie(rules)
+        && fits(rules, table);
+  }
+
   /** Its place in {@code bom}; negative if there is none. */
   static int quantityColumn(Program rules) {
     boolean isStandard = underlie(rules) && fits(rules, BOM);
@@ -79,7 +89,7 @@ final class StandardTables {
         .indexOf("quantity");
   }
 
-  private static List<String> columnNames(Program rules, String name) {
+  static List<String> columnNames(Program rules, String name) {
     return FactRows.declaration(rules, name) instanceof Declaration declared
         ? declared.columns().stream().map(Column::name).toList()
         : List.of();
