@@ -1,10 +1,8 @@
 # B1025: a part that its document calls incomplete becomes raw, if it is listed twice
 
-- Status: open
+- Status: mended
 - Promises: P174, P178
-- Tests: files/incomplete_part_is_raw_by_its_twin.py
-- Kind: false-pass
-- Symptom: A part that its document calls incomplete becomes raw, if it is listed twice.
+- Tests: MisreadDocumentTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A CycloneDX document lists GEARBOX twice, each with an empty entry, as generator
 ## Cause
 
 `BillOfMaterials.add` takes the doubted items out of `statedEmpty` by identity. It compares by number and maker only for assemblies. Do that for leaves too, and for `describedElsewhere`.
+
+## Fix
+
+A doubt, or a link to another document, counts for every component with that number and maker.

@@ -1,10 +1,8 @@
 # B1026: a component whose bill is in another document passes on one dependency
 
-- Status: open
+- Status: mended
 - Promises: P178
-- Tests: files/part_with_a_bill_elsewhere_passes.py
-- Kind: false-pass
-- Symptom: A component whose bill is in another document passes on one dependency.
+- Tests: ImportedAuditTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ GEARBOX links to a `bom` of its own, which was never imported, and depends on BO
 ## Cause
 
 `CycloneDxDocument.read` uses `describedElsewhere` only to keep a part out of `raw`. Treat the link as a doubt about a component's contents, unless a composition calls them complete.
+
+## Fix
+
+Such a component needs `--skip-check incomplete`, unless a composition calls it complete, or its bill has come from its own document or another source.

@@ -1,10 +1,8 @@
 # B1027: what is nested in a publisher's component is imported as the peer's own, and passes
 
-- Status: open
+- Status: mended
 - Promises: P173
-- Tests: files/publishers_component_becomes_own.py
-- Kind: false-pass
-- Symptom: What is nested in a publisher's component is imported as the peer's own, and passes.
+- Tests: MisreadDocumentTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ PANEL names Stickwell as its `publisher`, is waived, and holds RESIN, which name
 ## Cause
 
 `PartGraph.add` passes over a publisher on purpose, since a library's author did not write what is installed below it. But nor did the peer. Follow the manual, or object under `makers`.
+
+## Fix
+
+A nested component has its parent's maker, as the manual says. One that names nobody and is listed in several places can't have each parent's, so it needs `--skip-check makers` wherever it could pass.

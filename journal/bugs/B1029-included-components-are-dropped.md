@@ -1,10 +1,8 @@
 # B1029: components that an XML document includes from another file are dropped without a word
 
-- Status: open
+- Status: mended
 - Promises: P178
-- Tests: files/included_components_are_dropped.py
-- Kind: false-pass
-- Symptom: Components that an XML document includes from another file are dropped without a word.
+- Tests: MisreadDocumentTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ An independent test of the imports found it at a82eeb51. It needs an unusual set
 ## Cause
 
 `CycloneDxXml.children` takes each element of another namespace for an extension. Refuse XInclude's, and do not follow it.
+
+## Fix
+
+An XInclude among the elements that are read is refused, and never followed.

@@ -1,10 +1,8 @@
 # B607: a component with a blank supplier becomes the importer's own, and is certified
 
-- Status: open
+- Status: mended
 - Promises: P72, P174, P178
-- Tests: caveats/blank_supplier_is_ours.py
-- Kind: false-pass
-- Symptom: A component with a blank supplier becomes the importer's own, and is certified.
+- Tests: MisreadDocumentTest, SpdxBillTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ Import a CycloneDX component with `"supplier": {"name": ""}`. The importer's sit
 ## Cause
 
 CycloneDxDocument.java:296 takes a blank name for none. Fix: refuse a supplier that is present but blank. SPDX's `NOASSERTION` was not tried.
+
+## Fix
+
+A company that is present but blank, or `NOASSERTION`, needs `--skip-check makers` wherever the part could pass: if it gets a bill, is called empty, or would inherit a non-member. A part that is only named is a finding anyway, so flat SPDX lists need no option.

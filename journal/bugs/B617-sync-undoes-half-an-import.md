@@ -1,10 +1,8 @@
 # B617: the nightly `sync` undoes half of an import
 
-- Status: open
+- Status: mended
 - Promises: P153, P177
-- Tests: caveats/sync_undoes_half_an_import.py
-- Kind: answer
-- Symptom: The nightly `sync` undoes half of an import.
+- Tests: SourcesTest, RandomSourcesTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A board is imported, and passes. The ERP's unchanged files are synced again. The
 ## Cause
 
 Only lines of `bom` have a provenance, in `imported`. It errs towards a finding, on purpose. Fix: record which listings only an import gave, and keep those with their bill.
+
+## Fix
+
+A sync keeps the rows of `part` that documents' lines name, and those of `raw` that a document states. a82eeb51 recorded no such statements, so its documents' raw parts are kept only once they have been imported again. See [the decision](../sources-of-rows.md).

@@ -1,10 +1,8 @@
 # B657: an import turns a member's expired part into the peer's own certified one
 
-- Status: open
+- Status: mended
 - Promises: P178
-- Tests: files/bought_part_becomes_own.py
-- Kind: false-pass
-- Symptom: An import turns a member's expired part into the peer's own certified one.
+- Tests: NewNumbersTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ DOOR buys the expired PIN from rivet-co, and acme has a site certificate. Import
 ## Cause
 
 Naming.java:30 takes "no maker" for the owner, as documented, and ImportPlan never compares that with the stored lines. SPDX's `NOASSERTION` does the same. Object under `makers` when a new own part names no maker and stored lines buy that number.
+
+## Fix
+
+The command says which makers it assumed. The node objects under `makers` if a stored line, or another document of the import, buys that number or one like it, and none has it as the peer's own.

@@ -1,10 +1,8 @@
 # B658: a respelt assembly is imported as a new raw part
 
-- Status: open
+- Status: mended
 - Promises: P176, P178
-- Tests: files/respelt_component_becomes_raw.py
-- Kind: false-pass
-- Symptom: A respelt assembly is imported as a new raw part.
+- Tests: NewNumbersTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ HINGE holds the expired PIN. A one-level document lists `Hinge`, with an empty e
 ## Cause
 
 ImportPlan.java:182 compares only products with the stored names, and NewBills.java:83 guards only the exact number. Compare each new own component too.
+
+## Fix
+
+Each new component without contents is looked up among the stored assemblies, and the listed parts that are not raw: by skeleton, and without a group, revision or version.

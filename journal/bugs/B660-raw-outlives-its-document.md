@@ -1,10 +1,8 @@
 # B660: a part stays raw after its document stops saying so
 
-- Status: open
+- Status: mended
 - Promises: P174, P175
-- Tests: files/raw_outlives_its_document.py
-- Kind: false-pass
-- Symptom: A part stays raw after its document stops saying so.
+- Tests: SourcesTest, RandomSourcesTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ One document calls GEARBOX empty. The product's next document drops that entry a
 ## Cause
 
 ImportPlan.java:319 edits `raw` only for bills that are given, and nothing records that a document put the row there. A doubt about a leaf is never sent to the node. Send it, and remove the row or object.
+
+## Fix
+
+`imported` records which documents call a part empty, and the row goes with the last of them. A doubt about a leaf is sent to the node, and needs `--force` if another source calls the part raw.

@@ -1,10 +1,8 @@
 # B661: an import leaves out what is inside a bought part that `part` lists
 
-- Status: open
+- Status: mended
 - Promises: P173, P178
-- Tests: files/listed_bought_part_loses_its_contents.py
-- Kind: false-pass
-- Symptom: An import leaves out what is inside a bought part that `part` lists.
+- Tests: NewNumbersTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ The list of materials has HINGE, which is bought from a non-member that acme vou
 ## Cause
 
 NewBills.java:79 takes a row in `part` to mean "we make it", though BoughtPartCheck says that it is no such sign. Keep the contents unless the peer has a bill or use of its own for that number; otherwise object.
+
+## Fix
+
+The peer makes a number only if it has a use or a bill of its own for it. Otherwise the contents are kept. Where they can't be, the import needs `--skip-check assemblies`.

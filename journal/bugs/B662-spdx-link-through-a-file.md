@@ -1,10 +1,8 @@
 # B662: SPDX links that start at a file are dropped
 
-- Status: open
+- Status: mended
 - Promises: P173, P178
-- Tests: files/spdx_link_through_a_file.py
-- Kind: false-pass
-- Symptom: SPDX links that start at a file are dropped.
+- Tests: SpdxBillTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ DOOR contains a file, which has a `STATIC_LINK` to a non-member's package. A mem
 ## Cause
 
 SpdxBill.java:228 returns unless the link starts at a package, which also skips the doubts below it. Give a file's links to the packages that contain it.
+
+## Fix
+
+`SpdxLinks` gives a file's links, and its doubts, to the packages that contain it, or else to the product. A link to a file leads to that file's package.

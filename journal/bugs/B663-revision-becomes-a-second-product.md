@@ -1,10 +1,8 @@
 # B663: a revision in a product's name makes a second product
 
-- Status: open
+- Status: mended
 - Promises: P178
-- Tests: files/revision_becomes_a_second_product.py
-- Kind: false-pass
-- Symptom: A revision in a product's name makes a second product.
+- Tests: NewNumbersTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ DOOR has a clean bill. Import `DOOR_Rev_B`, which holds the expired PIN. Expecte
 ## Cause
 
 Spelling.java:94 and :127 allow only a few short suffixes. For a new product, object when its name is a stored product's with a separator and a revision or version.
+
+## Fix
+
+`Revisions` finds a name's stems, without a group and a suffix that is a revision, a version, a date or a tag. They are looked up by skeleton, in both directions and for any number of products.

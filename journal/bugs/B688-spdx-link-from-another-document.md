@@ -1,10 +1,8 @@
 # B688: a valid SPDX link from another document is called invalid
 
-- Status: open
+- Status: mended
 - Promises: P173, P178
-- Tests: files/spdx_link_from_another_document.py
-- Kind: operations
-- Symptom: A valid SPDX link from another document is called invalid.
+- Tests: SpdxBillTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ An independent test of the feeds and imports found it at a82eeb51. It needs plai
 ## Cause
 
 SpdxBill.java:91 hands all links to a library that can't hold those. Take them out first, and count the inverse kinds as `incomplete`.
+
+## Fix
+
+Such links are taken out before the library reads the document. One that brings a part makes the bill incomplete, and the others change nothing.

@@ -1,10 +1,8 @@
 # B689: a module that holds a package of its own name can't be imported
 
-- Status: open
+- Status: mended
 - Promises: P173
-- Tests: files/module_holds_a_package_of_its_name.py
-- Kind: operations
-- Symptom: A module that holds a package of its own name can't be imported.
+- Tests: MisreadDocumentTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A generator for Go nests a module's main package in it, with the same name and v
 ## Cause
 
 BillOfMaterials.java:176 merges a component with the same part only for the product. Do so for any assembly where `isSamePart` holds.
+
+## Fix
+
+A component that holds one with the same name, maker, group and version is merged with it, and holds what either does. With no version at all, the two may differ, and are still refused.

@@ -1,10 +1,8 @@
 # B720: importing the same document twice turns a finding into a pass
 
-- Status: open
+- Status: mended
 - Promises: P9
-- Tests: writes/same_import_twice_passes.py
-- Kind: false-pass
-- Symptom: Importing the same document twice turns a finding into a pass.
+- Tests: SourcesTest, RandomSourcesTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ GEARBOX is listed under a site certificate, with no bill. DOOR's document gives 
 ## Cause
 
 NewBills.java:96 spares a listed part unless `cameFromADocument`, which the first import's own line makes true. Record who listed the part.
+
+## Fix
+
+`imported` records which rows of `part` the files do not give, and the guess from the last write is deleted. A sync that lists the part takes it out of `raw`, so both orders agree. See [the decision](../sources-of-rows.md).

@@ -1,10 +1,8 @@
 # B721: `--force` for one line drops every imported product
 
-- Status: open
+- Status: mended
 - Promises: P177, P161
-- Tests: writes/force_drops_every_imported_product.py
-- Kind: false-pass
-- Symptom: `--force` for one line drops every imported product.
+- Tests: SourcesTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ DOOR and WING are imported, and WING has the expired PIN. bom.csv changes one qu
 ## Cause
 
 ImportedLinesCheck.java:40 returns before it keeps the bills and lists for which the files have no line. Let that flag lift only the refusal.
+
+## Fix
+
+A sync keeps the same rows with and without `force`. The flag only lifts the refusal. A forced import likewise takes over only the bills that its refusal listed.

@@ -1,10 +1,8 @@
 # B722: `sync` keeps the clean half of an imported bill
 
-- Status: open
+- Status: mended
 - Promises: P177, P153
-- Tests: writes/sync_keeps_the_clean_half_of_a_bill.py
-- Kind: false-pass
-- Symptom: `sync` keeps the clean half of an imported bill.
+- Tests: SourcesTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ DOOR is imported with LATCH, and `load` adds the expired PIN. The nightly bom.cs
 ## Cause
 
 ImportedLinesCheck.java:122 keeps imported lines, and not the bill that they belong to. Keep the whole bill, or refuse.
+
+## Fix
+
+An imported bill for which the files have no line stays whole, and a warning names each loaded line in it. Importing the document again dropped that line too, and now needs `--force`.

@@ -1,10 +1,8 @@
 # B732: an import erases a bill that was loaded from a file
 
-- Status: open
+- Status: mended
 - Promises: P175, P176
-- Tests: writes/import_erases_a_loaded_bill.py
-- Kind: loss
-- Symptom: An import erases a bill that was loaded from a file.
+- Tests: SourcesTest, ReimportTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ Bom.csv puts the expired PIN in a non-member's PANEL. One revision of DOOR's doc
 ## Cause
 
 ImportPlan.java:291, B234's fix, asks who gave the bill only for the peer's own parts. Ask `isOnlyOurs` for both, or object.
+
+## Fix
+
+A dropped component's bill goes only if every line came from other products' documents, whoever makes the part. The bought part gets it back when it returns. A new part of the peer's own does not, without `--skip-check assemblies`.

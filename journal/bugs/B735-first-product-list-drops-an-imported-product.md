@@ -1,10 +1,8 @@
 # B735: the first product.csv takes an imported product out of the portfolio
 
-- Status: open
+- Status: mended
 - Promises: P177, P106
-- Tests: writes/first_product_list_drops_an_imported_product.py
-- Kind: false-pass
-- Symptom: The first product.csv takes an imported product out of the portfolio.
+- Tests: SourcesTest, RandomSourcesTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ Import WING, with the expired PIN. Then sync the ERP's files, whose product.csv 
 ## Cause
 
 ImportPlan.java:330 lists a product only if the list has rows, and ImportedLinesCheck.java:80 keeps only what is listed. P144 allows the result, but it should not depend on the order.
+
+## Fix
+
+Every document gives its product. The first row that the files give to `product` brings the imported ones in, and they leave with the last, since an empty list stands for all. See [the decision](../sources-of-rows.md).

@@ -1,10 +1,8 @@
 # B742: `PUT /facts/{relation}` gets 200 and leaves rows that the file lacks
 
-- Status: open
+- Status: mended
 - Promises: P115
-- Tests: storage/put_leaves_rows_that_the_file_lacks.py
-- Kind: operations
-- Symptom: `PUT /facts/{relation}` gets 200 and leaves rows that the file lacks.
+- Tests: SourcesTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ Import DOOR, then PUT a one-row file without it to `bom`, and one to `product`. 
 ## Cause
 
 `ImportedLinesCheck.rewrite` (ImportedLinesCheck.java:43) adds imported rows to every whole replacement of `bom`, `product` or `outside`, also from PUT and `POST /load`. There, remove them or refuse with `needs: force`.
+
+## Fix
+
+`PUT` keeps no row. It is refused with `needs: force` for each imported row that its file lacks, and with `force` the relation equals the file. `POST /load` is how `sync` arrives, so it keeps them, and a warning counts them.

@@ -1,10 +1,8 @@
 # B919: a second import that calls the components empty takes quadratic time
 
-- Status: open
+- Status: mended
 - Promises: P99
 - Tests: stress/second_import_is_quadratic.py
-- Kind: crash
-- Symptom: A second import that calls the components empty takes quadratic time.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A document only names its product's 40,000 components, and takes 2 s. The next a
 ## Cause
 
 NewBills.java:109 searches all of the assembly's `imported` rows for each component, while `ImportRoute.save` holds the peer's other writes to its bills and parts. Ask `Provenance.sourcesOf` for the line.
+
+## Fix
+
+The search is deleted: whether the files list a part is one lookup.

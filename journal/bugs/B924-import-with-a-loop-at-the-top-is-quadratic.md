@@ -1,10 +1,8 @@
 # B924: `import` takes quadratic time if a document's topmost components depend on each other
 
-- Status: open
+- Status: mended
 - Promises: P173
-- Tests: stress/import_with_a_loop_at_the_top_is_quadratic.py
-- Kind: crash
-- Symptom: `import` takes quadratic time if a document's topmost components depend on each other.
+- Tests: LargeImportTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A CycloneDX document has a chain of 30,000 dependencies, and none from its produ
 ## Cause
 
 PartGraph.java:67 searches all that is below each unreached component, to see whether it is on a loop. Find the strongly connected components once.
+
+## Fix
+
+The strongly connected components are found once, by the code that stratifies rules.

@@ -57,23 +57,10 @@ final class NewNumbers {
   }
 
   void check() {
-    for (Product product : request.products()) {
-      if (!stored.hasBill(product.id()) && !given.isListed(product.id())) {
-        revisions.add(product.id(), product.name());
-        for (String key : Spelling.keys(product.name())) {
-          Fuel.spend(2, NewBills.SET_BYTES + 2L * key.length());
-          products.computeIfAbsent(key, _ -> new ArrayList<>()).add(product);
-        }
-      }
+    if (!stored.isEmpty(request.tables().links()) || !stored.isEmpty(request.tables().parts())) {
+      compareWithStoredNames();
     }
-    Stream.concat(given.own().stream(), given.boughtNumbers().stream())
-        .filter(id -> assumed.contains(id) || isNew(id))
-        .forEach(id -> revisions.add(id, id));
-    if (!revisions.isEmpty()) {
-      stored.rows(request.tables().links()).map(stored::line).forEach(this::compareWith);
-      stored.rows(request.tables().parts()).forEach(row -> compareWithListed(row[0].toString()));
-      compareWithOtherDocuments();
-    }
+    compareWithOtherDocuments();
     remarks.object(
         Check.ASSEMBLIES,
         "These would be new products, and an audit by the stored number would still be of the old"
@@ -89,6 +76,26 @@ final class NewNumbers {
         "These name no maker, so they would be your own, but you buy such a part: %s. Name their"
             + " makers.",
         bought);
+  }
+
+  /** It takes one pass over the peer's bills and parts, and none if no number is new. */
+  private void compareWithStoredNames() {
+    for (Product product : request.products()) {
+      if (!stored.hasBill(product.id()) && !given.isListed(product.id())) {
+        revisions.add(product.id(), product.name());
+        for (String key : Spelling.keys(product.name())) {
+          Fuel.spend(2, NewBills.SET_BYTES + 2L * key.length());
+          products.computeIfAbsent(key, _ -> new ArrayList<>()).add(product);
+        }
+      }
+    }
+    Stream.concat(given.own().stream(), given.boughtNumbers().stream())
+        .filter(id -> assumed.contains(id) || isNew(id))
+        .forEach(id -> revisions.add(id, id));
+    if (!revisions.isEmpty()) {
+      stored.rows(request.tables().links()).map(stored::line).forEach(this::compareWith);
+      stored.rows(request.tables().parts()).forEach(row -> compareWithListed(row[0].toString()));
+    }
   }
 
   private boolean isNew(String id) {

@@ -281,11 +281,15 @@ final class CycloneDxDocument {
 
   /** CycloneDX has no field for it, so tools use a property of their own, like {@code erp:uom}. */
   private String unit(JsonNode component) {
-    List<String> units =
+    List<JsonNode> properties =
         list(component, "properties")
             .filter(each -> !OTHER_MEASURE.matcher(nameOf(each)).find())
-            .filter(each -> UnitNames.find(List.of(nameOf(each).replaceFirst(".*:", ""))) == 0)
-            .map(each -> tidy(text(each, "value")))
+            .toList();
+    List<String> names =
+        properties.stream().map(each -> nameOf(each).replaceFirst(".*:", "")).toList();
+    List<String> units =
+        UnitNames.candidates(names).stream()
+            .map(place -> tidy(text(properties.get(place), "value")))
             .filter(unit -> !unit.isEmpty())
             .toList();
     if (units.stream().map(UnitNames::canonical).distinct().count() > 1) {

@@ -2,10 +2,10 @@ package org.peerlog.cli.bills;
 
 import static java.util.stream.Collectors.joining;
 
-import java.text.Normalizer;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.feed.Identifiers;
 
 /**
  * What one file says about a product's bill, in any format. Components are named by references.
@@ -89,7 +89,6 @@ record Document(
   static String tidy(@Nullable String text) {
     return text == null
         ? ""
-        : Normalizer.normalize(
-            text.strip().lines().map(String::strip).collect(joining(" ")), Normalizer.Form.NFC);
+        : Identifiers.normalized(text.strip().lines().map(String::strip).collect(joining(" ")));
   }
 }

@@ -9,7 +9,7 @@
  *   <li>What goes into it. CycloneDX: nested {@code components}, and {@code dependencies}. SPDX:
  *       {@code CONTAINS}, {@code DEPENDS_ON}, {@code STATIC_LINK}, {@code DYNAMIC_LINK}, {@code
  *       HAS_PREREQUISITE}, their inverses, runtime and optional dependencies and components, and
- *       {@code PACKAGE_OF}.
+ *       {@code PACKAGE_OF}. A file stands for the packages that contain it.
  *   <li>Not in the product. CycloneDX: services, and components with {@code scope: excluded} or
  *       {@code isExternal}. SPDX: build, development, test and provided dependencies and tools, and
  *       all that goes into them, unless a link of the kinds above leads there from another package
@@ -25,7 +25,6 @@
  * <p>These hold for both formats:
  *
  * <ul>
- *   <li>A product that goes into nothing is added to {@code product}, if that has rows.
  *   <li>The product and your own components go into {@code part}, and what is in them into {@code
  *       bom}. A supplier that is not a member goes into {@code outside}, and what is in its parts
  *       is kept.
@@ -42,7 +41,7 @@
  *       gives no such place, each link counts, and a note names the part.
  *   <li>A part of yours goes into {@code raw} only if the document says that it contains nothing,
  *       and it has no stored bill. Nor does one that you listed yourself and did not call raw. A
- *       part leaves {@code raw} when a document gives it contents.
+ *       part leaves {@code raw} when no source calls it empty any more.
  *   <li>Under rules with no {@code outside}, or with no quantities in {@code bom}, every supplier
  *       is taken for a peer, and only the first three columns are saved.
  * </ul>

@@ -6,7 +6,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.text.Normalizer;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,16 +14,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.bills.Import;
 import org.peerlog.bills.Import.Part;
 import org.peerlog.bills.Import.Product;
 import org.peerlog.bills.Line;
 import org.peerlog.bills.Tables;
 import org.peerlog.client.Check;
+import org.peerlog.feed.Identifiers;
 import org.peerlog.feed.UnitNames;
 import org.peerlog.memory.Fuel;
 import org.peerlog.value.Numeric;
-import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
@@ -36,10 +37,18 @@ public final class ImportRequest {
       """;
 
   /** A part or a line, and its entries in the sets that a plan makes of them. */
-  private static final int ELEMENT_BYTES = 300;
+  private static final int ELEMENT_BYTES = 176;
+
+  /** A string, and its entry in {@link #names}. */
+  private static final int NAME_BYTES = 88;
 
   private static final int UNIT_BYTES = 150;
-  private static final int LINE_VALUES = 4;
+
+  /** A line whose assembly may be still to come. */
+  private record Row(String part, String supplier, BigDecimal quantity, @Nullable String unit) {}
+
+  /** Each name is kept once, however often it comes. */
+  private final Map<String, String> names = new HashMap<>();
 
   private final LongConsumer onProgress;
   private long elements;
@@ -87,7 +96,7 @@ public final class ImportRequest {
         case "part_relation" -> parts = name(in);
         case "link_relation" -> links = name(in);
         case "force" -> force = in.flag();
-        case "skip_check" -> skipped = list(in, ImportRequest::check);
+        case "skip_check" -> skipped = list(in, this::check);
         case "dry_run" -> dryRun = in.flag();
         default -> throw in.unknownField();
       }
@@ -112,7 +121,7 @@ public final class ImportRequest {
         case "id" -> id = name(in);
         case "name" -> name = name(in);
         case "parts" -> parts = list(in, this::part);
-        case "excluded" -> excluded = list(in, ImportRequest::name);
+        case "excluded" -> excluded = list(in, this::name);
         default -> throw in.unknownField();
       }
     }
@@ -126,7 +135,7 @@ public final class ImportRequest {
     in.expect(JsonToken.START_OBJECT, "an object");
     String id = null;
     String maker = null;
-    List<Value[]> rows = null;
+    List<Row> rows = null;
     boolean isMakerAssumed = false;
     boolean isIncomplete = false;
     for (String field = in.nextField(); field != null; field = in.nextField()) {
@@ -135,7 +144,7 @@ public final class ImportRequest {
         case "maker" -> maker = name(in);
         case "maker_assumed" -> isMakerAssumed = in.flag();
         case "incomplete" -> isIncomplete = in.flag();
-        case "bill" -> rows = list(in, ImportRequest::row);
+        case "bill" -> rows = list(in, this::row);
         default -> throw in.unknownField();
       }
     }
@@ -147,26 +156,18 @@ public final class ImportRequest {
     }
     List<Line> bill = new ArrayList<>();
     Map<Line, String> units = new HashMap<>();
-    for (Value[] row : rows) {
-      if (!((row.length == 3 || (row.length == LINE_VALUES && row[3] instanceof Text))
-          && row[0] instanceof Text part
-          && part.utf8().length > 0
-          && row[1] instanceof Text supplier
-          && supplier.utf8().length > 0
-          && row[2] instanceof Numeric quantity)) {
-        throw in.mustBe(
-            "a part whose bill has rows of a part, a supplier, a quantity and perhaps a unit");
-      }
-      bill.add(new Line(id, kept(part), kept(supplier), quantity.toBigDecimal()));
-      if (row.length == LINE_VALUES) {
-        Fuel.spend(2, UNIT_BYTES);
-        units.put(bill.getLast(), UnitNames.canonical(kept((Text) row[3])));
+    Fuel.spend(1, ELEMENT_BYTES);
+    for (Row row : rows) {
+      Fuel.spend(2, row.unit == null ? 0 : UNIT_BYTES);
+      bill.add(new Line(id, row.part, row.supplier, row.quantity));
+      if (row.unit != null) {
+        units.put(bill.getLast(), row.unit);
       }
     }
     return new Part(id, maker, bill, units, isMakerAssumed, isIncomplete);
   }
 
-  private static Check check(JsonInput in) throws IOException {
+  private Check check(JsonInput in) throws IOException {
     try {
       return Check.named(name(in));
     } catch (IllegalArgumentException e) {
@@ -174,24 +175,37 @@ public final class ImportRequest {
     }
   }
 
-  private static String name(JsonInput in) throws IOException {
+  private String name(JsonInput in) throws IOException {
     if (in.value() instanceof Text text && text.utf8().length > 0) {
-      return kept(text);
+      return kept(text.toString());
     }
     throw in.mustBe("text that is not empty");
   }
 
-  /** It waits as it came until its part's id has come too. */
-  private static Value[] row(JsonInput in) throws IOException {
-    Value[] row = in.row(LINE_VALUES);
-    Fuel.spend(1, SizeLimits.textBytes(row, row.length));
-    return row;
+  private Row row(JsonInput in) throws IOException {
+    in.expect(JsonToken.START_ARRAY, "an array");
+    List<Value> values = new ArrayList<>();
+    while (values.size() <= 4 && in.nextElement()) {
+      values.add(in.value());
+    }
+    if ((values.size() == 3 || (values.size() == 4 && values.getLast() instanceof Text))
+        && values.get(0) instanceof Text part
+        && part.utf8().length > 0
+        && values.get(1) instanceof Text supplier
+        && supplier.utf8().length > 0
+        && values.get(2) instanceof Numeric quantity) {
+      String unit =
+          values.size() == 3 ? null : kept(UnitNames.canonical(values.getLast().toString()));
+      return new Row(
+          kept(part.toString()), kept(supplier.toString()), quantity.toBigDecimal(), unit);
+    }
+    throw in.mustBe("a row of a part, a supplier, a quantity and perhaps a unit");
   }
 
-  /** An accent may be part of its letter or follow it, and both are the same name. */
-  private static String kept(Text name) {
-    Fuel.spend(2, 2L * name.utf8().length);
-    return Normalizer.normalize(name.toString(), Normalizer.Form.NFC);
+  private String kept(String text) {
+    String name = Identifiers.normalized(text);
+    Fuel.spend(2, names.containsKey(name) ? 0 : NAME_BYTES + 2L * name.length());
+    return names.computeIfAbsent(name, _ -> name);
   }
 
   private <T> List<T> list(JsonInput in, JsonInput.Shape<T> element) throws IOException {

@@ -75,7 +75,7 @@ final class FileLoad implements LoadRoutes.BodyReader {
             staging.pause();
           }
         };
-    try (var upload = new UploadedFiles(call.copy().scratchFolder())) {
+    try (var upload = new UploadedFiles(call.copy().scratchFolder(), call.exchange().memory())) {
       FeedFiles files = upload.receive(body, boundary);
       if (!Fuel.paidBy(payer, () -> stage(feed, files, staging, onProgress))) {
         throw refusal(feed.mistakes());

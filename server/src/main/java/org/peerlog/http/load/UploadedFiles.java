@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.feed.csv.FeedFiles;
 import org.peerlog.feed.csv.Input;
 import org.peerlog.http.exchange.Refusal;
+import org.peerlog.memory.MemoryAccount;
 import org.peerlog.store.load.ScratchFile;
 
 /**
@@ -29,18 +30,22 @@ import org.peerlog.store.load.ScratchFile;
  * <p>Invariant: a name that the client gives, in a part or in its mapping file, is never a path.
  */
 final class UploadedFiles implements Closeable {
-  private static final int MOST_PARTS = 200;
+  /** Its path, its names, and what the reader and the report keep of it. */
+  private static final int PART_BYTES = 8 << 10;
+
   private static final int MOST_HEADER_BYTES = 2 << 10;
   private static final int BUFFER_BYTES = 64 << 10;
   private static final Pattern DISPOSITION = Pattern.compile("(?im)^content-disposition:(.*)$");
 
   private final Path folder;
+  private final MemoryAccount memory;
   private final List<Path> saved = new ArrayList<>();
   private final List<Input> data = new ArrayList<>();
   private final Map<String, Input> byName = new HashMap<>();
   private @Nullable Input mapping;
 
-  UploadedFiles(Path folder) {
+  UploadedFiles(Path folder, MemoryAccount memory) {
+    this.memory = memory;
     this.folder = folder;
   }
 
@@ -74,11 +79,12 @@ final class UploadedFiles implements Closeable {
   private Input add(@Nullable String role, @Nullable String name) {
     boolean isData = "file".equals(role) || "frame".equals(role);
     boolean isKnown = isData || "table".equals(role) || ("map".equals(role) && mapping == null);
-    if (!isKnown || name == null || saved.size() == MOST_PARTS) {
+    if (!isKnown || name == null) {
       throw Refusal.invalid(
           "each part needs a filename, and the name file, frame, table or map; there may be one"
-              + " map, and 200 parts");
+              + " map");
     }
+    memory.reserve(PART_BYTES);
     try {
       saved.add(Files.createTempFile(Files.createDirectories(folder), "upload", null));
     } catch (IOException e) {

@@ -261,6 +261,7 @@ abstract class ImportFixture {
     }
 
     /** An entry in the graph. With nothing used, it states that the component is empty. */
+    @CanIgnoreReturnValue
     Json dependency(String user, String... used) {
       ArrayNode list =
           node.withArrayProperty("dependencies").addObject().put("ref", user).putArray("dependsOn");

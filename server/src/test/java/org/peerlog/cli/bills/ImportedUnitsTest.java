@@ -75,7 +75,7 @@ class ImportedUnitsTest extends ImportFixture {
 
   @Test
   void propertiesThatGiveTwoUnitsAreRefused() throws IOException {
-    assertThat(refuses(product("A", rivets(5, "g").property("stock uom", "kg"))))
+    assertThat(refuses(product("A", rivets(5, "g").property("erp:unit", "kg"))))
         .contains("the units g and kg");
   }
 

@@ -274,22 +274,23 @@ class ReimportTest extends ImportFixture {
     assertThat(audit("A")).containsEntry("BOLT", "bought from non-member DistCo");
   }
 
-  @Test
-  void anImportedBillGoesWithTheLastLineThatBuysIt() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"other", "joined"})
+  void aBillGoesWithTheLastLineFromASupplierInOutside(String supplier) throws IOException {
+    listOutside(supplier);
     imports(product("ONE", part("VALVE", rivet()).from("Waves")));
-    imports(product("TWO", part("VALVE").from("Waves")));
-    imports(product("ONE", part("PIPE")));
+    add("part TWO");
+    acme.load(bom(Section.add("bom"), "TWO VALVE " + supplier));
+    imports(product("ONE", part("PIPE")), "--skip-check", "assemblies");
     assertThat(audit("TWO")).containsKey("RIVET");
     imports(product("TWO", part("PIPE")));
     imports(product("NEW", part("VALVE")));
     assertThat(audit("NEW")).doesNotContainKey("RIVET");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"other", "joined"})
-  void anOwnPartDoesNotTakeOverTheLoadedBillOfOneThatWasBought(String supplier) throws IOException {
-    listOutside(supplier);
-    add("part TWO", "bom TWO VALVE " + supplier + " 1", "bom VALVE RIVET rivet-co 1");
+  @Test
+  void anOwnPartDoesNotTakeOverTheLoadedBillOfOneThatWasBought() throws IOException {
+    add("outside Waves", "part TWO", "bom TWO VALVE Waves 1", "bom VALVE RIVET rivet-co 1");
     imports(product("TWO", part("PIPE")));
     assertThat(refuses(product("NEW", part("VALVE")))).contains("may be a bought part's: VALVE");
   }
