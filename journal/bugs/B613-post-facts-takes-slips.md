@@ -1,10 +1,8 @@
 # B613: `POST /facts` takes slips that a load refuses
 
-- Status: open
+- Status: mended
 - Promises: P72, P160
-- Tests: caveats/post_facts_takes_slips.py
-- Kind: false-pass
-- Symptom: `POST /facts` takes slips that a load refuses.
+- Tests: SlipGateTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A line under `00471` for `00417`, or a revocation of `00471`, gets 200. The audi
 ## Cause
 
 SlipCheck.java looks only for like spellings. Fix: run the load's checks once the peer has parts, with `skip_check` to lift them; or report stray bills and revocations in `status` and the portfolio.
+
+## Fix
+
+`POST /facts` goes through the same gate as a load. As its facts may come in any order, a row that matches nothing gets a warning. It is refused if it is one slip or one swap from a part whose audit could pass. See [one gate](../one-gate.md).

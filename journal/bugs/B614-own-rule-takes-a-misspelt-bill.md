@@ -1,10 +1,8 @@
 # B614: a peer with its own `certified` rule takes a misspelt bill
 
-- Status: open
+- Status: mended
 - Promises: P72, P160
-- Tests: caveats/own_rule_takes_a_misspelt_bill.py
-- Kind: false-pass
-- Symptom: A peer with its own `certified` rule takes a misspelt bill.
+- Tests: SlipGateTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ The peer lists no parts, and certifies by a rule of its own. One line is under `
 ## Cause
 
 AssemblyCheck.java has no list to check against. Fix: take the parts with certificates as the list, or demand `product` there.
+
+## Fix
+
+Where the rules can certify an unlisted part, the parts with certificates count as the list. See [one gate](../one-gate.md).

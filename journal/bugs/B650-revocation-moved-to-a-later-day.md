@@ -1,10 +1,8 @@
 # B650: a sync lifts a revocation by moving its day into the future
 
-- Status: open
+- Status: mended
 - Promises: P158
-- Tests: files/revocation_moved_to_a_later_day.py
-- Kind: false-pass
-- Symptom: A sync lifts a revocation by moving its day into the future.
+- Tests: SlipGateTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ LEAF was revoked on 2026-03-01. Tonight's file says 2062-03-01. Expected a refus
 ## Cause
 
 DroppedRevocationCheck.java:60 lets any kept revocation stand in for the dropped one, even if it has not begun. It should do so only if its day is no later than today, or than the dropped one's.
+
+## Fix
+
+`LiftedRevocationCheck` asks the peer's own rules what the part holds after the write, with the dropped revocation and without it. A difference from today on needs `--allow-removals`. See [one gate](../one-gate.md).

@@ -1,10 +1,8 @@
 # B651: an expired certificate hides that a revocation misses the current one
 
-- Status: open
+- Status: mended
 - Promises: P160
-- Tests: files/expired_certificate_shields_a_respelt_one.py
-- Kind: false-pass
-- Symptom: An expired certificate hides that a revocation misses the current one.
+- Tests: SlipGateTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ LEAF had an `AS9100` certificate until 2023, and its renewal says `AS9100D`, whi
 ## Cause
 
 RevocationCheck.java:113 is content if any certificate has the standard, whatever its days, and then looks no further. Run `escapes` against every certificate and site certificate that held on that day.
+
+## Fix
+
+`EscapedRevocations` asks the peer's rules whether the revocation, spelt as a touched part and its certificate are, would end that certificate. A new escape is refused, whichever relation brings it. See [one gate](../one-gate.md).

@@ -1,10 +1,8 @@
 # B652: under a site certificate, a respelt part escapes its revocation
 
-- Status: open
+- Status: mended
 - Promises: P160
-- Tests: files/respelt_part_escapes_under_a_site_certificate.py
-- Kind: false-pass
-- Symptom: Under a site certificate, a respelt part escapes its revocation.
+- Tests: SlipGateTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ An independent test of the feeds and imports found it at a82eeb51. It needs plai
 ## Cause
 
 RevocationCheck.java:243 looks only at added certificates, and :52 skips a load that has only parts. Under a site certificate, an added row of `part` is a new certificate. Compare those with all revocations by skeleton.
+
+## Fix
+
+`EscapedRevocations` asks the peer's rules whether the revocation, spelt as a touched part and its certificate are, would end that certificate. A new escape is refused, whichever relation brings it. See [one gate](../one-gate.md).

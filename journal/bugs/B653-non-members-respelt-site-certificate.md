@@ -1,10 +1,8 @@
 # B653: a non-member's respelt site certificate escapes a revocation
 
-- Status: open
+- Status: mended
 - Promises: P160
-- Tests: files/non_members_respelt_site_certificate.py
-- Kind: false-pass
-- Symptom: A non-member's respelt site certificate escapes a revocation.
+- Tests: SlipGateTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ PLATE, from a non-member, is revoked under `AS9100`. Its site certificate comes 
 ## Cause
 
 RevocationCheck.java:224 skips every holder but the peer itself. Check a non-member's against the revocations of the parts bought from it.
+
+## Fix
+
+`EscapedRevocations` asks the peer's rules whether the revocation, spelt as a touched part and its certificate are, would end that certificate. A new escape is refused, whichever relation brings it. See [one gate](../one-gate.md).

@@ -1,10 +1,8 @@
 # B654: a revocation that counts is dropped if `part` lists the bought part
 
-- Status: open
+- Status: mended
 - Promises: P158
-- Tests: files/dropped_revocation_of_a_listed_bought_part.py
-- Kind: false-pass
-- Symptom: A revocation that counts is dropped if `part` lists the bought part.
+- Tests: SlipGateTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ PLATE is bought from a non-member that acme vouches for, is in part.csv, and is 
 ## Cause
 
 DroppedRevocationCheck.java:55 picks site certificates by whether the part is listed after the sync. That is wrong both ways. Count every site certificate of a supplier of that part in `bom`, the peer's own too.
+
+## Fix
+
+`LiftedRevocationCheck` asks the peer's own rules what the part holds after the write, with the dropped revocation and without it. A difference from today on needs `--allow-removals`. See [one gate](../one-gate.md).

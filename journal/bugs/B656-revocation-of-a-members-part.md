@@ -1,10 +1,8 @@
 # B656: a revocation of a member's part ends nothing, and is taken
 
-- Status: open
+- Status: mended
 - Promises: P160
-- Tests: files/revocation_of_a_members_part.py
-- Kind: false-pass
-- Symptom: A revocation of a member's part ends nothing, and is taken.
+- Tests: SlipGateTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ Acme buys LATCH from rivet-co, and vouches for some non-member. It loads a revoc
 ## Cause
 
 RevocationCheck.java:152 is content with any line that has the part, whoever supplies it. Refuse a revocation of a number that only members supply.
+
+## Fix
+
+A new revocation is refused if only members supply its part, whatever `part` lists. See [one gate](../one-gate.md).

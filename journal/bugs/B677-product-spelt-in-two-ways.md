@@ -1,10 +1,8 @@
 # B677: a product that is spelt in two ways loses lines
 
-- Status: open
+- Status: mended
 - Promises: P160
-- Tests: files/product_spelt_in_two_ways.py
-- Kind: false-pass
-- Symptom: A product that is spelt in two ways loses lines.
+- Tests: SlipGateTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ One export has `DOOR` and `Door`, in both part.csv and bom.csv. product.csv has 
 ## Cause
 
 AssemblyCheck.java:235 refuses a listed twin only if the other spelling is used in a bill, which a product never is. Count products and other assemblies too.
+
+## Fix
+
+`AssemblyCheck` refuses an unused bill that is like any part in use: a product, an assembly, or a part of one. See [one gate](../one-gate.md).

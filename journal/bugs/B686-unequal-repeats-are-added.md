@@ -1,10 +1,8 @@
 # B686: repeated lines with different quantities are added up unasked
 
-- Status: open
+- Status: mended
 - Promises: P160, P167
-- Tests: files/unequal_repeats_are_added.py
-- Kind: answer
-- Symptom: Repeated lines with different quantities are added up unasked.
+- Tests: SlipGateTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ Sync bom.csv, with 6 bolts, and a left-over bom.old.csv, with 4, as `*.csv` woul
 ## Cause
 
 QuantityCheck.java:164 refuses unequal repeats only beside a column that is ignored and that the mapping does not mention. Refuse them unless `repeated = sum`.
+
+## Fix
+
+`QuantityCheck` refuses any write that gives a line a second quantity. `repeated = sum` adds them up first. See [one gate](../one-gate.md).

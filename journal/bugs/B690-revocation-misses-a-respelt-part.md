@@ -1,10 +1,8 @@
 # B690: a respelt part escapes its revocation under a site certificate
 
-- Status: open
+- Status: mended
 - Promises: P160
-- Tests: audits/revocation_misses_a_respelt_part.py
-- Kind: false-pass
-- Symptom: A respelt part escapes its revocation under a site certificate.
+- Tests: SlipGateTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ An independent test of a week of audits found it at a82eeb51. It needs plain use
 ## Cause
 
 RevocationCheck.java:243 compares only added rows of `certificate`, and line 52 skips loads of just `part` or `bom`. Compare added parts and non-members' lines too.
+
+## Fix
+
+`EscapedRevocations` asks the peer's rules whether the revocation, spelt as a touched part and its certificate are, would end that certificate. A new escape is refused, whichever relation brings it. See [one gate](../one-gate.md).

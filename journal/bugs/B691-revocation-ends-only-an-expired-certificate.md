@@ -1,10 +1,8 @@
 # B691: a revocation that matches only an expired certificate is taken
 
-- Status: open
+- Status: mended
 - Promises: P160
-- Tests: audits/revocation_ends_only_an_expired_certificate.py
-- Kind: false-pass
-- Symptom: A revocation that matches only an expired certificate is taken.
+- Tests: SlipGateTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ PIN has an expired `AS9100` certificate and a current, accepted `AS9100D` one. I
 ## Cause
 
 RevocationCheck.java:113 tests `isFor`, and not `ends`. Such a revocation never counts as idle, so line 243 misses respelt certificates too.
+
+## Fix
+
+`EscapedRevocations` asks the peer's rules whether the revocation, spelt as a touched part and its certificate are, would end that certificate. A new escape is refused, whichever relation brings it. See [one gate](../one-gate.md).

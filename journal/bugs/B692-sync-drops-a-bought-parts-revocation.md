@@ -1,10 +1,8 @@
 # B692: `sync` drops a live revocation of a non-member's part
 
-- Status: open
+- Status: mended
 - Promises: P158
-- Tests: audits/sync_drops_a_bought_parts_revocation.py
-- Kind: false-pass
-- Symptom: `sync` drops a live revocation of a non-member's part.
+- Tests: SlipGateTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ TAPE from Stickwell is revoked, and is in part.csv, as buyers' lists often have 
 ## Cause
 
 DroppedRevocationCheck.java:55 guesses from `part` whose site certificate covers it, but `vouched_for` never reads `part`. Count every site certificate that could cover it.
+
+## Fix
+
+`LiftedRevocationCheck` asks the peer's own rules what the part holds after the write, with the dropped revocation and without it. A difference from today on needs `--allow-removals`. See [one gate](../one-gate.md).

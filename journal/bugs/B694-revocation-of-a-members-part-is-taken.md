@@ -1,10 +1,8 @@
 # B694: a buyer's revocation of a member's part is taken, and does nothing
 
-- Status: open
+- Status: mended
 - Promises: P160
-- Tests: audits/revocation_of_a_members_part_is_taken.py
-- Kind: false-pass
-- Symptom: A buyer's revocation of a member's part is taken, and does nothing.
+- Tests: SlipGateTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ Acme loads a revocation of Rivet Co's PIN. If Acme holds any non-member's site c
 ## Cause
 
 RevocationCheck.java:152 is content with any line for the part. Its supplier must hold that site certificate.
+
+## Fix
+
+A new revocation is refused if only members supply its part, whatever `part` lists. See [one gate](../one-gate.md).

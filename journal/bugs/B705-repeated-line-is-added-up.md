@@ -1,10 +1,8 @@
 # B705: a line repeated with another quantity is added up
 
-- Status: open
+- Status: mended
 - Promises: P167, P160
-- Tests: audits/repeated_line_is_added_up.py
-- Kind: answer
-- Symptom: A line repeated with another quantity is added up.
+- Tests: SlipGateTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ Bom.csv has DOOR, PIN with 20 and again with 24. With no mapping it loads in sil
 ## Cause
 
 QuantityCheck.java:164 objects only if some column is ignored. Refuse unless the mapping says `repeated`.
+
+## Fix
+
+`QuantityCheck` refuses any write that gives a line a second quantity. `repeated = sum` adds them up first. See [one gate](../one-gate.md).

@@ -1,10 +1,8 @@
 # B707: a stricter declaration turns off a load's checks
 
-- Status: open
+- Status: mended
 - Promises: P158, P160
-- Tests: audits/stricter_declaration_turns_checks_off.py
-- Kind: false-pass
-- Symptom: A stricter declaration turns off a load's checks.
+- Tests: SlipGateTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ The member takes the default off `issued`, so that every certificate needs it. N
 ## Cause
 
 StandardTables.java:54 compares declarations as text, with names and defaults, and one mismatch disables the checks of all five tables. Compare types, or warn at install.
+
+## Fix
+
+The checks read the standard tables by the places of their columns, and ask the rules for the rest. A table that they can't read is named in every reply. See [one gate](../one-gate.md).

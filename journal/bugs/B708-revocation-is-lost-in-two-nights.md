@@ -1,10 +1,8 @@
 # B708: a revocation is lost while a site certificate awaits renewal
 
-- Status: open
+- Status: mended
 - Promises: P158, P140
-- Tests: audits/revocation_is_lost_in_two_nights.py
-- Kind: false-pass
-- Symptom: A revocation is lost while a site certificate awaits renewal.
+- Tests: SlipGateTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ The site certificate ran out yesterday. An empty revoked.csv syncs with no flag.
 ## Cause
 
 DroppedRevocationCheck.java:59 ignores expired certificates, though a revocation ends later site certificates too. Guard it while there is any site certificate.
+
+## Fix
+
+`LiftedRevocationCheck` also asks as if every site certificate were renewed, and guards a known part's revocation if the part has no certificate of its own to that standard. See [one gate](../one-gate.md).

@@ -1,10 +1,8 @@
 # B715: a revocation with a mistyped year is taken
 
-- Status: open
+- Status: mended
 - Promises: P160
-- Tests: audits/revocation_with_a_wrong_year_is_taken.py
-- Kind: false-pass
-- Symptom: A revocation with a mistyped year is taken.
+- Tests: SlipGateTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ The day is 2072-01-08, after the part's every certificate. It ends nothing, load
 ## Cause
 
 RevocationCheck.java:113 never looks at the day. Refuse or warn if a new revocation ends no certificate, while one holds.
+
+## Fix
+
+A new revocation is refused if its day is a placeholder or over five years ahead, or if the rules show that it ends nothing while a certificate to its standard lasts. A past one that comes with its part's first certificate is history, and gets a warning. See [one gate](../one-gate.md).

@@ -1,10 +1,8 @@
 # B723: a revocation that comes during a sync ends nothing
 
-- Status: open
+- Status: mended
 - Promises: P160
-- Tests: writes/revocation_during_a_sync_ends_nothing.py
-- Kind: false-pass
-- Symptom: A revocation that comes during a sync ends nothing.
+- Tests: SlipGateTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A sync of 600,000 rows respells LEAF's `AS9100` as the accepted `AS9100D`. Meanw
 ## Cause
 
 Comparison.java:166 makes the write conditional only on the relations that it writes. Every check that reads another is open to this. Add those that were read.
+
+## Fix
+
+An attempt reads through a `RecordingSnapshot`, and the store refuses it if any relation that it read has been written since. See [one gate](../one-gate.md).

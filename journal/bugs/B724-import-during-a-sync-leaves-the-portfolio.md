@@ -1,10 +1,8 @@
 # B724: a product that is imported during a sync leaves the portfolio
 
-- Status: open
+- Status: mended
 - Promises: P177, P1
 - Tests: writes/import_during_a_sync_leaves_the_portfolio.py
-- Kind: false-pass
-- Symptom: A product that is imported during a sync leaves the portfolio.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A sync of 600,000 rows has product.csv. WING, with the expired PIN, is imported 
 ## Cause
 
 Load.java:65 works out what to keep once. After a `StaleException` only the comparison is repeated. `outside`, `imported` and left-over units are rewritten there too. Repeat all of it.
+
+## Fix
+
+Every attempt merges afresh, from a fork of the upload, and is conditional on all that it read. See [one gate](../one-gate.md).

@@ -1,10 +1,8 @@
 # B725: `rules upgrade` during an upload drops its units
 
-- Status: open
+- Status: mended
 - Promises: P169, P75
 - Tests: writes/upgrade_during_an_upload_loses_units.py
-- Kind: answer
-- Symptom: `rules upgrade` during an upload drops its units.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ Under the rules of 0.2.0, upload a line of 500 g, and upgrade before the body en
 ## Cause
 
 UnitCheck.java:58 stores units by the rules at the start, and line 134 refuses them by the rules at the end. Refuse a load whose rules have changed, or stage it again.
+
+## Fix
+
+Units are staged in each attempt, by that attempt's rules, and the write is conditional on those rules. See [one gate](../one-gate.md).

@@ -1,10 +1,8 @@
 # B726: `PUT /facts/bom` erases every unit, and says that it removed nothing
 
-- Status: open
+- Status: mended
 - Promises: P115, P75
-- Tests: writes/put_of_a_bill_erases_its_units.py
-- Kind: loss
-- Symptom: `PUT /facts/bom` erases every unit, and says that it removed nothing.
+- Tests: SlipGateTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A line has the unit g. PUT the very lines that are stored. The reply has `"remov
 ## Cause
 
 UnitCheck.java:65 replaces units for every door, though only `POST /load` says so. Load.java:53 leaves them out of every report and dry run. Report them, and keep an unchanged line's unit here.
+
+## Fix
+
+`LineUnits` removes a unit only with its line, or when a section that can name units replaces the line. The reply lists removed units, and warns of a line that loses one. See [one gate](../one-gate.md).

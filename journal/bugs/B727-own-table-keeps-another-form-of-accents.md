@@ -1,10 +1,8 @@
 # B727: a member's own table keeps another form of an accent
 
-- Status: open
+- Status: mended
 - Promises: P163
-- Tests: writes/own_table_keeps_another_form_of_accents.py
-- Kind: false-pass
-- Symptom: A member's own table keeps another form of an accent.
+- Tests: SlipGateTest, writes/own_table_keeps_another_form_of_accents.py
 
 ## How it showed
 
@@ -15,3 +13,7 @@ An own rule revokes what recall.csv names. All files of one sync write BÜGEL wi
 ## Cause
 
 RowReader.java:239 normalises only the standard tables' names. The other routes and a form's parameters are not normalised at all. Do it in one place, for all.
+
+## Fix
+
+The file reader puts every text in NFC. Under the standard rules so does every other way in, for every table, and `names` refuses new rules in another form. A query's parameter is taken as it is; in another form it names no listed part, which is a finding. See [one gate](../one-gate.md).

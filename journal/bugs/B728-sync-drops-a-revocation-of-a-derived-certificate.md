@@ -1,10 +1,8 @@
 # B728: `sync` drops a live revocation if a rule gives the certificate
 
-- Status: open
+- Status: mended
 - Promises: P158
-- Tests: writes/sync_drops_a_revocation_of_a_derived_certificate.py
-- Kind: false-pass
-- Symptom: `sync` drops a live revocation if a rule gives the certificate.
+- Tests: SlipGateTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A member's own rule derives `certificate` from its register. LEAF is revoked. An
 ## Cause
 
 DroppedRevocationCheck.java:46 reads stored rows, as all the checks do. `StandardTables.family` likewise ignores a member's own `same_standard`. Ask the installed rules, or guard every revocation.
+
+## Fix
+
+`LiftedRevocationCheck` asks the peer's own rules what the part holds after the write, with the dropped revocation and without it. A difference from today on needs `--allow-removals`. See [one gate](../one-gate.md).

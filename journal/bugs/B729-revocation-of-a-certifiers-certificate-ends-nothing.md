@@ -1,10 +1,8 @@
 # B729: a revocation of a certifier's certificate is taken, and ends nothing
 
-- Status: open
+- Status: mended
 - Promises: P160, P136
-- Tests: writes/revocation_of_a_certifiers_certificate_ends_nothing.py
-- Kind: false-pass
-- Symptom: A revocation of a certifier's certificate is taken, and ends nothing.
+- Tests: SlipGateTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A rule for `certificate_of` asks a certifier, as standard-rules.md foresees. A r
 ## Cause
 
 RevocationCheck.java:91 and :125 hold that a part with no stored certificate is a finding anyway. Ask `certified` after the load, or apply revocations to every `certificate_of`.
+
+## Fix
+
+A revocation is refused where a rule gives a certifier's certificates straight to `certificate_of`, and so is such a rule where there are revocations. The refusal says to make it a rule for `certificate`, which revocations end. See [one gate](../one-gate.md).

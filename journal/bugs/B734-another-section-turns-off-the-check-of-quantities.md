@@ -1,10 +1,8 @@
 # B734: in `POST /load`, another section lets a changed quantity be added up
 
-- Status: open
+- Status: mended
 - Promises: P159, P160
-- Tests: writes/another_section_turns_off_the_check_of_quantities.py
-- Kind: answer
-- Symptom: In `POST /load`, another section lets a changed quantity be added up.
+- Tests: SlipGateTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ DOOR has 20 latches. One section replaces HATCH's bill, and another adds DOOR's 
 ## Cause
 
 QuantityCheck.java:79 checks only if every section of `bom` adds. Judge the lines that the load would leave.
+
+## Fix
+
+`QuantityCheck` judges the lines that the write would leave, whatever its sections. See [one gate](../one-gate.md).

@@ -1,10 +1,8 @@
 # B744: an upload that was saved gets 429
 
-- Status: open
+- Status: mended
 - Promises: P6, P116
 - Tests: storage/saved_upload_is_refused.py
-- Kind: operations
-- Symptom: An upload that was saved gets 429.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ One member uploads ten files of 7 MB at once, to ten relations (512 MiB heaps). 
 ## Cause
 
 an upload's memory account can be revoked while it saves, which rightly does not stop the write. But then its reply (LoadRoutes.java:164) reserves memory if it is over 8 KiB (Exchange.java:299), and that failure becomes the refusal. Reserve the reply before the write, or drop its samples.
+
+## Fix
+
+A load reserves its report's memory before the write, and its reply reserves none. See [one gate](../one-gate.md).

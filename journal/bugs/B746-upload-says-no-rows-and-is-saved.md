@@ -1,10 +1,8 @@
 # B746: an upload's 503 says that no row was saved, and then all are
 
-- Status: open
+- Status: mended
 - Promises: P116
-- Tests: storage/upload_says_no_rows_and_is_saved.py
-- Kind: operations
-- Symptom: An upload's 503 says that no row was saved, and then all are.
+- Tests: RoutesTest, storage/upload_says_no_rows_and_is_saved.py
 
 ## How it showed
 
@@ -15,3 +13,7 @@ Pause the replica, and POST a CSV of two rows. It gets 503 with `"rows": 0`, whi
 ## Cause
 
 LoadRoutes.java:159 adds `rows: 0` to every failure, also once the entry is logged. After the write is submitted, say that the outcome is unknown.
+
+## Fix
+
+Once the write has gone to the copies, a 503 has no `rows`, and says that the write may take effect. See [one gate](../one-gate.md).

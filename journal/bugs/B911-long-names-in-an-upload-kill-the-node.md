@@ -1,10 +1,8 @@
 # B911: one upload with long names kills the node
 
-- Status: open
+- Status: mended
 - Promises: P54, P67, P90, P118
 - Tests: stress/long_names_in_an_upload_kill_the_node.py
-- Kind: crash
-- Symptom: One upload with long names kills the node.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A loader's dry run has 50,000 lines, each with another supplier whose name is ju
 ## Cause
 
 SupplierCheck.java:64 bounds its map by count, not by bytes, and does not charge it. So do `AssemblyCheck.listedTwins`, `RevocationCheck`'s `idle` and `ofBoughtParts`, `WaiverCheck`, and `KeyGroups.take`. Reserve what they keep.
+
+## Fix
+
+Names meet in an external sort. The rows of one key are the most that a check holds, and they are charged. See [one gate](../one-gate.md).

@@ -1,10 +1,8 @@
 # B913: one `POST /facts` stops other members' requests
 
-- Status: open
+- Status: mended
 - Promises: P54, P55
 - Tests: stress/one_write_stops_all_members_queries.py
-- Kind: crash
-- Symptom: One `POST /facts` stops other members' requests.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A loader sends 200 certificates and 20 revocations (1.8 MB) whose standards begi
 ## Cause
 
 SlipCheck.java:147 spends one unit of fuel for each pair, but each makes four skeletons, and Spelling.java:44 rescans the run of zeros for every zero. So it keeps B916's permit for 1,024 such pairs at a time. Find the run's end once, make each skeleton once, and spend fuel by length.
+
+## Fix
+
+A skeleton takes one pass, and spends fuel by its length. The gate runs on the request's own thread, which gives way to queries once it has done much work. See [one gate](../one-gate.md).

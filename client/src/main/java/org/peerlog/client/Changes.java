@@ -6,12 +6,14 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** One write: all of it applies or none, removals first. */
 public final class Changes {
   private final Map<String, List<List<?>>> removals = new LinkedHashMap<>();
   private final Map<String, List<List<?>>> additions = new LinkedHashMap<>();
+  private final Map<String, String> parameters = new LinkedHashMap<>();
   private @Nullable Long ifVersion;
 
   @CanIgnoreReturnValue
@@ -41,6 +43,26 @@ public final class Changes {
   public Changes ifVersion(long version) {
     ifVersion = version;
     return this;
+  }
+
+  /** Lets it lift a revocation. */
+  @CanIgnoreReturnValue
+  public Changes allowRemovals() {
+    parameters.put("allow_removals", "true");
+    return this;
+  }
+
+  /** Saves what that check would refuse. */
+  @CanIgnoreReturnValue
+  public Changes skip(Check check) {
+    parameters.merge("skip_check", check.toString(), (some, more) -> some + "," + more);
+    return this;
+  }
+
+  String path() {
+    var path = new StringJoiner("&", "/facts?", "").setEmptyValue("/facts");
+    parameters.forEach((name, value) -> path.add(name + "=" + value));
+    return path.toString();
   }
 
   Map<String, Object> body() {

@@ -229,7 +229,7 @@ public final class PeerClient {
   @CanIgnoreReturnValue
   public long write(Changes changes) throws IOException {
     return version(
-        copies.write(new Call("POST", "/facts", JSON, json(changes.body()), CALL_TIMEOUT)));
+        copies.write(new Call("POST", changes.path(), JSON, json(changes.body()), CALL_TIMEOUT)));
   }
 
   /** Adds the rows of a CSV file whose header lists the relation's columns. Harmless to repeat. */

@@ -10,8 +10,6 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.peerlog.acceptance.harness.Launcher;
 import org.peerlog.client.Changes;
-import org.peerlog.client.Load;
-import org.peerlog.client.Section;
 
 /** Each test leaves the facts as it found them. */
 class ConsolePortfolioIT extends ConsoleFixture {
@@ -76,12 +74,9 @@ class ConsolePortfolioIT extends ConsoleFixture {
       var _ = console.export("audit record", downloads.resolve("later"));
       assertThat(console.find(".changes li")).hasCount(0);
     } finally {
-      Load.Rows lifted =
-          out -> {
-            out.section(Section.remove("revoked"));
-            out.row(1, revocation);
-          };
-      cluster.owner("northforge").load(Load.of(lifted).allowRemovals(true));
+      cluster
+          .owner("northforge")
+          .write(new Changes().remove("revoked", revocation).allowRemovals());
     }
     console.page().reload();
     assertThat(console.find(".changes li")).hasText(Pattern.compile("^resolved TI-FLASH"));

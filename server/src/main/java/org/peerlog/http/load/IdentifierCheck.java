@@ -56,7 +56,12 @@ final class IdentifierCheck implements GateCheck {
                 Identifiers.problem(trimmed) == null
                     ? ", or say trim = true in the mapping file"
                     : "";
-            notes.problem(added, columns.get(i).name() + " " + problem + otherWay);
+            String message = columns.get(i).name() + " " + problem + otherWay;
+            if (relation.equals(StandardTables.BOM) && i > 0) {
+              notes.unmatched(added.origin(), message); // An audit that reaches it does not pass.
+            } else {
+              notes.problem(added, message);
+            }
           }
         }
       }

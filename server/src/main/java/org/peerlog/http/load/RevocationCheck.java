@@ -102,7 +102,7 @@ final class RevocationCheck implements GateCheck {
           checkPart(pair[0], unknown);
         }
       }
-      unknown.report(touched::forEachKnown, notes, this::endsNothing);
+      unknown.report(touched::forEachKnown, _ -> true, notes, this::endsNothing);
       if (!unused.isEmpty()) {
         touched.forEachKnown(unused::offer);
         for (RowCursor more = unused.pairs(TouchedParts::mayBeOne).sorted(); more.next(); ) {

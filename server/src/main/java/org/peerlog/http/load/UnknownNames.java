@@ -1,6 +1,8 @@
 package org.peerlog.http.load;
 
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.store.load.Origin;
 import org.peerlog.store.load.RowSorter;
@@ -8,8 +10,8 @@ import org.peerlog.store.load.StagedRow;
 import org.peerlog.value.Value;
 
 /**
- * The names in a write that match nothing. One that nearly matches a known name is always refused.
- * For the others, see {@link LoadNotes#unmatched}.
+ * The names in a write that match nothing. One is always refused if it nearly matches a part whose
+ * audit could pass. For the others, see {@link LoadNotes#unmatched}.
  */
 final class UnknownNames {
   interface Wording {
@@ -41,15 +43,26 @@ final class UnknownNames {
   /**
    * @param known gives each known name to its argument. It is run only if there is need
    */
-  void report(Consumer<Consumer<Value>> known, LoadNotes notes, Wording wording) {
+  void report(
+      Consumer<Consumer<Value>> known,
+      Predicate<Value> couldPass,
+      LoadNotes notes,
+      Wording wording) {
     if (lookAlikes.isEmpty()) {
       return;
     }
     known.accept(lookAlikes::offer);
     RowSorter pairs = lookAlikes.pairs(LookAlikes::areNear);
     for (var near = new KeyGroups(pairs.sorted()); near.hasNext(); ) {
-      StagedRow pair = near.takeFirst();
-      notes.problem(pair.origin(), wording.of(pair, pair.row()[1]));
+      List<StagedRow> all = near.take(near.key());
+      StagedRow first = all.getFirst();
+      all.stream()
+          .map(pair -> pair.row()[1])
+          .filter(couldPass)
+          .findFirst()
+          .ifPresentOrElse(
+              meant -> notes.problem(first.origin(), wording.of(first, meant)),
+              () -> notes.unmatched(first.origin(), wording.of(first, first.row()[1])));
     }
     var near = new KeyGroups(pairs.sorted());
     for (var all = new KeyGroups(names.sorted()); all.hasNext(); ) {
