@@ -2,7 +2,7 @@ package org.peerlog.http;
 
 import java.util.Collection;
 import java.util.List;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -41,8 +41,8 @@ record FactChange(List<String> removed, List<String> added) {
     return StoredPeer.relationsOf(Stream.concat(removed.stream(), added.stream()).toList());
   }
 
-  SortedSet<String> appliedTo(Collection<String> facts) {
-    SortedSet<String> after = new TreeSet<>(facts);
+  NavigableSet<String> appliedTo(Collection<String> facts) {
+    NavigableSet<String> after = new TreeSet<>(facts);
     removed.forEach(after::remove);
     after.addAll(added);
     return after;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,7 +54,7 @@ class OrdinaryNightsTest {
   /** A member's books. Its numbers run in sequence, so many are one slip or swap apart. */
   private static final class Erp {
     final Random random;
-    final SortedSet<String> facts = new TreeSet<>();
+    final NavigableSet<String> facts = new TreeSet<>();
     private final boolean listsProducts;
     private int number = 10;
     private int day;

@@ -13,7 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -111,9 +111,9 @@ final class StoredPeer implements AutoCloseable {
     return latest().program().source();
   }
 
-  SortedSet<String> facts() {
+  NavigableSet<String> facts() {
     Snapshot latest = latest();
-    SortedSet<String> facts = new TreeSet<>();
+    NavigableSet<String> facts = new TreeSet<>();
     for (Relation relation : latest.program().relations()) {
       Page page =
           relation.declaration() instanceof Declaration declared
