@@ -1,10 +1,8 @@
 # B852: `/openapi.json` forbids a form at `/explain`, and lacks 403 at seven routes
 
-- Status: open
+- Status: mended
 - Promises: P95
-- Tests: clients/openapi_differs_from_the_node.py
-- Kind: operations
-- Symptom: `/openapi.json` forbids a form at `/explain`, and lacks 403 at seven routes.
+- Tests: OpenApiTest
 
 ## How it showed
 
@@ -14,4 +12,8 @@ An independent test of the clients found it at a82eeb51. It needs plain use.
 
 ## Cause
 
-server/src/main/resources/openapi.json is kept by hand. Use `Question` for `/explain`, and list 403 wherever a role is needed.
+openapi.json is kept by hand, and only its routes and roles were checked.
+
+## Fix
+
+`/explain` takes a `Question`, and every route that needs a role lists 403. The test holds each new route to that.
