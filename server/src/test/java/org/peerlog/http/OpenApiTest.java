@@ -32,7 +32,7 @@ class OpenApiTest {
 
   private JsonNode bodyOf(String route) {
     return paths
-        .required(Routes.PREFIX + route)
+        .required("/v1/peers/{peer}" + route)
         .requiredAt("/post/requestBody/content/application~1json/schema");
   }
 }
