@@ -4,14 +4,19 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.SocketException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpHeaders;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.SSLContext;
@@ -27,7 +32,34 @@ public final class Http {
 
   /** Trusts the system's certificate authorities. */
   public static HttpClient standard() {
-    return builder().build();
+    return with(systemTrust());
+  }
+
+  /**
+   * Trusts the system's certificate authorities. A release's own Java has those of the machine that
+   * built it, so its launcher names this machine's bundle in {@code peerlog.system-authorities}.
+   */
+  public static SSLContext systemTrust() {
+    String bundle = System.getProperty("peerlog.system-authorities");
+    try {
+      if (bundle == null || System.getProperty("javax.net.ssl.trustStore") != null) {
+        return SSLContext.getDefault();
+      }
+      KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
+      authorities.load(null, null);
+      try (InputStream pem = Files.newInputStream(Path.of(bundle))) {
+        for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
+          authorities.setCertificateEntry("authority " + authorities.size(), each);
+        }
+      }
+      var trust = TrustManagerFactory.getInstance("PKIX");
+      trust.init(authorities);
+      SSLContext tls = SSLContext.getInstance("TLS");
+      tls.init(null, trust.getTrustManagers(), null);
+      return tls;
+    } catch (GeneralSecurityException | IOException e) {
+      throw new IllegalStateException("can't read the system's authorities in " + bundle, e);
+    }
   }
 
   /**

@@ -277,8 +277,8 @@ public final class PeerClient {
   }
 
   /**
-   * Harmless to repeat. If the primary can't confirm it for both copies, the other copy is told
-   * directly, and this still throws: the token may yet work at one of them.
+   * Harmless to repeat. It throws unless the primary confirms it for every copy: the token may yet
+   * work at one of them.
    */
   @CanIgnoreReturnValue
   public JsonNode revokeToken(String id) throws IOException {
@@ -287,31 +287,11 @@ public final class PeerClient {
     try {
       return parse(copies.write(call));
     } catch (IOException e) {
-      if (copies.nodes().size() == 1
-          || (e instanceof RefusedException refused && refused.status() < 500)) {
-        throw e;
-      }
-      if (String.valueOf(e.getMessage()).contains(REVOKED_AT_REPLICA)) {
+      if (copies.nodes().size() > 1
+          && String.valueOf(e.getMessage()).contains(REVOKED_AT_REPLICA)) {
         return parse(copies.write(call)); // The roles have been swapped, and are asked for anew.
       }
-      boolean isRevokedAtReplica =
-          copies.nodes().reversed().stream().anyMatch(node -> tellReplica(node, call));
-      throw new IOException(
-          e.getMessage()
-              + (isRevokedAtReplica
-                  ? "; the replica has been told, and refuses the token"
-                  : "; the replica could not be told"),
-          e);
-    }
-  }
-
-  /** The read-only form is enough there, and changes nothing at the primary. */
-  private boolean tellReplica(URI node, Call revocation) {
-    try {
-      var _ = copies.only(node).read(revocation);
-      return false; // No honest copy confirms this for both.
-    } catch (IOException e) {
-      return String.valueOf(e.getMessage()).contains(REVOKED_AT_REPLICA);
+      throw e;
     }
   }
 

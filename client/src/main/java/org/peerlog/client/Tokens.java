@@ -33,9 +33,12 @@ public final class Tokens {
 
   /** Any other kind of bearer token, or one that is read-only already, is returned as it is. */
   public static String readOnly(String token) {
-    return token.startsWith(PREFIX)
-        ? READ_ONLY_PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(sha256(token))
-        : token;
+    return token.startsWith(PREFIX) ? readOnlyWithHash(sha256(token)) : token;
+  }
+
+  /** The read-only form of the token that has this SHA-256. */
+  public static String readOnlyWithHash(byte[] sha256) {
+    return READ_ONLY_PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(sha256);
   }
 
   /** How a token ends that was made at the primary with this address. */

@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.client.Http;
 import org.peerlog.client.Tokens;
 import org.peerlog.value.SizeLimits;
 import org.slf4j.Logger;
@@ -249,7 +250,12 @@ public final class IdentityProvider {
       }
     }
     var fetcher =
-        new DefaultResourceRetriever(FETCH_TIMEOUT_MILLIS, FETCH_TIMEOUT_MILLIS, MAX_KEY_SET_BYTES);
+        new DefaultResourceRetriever(
+            FETCH_TIMEOUT_MILLIS,
+            FETCH_TIMEOUT_MILLIS,
+            MAX_KEY_SET_BYTES,
+            /* disconnectAfterUse= */ true,
+            Http.systemTrust().getSocketFactory());
     ResourceRetriever watched =
         url -> {
           isOutOfReach = true;

@@ -107,6 +107,14 @@ public final class Keyring {
         .allMatch(hash -> byHash.containsKey(hash) || revoked.contains(hash));
   }
 
+  /** As tombstones. */
+  List<Token> unheardRevocationsIn(SignedTokens list) {
+    return list.tokens().stream()
+        .filter(token -> token.revoked() && !revoked.contains(token.sha256()))
+        .map(token -> Token.tombstone(token.sha256()))
+        .toList();
+  }
+
   /** By name. */
   public List<Token> tokens() {
     return byHash.values().stream()

@@ -64,6 +64,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   private final Terms terms;
   private final ListOffers offers;
   private final FormerLists formerLists;
+  private final RevocationRelay relay;
 
   /** Does all merging and saving, and owns each {@link TokenExchange}. */
   private final TokenThread thread;
@@ -100,7 +101,8 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     this.awaited = new AwaitedCopies(directory, signers);
     this.shared = new TokenNode(node, directory, signers, links, nodeFolder, data, byPeer);
     this.terms = new Terms(shared);
-    this.offers = new ListOffers(shared, awaited, this::finish);
+    this.relay = new RevocationRelay(shared);
+    this.offers = new ListOffers(shared, awaited, this::finish, relay);
     this.formerLists = new FormerLists(shared, offers);
     follow(directory.get());
   }
@@ -256,6 +258,9 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
       atBothCopies.completeExceptionally(e);
     }
     offers.offerAfresh(exchange);
+    if (token.revoked()) {
+      relay.announce(exchange);
+    }
   }
 
   /**
@@ -322,7 +327,9 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     KeyringMessage message;
     try {
       if (Revocations.isIn(frame)) {
-        formerLists.read(from, Revocations.decode(frame));
+        Revocations revocations = Revocations.decode(frame);
+        formerLists.read(from, revocations);
+        relay.take(from, revocations);
         return;
       }
       message = KeyringMessage.decode(frame);
@@ -418,6 +425,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   @Override
   public void restored(int node) {
     news.tell(NOBODY, "restored", _ -> offers.offerUnconfirmed());
+    news.tell(NOBODY, "restored " + node, _ -> relay.announceAgainTo(node));
   }
 
   /** A term that has just ended must not wipe out the note that it has. */

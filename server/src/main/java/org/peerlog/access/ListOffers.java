@@ -34,6 +34,7 @@ final class ListOffers {
   private final TokenNode node;
   private final AwaitedCopies awaited;
   private final TakeoverEnd takeoverEnd;
+  private final RevocationRelay relay;
 
   /** This node's public key, as that thread last saw it. */
   private byte[] signingKey = new byte[0];
@@ -43,7 +44,9 @@ final class ListOffers {
     void finish(TokenExchange exchange, Takeover takeover) throws IOException;
   }
 
-  ListOffers(TokenNode node, AwaitedCopies awaited, TakeoverEnd takeoverEnd) {
+  ListOffers(
+      TokenNode node, AwaitedCopies awaited, TakeoverEnd takeoverEnd, RevocationRelay relay) {
+    this.relay = relay;
     this.node = node;
     this.awaited = awaited;
     this.takeoverEnd = takeoverEnd;
@@ -77,7 +80,11 @@ final class ListOffers {
         if (!list.isSignedByOneOf(List.of(exchange.term.primaryKey()), exchange.subject())) {
           return; // One of us has an older directory. The list will be offered again.
         }
+        boolean revokesMore = !exchange.keyring.unheardRevocationsIn(list).isEmpty();
         exchange.keyring.follow(list);
+        if (revokesMore || !exchange.heardFromPartner) {
+          relay.announce(exchange);
+        }
         exchange.heard();
         exchange.saveWhoIsHeard(false);
       }

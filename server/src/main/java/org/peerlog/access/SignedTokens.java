@@ -30,6 +30,11 @@ record SignedTokens(List<Token> tokens, byte[] signer, byte[] signature) {
     return droppedAtMillis == 0 ? peer : peer + " " + droppedAtMillis;
   }
 
+  /** What a primary signs its revocations for, while it may send no whole list. */
+  static String noticeSubject(String subject) {
+    return subject + " revoked";
+  }
+
   /** What a dismissed primary signs its revocations for. They must not pass for a whole list. */
   static String farewellSubject(String subject) {
     return subject + " farewell";

@@ -54,6 +54,9 @@ final class TokenExchange {
   /** At the replica: what a dismissed primary had revoked, for its successor. */
   @Nullable SignedTokens farewell;
 
+  /** The primary's last signed revocations, from before it could send a list in this term. */
+  @Nullable SignedTokens revocationNotice;
+
   final List<Change> waiting = new ArrayList<>();
 
   /** Starts at random, so that a reply to an earlier process confirms nothing. */

@@ -22,7 +22,7 @@ record TokenNode(
     Path folder,
     Path data,
     Map<Text, TokenExchange> byPeer) {
-  /** Replicas do not talk to each other. */
+  /** Replicas make no offers to each other. */
   List<Integer> partnersOf(Peer peer) {
     return peer.primary() == id ? peer.othersThan(id) : List.of(peer.primary());
   }

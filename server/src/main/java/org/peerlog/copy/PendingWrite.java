@@ -17,7 +17,7 @@ final class PendingWrite implements Receipt {
   /** New rules may ask for an index over every fact, and a load may have any number of them. */
   private static final Duration BULK_WAIT = Duration.ofHours(2);
 
-  private final CompletableFuture<Long> outcome = new CompletableFuture<>();
+  private final WriteOutcome outcome = new WriteOutcome();
   private final long startNanos = System.nanoTime();
   private final CopyMeters meters;
   private final Future<?> alarm;
@@ -42,6 +42,11 @@ final class PendingWrite implements Receipt {
 
   CompletableFuture<Long> outcome() {
     return outcome;
+  }
+
+  @Override
+  public boolean begin() {
+    return outcome.begin();
   }
 
   @Override

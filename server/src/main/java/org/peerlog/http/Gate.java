@@ -3,12 +3,14 @@ package org.peerlog.http;
 import static io.vertx.core.http.HttpMethod.DELETE;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -16,13 +18,16 @@ import org.peerlog.access.Caller;
 import org.peerlog.access.IdentityProvider;
 import org.peerlog.access.Keyring;
 import org.peerlog.access.OwnerProof;
+import org.peerlog.access.RevokingForm;
 import org.peerlog.access.Role;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.Tokens;
 import org.peerlog.copy.Copy;
+import org.peerlog.copy.GuardedCopy;
 import org.peerlog.copy.UnconfirmedCopy;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.directory.Peer;
+import org.peerlog.engine.api.Disclosures.Disclosure;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Exchange;
 import org.peerlog.http.exchange.FairSemaphore;
@@ -40,6 +45,8 @@ final class Gate {
   /** One for each peer, since its identity provider may be slow to give its keys. */
   private final Map<Value, FairSemaphore> jwts = new ConcurrentHashMap<>();
 
+  private final Map<Value, OpenWrites> writes = new ConcurrentHashMap<>();
+
   Gate(Services services) {
     this.services = services;
     this.access = services.access();
@@ -53,7 +60,8 @@ final class Gate {
     if (peer == null || copy == null || keyring == null) {
       throw Refusal.notFound(PeerClient.NO_COPY + "; check its name, and the address");
     }
-    String secret = bearerToken(exchange.request());
+    String bearer = bearerToken(exchange.request());
+    String secret = RevokingForm.toReadOnly(bearer);
     if (route.needs() != ApiRoute.Needs.NOTHING && !access.keyrings().isCurrent(peer)) {
       throw Refusal.unavailable(
           "this copy of %s is %s".formatted(peer.name(), access.keyrings().describeWait(peer)));
@@ -63,19 +71,56 @@ final class Gate {
             ? reachPrimary(exchange, copy)
             : Future.succeededFuture();
     Runnable tokenCheck = () -> checkStillGood(peer, keyring, secret);
+    var guarded = new GuardedCopy(copy, change -> writesOf(peer).submit(tokenCheck, change));
     return mayIdentify
         .compose(_ -> identify(exchange, peer, keyring, secret))
         .map(
             caller -> {
               exchange.authenticated(peer.id(), caller.alias(), tokenCheck);
+              if (caller.role() == Role.LOADER) {
+                exchange.onReply(reply -> logDryRun(peer, caller, reply));
+              }
               return authorise(
-                  new Call(exchange, asRequested(exchange, caller), copy), route, secret);
+                  new Call(exchange, asRequested(exchange, caller, route), guarded), route, bearer);
             })
         .compose(
             call ->
                 copy.isSkippable() || peer.maySkip(services.node().id())
                     ? confirmLatest(call)
                     : Future.succeededFuture(call));
+  }
+
+  /** Completes once no change of that peer's can be saved under a token that has ended. */
+  CompletableFuture<?> endUnauthorizedWrites(Peer peer) {
+    return writesOf(peer).withdrawUnauthorized();
+  }
+
+  /** Withdraws every peer's queued changes whose tokens have expired. */
+  void sweep() {
+    for (OpenWrites each : writes.values()) {
+      var _ = each.withdrawUnauthorized();
+    }
+  }
+
+  /** It makes no version, and yet its counts tell a loader which of its rows are stored. */
+  private void logDryRun(Peer peer, Caller loader, JsonNode reply) {
+    if (!reply.path("dry_run").asBoolean()) {
+      return;
+    }
+    long version = reply.path("version").asLong();
+    for (Map.Entry<String, JsonNode> relation : reply.path("relations").properties()) {
+      long sent = relation.getValue().path("rows").asLong();
+      long found = Math.max(0, sent - relation.getValue().path("added").asLong());
+      access
+          .disclosures()
+          .record(
+              new Disclosure(
+                  0, peer, version, peer, peer, loader.name(), relation.getKey(), sent, found));
+    }
+  }
+
+  private OpenWrites writesOf(Peer peer) {
+    return writes.computeIfAbsent(peer.name(), _ -> new OpenWrites());
   }
 
   /** Done here for every route, so that none can read a replica that writes have skipped. */
@@ -164,18 +209,22 @@ final class Gate {
     }
   }
 
-  /** An owner may ask to be taken for an auditor, to run a query that someone else wrote. */
-  private static Caller asRequested(Exchange exchange, Caller caller) {
+  /** With the header, a caller keeps only those of its rights that an auditor has too. */
+  private static Caller asRequested(Exchange exchange, Caller caller, ApiRoute route) {
     String role = exchange.request().getHeader(PeerClient.ROLE_HEADER);
     if (role != null && !role.equals(Role.AUDITOR.code())) {
       throw Refusal.invalid("the header " + PeerClient.ROLE_HEADER + " can only say auditor");
+    }
+    if (role != null && !route.audience().includes(Role.AUDITOR)) {
+      throw Refusal.forbidden(
+          "an auditor may not do this; leave out the header " + PeerClient.ROLE_HEADER);
     }
     return role != null && caller.role() == Role.OWNER
         ? new Caller(caller.name(), Role.AUDITOR, caller.alias())
         : caller;
   }
 
-  private Call authorise(Call call, ApiRoute route, String secret) {
+  private Call authorise(Call call, ApiRoute route, String bearer) {
     if (!route.audience().includes(call.caller().role())) {
       throw Refusal.forbidden(
           call.caller().role() == Role.LOADER
@@ -183,15 +232,20 @@ final class Gate {
               : "only the peer's owner may do this; use an owner's token");
     }
     int primary = call.peer().primary();
-    if (route.needs() == ApiRoute.Needs.PRIMARY && primary != services.node().id()) {
+    // A revocation must reach a replica that is cut off, and is the only change that one takes.
+    boolean isRevocation = route.method().equals(DELETE);
+    boolean changes = route.needs() == ApiRoute.Needs.PRIMARY || isRevocation;
+    if (changes && primary != services.node().id()) {
+      if (isRevocation && !Tokens.isReadOnly(bearer)) {
+        return call;
+      }
       NodeAddress address = services.directory().get().node(primary);
       throw address == null
           ? call.notServing()
           : Refusal.misdirected(address.url() + call.exchange().pathAndQuery());
     }
-    // The replica's host sees read-only tokens, so they must change nothing at the primary.
-    boolean changes = route.needs() == ApiRoute.Needs.PRIMARY || route.method().equals(DELETE);
-    if (changes && primary == services.node().id() && Tokens.isReadOnly(secret)) {
+    // A replica's host sees both lesser forms, so they must change nothing at the primary.
+    if (changes && Tokens.isReadOnly(RevokingForm.toReadOnly(bearer))) {
       throw Refusal.forbidden("that is the read-only form of a token; send the whole token");
     }
     return call;

@@ -130,6 +130,10 @@ final class Pipeline {
     long limit = unconfirmedBytes + limits.frameBytes();
     while (large == null && isNextReady() && unconfirmedBytes < limit) {
       Queued next = queued.element();
+      if (!next.receipt.begin()) {
+        fail(queued.remove().receipt, "the write was withdrawn");
+        continue;
+      }
       try {
         Entry entry = addMac.apply(store.prepare(next.write, epoch));
         if (next.write instanceof Write.Difference difference && hasParts(difference)) {

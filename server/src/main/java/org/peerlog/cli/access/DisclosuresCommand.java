@@ -12,6 +12,7 @@ import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Screen;
 import org.peerlog.cli.output.Table;
 import org.peerlog.client.PeerClient;
+import org.peerlog.trust.Placement;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -54,10 +55,11 @@ public final class DisclosuresCommand implements Callable<Integer> {
             "Tuples",
             "Query"),
         lines.stream().limit(limit).map(DisclosuresCommand::row).toList());
-    if (copies.size() == 1) {
+    String placement = copies.getFirst().get("/placement").path("placement").asText();
+    if (copies.size() < Placement.read(placement).hosts().size()) {
       Screen.note(
-          "That is only what this copy answered. For all of it, give --url both copies'"
-              + " addresses.");
+          "That is only what %s answered. For all of it, give --url every copy's address."
+              .formatted(copies.size() == 1 ? "this copy" : "these copies"));
     }
     return Exit.OK;
   }

@@ -2,13 +2,19 @@ package org.peerlog.cli.access;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.StringJoiner;
+import org.peerlog.access.RevokingForm;
 import org.peerlog.access.Role;
 import org.peerlog.cli.input.Target;
 import org.peerlog.cli.output.Screen;
 import org.peerlog.cli.output.Table;
+import org.peerlog.client.PeerClient;
+import org.peerlog.client.RefusedException;
+import org.peerlog.client.Tokens;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -79,13 +85,42 @@ public final class TokenCommand {
   }
 
   @Command(
-      description = "Revoke a token at both copies.",
+      description = "Revoke a token at every copy.",
       abbreviateSynopsis = true,
       sortOptions = false)
   void revoke(
       @Parameters(paramLabel = "ID", description = "As listed.") String id, @Mixin Target target)
       throws IOException {
-    JsonNode token = target.connect().revokeToken(id);
-    Screen.say("Revoked the token of " + Screen.harmless(token.path("name").asText()) + ".");
+    PeerClient peer = target.connect();
+    try {
+      JsonNode token = peer.revokeToken(id);
+      Screen.say("Revoked the token of " + Screen.harmless(token.path("name").asText()) + ".");
+    } catch (IOException e) {
+      if (e instanceof RefusedException refused && refused.status() < 500) {
+        throw e;
+      }
+      PeerClient forReplicas =
+          target.connectWith(token -> RevokingForm.of(token).orElse(Tokens.readOnly(token)));
+      var report = new StringJoiner("; ").add(e.getMessage());
+      for (URI node : forReplicas.nodes()) {
+        report.add(node + tellReplica(forReplicas.at(node), id));
+      }
+      throw new IOException(report.toString(), e);
+    }
+  }
+
+  /** Returns what came of it, in words that follow the copy's address. */
+  private static String tellReplica(PeerClient copy, String id) {
+    try {
+      copy.revokeToken(id);
+      return " claims to speak for every copy, which it can't";
+    } catch (IOException e) {
+      if (String.valueOf(e.getMessage()).contains(PeerClient.REVOKED_AT_REPLICA)) {
+        return " has been told, and refuses the token";
+      }
+      return e instanceof RefusedException refused && refused.status() == 403
+          ? " is the primary, or your token is not an owner's"
+          : " could NOT be told";
+    }
   }
 }

@@ -6,6 +6,7 @@ import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.output.Failure;
@@ -70,21 +71,26 @@ public final class Target {
   }
 
   public PeerClient connect() throws IOException {
-    return connect(setting(peer, "PEERLOG_PEER"));
+    return connectWith(UnaryOperator.identity());
+  }
+
+  /** With another form of the user's token. */
+  public PeerClient connectWith(UnaryOperator<String> form) throws IOException {
+    return connect(setting(peer, "PEERLOG_PEER"), form);
   }
 
   /** For a command that knows which peer it needs, unless {@code --at} says otherwise. */
   public PeerClient connectTo(String usualPeer) throws IOException {
-    return connect(Optional.of(peer == null ? usualPeer : peer));
+    return connect(Optional.of(peer == null ? usualPeer : peer), UnaryOperator.identity());
   }
 
-  private PeerClient connect(Optional<String> name) throws IOException {
+  private PeerClient connect(Optional<String> name, UnaryOperator<String> form) throws IOException {
     if (folder != null && urls != null) {
       throw Failure.badInput("give --cluster or --url, not both");
     }
     try {
       Optional<String> remote = folder == null ? setting(urls, "PEERLOG_URL") : Optional.empty();
-      return remote.isPresent() ? byUrl(remote.get(), name) : byCluster(name);
+      return remote.isPresent() ? byUrl(remote.get(), name, form) : byCluster(name, form);
     } catch (IllegalArgumentException e) {
       throw Failure.badInput(String.valueOf(e.getMessage()));
     }
@@ -109,7 +115,7 @@ public final class Target {
     }
   }
 
-  private PeerClient byCluster(Optional<String> name) {
+  private PeerClient byCluster(Optional<String> name, UnaryOperator<String> form) {
     String where =
         setting(folder, "PEERLOG_CLUSTER")
             .orElseThrow(
@@ -118,10 +124,11 @@ public final class Target {
     atExit(cluster::close);
     Cluster.Peer found = cluster.peer(name.orElseThrow(Target::noPeer));
     String own = asAuditor ? found.auditorToken() : found.ownerToken();
-    return cluster.client(found.name(), token == null ? own : token, found.copies());
+    return cluster.client(found.name(), form.apply(token == null ? own : token), found.copies());
   }
 
-  private PeerClient byUrl(String addresses, Optional<String> name) throws IOException {
+  private PeerClient byUrl(String addresses, Optional<String> name, UnaryOperator<String> form)
+      throws IOException {
     List<URI> nodes =
         Stream.of(addresses.split(",", -1)).map(String::strip).map(URI::create).toList();
     Optional<String> named =
@@ -139,6 +146,7 @@ public final class Target {
         nodes,
         (peer == null ? named.or(() -> name) : name).orElseThrow(Target::noPeer),
         setting(token, "PEERLOG_TOKEN")
+            .map(form)
             .orElseThrow(() -> Failure.badInput("give your token, with --token or PEERLOG_TOKEN")));
   }
 

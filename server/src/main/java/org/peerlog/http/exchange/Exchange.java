@@ -65,6 +65,7 @@ public final class Exchange {
   private volatile BooleanSupplier isStranded = () -> false;
   private volatile @Nullable Refusal interruption;
   private Consumer<Refusal> stop = _ -> {};
+  private Consumer<JsonNode> replyListener = _ -> {};
   private boolean isServed;
   private boolean isReplyWritten;
   private boolean isReplyGone;
@@ -164,6 +165,15 @@ public final class Exchange {
     isStranded = condition;
   }
 
+  /**
+   * For a step that must not wait for the next {@link #check}.
+   *
+   * @throws UnauthenticatedException if the token has been revoked or has expired
+   */
+  public void requireLiveToken() {
+    tokenCheck.run();
+  }
+
   /** Interrupts the request if it is stranded, or its token is no longer good. From any thread. */
   void check() {
     if (isStranded.getAsBoolean()) {
@@ -173,7 +183,6 @@ public final class Exchange {
     try {
       tokenCheck.run();
     } catch (UnauthenticatedException e) {
-      tokenCheck = () -> {};
       loop.runOnContext(_ -> interrupt(Refusal.of(e)));
     }
   }
@@ -289,7 +298,13 @@ public final class Exchange {
     return Future.fromCompletionStage(result, loop);
   }
 
+  /** The listener is shown a reply that is one JSON document, before it is sent. */
+  public void onReply(Consumer<JsonNode> listener) {
+    replyListener = listener;
+  }
+
   public Future<?> reply(JsonNode body) {
+    replyListener.accept(body);
     return reply("application/json", Buffer.buffer(body.toString() + '\n'));
   }
 

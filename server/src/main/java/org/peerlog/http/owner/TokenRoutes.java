@@ -1,6 +1,7 @@
 package org.peerlog.http.owner;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -10,12 +11,14 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.peerlog.access.Keyring;
 import org.peerlog.access.Keyrings;
 import org.peerlog.access.Revocation;
 import org.peerlog.access.Token;
 import org.peerlog.client.PeerClient;
 import org.peerlog.directory.NodeAddress;
+import org.peerlog.directory.Peer;
 import org.peerlog.http.exchange.Bodies;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Json;
@@ -28,12 +31,25 @@ import org.slf4j.LoggerFactory;
 public final class TokenRoutes {
   private static final Logger LOG = LoggerFactory.getLogger(TokenRoutes.class);
 
+  /** How long a revocation waits for a write that its token has begun. Clients wait a minute. */
+  private static final long WRITE_WAIT_SECONDS = 45;
+
   private final NodeAddress thisNode;
   private final Keyrings keyrings;
   private final InstantSource clock;
   private final Bodies bodies;
+  private final Function<Peer, CompletableFuture<?>> endRevokedRequests;
 
-  public TokenRoutes(NodeAddress thisNode, Keyrings keyrings, InstantSource clock, Bodies bodies) {
+  /**
+   * @param endRevokedRequests completes once nothing more can be saved under a revoked token
+   */
+  public TokenRoutes(
+      NodeAddress thisNode,
+      Keyrings keyrings,
+      InstantSource clock,
+      Bodies bodies,
+      Function<Peer, CompletableFuture<?>> endRevokedRequests) {
+    this.endRevokedRequests = endRevokedRequests;
     this.thisNode = thisNode;
     this.keyrings = keyrings;
     this.clock = clock;
@@ -52,6 +68,7 @@ public final class TokenRoutes {
   }
 
   private Future<?> create(Call call, TokenRequest request) {
+    call.exchange().requireLiveToken();
     if (tokens(call).size() >= Keyring.MOST_MADE) {
       throw Refusal.tooLarge(
           "a peer may make " + Keyring.MOST_MADE + " tokens; use an identity provider");
@@ -79,7 +96,19 @@ public final class TokenRoutes {
                 () -> Refusal.notFound("there is no token with that id; list them to find it"));
     return call.exchange()
         .await(keyrings.revokeUnlessLastOwner(call.peer(), token, clock.millis()))
-        .compose(outcome -> replyToRevocation(call, token, outcome));
+        .compose(
+            outcome -> awaitWrites(call).compose(_ -> replyToRevocation(call, token, outcome)));
+  }
+
+  private Future<?> awaitWrites(Call call) {
+    return call.exchange()
+        .await(endRevokedRequests.apply(call.peer()).orTimeout(WRITE_WAIT_SECONDS, SECONDS))
+        .recover(
+            _ ->
+                Future.failedFuture(
+                    Refusal.unavailable(
+                        "a write that began before its token was revoked is still being saved;"
+                            + " revoke the token again to learn when that has ended")));
   }
 
   private Future<?> replyToRevocation(Call call, Token token, Revocation outcome) {

@@ -96,6 +96,7 @@ final class AnswerStream implements Queries.Client {
   private final HttpServerResponse response;
   private final Vertx vertx;
   private final ReaderWatch reader;
+  private final ReadRight right;
   private long deadlineTimer = ReaderWatch.NO_TIMER;
   private long rowsSent;
   private long partsSent;
@@ -124,11 +125,13 @@ final class AnswerStream implements Queries.Client {
 
   AnswerStream(
       Call call,
-      QueryRequest request,
+      CheckedQuery.Sound checked,
       List<String> columns,
       Queries.Admitted query,
       Shared shared) {
+    QueryRequest request = checked.request();
     this.call = call;
+    this.right = new ReadRight(call, checked.query(), checked.current());
     this.deadline = request.deadline();
     this.query = query;
     this.id = HexFormat.of().toHexDigits(query.queryId());
@@ -339,6 +342,14 @@ final class AnswerStream implements Queries.Client {
       peers = hasMore ? null : waiting;
       waiting = hasMore ? waiting : null;
       last = hasMore ? null : verdict;
+    }
+    if (right.refusalOfToken() instanceof Refusal why) {
+      interrupted(why);
+      return false;
+    }
+    if (rows.count() > 0 && right.withdrawnRelation() instanceof String relation) {
+      abandon(Missing.Reason.DENIED, "its export of " + relation + " was narrowed meanwhile");
+      return false;
     }
     write(rows, peers, last);
     return hasMore;

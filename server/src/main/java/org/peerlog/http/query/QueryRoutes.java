@@ -101,7 +101,7 @@ public final class QueryRoutes {
                     call.exchange().memory().partOf(admitted.queryId());
                     var sorted = checked.sorted(call, checked.query(), admitted);
                     var query = summed(call, checked, summary, sorted);
-                    new AnswerStream(call, checked.request(), columns, query, streams).start();
+                    new AnswerStream(call, checked, columns, query, streams).start();
                     yield Future.succeededFuture();
                   }
                   case Queries.Busy(Duration retryAfter) -> throw Refusal.busy(retryAfter);

@@ -1,11 +1,22 @@
 package org.peerlog.language.ast;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.error.Span;
 
 /** One item of a rule's body. */
 public sealed interface Literal {
+  /** Itself, or those under its {@code not} or within its braces. */
+  default Stream<Atom> atoms() {
+    return switch (this) {
+      case Atom atom -> Stream.of(atom);
+      case Negation(Atom atom) -> Stream.of(atom);
+      case Comparison _ -> Stream.empty();
+      case Aggregate aggregate -> aggregate.body().stream().flatMap(Literal::atoms);
+    };
+  }
+
   /**
    * @param peer what follows the {@code @}, or null for the rule's own peer, {@code @self} included
    */
