@@ -69,7 +69,7 @@ public final class KnownOwners {
         && last.digest.equals(digestOf(placement));
   }
 
-  private static String digestOf(Placement placement) {
+  static String digestOf(Placement placement) {
     return Keys.sha256(placement.text().getBytes(UTF_8));
   }
 

@@ -52,6 +52,7 @@ public final class NodeFolder implements Supplier<Directory> {
   private final List<BiConsumer<String, byte[]>> departureListeners = new CopyOnWriteArrayList<>();
   private final FileWatch directoryWatch;
   private final FileWatch certificateWatch;
+  private final FileWatch membersWatch;
   private volatile SignedDirectory signed;
   private volatile Credentials credentials;
   private volatile Function<String, byte[]> farewell = _ -> new byte[0];
@@ -68,6 +69,7 @@ public final class NodeFolder implements Supplier<Directory> {
     this.root = root;
     directoryWatch = new FileWatch(root.resolve(DIRECTORY));
     certificateWatch = new FileWatch(root.resolve(CERTIFICATE));
+    membersWatch = new FileWatch(root.resolve(KnownMembers.FILE));
     configuration = Configuration.read(root.resolve(CONFIGURATION));
     X509Certificate authority = TextFiles.parse(root.resolve(AUTHORITY), Pem::certificate);
     signed =
@@ -83,7 +85,7 @@ public final class NodeFolder implements Supplier<Directory> {
     } catch (TrustException e) {
       throw new ConfigException(root.resolve(DIRECTORY) + ": " + e.getMessage(), e);
     }
-    inUse = signed.directory();
+    inUse = asKnownHere();
     if (Files.exists(root.resolve(DISMISSAL))) {
       try {
         dismiss(
@@ -302,7 +304,7 @@ public final class NodeFolder implements Supplier<Directory> {
     if (isListed) {
       isDismissed = false;
     }
-    inUse = isListed ? offered.directory() : withoutOwnPeers(Dismissal.NO_PEER);
+    inUse = isListed ? asKnownHere() : withoutOwnPeers(Dismissal.NO_PEER);
     LOG.info("Now using directory {}", offered.serial());
     directoryListeners.forEach(listener -> listener.accept(inUse));
     isDismissed = !isListed;
@@ -361,9 +363,14 @@ public final class NodeFolder implements Supplier<Directory> {
     return isDismissed;
   }
 
-  private Directory withoutOwnPeers(String keptPeer) {
+  private Directory asKnownHere() {
     return signed
         .directory()
+        .withUnknownOwners(KnownMembers.withUnknownOwners(root, signed.register()));
+  }
+
+  private Directory withoutOwnPeers(String keptPeer) {
+    return asKnownHere()
         .without(peer -> peer.livesOn(id()) && !peer.name().toString().equals(keptPeer));
   }
 
@@ -390,6 +397,10 @@ public final class NodeFolder implements Supplier<Directory> {
       if (directoryWatch.hasChanged()) {
         refreshDirectory(root.resolve(DIRECTORY));
       }
+      if (membersWatch.hasChanged() && inUse.peers().stream().anyMatch(inUse::hasUnknownOwner)) {
+        inUse = inUse.withUnknownOwners(KnownMembers.withUnknownOwners(root, signed.register()));
+        directoryListeners.forEach(listener -> listener.accept(inUse));
+      }
     } catch (ConfigException e) {
       LOG.warn("Ignoring a changed directory. {}", e.getMessage());
     }
@@ -404,7 +415,7 @@ public final class NodeFolder implements Supplier<Directory> {
         && !ownKey().equals(formerKey)
         && signed.directory().keyOf(id()).equals(ownKey())) {
       isDismissed = false; // The directory that names the new key came just before the key.
-      inUse = signed.directory();
+      inUse = asKnownHere();
       directoryListeners.forEach(listener -> listener.accept(inUse));
     }
   }

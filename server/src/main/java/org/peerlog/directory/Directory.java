@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.value.ByteWriter;
@@ -25,6 +26,7 @@ public final class Directory {
   private final List<Peer> peers;
   private final Map<Integer, String> keys;
   private final Map<Integer, Moves> moves;
+  private final Set<String> unknownOwners;
   private final Int2ObjectMap<NodeAddress> nodesById = new Int2ObjectOpenHashMap<>();
   private final @Nullable Peer[] peersById;
   private final Map<Row, Peer> peersByName = new Object2ObjectOpenHashMap<>();
@@ -49,6 +51,17 @@ public final class Directory {
       List<Peer> peers,
       Map<Integer, String> keys,
       Map<Integer, Moves> moves) {
+    this(serial, nodes, peers, keys, moves, Set.of());
+  }
+
+  private Directory(
+      long serial,
+      List<NodeAddress> nodes,
+      List<Peer> peers,
+      Map<Integer, String> keys,
+      Map<Integer, Moves> moves,
+      Set<String> unknownOwners) {
+    this.unknownOwners = Set.copyOf(unknownOwners);
     this.keys = Map.copyOf(keys);
     this.moves = Map.copyOf(moves);
     this.offCopiesDigest =
@@ -77,7 +90,23 @@ public final class Directory {
   /** The same, as a node uses it that may no longer serve some of the peers. */
   public Directory without(Predicate<Peer> unwanted) {
     return new Directory(
-        serial, nodes, peers.stream().filter(unwanted.negate()).toList(), keys, moves);
+        serial,
+        nodes,
+        peers.stream().filter(unwanted.negate()).toList(),
+        keys,
+        moves,
+        unknownOwners);
+  }
+
+  /** The same, as a node uses it that knows the peers with these names by other owners' keys. */
+  public Directory withUnknownOwners(Set<String> names) {
+    return names.equals(unknownOwners)
+        ? this
+        : new Directory(serial, nodes, peers, keys, moves, names);
+  }
+
+  public boolean hasUnknownOwner(Peer peer) {
+    return !unknownOwners.isEmpty() && unknownOwners.contains(peer.name().toString());
   }
 
   public long serial() {

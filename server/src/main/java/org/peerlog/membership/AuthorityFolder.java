@@ -1,5 +1,6 @@
 package org.peerlog.membership;
 
+import static java.util.stream.Collectors.joining;
 import static org.peerlog.membership.DirectoryRules.unknown;
 
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import org.peerlog.config.ConfigException;
 import org.peerlog.config.NodeFolder;
@@ -26,10 +28,12 @@ import org.peerlog.trust.Claims;
 import org.peerlog.trust.Dismissal;
 import org.peerlog.trust.Endpoint;
 import org.peerlog.trust.JoinRequest;
+import org.peerlog.trust.Keys;
 import org.peerlog.trust.Pem;
 import org.peerlog.trust.Placement;
 import org.peerlog.trust.Register;
 import org.peerlog.trust.SignedDirectory;
+import org.peerlog.trust.Standby;
 
 /**
  * The administrator's side: the authority's keys, the latest directory and the certificates issued.
@@ -110,7 +114,8 @@ public final class AuthorityFolder {
           Authority authority = current();
           for (JoinRequest request : requests) {
             issued.replace(
-                request.claims().node(), authority.issue(request, Instant.now(), lifetime));
+                request.claims().node(),
+                authority.issue(request, Standby.of(request, register), Instant.now(), lifetime));
           }
           return register;
         });
@@ -198,7 +203,9 @@ public final class AuthorityFolder {
               var same =
                   new JoinRequest(
                       Claims.of(last), Endpoint.of(node.address()), last.getPublicKey());
-              issued.replace(node.address().name(), next.issue(same, now, left));
+              issued.replace(
+                  node.address().name(),
+                  next.issue(same, Standby.of(same, before.register()), now, left));
             }
           }
         });
@@ -353,7 +360,32 @@ public final class AuthorityFolder {
 
   private String trustFile(Register register, AuthorityChain chain) {
     Instant now = Instant.now();
-    return issued.trustFile(trusted(chain), register, now) + chain.retiredKeys(now);
+    return issued.trustFile(trusted(chain), register, now)
+        + chain.retiredKeys(now)
+        + unplacedKeys(register);
+  }
+
+  /**
+   * A certificate that named a peer before it joined has no {@link Standby} for it. So if the peer
+   * joins on other nodes, {@code ca.pem} says so until its owner signs for that key.
+   */
+  private String unplacedKeys(Register next) {
+    Set<String> lines = new TreeSet<>();
+    TextFiles.read(certificateFile()).lines().filter(Standby::isUnplacedLine).forEach(lines::add);
+    Register last = directory().register();
+    for (X509Certificate certificate : issued.all()) {
+      for (String peer : Claims.of(certificate).peers()) {
+        if (next.placements().containsKey(peer)
+            && !last.placements().containsKey(peer)
+            && removed.lastPlacement(peer).isEmpty()) {
+          lines.add(Standby.unplacedLine(Keys.fingerprint(certificate.getPublicKey()), peer));
+        }
+      }
+    }
+    for (Placement placed : next.placements().values()) {
+      placed.keys().forEach(key -> lines.remove(Standby.unplacedLine(key, placed.peer())));
+    }
+    return lines.stream().map(line -> line + "\n").collect(joining());
   }
 
   private interface Step {

@@ -112,7 +112,7 @@ record IssuedCertificates(Path folder) {
         .isPresent();
   }
 
-  private List<X509Certificate> all() {
+  List<X509Certificate> all() {
     if (!Files.isDirectory(folder)) {
       return List.of();
     }

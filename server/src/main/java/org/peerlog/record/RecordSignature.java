@@ -15,11 +15,16 @@ import java.security.cert.X509Certificate;
 import java.security.interfaces.ECPrivateKey;
 import java.security.interfaces.ECPublicKey;
 import java.text.ParseException;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.trust.AuthorityChain;
 import org.peerlog.trust.Claims;
 import org.peerlog.trust.Credentials;
+import org.peerlog.trust.Keys;
+import org.peerlog.trust.Placement;
+import org.peerlog.trust.Standby;
 import org.peerlog.trust.TrustException;
 
 /**
@@ -32,18 +37,27 @@ import org.peerlog.trust.TrustException;
  * @param asker the name of the token or the person that asked
  * @param authorities the text of the {@link AuthorityChain} at the time
  */
-public record RecordSignature(X509Certificate certificate, String asker, String authorities) {
+public record RecordSignature(
+    X509Certificate certificate, String peer, String asker, String authorities) {
   private static final JOSEObjectType TYPE = new JOSEObjectType("peerlog-record+jws");
 
-  /** A node's key as it is now. */
-  public record Signer(Credentials credentials, AuthorityChain authorities) {
+  /**
+   * A node's key as it is now.
+   *
+   * @param placements by peer
+   */
+  public record Signer(
+      Credentials credentials, AuthorityChain authorities, Map<String, Placement> placements) {
     public String sign(RecordHead head, RowHashes rows, String asker) {
-      Map<String, Object> claims =
-          Map.of(
-              "iss", head.peer(),
-              "sub", asker,
-              "content", head.contentHash(rows),
-              "authorities", authorities.text());
+      Map<String, Object> claims = new LinkedHashMap<>();
+      claims.put("iss", head.peer());
+      claims.put("sub", asker);
+      claims.put("content", head.contentHash(rows));
+      claims.put("authorities", authorities.text());
+      if (Standby.of(credentials.certificate()).includes(head.peer())
+          && placements.get(head.peer()) instanceof Placement placement) {
+        claims.put("placement", placement.text());
+      }
       try {
         JWSHeader header =
             new JWSHeader.Builder(JWSAlgorithm.ES256)
@@ -81,16 +95,29 @@ public record RecordSignature(X509Certificate certificate, String asker, String 
       if (!head.contentHash(hashes).equals(claims.get("content"))) {
         throw new TrustException("it has been changed since it was signed");
       }
-      if (!Claims.of(chain.getFirst()).peers().contains(head.peer())) {
+      if (!Claims.of(chain.getFirst()).peers().contains(head.peer())
+          || !wasPlaced(head.peer(), chain.getFirst(), claims.get("placement"))) {
         throw new TrustException("it is signed by a node that does not speak for " + head.peer());
       }
       return new RecordSignature(
           chain.getFirst(),
+          head.peer(),
           String.valueOf(claims.get("sub")),
           String.valueOf(claims.get("authorities")));
     } catch (ParseException | JOSEException e) {
       throw new TrustException("its signature is damaged or forged", e);
     }
+  }
+
+  /** The authority vouches for it, unless the node only stood by. Then the owner must. */
+  private static boolean wasPlaced(String peer, X509Certificate signer, @Nullable Object claim) {
+    Standby standby = Standby.of(signer);
+    return !standby.includes(peer)
+        || (claim instanceof String text
+            && Placement.read(text) instanceof Placement placement
+            && placement.peer().equals(peer)
+            && standby.isByOwner(placement)
+            && placement.names(Keys.fingerprint(signer.getPublicKey())));
   }
 
   /** The name of the node that signed. */

@@ -11,6 +11,7 @@ import org.peerlog.trust.AuthorityChain;
 import org.peerlog.trust.Credentials;
 import org.peerlog.trust.Keys;
 import org.peerlog.trust.Pem;
+import org.peerlog.trust.Standby;
 import org.peerlog.trust.TrustException;
 
 /**
@@ -71,6 +72,9 @@ public final class RecordTrust {
       throw new TrustException("its signer's certificate was not valid at its date");
     }
     String key = Keys.fingerprint(signer.getPublicKey());
+    if (file.lines().anyMatch(Standby.unplacedLine(key, signature.peer())::equals)) {
+      throw new TrustException("it is signed by a node that has never held " + signature.peer());
+    }
     REVOKED
         .matcher(file)
         .results()

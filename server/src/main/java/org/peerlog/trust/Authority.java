@@ -64,9 +64,18 @@ public record Authority(KeyPair keys, X509Certificate certificate) {
 
   /** A certificate for both ends of a link, and for HTTPS under the node's host name. */
   public X509Certificate issue(JoinRequest request, Instant now, Duration lifetime) {
-    GeneralName[] names = {
-      nameOf(request.endpoint().host()), JoinRequest.uri(request.claims().uri())
-    };
+    return issue(request, Standby.NONE, now, lifetime);
+  }
+
+  /** The same, for a node that does not hold all the members that it names. */
+  public X509Certificate issue(
+      JoinRequest request, Standby standby, Instant now, Duration lifetime) {
+    var names = new ArrayList<GeneralName>();
+    names.add(nameOf(request.endpoint().host()));
+    names.add(JoinRequest.uri(request.claims().uri()));
+    if (!standby.equals(Standby.NONE)) {
+      names.add(JoinRequest.uri(standby.uri()));
+    }
     KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
     var issuer = X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded());
     try {
@@ -75,7 +84,10 @@ public record Authority(KeyPair keys, X509Certificate certificate) {
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
               .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
-              .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names))
+              .addExtension(
+                  Extension.subjectAlternativeName,
+                  false,
+                  new GeneralNames(names.toArray(GeneralName[]::new)))
               .addExtension(
                   Extension.authorityKeyIdentifier,
                   false,

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.peerlog.value.Names;
@@ -38,18 +39,27 @@ public record Claims(String node, SortedSet<String> peers) {
   }
 
   public static Claims of(X509Certificate certificate) {
+    return alternativeName(certificate, SCHEME)
+        .map(Claims::parse)
+        .orElseThrow(() -> new TrustException("the certificate is not that of a node"));
+  }
+
+  /** The first URI with that scheme. */
+  static Optional<String> alternativeName(X509Certificate certificate, String scheme) {
     try {
       Collection<List<?>> names =
           Objects.requireNonNullElse(certificate.getSubjectAlternativeNames(), List.of());
       for (List<?> name : names) {
-        if (URI_NAME.equals(name.get(0)) && name.get(1) instanceof String uri && isClaim(uri)) {
-          return parse(uri);
+        if (URI_NAME.equals(name.get(0))
+            && name.get(1) instanceof String uri
+            && uri.startsWith(scheme)) {
+          return Optional.of(uri);
         }
       }
     } catch (CertificateParsingException e) {
       throw new TrustException("the certificate's names are damaged", e);
     }
-    throw new TrustException("the certificate is not that of a node");
+    return Optional.empty();
   }
 
   public static void checkName(String kind, String name) {
@@ -58,10 +68,6 @@ public record Claims(String node, SortedSet<String> peers) {
           "\"%s\" cannot name a %s: use up to 63 of a-z, 0-9, _ and -, starting with a letter"
               .formatted(name, kind));
     }
-  }
-
-  static boolean isClaim(String uri) {
-    return uri.startsWith(SCHEME);
   }
 
   static Claims parse(String uri) {

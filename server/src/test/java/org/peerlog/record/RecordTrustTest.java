@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,6 +26,7 @@ import org.peerlog.trust.Endpoint;
 import org.peerlog.trust.JoinRequest;
 import org.peerlog.trust.Keys;
 import org.peerlog.trust.Pem;
+import org.peerlog.trust.Placement;
 
 class RecordTrustTest {
   private static final Instant LONG_AGO = Instant.parse("2001-01-01T00:00:00Z");
@@ -80,10 +82,14 @@ class RecordTrustTest {
         AuthorityChain.of(authority.certificate())
             .rotatedTo(stranger.certificate(), stranger.keys().getPrivate());
     assertThatThrownBy(
-            () -> trust.check(signedBy(new RecordSignature.Signer(forger, before)), LONG_AGO))
+            () ->
+                trust.check(
+                    signedBy(new RecordSignature.Signer(forger, before, Map.of())), LONG_AGO))
         .hasMessageContaining("not a node of this consortium's");
     assertThatThrownBy(
-            () -> trust.check(signedBy(new RecordSignature.Signer(forger, after)), LONG_AGO))
+            () ->
+                trust.check(
+                    signedBy(new RecordSignature.Signer(forger, after, Map.of())), LONG_AGO))
         .hasMessageContaining("not endorsed");
   }
 
@@ -93,7 +99,7 @@ class RecordTrustTest {
     var chain =
         AuthorityChain.of(authority.certificate())
             .rotatedTo(next.certificate(), authority.keys().getPrivate());
-    var signer = new RecordSignature.Signer(node(next, "acme").credentials(), chain);
+    var signer = new RecordSignature.Signer(node(next, "acme").credentials(), chain, Map.of());
     assertThat(trust.check(signedBy(signer), LONG_AGO)).isEmpty();
   }
 
@@ -103,7 +109,8 @@ class RecordTrustTest {
     NodeFolder node = NodeFolder.open(folder.resolve("nodes/n0"));
     RecordSignature signature =
         signedBy(
-            new RecordSignature.Signer(node.credentials(), node.signedDirectory().authorities()));
+            new RecordSignature.Signer(
+                node.credentials(), node.signedDirectory().authorities(), Map.of()));
     AuthorityFolder consortium = AuthorityFolder.open(folder.resolve("authority"));
     consortium.rotateKey();
     assertThat(
@@ -136,6 +143,68 @@ class RecordTrustTest {
         .hasMessageContaining("revoked before its date");
   }
 
+  @Test
+  void aNodeThatAskedToStandByForAPeerSignsForItOnlyOnItsOwnersWord(@TempDir Path folder) {
+    AuthorityFolder consortium = AuthorityFolder.create(folder);
+    KeyPair owner = Keys.generate();
+    KeyPair keys = Keys.generate();
+    List<JoinRequest> own = List.of(request(0, Keys.generate()), request(1, Keys.generate()));
+    Placement first = place(owner, own.getFirst(), own.getLast());
+    consortium.admit(own, List.of(first), Set.of(), Duration.ofDays(9));
+    JoinRequest rival = request(2, keys);
+    consortium.admit(List.of(rival), List.of(), Set.of(), Duration.ofDays(9));
+    consortium.rotateKey();
+
+    for (Placement shown : List.of(first, place(Keys.generate(), own.getFirst(), rival))) {
+      assertThatThrownBy(() -> signedBy(signer(consortium, keys, Map.of("acme", shown))))
+          .hasMessageContaining("does not speak for acme");
+    }
+    assertThatThrownBy(() -> signedBy(signer(consortium, keys, Map.of())))
+        .hasMessageContaining("does not speak for acme");
+    var placed = Map.of("acme", place(owner, own.getFirst(), rival));
+    assertThat(signedBy(signer(consortium, keys, placed)).node()).isEqualTo("n2");
+  }
+
+  @Test
+  void aNodeThatNamedAPeerBeforeItJoinedElsewhereDoesNotSignForIt(@TempDir Path folder) {
+    AuthorityFolder consortium = AuthorityFolder.create(folder);
+    KeyPair keys = Keys.generate();
+    consortium.admit(List.of(request(2, keys)), List.of(), Set.of(), Duration.ofDays(9));
+    List<JoinRequest> own = List.of(request(0, Keys.generate()), request(1, Keys.generate()));
+    Placement first = place(Keys.generate(), own.getFirst(), own.getLast());
+    consortium.admit(own, List.of(first), Set.of(), Duration.ofDays(9));
+    consortium.admit(own, List.of(), Set.of(), Duration.ofDays(9));
+
+    RecordTrust latest = TextFiles.parse(consortium.certificateFile(), RecordTrust::new);
+    assertThatThrownBy(() -> latest.check(signedBy(signer(consortium, keys, Map.of())), now))
+        .hasMessageContaining("never held acme");
+    assertThat(TextFiles.read(consortium.certificateFile())).containsOnlyOnce("unplaced-key");
+  }
+
+  private static JoinRequest request(int node, KeyPair keys) {
+    var endpoint = new Endpoint("localhost", 7400 + 4 * node, 7401 + 4 * node);
+    return new JoinRequest(Claims.of("n" + node, List.of("acme")), endpoint, keys.getPublic());
+  }
+
+  private Placement place(KeyPair owner, JoinRequest primary, JoinRequest replica) {
+    return Placement.sign(
+        owner,
+        "acme",
+        now,
+        Placement.Host.of(primary),
+        Placement.Host.of(replica),
+        Placement.NOBODY);
+  }
+
+  private static RecordSignature.Signer signer(
+      AuthorityFolder consortium, KeyPair keys, Map<String, Placement> placements) {
+    return new RecordSignature.Signer(
+        new Credentials(
+            keys.getPrivate(), consortium.issued("n2"), List.of(consortium.certificate())),
+        consortium.directory().authorities(),
+        placements);
+  }
+
   private static RecordSignature.Signer node(Authority issuer, String peer) {
     KeyPair keys = Keys.generate();
     var request =
@@ -144,7 +213,8 @@ class RecordTrustTest {
     var certificate = issuer.issue(request, LONG_AGO, Duration.ofDays(730));
     return new RecordSignature.Signer(
         new Credentials(keys.getPrivate(), certificate, List.of(issuer.certificate())),
-        AuthorityChain.of(issuer.certificate()));
+        AuthorityChain.of(issuer.certificate()),
+        Map.of());
   }
 
   private static RecordSignature signedBy(RecordSignature.Signer signer) {
