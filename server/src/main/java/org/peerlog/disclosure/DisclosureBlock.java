@@ -38,14 +38,23 @@ final class DisclosureBlock {
   }
 
   void add(Disclosures.Disclosure disclosure, long nowMillis) {
-    // The time is stored plus one, since zero marks a gap.
-    body.putVarint(Math.max(0, nowMillis - startMillis) + 1).putLong(disclosure.query());
-    body.putVarint(disclosure.version());
+    begin(nowMillis, disclosure.query(), disclosure.version());
     putName(disclosure.caller().name());
     putName(disclosure.origin().name());
     putName(disclosure.asker());
     putName(disclosure.relation());
     body.putVarint(disclosure.bindings()).putVarint(disclosure.tuples());
+  }
+
+  void add(Disclosed.Entry entry) {
+    begin(entry.timeMillis(), entry.query(), entry.version());
+    List.of(entry.caller(), entry.origin(), entry.asker(), entry.relation()).forEach(this::putName);
+    body.putVarint(entry.bindings()).putVarint(entry.tuples());
+  }
+
+  private void begin(long timeMillis, long query, long version) {
+    // The time is stored plus one, since zero marks a gap.
+    body.putVarint(Math.max(0, timeMillis - startMillis) + 1).putLong(query).putVarint(version);
     lines++;
   }
 

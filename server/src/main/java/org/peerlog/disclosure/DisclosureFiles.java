@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
@@ -19,8 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One peer's disclosure log on disk: numbered segments, of which the oldest go when the budget is
- * used up. Not thread-safe.
+ * One peer's disclosure log on disk: numbered segments, of which the oldest are folded into segment
+ * 0, the {@link DisclosureTotals}, when the budget is used up. Not thread-safe.
  *
  * <p>A process never appends to what another wrote, or after a failed write, so a torn block is
  * always a segment's last. A place in the log is a segment's number in the upper half of a long,
@@ -29,6 +30,7 @@ import org.slf4j.LoggerFactory;
 final class DisclosureFiles implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DisclosureFiles.class);
   private static final long MAX_SEGMENT_BYTES = 8 << 20;
+  private static final int TOTALS = 0;
   private static final Pattern NAME = Pattern.compile("[0-9]{9}\\.log");
 
   private final Path folder;
@@ -99,18 +101,53 @@ final class DisclosureFiles implements AutoCloseable {
     Durable.createFolder(folder);
     List<Integer> segments = segments();
     long bytes = 0;
+    var surplus = new ArrayList<Integer>();
     for (int segment : segments.reversed()) {
       bytes += Files.size(path(segment));
-      if (bytes > budgetBytes && segment != segments.getLast()) {
-        Files.delete(path(segment));
-        LOG.info("removed {}, the oldest part of a full disclosure log", path(segment));
+      if (bytes > budgetBytes && segment != segments.getLast() && segment != TOTALS) {
+        surplus.addFirst(segment);
       }
+    }
+    if (!surplus.isEmpty()) {
+      fold(surplus);
     }
     // A full disk leaves the newest empty. Another for each retry would use up the inodes too.
     int newest = segments.isEmpty() ? 0 : segments.getLast();
+    return create(path(newest > 0 && Files.size(path(newest)) == 0 ? newest : newest + 1));
+  }
+
+  /** A crash may leave some of them to be counted twice, but none to be lost. */
+  private void fold(List<Integer> oldest) throws IOException {
+    var totals = new DisclosureTotals();
+    if (Files.exists(path(TOTALS))) {
+      totals.add(Files.readAllBytes(path(TOTALS)));
+    }
+    for (int segment : oldest) {
+      totals.add(Files.readAllBytes(path(segment)));
+    }
+    Path draft = folder.resolve("totals.new");
+    try (FileChannel file = create(draft)) {
+      for (ByteBuffer block = totals.toBlock(); block.hasRemaining(); ) {
+        file.write(block);
+      }
+      file.force(false);
+    }
+    Files.move(draft, path(TOTALS), StandardCopyOption.ATOMIC_MOVE);
+    Durable.sync(folder);
+    for (int segment : oldest) {
+      Files.delete(path(segment));
+      LOG.info(
+          "kept only the totals of {}, the oldest part of a full disclosure log", path(segment));
+    }
+  }
+
+  private static FileChannel create(Path file) throws IOException {
     return FileChannel.open(
-        path(newest > 0 && Files.size(path(newest)) == 0 ? newest : newest + 1),
-        Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE),
+        file,
+        Set.of(
+            StandardOpenOption.CREATE,
+            StandardOpenOption.TRUNCATE_EXISTING,
+            StandardOpenOption.WRITE),
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
   }
 

@@ -49,6 +49,7 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
   private final long budgetBytes;
   private final InstantSource clock;
   private final Counter lost;
+  private final GuessBudgets guesses;
   private final Map<Text, Book> books = new ConcurrentHashMap<>();
   private final ScheduledExecutorService writer =
       Executors.newSingleThreadScheduledExecutor(
@@ -66,6 +67,7 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
     this.folder = folder;
     this.budgetBytes = budgetBytes;
     this.clock = clock;
+    this.guesses = new GuessBudgets(clock);
     this.lost =
         Counter.builder("peerlog.disclosures.lost")
             .description("Entries of the disclosure log that could not be written")
@@ -122,6 +124,11 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
     if (!books.containsKey(peer) && !Files.exists(folder.resolve(peer.toString()))) {
       books.computeIfAbsent(peer, Book::new).addGap(clock.millis());
     }
+  }
+
+  @Override
+  public GuessBudgets guesses() {
+    return guesses;
   }
 
   @Override

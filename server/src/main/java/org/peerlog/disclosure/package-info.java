@@ -6,6 +6,7 @@
  *
  * <ul>
  *   <li>Entries that are not yet written: two blocks of 8 MiB for each peer; more become a gap.
+ *   <li>Wrong part numbers ({@code GuessBudgets}): 5,000 hashes for each member and peer.
  *   <li>Files: {@code access.disclosure-log}.
  * </ul>
  */

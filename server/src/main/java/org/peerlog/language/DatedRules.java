@@ -129,7 +129,12 @@ final class DatedRules {
     if (!(program.relation("accepted") instanceof Relation accepted)) {
       return Optional.empty();
     }
-    List<Certifier> certifiers = CertificateRules.certifiersOf(program);
+    // A call to a certifier shows its name, which only those who may ask for evidence may learn.
+    List<Certifier> certifiers =
+        program.relation("evidence") instanceof Relation evidence
+                && evidence.export().includes(accepted.export())
+            ? CertificateRules.certifiersOf(program)
+            : List.of();
     int ifSteady =
         certifiers.isEmpty() ? datedness() : new DatedRules(program, certifiers).datedness();
     List<Rule> rules = new ArrayList<>();

@@ -80,6 +80,17 @@ public final class FormRelations {
         name, List.of(name.equals(IS_DATED) ? "accepted" : name));
   }
 
+  /** For a dossier, how many columns it packs of the first of its {@link #writtenNames}. */
+  public static List<Integer> packWidths(String name) {
+    return switch (name) {
+      case DossierRules.DOSSIER, DossierRules.RECALL -> List.of(6, 3);
+      case DossierRules.OUTLOOK -> List.of(6, 3, 1);
+      case PREFIX + "bill" -> List.of(1, 4);
+      case PREFIX + "evidence" -> List.of(6);
+      default -> List.of();
+    };
+  }
+
   /**
    * The relation that answers a call of that name: itself, unless it is a dossier that is not open.
    */

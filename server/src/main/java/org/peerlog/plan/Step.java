@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Index;
 import org.peerlog.language.ast.Literal;
+import org.peerlog.language.ast.Rule;
 import org.peerlog.proof.Proof;
 import org.peerlog.value.KeyedHash;
 import org.peerlog.value.Value;
@@ -83,6 +84,7 @@ public sealed interface Step {
    *
    * @param reveals the relations that it tells something about
    * @param revealsOthers whether some of those may be another peer's
+   * @param rule null unless it has several premises. The body begins with those, in their order.
    */
   record Cite(
       int slot,
@@ -92,7 +94,8 @@ public sealed interface Step {
       List<Optional<Operand>> arguments,
       List<Operand> premises,
       List<String> reveals,
-      boolean revealsOthers)
+      boolean revealsOthers,
+      @Nullable Rule rule)
       implements Step {
     @Override
     public int hashCode() {
@@ -104,7 +107,14 @@ public sealed interface Step {
               relation,
               KeyedHash.ofParts(arguments),
               KeyedHash.ofParts(premises),
-              KeyedHash.ofParts(reveals)));
+              KeyedHash.ofParts(reveals),
+              rule == null
+                  ? 0
+                  : KeyedHash.ofParts(
+                      rule.body().stream()
+                          .flatMap(Literal::atoms)
+                          .map(Literal.Atom::span)
+                          .toList())));
     }
   }
 

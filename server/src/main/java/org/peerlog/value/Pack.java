@@ -96,6 +96,29 @@ public final class Pack {
     out.putByte(';');
   }
 
+  /** How many values the pack has that is this row's only value. It is 0 for any but a text. */
+  public static int countValues(Row encoded) {
+    ByteReader in = encoded.reader();
+    if (in.getInt() == ByteWriter.NOT_TEXT) {
+      return 0;
+    }
+    byte[] bytes = encoded.bytes();
+    int count = 0;
+    for (int at = in.position(); at < encoded.to() && bytes[at] >= 0; count++) {
+      at = bytes[at] > 0 ? at + bytes[at] : afterMarked(bytes, at + 1, encoded.to());
+    }
+    return count;
+  }
+
+  private static int afterMarked(byte[] bytes, int letter, int end) {
+    int stop = letter + 1;
+    while (stop < end && bytes[stop] != ';') {
+      stop++;
+    }
+    boolean isText = stop < end && bytes[letter] == 't';
+    return stop + 1 + (isText ? Math.max(0, smallNumber(bytes, letter + 1, stop)) : 0);
+  }
+
   /**
    * Points the view, which is of a pack's text, at all its values as one row. Returns false if the
    * pack is malformed, which a member's own may be.

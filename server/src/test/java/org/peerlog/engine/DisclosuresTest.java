@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Entries are given as "peer relation bindings tuples". */
 class DisclosuresTest {
@@ -82,5 +83,24 @@ class DisclosuresTest {
     assertThat(peers.asOwner("?- stored(X). ").missing()).isEmpty();
     assertThat(peers.asOwner("?- mixed(X), chain(X, Y).").missing()).isEmpty();
     assertThat(peers.disclosed()).containsExactly("b at 1 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 900})
+  void aFormIsLoggedWithTheLinesThatItTookWhetherOrNotTheyFitInAPack(int lines) {
+    var bill = new StringBuilder(Forms.RULES + "outside(tapeco).");
+    for (int i = 0; i < lines; i++) {
+      bill.append("bom(gear, tape%d, tapeco, 1).".formatted(i));
+    }
+    var forms = new Forms(Forms.assembly("wing", "gear", "b"), bill.toString());
+    assertThat(forms.ask("upstream", "part", "wing").missing()).isEmpty();
+    forms.peers.pass(5000);
+
+    assertThat(
+            forms.peers.disclosed().stream()
+                .filter(entry -> entry.startsWith("b component "))
+                .mapToInt(entry -> Integer.parseInt(entry.substring(entry.lastIndexOf(' ') + 1)))
+                .sum())
+        .isEqualTo(lines);
   }
 }

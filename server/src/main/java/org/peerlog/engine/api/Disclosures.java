@@ -30,4 +30,8 @@ public interface Disclosures {
   }
 
   void record(Disclosure disclosure);
+
+  default Guesses guesses() {
+    return Guesses.UNLIMITED;
+  }
 }

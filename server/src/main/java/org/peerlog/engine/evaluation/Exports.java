@@ -2,6 +2,7 @@ package org.peerlog.engine.evaluation;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
@@ -121,6 +122,12 @@ public final class Exports {
     String relation = FormRelations.writtenName(goal.relation());
     Program current = peer.snapshot.currentProgram();
     if (caller != null && !isExportedTo(peer, relation, caller)) {
+      if (doubted(peer, caller) instanceof Peer reader
+          && isExported(peer, relation, export -> export instanceof Export.To)) {
+        return peer.missing(
+            Missing.Reason.DENIED,
+            "its node has not accepted the new owner's key of " + reader.name());
+      }
       return current.relation(relation) == null
               && peer.snapshot.program().relation(relation) == null
           ? peer.missing(Missing.Reason.UNKNOWN_RELATION, lackOf(relation, caller, peer.query))
@@ -139,6 +146,22 @@ public final class Exports {
             Missing.Reason.UNKNOWN_RELATION,
             "it has no relation %s with %d columns"
                 .formatted(goal.relation(), goal.adornment().arity()));
+  }
+
+  /** For a call to a name that no member has. The name is left out if it is a private value. */
+  public static Missing unknownPeer(PeerContext peer, Plan caller, Goal goal, String name) {
+    return caller.source().isQueryText()
+            || peer.isAskedByOwner()
+            || peer.secrets()
+                .toOrigin(relation -> isExportedTo(peer, relation, peer.query.origin))
+                .showsCalleeOf(FormRelations.writtenName(goal.relation()))
+        ? new Missing(
+            name,
+            Missing.Reason.UNKNOWN_PEER,
+            "a call at " + peer.name() + " names it, but it is not in the directory")
+        : peer.missing(
+            Missing.Reason.UNKNOWN_PEER,
+            "its rules call a name that is not in the directory, and only its owner may see which");
   }
 
   /** The caller chose that name, and could make it say anything, so a third peer is named first. */
@@ -169,7 +192,19 @@ public final class Exports {
     return isExported(
         peer,
         relation,
-        export -> export.admits(peer.name(), peer.query.origin.name(), caller.name()));
+        export ->
+            export.admits(peer.name(), peer.query.origin.name(), caller.name())
+                && (export instanceof Export.Public || doubted(peer, caller) == null));
+  }
+
+  /** An export names a member, and must not pass to whoever is given that name later. */
+  private static @Nullable Peer doubted(PeerContext peer, Peer caller) {
+    for (Peer reader : List.of(peer.query.origin, caller)) {
+      if (reader.id() != peer.id() && peer.query.directory.hasUnknownOwner(reader)) {
+        return reader;
+      }
+    }
+    return null;
   }
 
   private static boolean isExported(PeerContext peer, String relation, Predicate<Export> test) {

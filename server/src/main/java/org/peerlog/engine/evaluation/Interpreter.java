@@ -1,6 +1,7 @@
 package org.peerlog.engine.evaluation;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.FormRelations;
@@ -12,6 +13,7 @@ import org.peerlog.plan.Plan;
 import org.peerlog.plan.Step;
 import org.peerlog.plan.Target;
 import org.peerlog.store.Page;
+import org.peerlog.value.Row;
 import org.peerlog.value.Value;
 
 /**
@@ -116,7 +118,7 @@ class Interpreter {
           }
         }
       } else if (page.rest() != null) {
-        page = counted((Step.Lookup) branch.step(), peer.nextPage(page), false, out);
+        page = counted(branch, peer.nextPage(page), false, out);
         row = 0;
       }
       if (row == page.rows() && page.rest() == null) {
@@ -202,9 +204,25 @@ class Interpreter {
     if (answers == null) {
       usage.isRepeatable = false;
     } else if (!plan.source().isQueryText()) {
-      usage.noteOwnRead(caller.plan, plan.goal().relation(), 1, answers.rows());
+      noteOwnRead(caller.plan, plan, answers);
     }
     return answers;
+  }
+
+  private void noteOwnRead(Plan reader, Plan read, Page answers) {
+    String relation = read.goal().relation();
+    if (!(reader.source().isQueryText()
+        && PackedRows.of(read.goal()) instanceof PackedRows packed)) {
+      usage.noteOwnRead(reader, relation, 1, answers.rows());
+      return;
+    }
+    for (int row = 0, width = read.answerWidth(); row < answers.rows(); row++) {
+      packed.count(Row.of(Arrays.copyOfRange(answers.cells(), row * width, (row + 1) * width)));
+    }
+    List<String> shown = FormRelations.writtenNames(relation);
+    for (int i = 0; i < shown.size(); i++) {
+      usage.noteOwnRead(reader, shown.get(i), 1, answers.rows() + (int) packed.takeSurplus(i));
+    }
   }
 
   private @Nullable Page remembered(Plan plan, Value[] frame) {
@@ -247,12 +265,13 @@ class Interpreter {
       return null;
     }
     usage.dependOn(lookup.index(), key);
-    return counted(lookup, peer.read(lookup.index(), key, branch.distinct()), true, out);
+    return counted(branch, peer.read(lookup.index(), key, branch.distinct()), true, out);
   }
 
-  private Page counted(Step.Lookup lookup, Page page, boolean isFirst, Output out) {
+  private Page counted(Branch branch, Page page, boolean isFirst, Output out) {
+    var lookup = (Step.Lookup) branch.step();
     usage.fuel += LOOKUP_FUEL;
-    usage.read(page);
+    usage.read(page, branch.distinct());
     usage.noteOwnRead(out.plan, lookup.index().relation(), isFirst ? 1 : 0, page.rows());
     return page;
   }

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
@@ -48,6 +50,8 @@ public final class PeerContext {
   private final Consumer<PeerContext> onUnreportedWork;
   private final BitSet recipients = new BitSet();
   private final List<Taken> taken = new ArrayList<>(0);
+  private @Nullable Secrets secrets;
+  private Map<String, Long> proofSteps = Map.of();
   private boolean isReported = true;
   private boolean isOutOfFuel;
   private long unreportedEpoch;
@@ -179,6 +183,33 @@ public final class PeerContext {
 
   public List<Taken> taken() {
     return taken;
+  }
+
+  /** By relation, how many steps of proofs have shown its rows since this was last asked. */
+  public Map<String, Long> takeProofSteps() {
+    Map<String, Long> steps = proofSteps;
+    proofSteps = Map.of();
+    return steps;
+  }
+
+  void countProofStep(String relation) {
+    if (proofSteps.isEmpty()) {
+      proofSteps = new LinkedHashMap<>();
+    }
+    if (snapshot.program().relation(relation) != null) {
+      proofSteps.merge(relation, 1L, Long::sum);
+    }
+  }
+
+  boolean isAskedByOwner() {
+    return query.isOwners && id == query.origin.id();
+  }
+
+  Secrets secrets() {
+    if (secrets == null) {
+      secrets = new Secrets(snapshot.program(), query.memory);
+    }
+    return secrets;
   }
 
   Value[] frameFor(Plan plan, Row binding) {

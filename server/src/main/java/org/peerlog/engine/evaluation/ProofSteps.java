@@ -1,8 +1,10 @@
 package org.peerlog.engine.evaluation;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import org.peerlog.language.ast.Rule;
 import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.plan.Evidence;
 import org.peerlog.plan.Operand;
@@ -30,8 +32,20 @@ final class ProofSteps {
       return Proof.withheld(own);
     }
     List<Text> premises = new ArrayList<>();
+    BitSet revealing =
+        step.rule() instanceof Rule rule && !(direct && context.isAskedByOwner())
+            ? context
+                .secrets()
+                .revealingLiterals(rule, direct, name -> mayShow(name, context, direct))
+            : new BitSet(0);
     for (Operand premise : step.premises()) {
-      premises.add(premise.in(frame) instanceof Text text ? text : Proof.withheld(own));
+      premises.add(
+          !revealing.get(premises.size()) && premise.in(frame) instanceof Text text
+              ? text
+              : Proof.withheld(own));
+    }
+    if (peer.equals(own) && !context.isAskedByOwner() && !plan.source().isQueryText()) {
+      step.reveals().forEach(context::countProofStep);
     }
     List<Optional<Value>> arguments =
         step.arguments().stream()
@@ -48,8 +62,7 @@ final class ProofSteps {
   }
 
   private static boolean mayShow(String name, PeerContext context, boolean direct) {
-    boolean askedByOwner = context.query.isOwners && context.id() == context.query.origin.id();
-    if (context.snapshot.program().relation(name) == null || (direct && askedByOwner)) {
+    if (context.snapshot.program().relation(name) == null || (direct && context.isAskedByOwner())) {
       return true;
     }
     return direct

@@ -87,9 +87,14 @@ final class Usage {
     }
   }
 
-  /** Charges for a page of facts, any of which the expansion may keep. */
-  void read(Page page) {
-    factsRead += page.rows();
+  /**
+   * Charges for a page of facts, any of which the expansion may keep.
+   *
+   * @param isSkipScan whether only an index's keys were wanted. Those count as no facts, or the
+   *     count would tell any asker which parts a peer buys.
+   */
+  void read(Page page, boolean isSkipScan) {
+    factsRead += isSkipScan ? 0 : page.rows();
     int textBytes = SizeLimits.textBytes(page.cells(), page.cells().length);
     fuel += textBytes / READ_BYTES_PER_FUEL;
     hold(textBytes);

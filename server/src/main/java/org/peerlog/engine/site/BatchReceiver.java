@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
+import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.evaluation.PeerContext;
 import org.peerlog.engine.path.Call;
 import org.peerlog.engine.path.SitePaths;
@@ -56,7 +57,9 @@ final class BatchReceiver implements Batch, Visits.Tables {
     if (directory.node(header.address().node()) == null) {
       admitUnlisted(header.address().node());
     }
-    if (this == router.local
+    if (router.sweeps.refusal(header, caller, callee, binding) instanceof Missing refusal) {
+      router.fail(header.level(), refusal);
+    } else if (this == router.local
         || !(directory.peer(callee) instanceof Peer to
             && router.visits().takeDirect(header, tag, caller, to, binding))) {
       add(limitEvidence(header, callerId), caller, callee, tag, binding);

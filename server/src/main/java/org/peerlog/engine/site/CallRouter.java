@@ -8,9 +8,11 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
+import org.peerlog.engine.api.Guesses;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.evaluation.Arguments;
 import org.peerlog.engine.evaluation.Evaluator;
+import org.peerlog.engine.evaluation.Exports;
 import org.peerlog.engine.evaluation.OwnReads;
 import org.peerlog.engine.evaluation.PeerContext;
 import org.peerlog.engine.evaluation.QueryContext;
@@ -52,6 +54,7 @@ final class CallRouter implements Router {
   final Inboxes inboxes;
   final Consults consults;
   final BatchReceiver local;
+  final SweepGuard sweeps;
 
   /** Those that answers are to go to, and that this node's directory lacks. */
   final IntSet unlistedNodes = new IntArraySet();
@@ -73,6 +76,7 @@ final class CallRouter implements Router {
       SiteParts parts,
       QueryContext query,
       LocalPeers peers,
+      Guesses guesses,
       Function<Router, TableContext> tablesOf) {
     node = parts.node();
     directory = parts.directory();
@@ -88,6 +92,7 @@ final class CallRouter implements Router {
     subqueries = new Subqueries(tables, query, peers, route.originNode());
     consults = new Consults(parts, peers, tables);
     visits = new Visits(new Visits.Context(parts, query, peers, tables, consults, local));
+    sweeps = new SweepGuard(query.origin(), peers, visits, guesses);
   }
 
   Visits visits() {
@@ -140,9 +145,7 @@ final class CallRouter implements Router {
     int level = header.level();
     if (!(calleeOf(arguments) instanceof Peer to)) {
       String name = arguments.peerName().reader().getValue().toString();
-      String detail =
-          "a call at " + caller.peer().name() + " names it, but it is not in the directory";
-      fail(level, new Missing(name, Missing.Reason.UNKNOWN_PEER, detail));
+      fail(level, Exports.unknownPeer(caller.peer(), caller.plan(), callee.goal(), name));
     } else if (!call(caller, callee, header, to, tag, arguments.binding())) {
       fail(level, Missing.unreachable(to));
     }

@@ -247,6 +247,7 @@ final class Consults {
       return null;
     }
     at.taken.addTuples(record.answerCount());
+    at.taken.unpackAll(answers);
     at.peer.countTuples(record.answerCount());
     return answers;
   }

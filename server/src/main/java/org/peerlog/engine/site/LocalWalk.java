@@ -203,6 +203,10 @@ final class LocalWalk {
     return true;
   }
 
+  boolean hasReached(int peer, Row binding) {
+    return subgoals.find(peer, binding) >= 0;
+  }
+
   /** After {@link #work}: whether it has more. */
   boolean keepsTurn() {
     isBusy = head < tail || !resumable.isEmpty();
@@ -277,6 +281,7 @@ final class LocalWalk {
 
     if (record.answers() instanceof Row answers) {
       countAnswers(stop, record.answerCount());
+      requireNonNull(stop.takenOfSecond).unpackAll(answers);
       reply.answered(done, stop.peer.id(), binding, answers);
       if (earlier != null) {
         earlier.releaseMemory();

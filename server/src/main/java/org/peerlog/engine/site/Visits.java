@@ -138,6 +138,10 @@ final class Visits {
     return false;
   }
 
+  boolean hasReached(int peer, Row binding) {
+    return walks.values().stream().anyMatch(walk -> walk.hasReached(peer, binding));
+  }
+
   boolean hasWork() {
     return !busy.isEmpty();
   }

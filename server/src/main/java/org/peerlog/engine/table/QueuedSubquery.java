@@ -159,6 +159,9 @@ public abstract class QueuedSubquery implements Subquery {
 
     @Override
     public void answer(Row answer) {
+      if (taken != null) {
+        taken.unpack(answer);
+      }
       reply(this, answer);
     }
 

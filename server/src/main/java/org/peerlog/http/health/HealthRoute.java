@@ -17,6 +17,7 @@ import java.util.function.Supplier;
 import org.peerlog.access.Keyrings;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.NodeAddress;
+import org.peerlog.disclosure.GuessBudgets;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.FairSemaphore;
 import org.peerlog.http.exchange.Json;
@@ -28,6 +29,7 @@ import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Snapshot;
 import org.peerlog.transport.Releases;
+import org.peerlog.value.Text;
 
 /** {@code GET /health}: all that needs an operator at one copy. */
 public final class HealthRoute {
@@ -39,6 +41,7 @@ public final class HealthRoute {
   private final NodeAddress node;
   private final Supplier<Directory> directory;
   private final Keyrings keyrings;
+  private final GuessBudgets guesses;
   private final Releases releases;
   private final Supplier<MachineState> machine;
   private final InstantSource clock;
@@ -50,12 +53,14 @@ public final class HealthRoute {
       NodeAddress node,
       Supplier<Directory> directory,
       Keyrings keyrings,
+      GuessBudgets guesses,
       Releases releases,
       Supplier<MachineState> machine,
       InstantSource clock) {
     this.node = node;
     this.directory = directory;
     this.keyrings = keyrings;
+    this.guesses = guesses;
     this.releases = releases;
     this.machine = machine;
     this.clock = clock;
@@ -87,6 +92,7 @@ public final class HealthRoute {
     problems.addAll(HealthChecks.ofReplicas(status, directory.get()));
     problems.addAll(HealthChecks.ofMachine(node.name(), state, now));
     problems.addAll(HealthChecks.ofTokens(requireNonNull(keyrings.of(call.peer())).tokens(), now));
+    guesses.sweepersAt(call.peer()).forEach(member -> problems.add(sweepBy(member)));
     if (call.copy().open(new Pin.Latest()) instanceof Reading.Ready(Snapshot latest)) {
       stoppedFeed(call, latest, now.minus(silence)).ifPresent(problems::add);
       StandardRelease.warning(latest.program())
@@ -117,6 +123,15 @@ public final class HealthRoute {
           .put("action", each.action());
     }
     return reply;
+  }
+
+  private static Problem sweepBy(Text member) {
+    return new Problem(
+        "numbers_guessed",
+        "%s has asked for %,d part numbers that you do not have, and its guesses are refused for a day"
+            .formatted(member, GuessBudgets.MISSES_A_DAY),
+        "See what it read with `peerlog disclosures`, and take that up with the member or the"
+            + " administrator.");
   }
 
   private List<Problem> versionGaps() {

@@ -6,7 +6,9 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Literal;
+import org.peerlog.language.ast.Rule;
 import org.peerlog.language.ast.Term;
 import org.peerlog.plan.Evidence;
 import org.peerlog.plan.Operand;
@@ -23,6 +25,9 @@ final class Premises {
   private final boolean wanted;
   private final List<Term> proofs = new ArrayList<>();
 
+  /** What each of the proofs is of. */
+  private final List<Literal> proved = new ArrayList<>();
+
   Premises(Evidence evidence, Slots slots, Consumer<Step> steps) {
     this.wanted = evidence != Evidence.NONE;
     this.slots = slots;
@@ -30,16 +35,19 @@ final class Premises {
   }
 
   /** The extra column that a call's answers have, if any. */
-  List<Term> ofCall() {
+  List<Term> ofCall(Literal.Atom atom) {
+    proved.add(atom);
     return wanted ? List.of(fresh()) : List.of();
   }
 
   void fact(Literal.Atom atom) {
-    cite(Proof.By.FACT, atom, List.of(atom), List.of());
+    proved.add(atom);
+    cite(Proof.By.FACT, atom, List.of(atom), List.of(), null);
   }
 
   void absence(Literal.Atom atom) {
-    cite(Proof.By.ABSENCE, atom, List.of(atom), List.of());
+    proved.add(new Literal.Negation(atom));
+    cite(Proof.By.ABSENCE, atom, List.of(atom), List.of(), null);
   }
 
   void aggregate(Literal.Aggregate aggregate) {
@@ -49,20 +57,20 @@ final class Premises {
             null,
             List.of(aggregate.result()),
             aggregate.span());
-    List<Literal.Atom> atoms =
-        aggregate.body().stream()
-            .flatMap(
-                literal ->
-                    literal instanceof Literal.Negation(var atom)
-                        ? Stream.of(atom)
-                        : literal instanceof Literal.Atom atom ? Stream.of(atom) : Stream.empty())
-            .toList();
-    cite(Proof.By.AGGREGATE, claim, atoms, List.of());
+    proved.add(aggregate);
+    cite(Proof.By.AGGREGATE, claim, aggregate.atoms().toList(), List.of(), null);
   }
 
   /** Concludes the head from all premises so far. */
-  void conclude(Proof.By by, Literal.Atom head) {
-    cite(by, head, List.of(head), proofs.stream().map(slots::operand).toList());
+  void conclude(Proof.By by, Literal.Atom head, List<OrderedLiteral> body) {
+    if (!wanted) {
+      return;
+    }
+    Stream<Literal> comparisons =
+        body.stream().map(OrderedLiteral::literal).filter(Literal.Comparison.class::isInstance);
+    var rule = new Rule(head, Stream.concat(proved.stream(), comparisons).toList());
+    List<Operand> premises = proofs.stream().map(slots::operand).toList();
+    cite(by, head, List.of(head), premises, premises.size() > 1 ? rule : null);
   }
 
   /** The extra column of an answer, if any. */
@@ -71,7 +79,11 @@ final class Premises {
   }
 
   private void cite(
-      Proof.By by, Literal.Atom claim, List<Literal.Atom> reveals, List<Operand> premises) {
+      Proof.By by,
+      Literal.Atom claim,
+      List<Literal.Atom> reveals,
+      List<Operand> premises,
+      @Nullable Rule rule) {
     if (!wanted) {
       return;
     }
@@ -96,7 +108,8 @@ final class Premises {
             arguments,
             premises,
             reveals.stream().map(Literal.Atom::relation).toList(),
-            !reveals.stream().allMatch(Scope::isLocal)));
+            !reveals.stream().allMatch(Scope::isLocal),
+            rule));
   }
 
   private Term.Variable fresh() {

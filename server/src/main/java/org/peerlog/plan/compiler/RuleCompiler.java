@@ -167,7 +167,7 @@ final class RuleCompiler {
       }
     }
     premises.conclude(
-        context.relation().equals(Plan.QUERY) ? Proof.By.QUERY : Proof.By.RULE, conclusion);
+        context.relation().equals(Plan.QUERY) ? Proof.By.QUERY : Proof.By.RULE, conclusion, order);
     return emit();
   }
 
@@ -454,7 +454,7 @@ final class RuleCompiler {
       add(
           new Step.Call(
               target,
-              slots.match(Stream.concat(columns.stream(), premises.ofCall().stream()).toList()),
+              slots.match(Stream.concat(columns.stream(), premises.ofCall(atom).stream()).toList()),
               0,
               null));
     } else {

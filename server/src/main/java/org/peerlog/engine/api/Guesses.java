@@ -1,0 +1,18 @@
+package org.peerlog.engine.api;
+
+import org.peerlog.directory.Peer;
+
+/** Each member's budget of part numbers that a maker does not have. Must not block. */
+public interface Guesses {
+  Guesses UNLIMITED = new Guesses() {};
+
+  /** Whether the asker has used its budget at that maker up. */
+  default boolean isSweeping(Peer asker, Peer maker) {
+    return false;
+  }
+
+  /**
+   * @param numberHash the same for the same number, which is counted once
+   */
+  default void countMiss(Peer asker, Peer maker, int numberHash) {}
+}

@@ -1,0 +1,134 @@
+package org.peerlog.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.peerlog.KnownBug;
+import org.peerlog.client.Answer;
+import org.peerlog.client.Changes;
+import org.peerlog.client.Outcome;
+import org.peerlog.client.PeerClient;
+import org.peerlog.client.StandardRules;
+
+/** Of the numbers K-00000 to K-99999, acme has 500. Each test asks as another member. */
+@Tag("long")
+class SweepTest {
+  private static final String NUMBERS =
+      """
+      d("0"). d("1"). d("2"). d("3"). d("4"). d("5"). d("6"). d("7"). d("8"). d("9").
+      n(K) :- d(A), d(B), d(C), d(D), d(E), K = concat("K-", concat(A, concat(B, concat(C, concat(D, E))))).
+      """;
+  private static final String AUDIT = "?- source(\"TOP\", P, M), status@M(P, S).";
+
+  private static LocalConsortium consortium;
+
+  @BeforeAll
+  @Timeout(120)
+  static void found(@TempDir Path folder) throws Exception {
+    consortium = new LocalConsortium(folder, "acme", "a", "b", "c", "d", "patient", "buyer", "sly");
+    var bills = new Changes().add("outside", "Stickwell");
+    for (int i = 0; i < 500; i++) {
+      bills.add("part", number(197 * i)).add("bom", number(197 * i), "SECRET-" + i, "Stickwell", 1);
+    }
+    consortium.cluster.owner("acme").installRules(StandardRules.text());
+    consortium.cluster.owner("acme").write(bills);
+  }
+
+  @AfterAll
+  static void stop() {
+    consortium.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          a | ?- n(K), component@acme(K, P, _, _, _).
+          b | w(P, M) :- n(K), source@acme(K, P, M). ?- w(P, M), status@M(P, S).
+          c | w(K, acme) :- n(K). ?- w(K, M), makes@M(K).
+          d | ?- n(K), form__on_day__component@acme(K, P, _, _, _, today).
+          """)
+  void aSweepFailsAndShowsToTheMaker(String member, String sweep) throws Exception {
+    Answer answer = consortium.cluster.auditor(member).ask(NUMBERS + sweep);
+    assertThat(answer.rows()).hasSizeLessThan(50);
+    assertThat(answer.outcome().toString()).contains("denied", "too many part numbers");
+    assertThat(health()).contains("\"" + member + " has asked for");
+  }
+
+  @Test
+  void smallQueriesShareOneBudget() throws Exception {
+    int found = 0;
+    for (int start = 0; start < 30; start++) {
+      String some =
+          NUMBERS.replace("d(A), d(B)", "A = \"%d\", B = \"%d\"".formatted(start / 10, start % 10));
+      found +=
+          consortium.cluster.auditor("patient").ask(some + "?- n(K), makes@acme(K).").rows().size();
+    }
+    assertThat(found).isBetween(20, 55);
+  }
+
+  @Test
+  void auditsOfManyWrongNumbersStayCompleteAlsoAfterASweep() throws Exception {
+    PeerClient buyer = withBillOf("buyer", 12_000);
+    assertThat(buyer.ask(AUDIT).outcome()).isInstanceOf(Outcome.Complete.class);
+    assertThat(health()).doesNotContain("buyer");
+
+    assertThat(buyer.ask(NUMBERS + "?- n(K), makes@acme(K).").outcome())
+        .isInstanceOf(Outcome.Incomplete.class);
+
+    assertThat(buyer.ask(AUDIT).outcome()).isInstanceOf(Outcome.Complete.class);
+    String token = consortium.cluster.peer("buyer").auditorToken();
+    for (String form :
+        List.of(
+            "upstream?part=TOP",
+            "portfolio",
+            "expiring?part=TOP&days=9",
+            "quantities?part=TOP",
+            "where-used?part=X&maker=acme")) {
+      String reply = consortium.send("buyer", token, "GET /forms/" + form, "");
+      assertThat(reply.substring(reply.indexOf("\"status\":")))
+          .as(form)
+          .startsWith("\"status\":\"complete\"");
+    }
+  }
+
+  @Test
+  @KnownBug(id = "B620", cause = "a maker cannot tell it from the audit of a wrong bill")
+  void aSweepThatIsLoadedAsABillFails() throws Exception {
+    List<List<Object>> rows = withBillOf("sly", 20_000).ask(AUDIT).rows();
+    assertThat(rows.stream().filter(row -> row.toString().contains("SECRET")).count())
+        .isLessThan(50);
+  }
+
+  private static PeerClient withBillOf(String member, int lines) throws Exception {
+    var bill = new Changes().add("part", "TOP");
+    for (int i = 0; i < lines; i++) {
+      bill.add("bom", "TOP", number(i), "acme", 1);
+    }
+    consortium.cluster.owner(member).installRules(StandardRules.text());
+    consortium.cluster.owner(member).write(bill);
+    return consortium.cluster.auditor(member);
+  }
+
+  private static String health() throws Exception {
+    var both = new StringBuilder();
+    for (PeerClient copy : consortium.cluster.owner("acme").eachCopy()) {
+      both.append(copy.get("/health").path("problems"));
+    }
+    return both.toString();
+  }
+
+  private static String number(int serial) {
+    return "K-%05d".formatted(serial);
+  }
+}
