@@ -3,6 +3,8 @@
 /** Without it, Excel does not take the file for UTF-8. */
 const BYTE_ORDER_MARK = "\uFEFF";
 const LOOKS_LIKE_A_FORMULA = /^(?:[\t\r\n]|\s*[=+\-@＝＋－＠])/;
+/** Where the separator is not the comma, a cell begins here, and quotes around it do not help. */
+const INNER_CELL = /([;\t\r\n][\s"]*)([=+\-@＝＋－＠])?/g;
 
 export function toCsv({ state, columns, rows, truth, verdict }) {
   const missing = verdict.missing.map(({ peer, reason }) => `${peer} (${reason})`).join(", ");
@@ -16,9 +18,10 @@ export function toCsv({ state, columns, rows, truth, verdict }) {
   );
 }
 
-/** Text that a spreadsheet would run gets a leading apostrophe. The audit record keeps it exact. */
+/** Text that a spreadsheet would run gets an apostrophe. The audit record keeps it exact. */
 function cell(value) {
   if (typeof value !== "string") return String(value);
-  const text = LOOKS_LIKE_A_FORMULA.test(value) ? `'${value}` : value;
+  const inner = value.replace(INNER_CELL, (all, start, sign) => (sign ? `${start}'${sign}` : all));
+  const text = LOOKS_LIKE_A_FORMULA.test(inner) ? `'${inner}` : inner;
   return /^$|[",;\t\r\n]/.test(text) ? `"${text.replaceAll('"', '""')}"` : text;
 }

@@ -18,6 +18,7 @@ import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.output.Failure;
+import org.peerlog.client.Http;
 import org.peerlog.trust.Endpoint;
 
 /**
@@ -90,7 +91,7 @@ final class Webhook implements Delivery {
 
   /** The reply's body is not read, since it might never end. */
   private int post(HttpRequest request) throws IOException, InterruptedException {
-    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+    try (HttpClient http = Http.standard()) {
       HttpResponse<InputStream> reply =
           http.send(request, HttpResponse.BodyHandlers.ofInputStream());
       reply.body().close();

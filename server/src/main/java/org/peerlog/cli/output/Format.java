@@ -10,19 +10,15 @@ import java.io.PrintWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Pattern;
 import org.peerlog.client.Values;
 import org.peerlog.client.Verdict;
+import org.peerlog.http.format.CsvLines;
 
 /** How an answer is printed. */
 public enum Format {
   TABLE,
   CSV,
   JSON;
-
-  /** The console's {@code csv.js} has the same rule. */
-  private static final Pattern LOOKS_LIKE_A_FORMULA =
-      Pattern.compile("[\\t\\r\\n]|\\s*[=+\\-@＝＋－＠]", Pattern.UNICODE_CHARACTER_CLASS);
 
   /**
    * Unquoted, a row of one empty text would be a blank line, which readers skip. And some
@@ -75,11 +71,9 @@ public enum Format {
     csv.flush();
   }
 
-  /** Text that a spreadsheet would run gets a leading apostrophe. JSON keeps it exact. */
+  /** Text that a spreadsheet would run gets an apostrophe. JSON keeps it exact. */
   private static String cell(Object value) {
-    return value instanceof String text && LOOKS_LIKE_A_FORMULA.matcher(text).lookingAt()
-        ? "'" + text
-        : Values.format(value);
+    return value instanceof String text ? CsvLines.withoutFormulas(text) : Values.format(value);
   }
 
   private static void printJson(

@@ -82,6 +82,7 @@ public final class Screen {
 
   private static boolean isControl(int c) {
     boolean reordersText = (c >= 0x202a && c <= 0x202e) || (c >= 0x2066 && c <= 0x2069);
-    return Character.isISOControl(c) || reordersText;
+    boolean breaksLine = c == 0x2028 || c == 0x2029;
+    return Character.isISOControl(c) || reordersText || breaksLine;
   }
 }

@@ -17,6 +17,11 @@ public final class CsvLines {
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
   private static final Pattern FORMULA = Pattern.compile("[\\t\\r\\n]|(?U)\\s*+[-=+@＝＋－＠]");
+
+  /** Where the separator is not the comma, a cell begins here, and quotes around it do not help. */
+  private static final Pattern INNER_CELL =
+      Pattern.compile("(?U)([;\\t\\r\\n][\\s\"]*+)([-=+@＝＋－＠])?");
+
   private static final Pattern NEEDS_QUOTES = Pattern.compile("[\",;\\t\\r\\n]");
 
   private static final byte[] EMPTY_TEXT = {'"', '"'};
@@ -57,9 +62,18 @@ public final class CsvLines {
     return isPlain ? utf8 : field(text.toString()).getBytes(UTF_8);
   }
 
-  /** The text is another company's, so if a spreadsheet would run it, it gets an apostrophe. */
+  /**
+   * The text is another company's, so all in it that a spreadsheet could run gets an apostrophe.
+   * The console's {@code csv.js} has the same rule.
+   */
+  public static String withoutFormulas(String text) {
+    String inner =
+        INNER_CELL.matcher(text).replaceAll(cell -> cell.group(2) == null ? "$1" : "$1'$2");
+    return FORMULA.matcher(inner).lookingAt() ? "'" + inner : inner;
+  }
+
   private static String field(String text) {
-    String harmless = FORMULA.matcher(text).lookingAt() ? "'" + text : text;
+    String harmless = withoutFormulas(text);
     return NEEDS_QUOTES.matcher(harmless).find()
         ? '"' + harmless.replace("\"", "\"\"") + '"'
         : harmless;
