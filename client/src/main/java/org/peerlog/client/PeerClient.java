@@ -293,7 +293,8 @@ public final class PeerClient {
    */
   @CanIgnoreReturnValue
   public JsonNode revokeToken(String id) throws IOException {
-    String path = "/tokens/" + URLEncoder.encode(id, UTF_8);
+    // Whoever finds a leaked secret may give that, and no replica's host must see it.
+    String path = "/tokens/" + (id.matches("[0-9a-f]+") ? id : Tokens.idOf(id.strip()));
     var call = new Call("DELETE", path, TEXT, BodyPublishers.noBody(), CALL_TIMEOUT);
     try {
       return parse(copies.write(call));

@@ -20,6 +20,9 @@ public final class Tokens {
   /** Lets secret scanners find a token that leaked, and tells it from a JWT. */
   public static final String PREFIX = "plg_";
 
+  /** A token's id is so many of the first digits of its {@link #hash}. */
+  public static final int ID_DIGITS = 12;
+
   private static final String READ_ONLY_PREFIX = "plr_";
   private static final int MARK_BYTES = 8;
   private static final Pattern MARKS =
@@ -76,6 +79,11 @@ public final class Tokens {
   /** What a node keeps. It is the same for both forms, and gives away neither. */
   public static byte[] hash(String token) {
     return sha256(readOnly(token));
+  }
+
+  /** The short public handle by which an owner revokes it. */
+  static String idOf(String token) {
+    return HexFormat.of().formatHex(hash(token)).substring(0, ID_DIGITS);
   }
 
   private static byte[] sha256(String text) {

@@ -26,7 +26,6 @@ public record Token(String sha256, String name, Role role, long expiresAtMillis,
 
   private static final Pattern HASH = Pattern.compile("[0-9a-f]{64}");
   private static final int SECRET_BYTES = 32;
-  private static final int ID_DIGITS = 12;
 
   public Token {
     if (!isHash(sha256)) {
@@ -63,7 +62,7 @@ public record Token(String sha256, String name, Role role, long expiresAtMillis,
 
   /** A short public handle, by which an owner revokes it. */
   public String id() {
-    return sha256.substring(0, ID_DIGITS);
+    return sha256.substring(0, Tokens.ID_DIGITS);
   }
 
   public boolean isLive(long nowMillis) {

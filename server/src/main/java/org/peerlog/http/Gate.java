@@ -62,7 +62,9 @@ final class Gate {
     }
     String bearer = bearerToken(exchange.request());
     String secret = RevokingForm.toReadOnly(bearer);
-    if (route.needs() != ApiRoute.Needs.NOTHING && !access.keyrings().isCurrent(peer)) {
+    boolean needsTokens =
+        route.needs() != ApiRoute.Needs.NOTHING || mayBeNewToken(peer, keyring, secret);
+    if (needsTokens && !access.keyrings().isCurrent(peer)) {
       throw Refusal.unavailable(
           "this copy of %s is %s".formatted(peer.name(), access.keyrings().describeWait(peer)));
     }

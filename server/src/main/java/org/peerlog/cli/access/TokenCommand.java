@@ -89,7 +89,8 @@ public final class TokenCommand {
       abbreviateSynopsis = true,
       sortOptions = false)
   void revoke(
-      @Parameters(paramLabel = "ID", description = "As listed.") String id, @Mixin Target target)
+      @Parameters(paramLabel = "ID", description = "As listed, or the token itself.") String id,
+      @Mixin Target target)
       throws IOException {
     PeerClient peer = target.connect();
     try {

@@ -36,7 +36,7 @@ public final class Target {
   @Option(
       names = "--auditor",
       order = 102,
-      description = "With --cluster, use the auditor's token, which sees only exported relations.")
+      description = "Ask as an auditor, who sees only exported relations.")
   boolean asAuditor;
 
   @Option(
@@ -90,7 +90,9 @@ public final class Target {
     }
     try {
       Optional<String> remote = folder == null ? setting(urls, "PEERLOG_URL") : Optional.empty();
-      return remote.isPresent() ? byUrl(remote.get(), name, form) : byCluster(name, form);
+      PeerClient client =
+          remote.isPresent() ? byUrl(remote.get(), name, form) : byCluster(name, form);
+      return asAuditor ? client.asAuditor() : client;
     } catch (IllegalArgumentException e) {
       throw Failure.badInput(String.valueOf(e.getMessage()));
     }
@@ -98,12 +100,16 @@ public final class Target {
 
   /** The consortium's {@code ca.pem}, for a command that talks to no peer. */
   public Path authorityFile() {
+    return givenAuthorityFile()
+        .orElseThrow(() -> Failure.badInput("give the consortium's ca.pem, with --ca FILE"));
+  }
+
+  public Optional<Path> givenAuthorityFile() {
     return setting(
             authority == null && folder != null ? folder.resolve("ca.pem") : authority,
             "PEERLOG_CA")
         .map(Path::of)
-        .or(() -> setting(null, "PEERLOG_CLUSTER").map(cluster -> Path.of(cluster, "ca.pem")))
-        .orElseThrow(() -> Failure.badInput("give the consortium's ca.pem, with --ca FILE"));
+        .or(() -> setting(null, "PEERLOG_CLUSTER").map(cluster -> Path.of(cluster, "ca.pem")));
   }
 
   /** Reads a cluster's folder; one that is missing or damaged is the caller's mistake. */

@@ -89,7 +89,8 @@ class CollidingStepsTest {
         arguments.stream().map(Optional::of).toList(),
         List.of(),
         List.of(),
-        false);
+        false,
+        null);
   }
 
   private static String terms(int bits) {
