@@ -1,10 +1,8 @@
 # B1035: `token revoke` sends the replica a whole token, if it is given one for the id
 
-- Status: open
+- Status: mended
 - Promises: P189, P89
 - Tests: clients/revoke_shows_a_token_to_the_replica.py
-- Kind: security
-- Symptom: `token revoke` sends the replica a whole token, if it is given one for the id.
 
 ## How it showed
 
@@ -14,4 +12,8 @@ The primary is down. An owner gives `token revoke` another owner's token, and no
 
 ## Cause
 
-`PeerClient.revokeToken` puts any text into the path, and `tellReplica` sends the same call. Refuse what is not an id before anything is sent.
+`PeerClient.revokeToken` put any text into the path.
+
+## Fix
+
+What is not an id is taken for the token itself, and only its id is sent.

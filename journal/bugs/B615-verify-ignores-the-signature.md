@@ -1,10 +1,8 @@
 # B615: `verify` passes a record whose signature is false
 
-- Status: open
+- Status: mended
 - Promises: P98, P180
 - Tests: caveats/verify_ignores_the_signature.py
-- Kind: false-pass
-- Symptom: `verify` passes a record whose signature is false.
 
 ## How it showed
 
@@ -14,4 +12,8 @@ Change who asked inside a record's signature. `peerlog verify --ca` says `Verifi
 
 ## Cause
 
-VerifyCommand.java checks signatures only with `--offline`. Fix: check it whenever a record has one and a `ca.pem` is at hand; otherwise say that it was not checked.
+`verify` checked signatures only with `--offline`, and the console never did.
+
+## Fix
+
+Both check any signature. `verify` believes the signer if it holds the peer now, or if `ca.pem` vouches for it, and otherwise warns. Four older cases forge a record's date. They now also remove its signature, which would give the forgery away before the date is checked.

@@ -15,3 +15,7 @@ Not yet shown. It can add rows that name honest peers, drop all behind its parts
 ## Cause
 
 Replies are unsigned, and nothing compares copies. No fix exists for lies about a member's own facts. Partial: let an owner mark a replica as standby, let `verify` ask the other copy, and sign proofs' steps.
+
+## Fix
+
+None was tried. What a member says of its own facts can't be checked. Rows that name honest peers, and relayed proofs, could be signed by those peers. That needs a new wire format, and a signature for each batch on the audit's main path.

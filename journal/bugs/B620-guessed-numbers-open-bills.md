@@ -2,9 +2,10 @@
 
 - Status: open
 - Promises: P104
-- Tests: caveats/guessed_numbers_open_bills.py
+- Tests: SweepTest
 - Kind: security
-- Symptom: A member that guesses part numbers reads a rival's bills.
+- Symptom: A member can still read bills by guessing serial part numbers, or by auditing a bill of its own that lists its guesses. Only the disclosure log shows that.
+- Workaround: Export `source` and `component` only to the members that need them.
 
 ## How it showed
 
@@ -14,4 +15,10 @@ With default rules and its own auditor's token, a rival builds 100,000 numbers i
 
 ## Cause
 
-standard.dl exports `source` and `component` to all. Fix: answer only origins that the maker lists as customers, or that show a buyer's signed ticket for that part. Partial: a budget of unknown numbers for each origin, with an alert.
+The standard rules answer any member that names a part, and nothing counted wrong names.
+
+## Fix
+
+In part. `SweepGuard` gives each member 5,000 wrong numbers a day at each copy, over all its queries, and then denies it and tells the maker. The first case now fails to read the bills. What an audit's walk reaches is not counted, so honest audits stay complete.
+
+The rest has no fix while audits are open to every member. A sweep that is loaded as a bill sends the maker exactly the calls of an honest audit of a wrong bill, and a sweep of serial numbers never misses. [The decision](../sweeps.md) has more.

@@ -2,9 +2,10 @@
 
 - Status: open
 - Promises: P78, P104
-- Tests: caveats/facts_read_counts_uses.py
+- Tests: NoninterferenceTest
 - Kind: security
-- Symptom: `facts_read` tells a rival which parts a member buys.
+- Symptom: A verdict's `facts_read` counts the private facts that a rule fetched, so it can tell how many match a value.
+- Workaround: Store the rows that you export, where their number of sources is a secret.
 
 ## How it showed
 
@@ -14,4 +15,10 @@ A rival asks `status@acme` of a third party's fastener. `facts_read` is 1 if acm
 
 ## Cause
 
-`bought_outside` in standard.dl looks the part up in the private bills, and the count goes to the origin. Fix: keep an index of parts bought outside, or round other members' counts.
+`facts_read` counted every fact that a rule fetched, and `bought_outside` and `makes` look a part up among the lines of private bills.
+
+## Fix
+
+In part. A skip scan, which wants only an index's keys, counts as no facts. That is how those two rules look, so the count no longer shows what a member buys or how often it uses a part.
+
+Other reads of private facts still count, since the interface defines `facts_read` as all peers' stored facts fetched. Rounding would not help: a query can add known reads until the count tips over.

@@ -1,10 +1,8 @@
 # B623: a proof shows the values of a private premise
 
-- Status: open
+- Status: mended
 - Promises: P78, P80
-- Tests: caveats/proof_shows_a_private_value.py
-- Kind: security
-- Symptom: A proof shows the values of a private premise.
+- Tests: NoninterferenceTest
 
 ## How it showed
 
@@ -14,4 +12,8 @@ A reading of what the documents, the journal and the tests admitted found it at 
 
 ## Cause
 
-ProofSteps.java withholds only the private step. Fix: also withhold each premise with a variable that is shared with a private premise and is not in the head.
+`ProofSteps` withheld only the private step, and not the steps that a rule joins to it.
+
+## Fix
+
+`Exposure` finds the variables of a rule that hold a secret, and the proof withholds every premise that has one. [The decision](../what-leaves-a-peer.md) has the options and the costs.

@@ -15,3 +15,7 @@ A reading of what the documents, the journal and the tests admitted found it at 
 ## Cause
 
 `as_of` may mix versions that never coexisted. Partial fix: deny a call under a negation if the callee's version was replaced before the caller's was written. A chosen `today` is in I4, so `rules check` can only warn.
+
+## Fix
+
+None. An honest query may reach `b` before the ban, and `acme` after the write. Its complete answer then has the row, and `as_of` must repeat that answer. The two peers can't tell such versions from chosen ones without keeping every query for 30 days, and a member could get the same row by holding a query open. A ban that guards a secret has to be stored at the peer that holds the secret.

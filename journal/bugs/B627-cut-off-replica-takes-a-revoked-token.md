@@ -1,10 +1,8 @@
 # B627: a cut-off replica of three takes a revoked token
 
-- Status: open
+- Status: mended
 - Promises: P81, P110
 - Tests: caveats/cut_off_replica_takes_a_revoked_token.py
-- Kind: security
-- Symptom: A cut-off replica of three takes a revoked token.
 
 ## How it showed
 
@@ -14,4 +12,8 @@ One replica is cut from the primary only. The revocation gets 503, and two copie
 
 ## Cause
 
-ReadIndex.java compares only versions. Fix: put the token list's serial in that reply, and give 503 when behind. A running query there should ask again now and then, to see a withdrawn export.
+Replicas heard of tokens only from the primary.
+
+## Fix
+
+`RevocationRelay` has a replica pass the primary's signed revocations to the other, at once and whenever their link comes back. [The decision](../ending-rights.md) has the options and the costs.

@@ -1,10 +1,8 @@
 # B628: a reader can erase its trace from the disclosure log
 
-- Status: open
+- Status: mended
 - Promises: P92
 - Tests: caveats/reader_erases_its_trace.py
-- Kind: security
-- Symptom: A reader can erase its trace from the disclosure log.
 
 ## How it showed
 
@@ -14,4 +12,8 @@ A rival reads a bill, and then asks harmless questions until the entry is pushed
 
 ## Cause
 
-DisclosureFiles.java drops the oldest entries, whoever's they are. Fix: fold dropped entries into totals by origin, relation and day; and put the log in backups and moves.
+`DisclosureFiles` dropped the oldest entries, whoever's they were.
+
+## Fix
+
+They are folded into `DisclosureTotals`, one for each caller and relation, in the log's own format. A copy's log still stays on its machine when the copy moves, and the new one begins with a gap.

@@ -15,3 +15,7 @@ Not yet shown. A node is off while a member is removed. It returns, cut off from
 ## Cause
 
 Directories do not expire. Partial fix: after a start, or a day alone, serve other members only once several nodes have confirmed the serial.
+
+## Fix
+
+None was tried. A copy serves only after meeting its partner, and nodes that meet pass on the newer directory, so all of a peer's nodes must have missed the removal. To them it looks just like an outage of the other members, in which queries between the nodes that are up must be answered. Only directories that expire would end it, and the authority is offline.

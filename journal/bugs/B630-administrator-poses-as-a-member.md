@@ -1,10 +1,8 @@
 # B630: the administrator, and hosts, can read what is not theirs
 
-- Status: open
+- Status: mended
 - Promises: P78, P79, P88, P89
 - Tests: caveats/administrator_poses_as_a_member.py
-- Kind: security
-- Symptom: The administrator, and hosts, can read what is not theirs.
 
 ## How it showed
 
@@ -14,4 +12,10 @@ The administrator admits its own nodes as `acme`, and reads a price exported onl
 
 ## Cause
 
-Exports name peers, and not keys. Fix: pin each reader's owner's key at install. Drop owners' tokens when the primary changes hands. A replica must read to answer, so only an encrypted standby would hide its data.
+Exports name peers, and not keys.
+
+## Fix
+
+`KnownMembers` keeps the key by which a node first knew each member's owner. A member for whom another key has signed, or none, is denied every `.export … to` there until the operator accepts it.
+
+The rest is no fault: a host must read the copy that it serves. A primary's host has seen the whole tokens, and `owner place --drop-tokens` ends them. Doing that at every move would break P195.

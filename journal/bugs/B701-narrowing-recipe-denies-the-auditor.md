@@ -1,10 +1,8 @@
 # B701: the recipe for secret bills denies the listed auditor, two tiers down
 
-- Status: open
+- Status: mended
 - Promises: P151
 - Tests: audits/narrowing_recipe_denies_the_auditor.py
-- Kind: operations
-- Symptom: The recipe for secret bills denies the listed auditor, two tiers down.
 
 ## How it showed
 
@@ -14,4 +12,8 @@ Smelt exports `source` and `component` to itself and Acme, as standard-rules.md:
 
 ## Cause
 
-The walk calls `source@smelt` from Rivet Co, which must be listed too. So every tier between can read the secret bill, and Smelt can't know who they are. Let the origin ask, or correct the manual.
+The manual's recipe left out the direct buyer, whose rule makes the call. The interface demands that both the origin and the caller are listed.
+
+## Fix
+
+The recipe lists the direct buyers too. A maker knows those, and needs to know no tier between them and the auditor. No code has changed.

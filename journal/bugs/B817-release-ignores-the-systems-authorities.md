@@ -1,10 +1,8 @@
 # B817: a release trusts the builder's authorities, and not those of the machine that runs it
 
-- Status: open
+- Status: mended
 - Promises: P203, P205
 - Tests: operations/release_ignores_the_systems_authorities.py
-- Kind: security
-- Symptom: A release trusts the builder's authorities, and not those of the machine that runs it.
 
 ## How it showed
 
@@ -14,4 +12,8 @@ A company's authority is in the machine's trust store. The checkout's `monitor` 
 
 ## Cause
 
-tools/package:115. `jlink` freezes the builder's `cacerts` into the runtime, so any private authority there is trusted too, and one that the system withdraws stays. Have the launcher use the system's store where there is one, or add a setting.
+`jlink` freezes the builder's `cacerts` into the runtime.
+
+## Fix
+
+A release's launcher names the machine's own bundle of authorities, and `Http.systemTrust` gives it to webhooks, identity providers and the command line. Only a machine with no bundle falls back on the runtime's.

@@ -1,10 +1,8 @@
 # B844: a supplier's text becomes a formula where a spreadsheet's separator is the semicolon
 
-- Status: open
+- Status: mended
 - Promises: P101
 - Tests: clients/formula_after_a_semicolon.py
-- Kind: security
-- Symptom: A supplier's text becomes a formula where a spreadsheet's separator is the semicolon.
 
 ## How it showed
 
@@ -14,4 +12,8 @@ A supplier buys from the non-member `Tie;=1+2;well`. The buyer's audit, as CSV f
 
 ## Cause
 
-Format.java:35 and CsvLines.java:20 guard against this by quoting the field. But to such a reader, a quote after a comma is in mid-cell, so only the first column is guarded. console/record/csv.js has the same rule. Put the apostrophe after each `;`, tab and line break too.
+Quoting guards only the first column from a reader whose separator is not the comma.
+
+## Fix
+
+An apostrophe also goes before a formula that follows a `;`, a tab or a line break. The command line now uses the node's `CsvLines.withoutFormulas`.

@@ -1,10 +1,8 @@
 # B847: `token revoke` tells only one of two replicas, and says that the replica refuses the token
 
-- Status: open
+- Status: mended
 - Promises: P81
 - Tests: clients/revocation_reaches_one_of_two_replicas.py
-- Kind: security
-- Symptom: `token revoke` tells only one of two replicas, and says that the replica refuses the token.
 
 ## How it showed
 
@@ -14,4 +12,8 @@ Three copies, with the primary down. `token revoke`, given all three addresses, 
 
 ## Cause
 
-PeerClient.java:298 uses `anyMatch`, which stops at the first replica that was told. Tell every address, and name those that could not be told.
+The client stopped at the first replica that it could tell.
+
+## Fix
+
+`token revoke` tells every address, and says of each what came of it.

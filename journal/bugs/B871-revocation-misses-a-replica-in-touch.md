@@ -1,10 +1,8 @@
 # B871: after a new key beside a replica that is down, a revocation misses the running replica
 
-- Status: open
+- Status: mended
 - Promises: P81, P114, P194
 - Tests: membership/revocation_misses_a_replica_in_touch.py
-- Kind: security
-- Symptom: After a new key beside a replica that is down, a revocation misses the running replica.
 
 ## How it showed
 
@@ -14,4 +12,8 @@ Of three copies, kill a replica, change the primary's key, and revoke a token. B
 
 ## Cause
 
-ListOffers.java:209, ListRecovery.java:72. In any new term the primary sends no list until it has seen both replicas', though it has been current throughout. Send revocations at once. Stamping.java:212 hides the silent replica.
+In a new term the primary sends no list until it has seen both replicas'.
+
+## Fix
+
+Meanwhile `RevocationRelay` sends the replicas its signed revocations, which are safe to take at any time. Writes and new tokens still wait for the roll call. [The decision](../ending-rights.md) has the options and the costs.

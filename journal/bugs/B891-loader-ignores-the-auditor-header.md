@@ -1,10 +1,8 @@
 # B891: `Peerlog-Role: auditor` does not stop a loader's token from writing
 
-- Status: open
+- Status: mended
 - Promises: P82, P95
 - Tests: access/loader_ignores_the_auditor_header.py
-- Kind: security
-- Symptom: `Peerlog-Role: auditor` does not stop a loader's token from writing.
 
 ## How it showed
 
@@ -14,4 +12,8 @@ An independent test of roles, exports and records found it at a82eeb51. It needs
 
 ## Cause
 
-Gate.java:173 lowers only an owner's role, and otherwise ignores the header. Fix: give 403 to a loader that sends it, except where any role is let in.
+`Gate` lowered only an owner's role, and otherwise ignored the header.
+
+## Fix
+
+With the header, any token gets 403 on a route that an auditor may not use.

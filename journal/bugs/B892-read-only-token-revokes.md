@@ -1,10 +1,8 @@
 # B892: a token's read-only form revokes tokens at a replica
 
-- Status: open
+- Status: mended
 - Promises: P82, P81
-- Tests: access/read_only_token_revokes.py
-- Kind: security
-- Symptom: A token's read-only form revokes tokens at a replica.
+- Tests: RevokingFormTest, access/read_only_token_revokes.py
 
 ## How it showed
 
@@ -14,4 +12,8 @@ An independent test of roles, exports and records found it at a82eeb51. It needs
 
 ## Cause
 
-Gate.java:194 refuses the read-only form only at the primary, so that `token revoke` can reach a cut-off replica. Fix: have that command send a proof for the one id, derived from the whole token.
+`Gate` refused the read-only form only at the primary, so that `token revoke` could reach a cut-off replica.
+
+## Fix
+
+A replica answers that form with 421, as for any change. The command sends the token's `RevokingForm`, which the read-only form does not give. [The decision](../ending-rights.md) has the options and the costs.

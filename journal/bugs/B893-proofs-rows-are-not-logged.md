@@ -1,10 +1,8 @@
 # B893: rows that leave in a proof are not in the disclosure log
 
-- Status: open
+- Status: mended
 - Promises: P92
 - Tests: access/proofs_rows_are_not_logged.py
-- Kind: security
-- Symptom: Rows that leave in a proof are not in the disclosure log.
 
 ## How it showed
 
@@ -14,4 +12,8 @@ Under the standard rules, a rival asks `why` of a row of `source@maker`. The pro
 
 ## Cause
 
-LocalPeers.java:316 logs only the relations that were called. ProofSteps.java:40 adds each exported premise, and counts none. Fix: count each step that is shown against its relation.
+The log counted only the relations that were called.
+
+## Fix
+
+Each step that shows a relation is counted against it. A step that was made but not chosen for the proof counts too, so the number may be too high.

@@ -1,10 +1,8 @@
 # B894: a whole bill is logged as one row
 
-- Status: open
+- Status: mended
 - Promises: P92
-- Tests: access/whole_bill_is_logged_as_one_row.py
-- Kind: operations
-- Symptom: A whole bill is logged as one row.
+- Tests: DisclosuresTest, access/whole_bill_is_logged_as_one_row.py
 
 ## How it showed
 
@@ -14,4 +12,8 @@ A rival asks `form__bill@maker("B-1", …)`, and gets all 200 lines, with quanti
 
 ## Cause
 
-LocalPeers.java:337 gives each relation behind a dossier the number of packed tuples. Every form's entries for `component` and `evidence` are counted so. Fix: count the rows inside each pack.
+Each relation behind a dossier was given the number of packed tuples.
+
+## Fix
+
+`PackedRows` counts the rows inside each pack, in the walk, the tables and an auditor's own reads.

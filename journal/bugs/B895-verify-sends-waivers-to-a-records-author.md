@@ -1,10 +1,8 @@
 # B895: verifying a supplier's record tells that supplier your waivers and products
 
-- Status: open
+- Status: mended
 - Promises: P141, P104, P79
 - Tests: access/verify_sends_waivers_to_a_records_author.py
-- Kind: security
-- Symptom: Verifying a supplier's record tells that supplier your waivers and products.
 
 ## How it showed
 
@@ -14,4 +12,10 @@ A rival hands acme an unsigned record, whose query reads `waived` and `catalogue
 
 ## Cause
 
-VerifyCommand.java:69 takes an auditor's rights to be harmless, but they include all that is exported `to self`. So does the console's record/view.js:17. Fix: repeat a free query only if this peer's node signed it, or after a flag.
+`verify` took an auditor's rights to be harmless, but they include all that is exported to the asked peer by name.
+
+## Fix
+
+A query is asked again only if one of the peer's present nodes signed the record, and so has run it already, or with `--trust-query`. The console asks its user. A form needs neither, since its text is the node's own.
+
+Running it with a stranger's rights was rejected: the other members' exports to this peer would have to know, and honest records of `catalogue` would fail.

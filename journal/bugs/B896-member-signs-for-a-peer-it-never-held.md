@@ -1,10 +1,8 @@
 # B896: a member can sign records as a peer that it has never held
 
-- Status: open
+- Status: mended
 - Promises: P111, P85
-- Tests: access/member_signs_for_a_peer_it_never_held.py
-- Kind: security
-- Symptom: A member can sign records as a peer that it has never held.
+- Tests: RecordTrustTest, access/member_signs_for_a_peer_it_never_held.py
 
 ## How it showed
 
@@ -14,4 +12,10 @@ A rival renews its node with `member request --peers rival,acme`. acme's owner s
 
 ## Cause
 
-AuthorityFolder.java:113 certifies whatever peers a request names, and RecordSignature.java:84 believes them. Fix: name an existing peer only with its owner's signature, or put the owner's placement in each record's signature.
+The authority certified whatever peers a request named, and a record's check believed them.
+
+## Fix
+
+A certificate now marks each member that its node does not hold, with that owner's key (`Standby`). Such a node's record counts only with the owner's placement inside its signature. If a peer joins after another node has named it, `ca.pem` lists that key as unplaced.
+
+Refusing the request was rejected, since a second peer or a second replica is admitted before it is placed. A certificate from 0.2.0 has no mark, and is believed as before.

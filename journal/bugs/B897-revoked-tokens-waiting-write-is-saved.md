@@ -1,10 +1,8 @@
 # B897: a revoked token's waiting write is saved seconds later
 
-- Status: open
+- Status: mended
 - Promises: P81
-- Tests: access/revoked_tokens_waiting_write_is_saved.py
-- Kind: security
-- Symptom: A revoked token's waiting write is saved seconds later.
+- Tests: RevokedWritesTest, access/revoked_tokens_waiting_write_is_saved.py
 
 ## How it showed
 
@@ -14,4 +12,8 @@ While the owner's large upload is being saved, a loader removes a row of another
 
 ## Cause
 
-WriteRoutes.java:63 can't stop a write that is only queued. Load.java:141 does the same for uploads and imports. Fix: drop a queued write when its request is interrupted, or confirm the revocation only once that token's writes have ended.
+Nothing could stop a write once it was queued.
+
+## Fix
+
+Every change goes through `OpenWrites` at the gate. A revocation withdraws the token's queued writes, and is confirmed only when those that have begun have ended. [The decision](../ending-rights.md) has the options and the costs.

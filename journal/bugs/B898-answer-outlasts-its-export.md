@@ -1,10 +1,8 @@
 # B898: an answer goes on after its export is withdrawn
 
-- Status: open
+- Status: mended
 - Promises: P110
 - Tests: access/answer_outlasts_its_export.py
-- Kind: security
-- Symptom: An answer goes on after its export is withdrawn.
 
 ## How it showed
 
@@ -14,4 +12,8 @@ An auditor reads its own peer's 200,000 prices slowly. After about 7,000, the ow
 
 ## Cause
 
-Only a working site checks exports (Site.java:249). Rows that wait in AnswerStream.java:336 are sent for as long as the client reads. Fix: end such a stream with `denied` once the asked peer narrows a relation that it read.
+Only a working site checked exports. Rows that waited for a slow reader were sent for as long as it read.
+
+## Fix
+
+`ReadRight` is asked before each part of an answer, about the token and about the asked peer's exports. Rows that another peer has already sent can't be recalled.

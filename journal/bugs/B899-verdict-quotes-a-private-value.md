@@ -1,10 +1,8 @@
 # B899: a verdict quotes a value of a private relation
 
-- Status: open
+- Status: mended
 - Promises: P78
-- Tests: access/verdict_quotes_a_private_value.py
-- Kind: security
-- Symptom: A verdict quotes a value of a private relation.
+- Tests: NoninterferenceTest
 
 ## How it showed
 
@@ -14,4 +12,8 @@ Acme exports only `approved(P) :- contract(P, S), not outside(S), certified@S(P)
 
 ## Cause
 
-CallRouter.java:144 reports whatever text stood after `@`, though evaluation errors leave values out because they may be private. Fix: name the caller instead, unless the value is also in the rule's head, as in `source`, or the asker is that peer's owner.
+`CallRouter` reported whatever text stood after `@`.
+
+## Fix
+
+The verdict names the calling peer instead, unless `Exposure` finds that the name is exported, or that peer's owner is asking. [The decision](../what-leaves-a-peer.md) has the options and the costs.

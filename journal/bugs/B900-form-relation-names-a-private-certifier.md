@@ -1,10 +1,8 @@
 # B900: `form__is_dated` names the certifier behind a narrowed rule
 
-- Status: open
+- Status: mended
 - Promises: P151, P78
 - Tests: access/form_relation_names_a_private_certifier.py
-- Kind: security
-- Symptom: `form__is_dated` names the certifier behind a narrowed rule.
 
 ## How it showed
 
@@ -14,4 +12,8 @@ A maker exports `certificate_of`, `evidence` and its bills only to itself, and `
 
 ## Cause
 
-DatedRules.java:132–147 builds that relation from the rules of `certificate_of`, and gives it the export of `accepted`. Fix: ask certifiers only if `evidence` is as open as `accepted`.
+`DatedRules` built that relation from the rules of `certificate_of`, and gave it the export of `accepted`.
+
+## Fix
+
+It asks certifiers only if `evidence` is as open as `accepted`. Otherwise it says that the rules are dated, which is always safe.

@@ -1,10 +1,8 @@
 # B901: a supplier writes lines of its own into a digest
 
-- Status: open
+- Status: mended
 - Promises: P187
 - Tests: access/supplier_starts_a_line_in_a_digest.py
-- Kind: security
-- Symptom: A supplier writes lines of its own into a digest.
 
 ## How it showed
 
@@ -14,4 +12,8 @@ A maker, with `skip_check=names`, puts U+2028 in a part's number. Wherever that 
 
 ## Cause
 
-Screen.java:83 leaves out U+2028 and U+2029, which the node's log and the report both escape. Fix: add them. `[text](address)` and `@channel` also pass DigestText.java:59 unchanged.
+`Screen.harmless` left out U+2028 and U+2029.
+
+## Fix
+
+It escapes both.

@@ -15,7 +15,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from cluster import running
 from common import peerlog
-from verify_passes_a_forged_date import digest
+from verify_passes_a_forged_date import unsigned
 
 
 def main():
@@ -39,8 +39,8 @@ def main():
             peerlog("query", text, "--record", file, env=auditor)
             answer = cluster.query("acme", text, as_of={"acme": bought, "smelt": certified})
             record = json.loads(file.read_text()) | {"asked_at": f"{then:%Y-%m-%dT%H:%M:%S}Z", "versions": answer.versions, "rows": list(map(list, answer.rows))}
-            file.write_text(json.dumps(record | {"digest": digest(record)}))
-            done = peerlog("verify", file, must=False, env=auditor)
+            file.write_text(json.dumps(unsigned(record)))
+            done = peerlog("verify", "--trust-query", file, must=False, env=auditor)
             said[product] = done.returncode, done.stdout
             print(record["rows"], done.returncode, done.stdout, done.stderr)
         if "date is not confirmed" not in said["CART"][1]:

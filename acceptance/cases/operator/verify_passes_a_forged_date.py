@@ -31,6 +31,11 @@ def digest(record):
     return "sha256:" + hashlib.sha256(b"".join(lines)).hexdigest()
 
 
+def unsigned(record):
+    """As a forger leaves it: with a new digest, and without the signature that would give it away."""
+    return {name: value for name, value in record.items() if name != "signature"} | {"digest": digest(record)}
+
+
 def main(maker):
     with running(["acme", "smelt"], 2) as cluster:
         cluster.put_rules(maker, peerlog("rules", "standard").stdout)
@@ -45,17 +50,17 @@ def main(maker):
         if digest(record) != record["digest"]:
             raise RuntimeError("the digest is not as docs/console.md describes it")
         record["asked_at"] = json.loads(later.read_text())["asked_at"]
-        forged.write_text(json.dumps(record | {"digest": digest(record)}))
+        forged.write_text(json.dumps(unsigned(record)))
         if peerlog("verify", honest, must=False, env=auditor).returncode != 0:
             return "an honest record is no longer verified once its part has been revoked"
-        if peerlog("verify", forged, must=False, env=auditor).returncode == 0:
+        if peerlog("verify", "--trust-query", forged, must=False, env=auditor).returncode == 0:
             return "a record in which WIRE is certified after its revocation gets exit code 0"
         for node in cluster.nodes:
             stop(cluster, node, signal.SIGKILL)
         cluster.up()
         if not await_serving(cluster, 60):
             raise RuntimeError("the nodes did not come back")
-        codes = [peerlog("verify", each, must=False, env=auditor).returncode for each in (honest, forged)]
+        codes = [peerlog("verify", "--trust-query", each, must=False, env=auditor).returncode for each in (honest, forged)]
         if codes != [0, 5]:
             return f"after a restart, the honest and the forged record get the exit codes {codes}"
         stop(cluster, "n0", signal.SIGKILL)
@@ -63,7 +68,7 @@ def main(maker):
         cluster.up()
         if not await_serving(cluster, 60):
             raise RuntimeError("the emptied node did not come back")
-        codes = [peerlog("verify", each, must=False, env=auditor).returncode for each in (honest, forged)]
+        codes = [peerlog("verify", "--trust-query", each, must=False, env=auditor).returncode for each in (honest, forged)]
         if codes != [0, 5]:
             return f"after a node was rebuilt, the honest and the forged record get the exit codes {codes}"
         return None

@@ -11,7 +11,7 @@ from common import peerlog
 
 from datetime import datetime, timedelta, timezone
 
-from verify_passes_a_forged_date import digest
+from verify_passes_a_forged_date import unsigned
 
 
 def main():
@@ -26,12 +26,12 @@ def main():
         backdated = json.loads(file.read_text()) | {"asked_at": f"{then:%Y-%m-%dT%H:%M:%S}Z", "today": f"{then:%Y-%m-%d}"}
 
         def verify(record):
-            file.write_text(json.dumps(record | {"digest": digest(record)}))
-            return peerlog("verify", file, *at, must=False)
+            file.write_text(json.dumps(unsigned(record)))
+            return peerlog("verify", "--trust-query", file, *at, must=False)
 
         assert "date is not confirmed" in verify(backdated).stdout
         done = verify(backdated | {"versions": {}})
-        if done.returncode == 0 and "WARNING" not in done.stdout:
+        if done.returncode == 0 and "date is not confirmed" not in done.stdout:
             return [f"a record dated 300 days before its certificate was written gets exit code 0 and no warning: {done.stdout}"]
         return []
 

@@ -13,7 +13,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from cluster import running
 from common import peerlog
-from verify_passes_a_forged_date import digest
+from verify_passes_a_forged_date import unsigned
 
 
 def main():
@@ -26,10 +26,10 @@ def main():
             cluster.write(maker, add={"part": [["WIRE"]], "raw": [["WIRE"]], "certificate": [["WIRE", "AS9100", "2099-01-01"]]})
             peerlog("query", f'?- status@{maker}("WIRE", Status).', "--record", honest, env=auditor)
             record = json.loads(honest.read_text()) | {"asked_at": f"{then:%Y-%m-%dT%H:%M:%S}Z", "today": f"{then:%Y-%m-%d}"}
-            forged.write_text(json.dumps(record | {"digest": digest(record)}))
+            forged.write_text(json.dumps(unsigned(record)))
             if "WARNING" in peerlog("verify", honest, env=auditor).stdout:
                 return "an honest record gets a warning"
-            said = peerlog("verify", forged, env=auditor).stdout
+            said = peerlog("verify", "--trust-query", forged, env=auditor).stdout
             if "date is not confirmed" not in said or maker not in said.partition("date is not confirmed")[2]:
                 return f"a record that is dated a week before its certificate was written gets: {said}"
         return None

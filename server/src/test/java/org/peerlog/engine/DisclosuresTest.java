@@ -86,8 +86,8 @@ class DisclosuresTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {20, 900})
-  void aFormIsLoggedWithTheLinesThatItTookWhetherOrNotTheyFitInAPack(int lines) {
+  @CsvSource({"20, 1", "900, 2"}) // The origin asks again for a dossier that takes several slices.
+  void aFormIsLoggedWithTheLinesThatItTookWhetherOrNotTheyFitInAPack(int lines, int timesSent) {
     var bill = new StringBuilder(Forms.RULES + "outside(tapeco).");
     for (int i = 0; i < lines; i++) {
       bill.append("bom(gear, tape%d, tapeco, 1).".formatted(i));
@@ -101,6 +101,6 @@ class DisclosuresTest {
                 .filter(entry -> entry.startsWith("b component "))
                 .mapToInt(entry -> Integer.parseInt(entry.substring(entry.lastIndexOf(' ') + 1)))
                 .sum())
-        .isEqualTo(lines);
+        .isEqualTo(lines * timesSent);
   }
 }
