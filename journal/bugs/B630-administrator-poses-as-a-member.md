@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P78, P79, P88, P89
-- Tests: caveats/administrator_poses_as_a_member.py
+- Tests: KnownMembersTest, caveats/administrator_poses_as_a_member.py
 
 ## How it showed
 

@@ -2,9 +2,11 @@
 
 import { parse, stringify } from "../api/json.js";
 import { Day, Decimal } from "../api/values.js";
+import { sha256, signerOf } from "./signature.js";
 
 const FORMAT = "peerlog-audit-record/2";
 const UTF_8 = new TextEncoder();
+const ROWS_HASHED_TOGETHER = 1000;
 
 export async function toRecord({ peer, question, verdict, columns, rows }) {
   const { status, missing, versions, today, asked_at, signature } = verdict;
@@ -35,7 +37,7 @@ export function recordText({ rows, ...rest }) {
     .join(",\n")}\n  ]\n}\n`;
 }
 
-/** Throws unless the text is a record that matches its digest. */
+/** Throws unless the text is a record that matches its digest and any signature. Adds its `signer`. */
 export async function readRecord(text) {
   let record;
   let actual;
@@ -48,22 +50,45 @@ export async function readRecord(text) {
   if (!actual) throw new Error(`It is not an audit record in the format ${FORMAT}.`);
   if (actual !== record.digest)
     throw new Error("It does not match its digest: it was changed after it was exported.");
-  return record;
+  if (record.signature == null) return { ...record, signer: null };
+  const signer = await signerOf(record.signature, await contentHash(record));
+  if (!signer) throw new Error("It does not match its signature: it was changed or forged.");
+  return { ...record, signer };
 }
 
 async function digest(record) {
-  const { format, peer, query, asked_at, status, missing, versions, columns, rows } = record;
-  const lines = [
+  const lines = [...headLines(record), ...record.rows.map(line).sort(byCodePoint)];
+  return `sha256:${await sha256(encodeLines(lines))}`;
+}
+
+async function contentHash(record) {
+  const head = encodeLines([...headLines(record), line(record.missing.map((each) => each.detail))]);
+  const hashes = [];
+  for (let first = 0; first < record.rows.length; first += ROWS_HASHED_TOGETHER) {
+    const some = record.rows.slice(first, first + ROWS_HASHED_TOGETHER);
+    hashes.push(...(await Promise.all(some.map((row) => sha256(encodeLines([line(row)]))))));
+  }
+  const digits = hashes.sort().join("");
+  const all = new Uint8Array(head.length + digits.length / 2);
+  all.set(head);
+  for (let i = 0; i < digits.length; i += 2) all[head.length + i / 2] = parseInt(digits.slice(i, i + 2), 16);
+  return `sha256:${await sha256(all)}`;
+}
+
+function encodeLines(lines) {
+  return UTF_8.encode(`${lines.join("\n")}\n`);
+}
+
+function headLines(record) {
+  const { format, peer, query, asked_at, status, missing, versions, columns } = record;
+  return [
     line([format, peer, query, asked_at, status, ...(record.form ? [record.form] : [])]),
     line([new Day(record.today), ...byName(record.parameters)]),
     line(missing.flatMap((each) => [each.peer, each.reason])),
     line(byName(versions)),
     ...(isOfThePast(record) ? [line(byName(record.as_of))] : []),
     line(columns),
-    ...rows.map(line).sort(byCodePoint),
   ];
-  const hash = await crypto.subtle.digest("SHA-256", UTF_8.encode(`${lines.join("\n")}\n`));
-  return `sha256:${Array.from(new Uint8Array(hash), (byte) => byte.toString(16).padStart(2, "0")).join("")}`;
 }
 
 /** Whether its asker chose past versions, as `peerlog query --as-of` does. */

@@ -10,6 +10,9 @@ import { count, moment, visible } from "../ui/text.js";
 import { difference } from "./difference.js";
 import { byName, isOfThePast, line, readRecord, toRecord } from "./record.js";
 
+const FOREIGN_QUERY =
+  "None of your nodes signed this query, and it could tell another member whatever your auditors may read. Have you read it, and is it harmless?";
+
 export function compareView(client) {
   const result = h("div.answer");
   const askNow = button(
@@ -81,10 +84,17 @@ function slot(label, changed, alternative) {
 }
 
 /** Anyone may have written the query, and it can pass whatever it reads to another peer. */
-async function answerNow(client, { query, form, parameters }) {
+async function answerNow(client, { query, form, parameters, signer }) {
+  if (!form && !(await isOwnNode(client, signer)) && !window.confirm(FOREIGN_QUERY))
+    throw new Error("Its query was not asked.");
   const answer = await new Answer(client, { ...(form ? { form } : { query }), parameters, sign: true }).ended;
   if (!answer.verdict) throw answer.error;
   return toRecord(answer);
+}
+
+async function isOwnNode(client, key) {
+  const { placement } = await client.get("/placement");
+  return placement.split("\n").some((each) => each.split(" ")[2] === key);
 }
 
 function describe(record, isLive) {
@@ -96,6 +106,8 @@ function describe(record, isLive) {
     status === "complete"
       ? completeNotice(record, facts)
       : notice("warning", "Incomplete.", facts, missingList(missing)),
+    !isLive &&
+      h("p", {}, record.signer ? "It matches its signature. To check who signed, run `peerlog verify`." : "It is not signed."),
     !asked_at.startsWith(today) &&
       notice("warning", "Asked for another day.", `Its rules took today to be ${visible(today)}.`),
     isOfThePast(record) &&

@@ -323,12 +323,12 @@ class PeerClientTest {
   }
 
   @Test
-  void aRevocationThatThePrimaryDoesNotConfirmGoesToTheReplicaAndStillFails() throws IOException {
+  void aRevocationThatThePrimaryDoesNotConfirmFailsAndShowsTheReplicaNothing() throws IOException {
     URI primary = copy("primary", 503, "{}");
     PeerClient client = owner(Tokens.markOf(primary), primary, node(200, "{}"));
     assertThatThrownBy(() -> client.revokeToken("43c0")).isInstanceOf(IOException.class);
     assertThat(shownTheWholeToken).containsExactly(primary);
-    assertThat(requests).singleElement().asString().contains("/tokens/43c0 Bearer plr_");
+    assertThat(requests).isEmpty();
   }
 
   @Test

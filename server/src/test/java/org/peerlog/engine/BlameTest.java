@@ -140,7 +140,8 @@ class BlameTest {
   void aDeadMemberIsNamedAndAwaitedAfterAnyNumberOfOtherFailures() {
     String strangers =
         IntStream.range(0, 3000).mapToObj("at(s%d)."::formatted).collect(Collectors.joining());
-    var peers = new Peers("", ".export p, at. p(X) :- at(S), p@S(X). " + strangers + " at(c).", ONE);
+    var peers =
+        new Peers("", ".export p, at. p(X) :- at(S), p@S(X). " + strangers + " at(c).", ONE);
     IntStream.of(4, 5).forEach(peers.origin()::lost);
     var answer = peers.start("?- p@b(X).", false, false);
     peers.pass(200);

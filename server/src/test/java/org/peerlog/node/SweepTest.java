@@ -99,8 +99,11 @@ class SweepTest {
   }
 
   private static void assertAuditsAreComplete() throws Exception {
-    assertThat(consortium.cluster.auditor("buyer").ask(AUDIT).outcome()).isInstanceOf(Outcome.Complete.class);
-    for (String form : List.of("upstream?part=TOP", "portfolio", "expiring?part=TOP&days=9", "quantities?part=TOP")) {
+    assertThat(consortium.cluster.auditor("buyer").ask(AUDIT).outcome())
+        .isInstanceOf(Outcome.Complete.class);
+    for (String form :
+        List.of(
+            "upstream?part=TOP", "portfolio", "expiring?part=TOP&days=9", "quantities?part=TOP")) {
       assertThat(statusOfForm(form)).as(form).isEqualTo("complete");
     }
   }

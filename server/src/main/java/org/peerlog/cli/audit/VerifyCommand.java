@@ -18,6 +18,7 @@ import org.peerlog.client.Outcome;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.Query;
 import org.peerlog.client.Verdict;
+import org.peerlog.trust.TrustException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,15 +28,15 @@ import picocli.CommandLine.Parameters;
     name = "verify",
     description = {
       "Check an audit record or a report.",
-      "It asks the record's query again at its versions, with an auditor's rights whatever the"
-          + " token. With --offline, it checks the signature instead."
+      "It checks the signature, and asks the record's query again at its versions, with an"
+          + " auditor's rights whatever the token. With --offline, it checks only the signature."
     },
     abbreviateSynopsis = true,
     sortOptions = false,
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
       "0:The record is complete, and the peers give exactly its rows.",
-      "5:They don't, or did not at its date, or the record does not match its digest.",
+      "5:They don't, or did not at its date, or the record has been changed.",
       "3:The record is incomplete, or the peers can't all answer now.",
       "4, 2, 1:As for `query`."
     },
@@ -54,6 +55,14 @@ public final class VerifyCommand implements Callable<Integer> {
       description = "Check the signature against --ca, with no network and no token.")
   boolean isOffline;
 
+  @Option(
+      names = "--trust-query",
+      order = 2,
+      description =
+          "Run a query that this peer's nodes did not sign. Read it first: it can tell another"
+              + " member whatever your auditors may read.")
+  boolean trustsQuery;
+
   @Option(names = "--deadline", paramLabel = "TIME", order = 1, description = "Default: 30s.")
   Duration deadline = Query.DEFAULT_DEADLINE;
 
@@ -65,13 +74,26 @@ public final class VerifyCommand implements Callable<Integer> {
     if (isOffline) {
       return OfflineCheck.run(record, target.authorityFile());
     }
-    // Anyone may have written the query, and it can pass whatever it reads to another peer.
     PeerClient peer = target.connectTo(record.peer()).asAuditor();
     if (!peer.peer().equals(record.peer())) {
       // A query means something else at another peer, so that peer's rows would show nothing.
       throw Failure.badInput(
           "the record was asked at %s, so it can't be verified at %s; give that peer's address and token"
               .formatted(record.peer(), peer.peer()));
+    }
+    SignerCheck signer;
+    try {
+      signer = SignerCheck.of(record, peer, target.givenAuthorityFile());
+    } catch (TrustException e) {
+      Screen.say(Screen.harmless("NOT VERIFIED: " + e.getMessage() + "."));
+      return Exit.DIFFERENT;
+    }
+    if (record.form() == null && !signer.isPeersOwn() && !trustsQuery) {
+      Screen.note(record.question().indent(2));
+      throw Failure.badInput(
+          "nothing was asked, since none of this peer's present nodes signed that query, and it"
+              + " could tell another member whatever your auditors may read. If it is harmless,"
+              + " add --trust-query");
     }
     Screen.note("Asking at " + Screen.harmless(peer.peer()) + ", with an auditor's rights:");
     Screen.note(record.question().indent(2));
@@ -86,7 +108,11 @@ public final class VerifyCommand implements Callable<Integer> {
           finding.checkDate(
               record, record.comparable(peer.ask(dated, Verdicts::reportWaiting)), Instant.now());
     }
-    Screen.say(finding.message() + record.warningOfDate() + record.warningOfVersions());
+    Screen.say(
+        finding.message()
+            + record.warningOfDate()
+            + record.warningOfVersions()
+            + signer.warnings());
     if (finding.exitCode() == Exit.OK) {
       warnIfDatedEarly(peer, record, Verdicts.require(answer.outcome()).versions());
       warnIfOutdated(peer, query, record);

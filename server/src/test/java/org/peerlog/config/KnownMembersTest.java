@@ -1,0 +1,60 @@
+package org.peerlog.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.peerlog.membership.ClusterInit;
+import org.peerlog.trust.Keys;
+import org.peerlog.trust.Placement;
+import org.peerlog.trust.Register;
+
+class KnownMembersTest {
+  private Path node;
+  private Register first;
+  private Placement real;
+
+  @BeforeEach
+  void meetAcme(@TempDir Path folder) {
+    new ClusterInit(folder, List.of("acme"), ClusterInit.loopback(2), 7400).run();
+    node = folder.resolve("nodes/n0");
+    first = NodeFolder.open(node).signedDirectory().register();
+    real = first.placement("acme");
+  }
+
+  @Test
+  void anotherOwnersKeyIsUnknownUntilTheOperatorDeletesTheLine() throws IOException {
+    Register next =
+        first.withPeer(
+            Placement.sign(Keys.generate(), "acme", Instant.now(), real.hosts(), Placement.NOBODY),
+            0,
+            1);
+    assertThat(KnownMembers.withUnknownOwners(node, Register.EMPTY)).isEmpty();
+    assertThat(KnownMembers.withUnknownOwners(node, next)).containsExactly("acme");
+    assertThat(KnownMembers.withUnknownOwners(node, next)).containsExactly("acme");
+
+    Files.writeString(node.resolve(KnownMembers.FILE), "");
+    assertThat(KnownMembers.withUnknownOwners(node, next)).isEmpty();
+  }
+
+  @Test
+  void theKnownKeyMustHaveSignedThePlacementThatNamesIt() {
+    var forged =
+        new Placement(
+            "acme",
+            real.ownerKey(),
+            real.signedAtMillis(),
+            real.replica(),
+            real.primary(),
+            real.historyText(),
+            real.signature());
+    assertThat(KnownMembers.withUnknownOwners(node, first.withPeer(forged, 1, 0)))
+        .containsExactly("acme");
+  }
+}
