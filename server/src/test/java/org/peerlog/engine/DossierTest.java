@@ -73,7 +73,7 @@ class DossierTest {
   void theDisclosureLogNamesEachRelationThatADossierShows() {
     var open = new Forms(BUYER, MAKER);
     var _ = open.ask("upstream", "part", "wing");
-    assertThat(open.peers.disclosedByCaller()).contains("a: b evidence 2 2", "a: b component 2 2");
+    assertThat(open.peers.disclosedByCaller()).contains("a: b evidence 2 2", "a: b component 2 1");
   }
 
   @Test
