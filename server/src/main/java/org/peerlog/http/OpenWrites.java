@@ -2,7 +2,7 @@ package org.peerlog.http;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -17,7 +17,9 @@ import org.peerlog.copy.WriteOutcome;
  * So a revocation that waits for {@link #withdrawUnauthorized} is followed by none of them.
  */
 final class OpenWrites {
-  private final Map<CompletableFuture<Long>, Runnable> tokenChecks = new ConcurrentHashMap<>();
+  private record Open(CompletableFuture<Long> outcome, Runnable tokenCheck) {}
+
+  private final Set<Open> open = ConcurrentHashMap.newKeySet();
 
   /**
    * @param change must not block
@@ -30,8 +32,9 @@ final class OpenWrites {
       return CompletableFuture.failedFuture(e);
     }
     CompletableFuture<Long> outcome = change.get();
-    tokenChecks.put(outcome, tokenCheck);
-    var _ = outcome.whenComplete((_, _) -> tokenChecks.remove(outcome));
+    var entry = new Open(outcome, tokenCheck);
+    open.add(entry);
+    var _ = outcome.whenComplete((_, _) -> open.remove(entry));
     return outcome;
   }
 
@@ -40,22 +43,21 @@ final class OpenWrites {
    * is too late to withdraw have their outcomes.
    */
   CompletableFuture<?> withdrawUnauthorized() {
-    Map<CompletableFuture<Long>, Runnable> open;
+    List<Open> all;
     synchronized (this) {
-      open = Map.copyOf(tokenChecks);
+      all = List.copyOf(open);
     }
     List<CompletableFuture<?>> ends = new ArrayList<>();
-    open.forEach(
-        (outcome, tokenCheck) -> {
-          try {
-            tokenCheck.run();
-          } catch (UnauthenticatedException e) {
-            if (outcome instanceof WriteOutcome queued) {
-              queued.withdraw(e);
-            }
-            ends.add(outcome.handle((_, _) -> true));
-          }
-        });
+    for (Open each : all) {
+      try {
+        each.tokenCheck.run();
+      } catch (UnauthenticatedException e) {
+        if (each.outcome instanceof WriteOutcome queued) {
+          queued.withdraw(e);
+        }
+        ends.add(each.outcome.handle((_, _) -> true));
+      }
+    }
     return CompletableFuture.allOf(ends.toArray(CompletableFuture<?>[]::new));
   }
 }

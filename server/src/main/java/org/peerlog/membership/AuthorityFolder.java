@@ -212,7 +212,8 @@ public final class AuthorityFolder {
       X509Certificate last = issued(node.address().name());
       var same = new JoinRequest(Claims.of(last), Endpoint.of(node.address()), last.getPublicKey());
       Duration left = Duration.between(now, last.getNotAfter().toInstant());
-      issued.replace(node.address().name(), next.issue(same, Standby.of(same, register), now, left));
+      issued.replace(
+          node.address().name(), next.issue(same, Standby.of(same, register), now, left));
     }
   }
 
