@@ -5,6 +5,7 @@ import { Day, Decimal } from "../api/values.js";
 import { sha256, signerOf } from "./signature.js";
 
 const FORMAT = "peerlog-audit-record/2";
+const RECORD_IN_REPORT = /<script type="application\/json" id="record">([^<]*)<\/script>/;
 const UTF_8 = new TextEncoder();
 const ROWS_HASHED_TOGETHER = 1000;
 
@@ -37,12 +38,16 @@ export function recordText({ rows, ...rest }) {
     .join(",\n")}\n  ]\n}\n`;
 }
 
-/** Throws unless the text is a record that matches its digest and any signature. Adds its `signer`. */
+/**
+ * Throws unless the text is a record that matches its digest and any signature, or a report that holds one.
+ * The result's `signer` is the fingerprint of the key that signed it, or null.
+ */
 export async function readRecord(text) {
+  const inReport = text.trimStart().startsWith("<") && RECORD_IN_REPORT.exec(text);
   let record;
   let actual;
   try {
-    record = parse(text);
+    record = parse(inReport ? inReport[1] : text);
     if (record.format === FORMAT) actual = await digest(record);
   } catch (cause) {
     throw new Error("It is not an audit record, or it is damaged.", { cause });
@@ -50,10 +55,10 @@ export async function readRecord(text) {
   if (!actual) throw new Error(`It is not an audit record in the format ${FORMAT}.`);
   if (actual !== record.digest)
     throw new Error("It does not match its digest: it was changed after it was exported.");
-  if (record.signature == null) return { ...record, signer: null };
-  const signer = await signerOf(record.signature, await contentHash(record));
-  if (!signer) throw new Error("It does not match its signature: it was changed or forged.");
-  return { ...record, signer };
+  const isSigned = record.signature !== undefined && record.signature !== null;
+  const signer = isSigned ? await signerOf(record.signature, await contentHash(record)) : null;
+  if (isSigned && !signer) throw new Error("It does not match its signature: it was changed or forged.");
+  return { ...record, signer, isFromReport: Boolean(inReport) };
 }
 
 async function digest(record) {
