@@ -248,7 +248,8 @@ record Judge(
               ? audit.node.copies.hasEverStopped(peer)
               : overdue && (hurried ? looksDown(peer, audit.askedAt) : nemesis.isDoomed(peer));
       case DEADLINE -> overdue && hurried;
-      case UNKNOWN_PEER -> false;
+      case UNKNOWN_PEER ->
+          consortium.flaws.strangers() && missing.detail().contains("only its owner may see");
       case NO_MODE -> !versions(peer).stream().map(PeerState::program).allMatch(patterns::allFit);
       case UNKNOWN_RELATION ->
           dependencies(audit).calls().stream()
