@@ -83,4 +83,23 @@ class DisclosuresTest {
     assertThat(peers.asOwner("?- mixed(X), chain(X, Y).").missing()).isEmpty();
     assertThat(peers.disclosed()).containsExactly("b at 1 1");
   }
+
+  @ParameterizedTest
+  @CsvSource({"20, 1", "900, 2"}) // The origin asks again for a dossier that takes several slices.
+  void aFormIsLoggedWithTheLinesThatItTookWhetherOrNotTheyFitInAPack(int lines, int timesSent) {
+    var bill = new StringBuilder(Forms.RULES + "outside(tapeco).");
+    for (int i = 0; i < lines; i++) {
+      bill.append("bom(gear, tape%d, tapeco, 1).".formatted(i));
+    }
+    var forms = new Forms(Forms.assembly("wing", "gear", "b"), bill.toString());
+    assertThat(forms.ask("upstream", "part", "wing").missing()).isEmpty();
+    forms.peers.pass(5000);
+
+    assertThat(
+            forms.peers.disclosed().stream()
+                .filter(entry -> entry.startsWith("b component "))
+                .mapToInt(entry -> Integer.parseInt(entry.substring(entry.lastIndexOf(' ') + 1)))
+                .sum())
+        .isEqualTo(lines * timesSent);
+  }
 }

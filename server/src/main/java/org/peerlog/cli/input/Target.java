@@ -6,6 +6,7 @@ import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.output.Failure;
@@ -35,7 +36,7 @@ public final class Target {
   @Option(
       names = "--auditor",
       order = 102,
-      description = "With --cluster, use the auditor's token, which sees only exported relations.")
+      description = "Ask as an auditor, who sees only exported relations.")
   boolean asAuditor;
 
   @Option(
@@ -70,21 +71,28 @@ public final class Target {
   }
 
   public PeerClient connect() throws IOException {
-    return connect(setting(peer, "PEERLOG_PEER"));
+    return connectWith(UnaryOperator.identity());
+  }
+
+  /** With another form of the user's token. */
+  public PeerClient connectWith(UnaryOperator<String> form) throws IOException {
+    return connect(setting(peer, "PEERLOG_PEER"), form);
   }
 
   /** For a command that knows which peer it needs, unless {@code --at} says otherwise. */
   public PeerClient connectTo(String usualPeer) throws IOException {
-    return connect(Optional.of(peer == null ? usualPeer : peer));
+    return connect(Optional.of(peer == null ? usualPeer : peer), UnaryOperator.identity());
   }
 
-  private PeerClient connect(Optional<String> name) throws IOException {
+  private PeerClient connect(Optional<String> name, UnaryOperator<String> form) throws IOException {
     if (folder != null && urls != null) {
       throw Failure.badInput("give --cluster or --url, not both");
     }
     try {
       Optional<String> remote = folder == null ? setting(urls, "PEERLOG_URL") : Optional.empty();
-      return remote.isPresent() ? byUrl(remote.get(), name) : byCluster(name);
+      PeerClient client =
+          remote.isPresent() ? byUrl(remote.get(), name, form) : byCluster(name, form);
+      return asAuditor ? client.asAuditor() : client;
     } catch (IllegalArgumentException e) {
       throw Failure.badInput(String.valueOf(e.getMessage()));
     }
@@ -92,12 +100,16 @@ public final class Target {
 
   /** The consortium's {@code ca.pem}, for a command that talks to no peer. */
   public Path authorityFile() {
+    return givenAuthorityFile()
+        .orElseThrow(() -> Failure.badInput("give the consortium's ca.pem, with --ca FILE"));
+  }
+
+  public Optional<Path> givenAuthorityFile() {
     return setting(
             authority == null && folder != null ? folder.resolve("ca.pem") : authority,
             "PEERLOG_CA")
         .map(Path::of)
-        .or(() -> setting(null, "PEERLOG_CLUSTER").map(cluster -> Path.of(cluster, "ca.pem")))
-        .orElseThrow(() -> Failure.badInput("give the consortium's ca.pem, with --ca FILE"));
+        .or(() -> setting(null, "PEERLOG_CLUSTER").map(cluster -> Path.of(cluster, "ca.pem")));
   }
 
   /** Reads a cluster's folder; one that is missing or damaged is the caller's mistake. */
@@ -109,7 +121,7 @@ public final class Target {
     }
   }
 
-  private PeerClient byCluster(Optional<String> name) {
+  private PeerClient byCluster(Optional<String> name, UnaryOperator<String> form) {
     String where =
         setting(folder, "PEERLOG_CLUSTER")
             .orElseThrow(
@@ -118,10 +130,11 @@ public final class Target {
     atExit(cluster::close);
     Cluster.Peer found = cluster.peer(name.orElseThrow(Target::noPeer));
     String own = asAuditor ? found.auditorToken() : found.ownerToken();
-    return cluster.client(found.name(), token == null ? own : token, found.copies());
+    return cluster.client(found.name(), form.apply(token == null ? own : token), found.copies());
   }
 
-  private PeerClient byUrl(String addresses, Optional<String> name) throws IOException {
+  private PeerClient byUrl(String addresses, Optional<String> name, UnaryOperator<String> form)
+      throws IOException {
     List<URI> nodes =
         Stream.of(addresses.split(",", -1)).map(String::strip).map(URI::create).toList();
     Optional<String> named =
@@ -139,6 +152,7 @@ public final class Target {
         nodes,
         (peer == null ? named.or(() -> name) : name).orElseThrow(Target::noPeer),
         setting(token, "PEERLOG_TOKEN")
+            .map(form)
             .orElseThrow(() -> Failure.badInput("give your token, with --token or PEERLOG_TOKEN")));
   }
 
