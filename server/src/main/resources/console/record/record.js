@@ -2,10 +2,12 @@
 
 import { parse, stringify } from "../api/json.js";
 import { Day, Decimal } from "../api/values.js";
+import { sha256, signerOf } from "./signature.js";
 
 const FORMAT = "peerlog-audit-record/2";
 const RECORD_IN_REPORT = /<script type="application\/json" id="record">([^<]*)<\/script>/;
 const UTF_8 = new TextEncoder();
+const ROWS_HASHED_TOGETHER = 1000;
 
 export async function toRecord({ peer, question, verdict, columns, rows }) {
   const { status, missing, versions, today, asked_at, signature } = verdict;
@@ -36,7 +38,10 @@ export function recordText({ rows, ...rest }) {
     .join(",\n")}\n  ]\n}\n`;
 }
 
-/** Throws unless the text is a record that matches its digest, or a report that holds one. */
+/**
+ * Throws unless the text is a record that matches its digest and any signature, or a report that holds one.
+ * The result's `signer` is the fingerprint of the key that signed it, or null.
+ */
 export async function readRecord(text) {
   const inReport = text.trimStart().startsWith("<") && RECORD_IN_REPORT.exec(text);
   let record;
@@ -50,22 +55,45 @@ export async function readRecord(text) {
   if (!actual) throw new Error(`It is not an audit record in the format ${FORMAT}.`);
   if (actual !== record.digest)
     throw new Error("It does not match its digest: it was changed after it was exported.");
-  return { ...record, isFromReport: Boolean(inReport) };
+  const isSigned = record.signature !== undefined && record.signature !== null;
+  const signer = isSigned ? await signerOf(record.signature, await contentHash(record)) : null;
+  if (isSigned && !signer) throw new Error("It does not match its signature: it was changed or forged.");
+  return { ...record, signer, isFromReport: Boolean(inReport) };
 }
 
 async function digest(record) {
-  const { format, peer, query, asked_at, status, missing, versions, columns, rows } = record;
-  const lines = [
+  const lines = [...headLines(record), ...record.rows.map(line).sort(byCodePoint)];
+  return `sha256:${await sha256(encodeLines(lines))}`;
+}
+
+async function contentHash(record) {
+  const head = encodeLines([...headLines(record), line(record.missing.map((each) => each.detail))]);
+  const hashes = [];
+  for (let first = 0; first < record.rows.length; first += ROWS_HASHED_TOGETHER) {
+    const some = record.rows.slice(first, first + ROWS_HASHED_TOGETHER);
+    hashes.push(...(await Promise.all(some.map((row) => sha256(encodeLines([line(row)]))))));
+  }
+  const digits = hashes.sort().join("");
+  const all = new Uint8Array(head.length + digits.length / 2);
+  all.set(head);
+  for (let i = 0; i < digits.length; i += 2) all[head.length + i / 2] = parseInt(digits.slice(i, i + 2), 16);
+  return `sha256:${await sha256(all)}`;
+}
+
+function encodeLines(lines) {
+  return UTF_8.encode(`${lines.join("\n")}\n`);
+}
+
+function headLines(record) {
+  const { format, peer, query, asked_at, status, missing, versions, columns } = record;
+  return [
     line([format, peer, query, asked_at, status, ...(record.form ? [record.form] : [])]),
     line([new Day(record.today), ...byName(record.parameters)]),
     line(missing.flatMap((each) => [each.peer, each.reason])),
     line(byName(versions)),
     ...(isOfThePast(record) ? [line(byName(record.as_of))] : []),
     line(columns),
-    ...rows.map(line).sort(byCodePoint),
   ];
-  const hash = await crypto.subtle.digest("SHA-256", UTF_8.encode(`${lines.join("\n")}\n`));
-  return `sha256:${Array.from(new Uint8Array(hash), (byte) => byte.toString(16).padStart(2, "0")).join("")}`;
 }
 
 /** Whether its asker chose past versions, as `peerlog query --as-of` does. */
