@@ -120,14 +120,13 @@ final class ImportedListings {
       if (entry.isOfADocument()
           && (entry.isOfALine() ? lines.has(entries.sortKey(width)) : entry.says(DESCRIBED))) {
         Value[] row = entries.row();
-        boolean listsAssembly =
-            entry.isOwnDocument()
-                ? !list.equals(OUTSIDE)
-                : list.equals(PART)
-                    && !row[0].equals(last)
-                    && !provenance.isFromFiles(PART, entry.number());
+        // An assembly that imports listed stays listed with its bill, though its last use has gone.
+        boolean staysWithItsBill =
+            list.equals(PART)
+                && !row[0].equals(last)
+                && !provenance.isFromFiles(PART, entry.number());
         last = row[0];
-        if (listsAssembly) {
+        if (staysWithItsBill || (entry.isOwnDocument() && !list.equals(OUTSIDE))) {
           given.add(new Value[] {row[0]}, null);
         }
         if (entry.isOfALine() && listedByLine(list, row) instanceof Value name) {

@@ -100,7 +100,7 @@ final class ImportedRows {
     int width = LineUnits.KEY + 1;
     var named = namedForRemoval(BOM, width);
     boolean isSynced = isSynced(BOM);
-    String assembly = null;
+    String assembly = "";
     boolean staysWhole = false;
     for (RowCursor removed = upload.removed(BOM); removed.next(); ) {
       if (!recorded.has(removed.sortKey(1))) {
