@@ -1,10 +1,8 @@
 # B659: an imported part escapes its revocation by its spelling
 
-- Status: open
+- Status: mended
 - Promises: P163, P178
 - Tests: files/import_escapes_a_revocation.py
-- Kind: false-pass
-- Symptom: An imported part escapes its revocation by its spelling.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ BÜGEL is revoked, under a site certificate. A document writes its accent as a s
 ## Cause
 
 Document.java:64 does not put names in NFC, as the CSV reader does. And an import never looks at `revoked`. Normalise, and compare new parts with revoked ones by skeleton.
+
+## Fix
+
+Names are put in NFC by the readers and by `POST /import`, and the gate judges an import's new parts as it does a load's.

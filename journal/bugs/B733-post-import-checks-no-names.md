@@ -1,10 +1,8 @@
 # B733: `POST /import` checks no names
 
-- Status: open
+- Status: mended
 - Promises: P160, P178
 - Tests: writes/post_import_checks_no_names.py
-- Kind: false-pass
-- Symptom: `POST /import` checks no names.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ LEAF is revoked, under a site certificate. Import DOOR over HTTP, with a no-brea
 ## Cause
 
 Only the command line checks them (BillOfMaterials.java:200). ImportRoute.java:92 saves with none of the load's checks. Run them there.
+
+## Fix
+
+An import is a load whose rows a plan gives, so it passes the one gate, with its check of names.
