@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.feed.Identifiers;
 
 /**
  * What one file says about a product's bill, in any format. Components are named by references.
@@ -30,6 +31,7 @@ record Document(
    *
    * @param company its manufacturer, or else its supplier
    * @param publisher its publisher, or else its authors
+   * @param isCompanyUnknown whether the document has a field for the company, and no name in it
    * @param quantity as it is written
    * @param unit of the quantity, or empty
    */
@@ -41,12 +43,27 @@ record Document(
       @Nullable String reference,
       @Nullable String company,
       @Nullable String publisher,
+      boolean isCompanyUnknown,
       @Nullable String quantity,
       String unit,
       List<Component> components) {
+    boolean namesNobody() {
+      return company == null && publisher == null;
+    }
+
     Component withoutPublisher() {
       return new Component(
-          name, group, version, purl, reference, company, null, quantity, unit, components);
+          name,
+          group,
+          version,
+          purl,
+          reference,
+          company,
+          null,
+          isCompanyUnknown,
+          quantity,
+          unit,
+          components);
     }
   }
 
@@ -54,14 +71,24 @@ record Document(
 
   /**
    * @param doubted components whose contents are called incomplete or unknown
+   * @param describedElsewhere components that link to a document of their own
    * @param hasGeneralDoubt whether it calls something incomplete without saying what
    * @param mayBeAnExcerpt as a report of vulnerabilities may be, which looks just like a bill
    */
   record Completeness(
-      Set<String> complete, Set<String> doubted, boolean hasGeneralDoubt, boolean mayBeAnExcerpt) {}
+      Set<String> complete,
+      Set<String> doubted,
+      Set<String> describedElsewhere,
+      boolean hasGeneralDoubt,
+      boolean mayBeAnExcerpt) {}
 
-  /** A name without the white space that a formatter or an editor has put around or into it. */
+  /**
+   * A name without the white space that a formatter or an editor has put around or into it, and
+   * with each accent as part of its letter.
+   */
   static String tidy(@Nullable String text) {
-    return text == null ? "" : text.strip().lines().map(String::strip).collect(joining(" "));
+    return text == null
+        ? ""
+        : Identifiers.normalized(text.strip().lines().map(String::strip).collect(joining(" ")));
   }
 }

@@ -1,6 +1,7 @@
 package org.peerlog.http.load;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.vertx.core.Future;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -8,28 +9,36 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.peerlog.copy.WriteHold;
 import org.peerlog.http.exchange.Call;
+import org.peerlog.http.exchange.Exchange;
+import org.peerlog.http.exchange.Json;
 import org.peerlog.http.exchange.Refusal;
 import org.peerlog.http.load.LoadProgress.Phase;
 import org.peerlog.language.Program;
+import org.peerlog.memory.Fuel;
+import org.peerlog.replication.UnavailableException;
 import org.peerlog.store.ConflictException;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.StaleException;
+import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.Write;
 import org.peerlog.store.load.Comparison;
 import org.peerlog.store.load.Staging;
 
 /**
- * Takes a load whose rows have all arrived through its comparison and its checks, to one write.
+ * Takes a write whose rows have all arrived through its merge and the {@link SlipGate}, to one
+ * version.
  *
- * <p>Invariant: what is saved is the difference from the very facts that it replaces. Other writes
- * go on meanwhile. If one reaches a relation of the load, the store refuses the difference, and it
- * is worked out again while writes to that relation are held.
+ * <p>Invariant: an attempt is a function of the upload and one snapshot, and is saved only if all
+ * that it read, the rules included, is unchanged. Other writes go on meanwhile. If one changes any
+ * of that, the store refuses the attempt, and the next is made while such writes are held.
  */
 final class Load {
-  /** Beyond one for each relation. They are for copies that have met afresh meanwhile. */
+  /**
+   * Beyond one for each relation that is newly held. They are for copies that have met afresh
+   * meanwhile.
+   */
   private static final int SPARE_ATTEMPTS = 3;
 
   private final LoadRequest request;
@@ -37,14 +46,16 @@ final class Load {
   private final Staging staging;
   private final LoadProgress progress;
   private final LoadTurn turn;
+  private final Merge merge;
 
   /** The relations that the client sent. A check may add others, for its own records. */
   private final List<String> reported;
 
   private OptionalLong ifVersion;
-  private @Nullable Comparison last;
+  private boolean isInDoubt;
 
-  Load(LoadRequest request, Staging staging, LoadProgress progress, LoadTurn turn) {
+  Load(LoadRequest request, Staging staging, LoadProgress progress, LoadTurn turn, Merge merge) {
+    this.merge = merge;
     this.request = request;
     this.call = request.call();
     this.staging = staging;
@@ -62,10 +73,11 @@ final class Load {
 
   /** Blocks until it has an outcome, and returns the reply. */
   ObjectNode run() throws InterruptedException {
-    LoadChecks.ALL.forEach(check -> check.rewrite(request, staging));
-    boolean needsRules = call.latest().version() == 0;
+    RepeatedLines.sum(request, staging);
+    boolean needsRules = call.latest().version() == 0 && request.options().way() != WayIn.RULES;
     if (request.isDryRun()) {
-      return check(compare(needsRules ? new EmptyPeer(staging.program()) : call.latest()))
+      return judge(needsRules ? new EmptyPeer(staging.program()) : call.latest())
+          .report()
           .put("dry_run", true);
     }
     if (needsRules && installRules()) {
@@ -76,7 +88,7 @@ final class Load {
 
   /** A new peer gets the rules that its rows were read by, unless the load is refused. */
   private boolean installRules() {
-    var _ = check(compare(new EmptyPeer(staging.program())));
+    var _ = judge(new EmptyPeer(staging.program()));
     boolean isInstalled = installFirstRules(call, staging.program());
     if (isInstalled && ifVersion.isPresent()) {
       ifVersion = OptionalLong.of(1);
@@ -96,45 +108,68 @@ final class Load {
 
   private ObjectNode save() throws InterruptedException {
     Set<String> contended = new HashSet<>();
-    for (int left = staging.relations().size() + SPARE_ATTEMPTS; left > 0; left--) {
+    for (int left = SPARE_ATTEMPTS; left > 0; ) {
       try (WriteHold hold = contended.isEmpty() ? null : call.copy().holdWrites(contended)) {
         return attempt(hold == null ? call.copy()::write : hold::write);
       } catch (StaleException e) {
-        contended.addAll(e.relations());
+        left -= contended.addAll(e.relations()) ? 0 : 1;
       }
     }
     throw Refusal.unavailable("the copies keep losing touch, and nothing was saved; send it again");
   }
 
   private ObjectNode attempt(Function<Write, CompletableFuture<Long>> writer) {
-    Comparison staged = compare(call.latest());
-    ObjectNode report = check(staged);
+    Judged judged = judge(call.latest());
+    Comparison staged = judged.staged();
+    ObjectNode report = judged.report();
     progress.begin(Phase.SAVING, report.path("added").asLong() + report.path("removed").asLong());
-    Write write = staged.toWrite(ifVersion, progress::reached);
+    Write write = merge.toWrite(staged, ifVersion, progress::reached);
     turn.close(); // It may have to wait for another load's hold, and that load for a turn.
-    return report.put("version", await(writer.apply(write)));
-  }
-
-  private Comparison compare(Snapshot before) {
-    requireVersion(ifVersion, before);
-    progress.begin(Phase.COMPARING, staging.rows());
-    last =
-        last == null
-            ? staging.compareWith(before, progress::reached)
-            : last.repeatAt(before, progress::reached);
-    return last;
-  }
-
-  private ObjectNode check(Comparison staged) {
-    progress.begin(Phase.CHECKING, 0);
-    var notes = new LoadNotes(request.sections());
-    for (LoadCheck check : LoadChecks.ALL) {
-      notes.begin(check.name());
-      check.check(request, staged, notes);
+    try {
+      return report.put("version", await(writer.apply(write)));
+    } catch (UnavailableException | StoreFailedException e) {
+      isInDoubt = true;
+      throw Refusal.unavailable(e.getMessage() + "; the write may or may not take effect");
     }
-    ObjectNode report = LoadReport.of(staged, reported);
+  }
+
+  private record Judged(Comparison staged, ObjectNode report) {}
+
+  private Judged judge(Snapshot stored) {
+    requireVersion(ifVersion, stored);
+    return Fuel.paidBy(turn, () -> mergeAndCheck(Staging.recording(stored)));
+  }
+
+  private Judged mergeAndCheck(Snapshot before) {
+    progress.begin(Phase.COMPARING, staging.rows());
+    Staging attempt = staging.fork(before.program());
+    var merged = new LoadRequest(call, request.directory(), request.options(), attempt.sections());
+    merge.merge(merged, attempt, before);
+    merge.complete(merged, attempt, attempt.compareWith(before, progress::reached));
+    Comparison staged = attempt.compareWith(before, _ -> {});
+    return new Judged(staged, check(merged, staged));
+  }
+
+  private ObjectNode check(LoadRequest request, Comparison staged) {
+    progress.begin(Phase.CHECKING, 0);
+    var notes = new LoadNotes(request);
+    merge.check(request, staged, notes);
+    RepeatedLines.check(request, staging, notes);
+    SlipGate.judge(request, staged, merge.rulesAfter(staged.before()), notes);
+    ObjectNode report = LoadReport.of(request, staged, reported);
     notes.conclude(report);
+    Fuel.spend(0, 2L * report.toString().length()); // See reply.
     return report;
+  }
+
+  /** Whether its write was handed to the copies, which failed to say if they have saved it. */
+  boolean isInDoubt() {
+    return isInDoubt;
+  }
+
+  /** It reserves no memory, since a refusal would now say that the write has not happened. */
+  static Future<?> reply(Exchange exchange, ObjectNode report) {
+    return exchange.sent(Json.send(exchange.response(), report));
   }
 
   /** Nothing stops a write now: a refusal would say that it has not happened. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.Program;
 import org.peerlog.language.ast.Declaration;
@@ -45,7 +47,11 @@ public final class Staging implements AutoCloseable {
   private final Map<String, StagedRelation> relations = new LinkedHashMap<>();
   private @Nullable StagedRelation current;
   private SortedMap<Integer, Value> where = new TreeMap<>();
+  private UnaryOperator<Value> normalForm = UnaryOperator.identity();
   private long rows;
+
+  /** In a fork, how many sections the upload has. */
+  private int uploadedSections = Integer.MAX_VALUE;
 
   /**
    * @param program the rules by which the rows are read
@@ -53,8 +59,49 @@ public final class Staging implements AutoCloseable {
    */
   public Staging(
       Program program, Path folder, MemoryAccount memory, LoadLimits limits, Runnable pause) {
+    this(program, new SortSpace(folder, memory, limits, pause));
+  }
+
+  private Staging(Program program, SortSpace space) {
     this.program = program;
-    this.space = new SortSpace(folder, memory, limits, pause);
+    this.space = space;
+  }
+
+  /**
+   * The snapshot for one attempt. A write that is worked out from it is conditional on all that was
+   * read through it.
+   */
+  public static Snapshot recording(Snapshot stored) {
+    return stored instanceof RecordingSnapshot ? stored : new RecordingSnapshot(stored);
+  }
+
+  /**
+   * The same rows, for one attempt to add to. It shares this one's file, and need not be closed.
+   *
+   * @param rules those of the version that the attempt is made at
+   * @throws InvalidException if they give a relation other columns than its rows were read by
+   */
+  public Staging fork(Program rules) {
+    var fork = new Staging(rules, space);
+    fork.sections.addAll(sections);
+    fork.uploadedSections = sections.size();
+    fork.rows = rows;
+    relations.forEach(
+        (name, relation) -> {
+          relation.shape.requireSameColumns(rules);
+          fork.relations.put(name, relation.copy());
+        });
+    return fork;
+  }
+
+  /** From now on each value is taken in this form, and a row is removed in both. Not in a fork. */
+  public void normalizeBy(UnaryOperator<Value> form) {
+    normalForm = form;
+  }
+
+  /** Whether the client sent that row, and no attempt added it. */
+  public boolean isUploaded(@Nullable Origin origin) {
+    return origin != null && origin.section() < uploadedSections;
   }
 
   /**
@@ -76,10 +123,13 @@ public final class Staging implements AutoCloseable {
     where = byPlace(section, relation.shape);
     if (section.mode() == Section.Mode.REPLACE) {
       relation.replace(where);
+      where.replaceAll((_, value) -> normalForm.apply(value));
+      relation.replace(where);
     } else if (!where.isEmpty()) {
       throw invalid("only a section that replaces rows may have `where`", "leave it out");
     }
     sections.add(section);
+    relation.difference = null;
     current = relation;
   }
 
@@ -117,7 +167,9 @@ public final class Staging implements AutoCloseable {
    */
   public void add(Value[] given, long line) {
     StagedRelation relation = requireNonNull(current, "no section has begun");
-    Value[] row = relation.shape.fit(given, line);
+    var normal = new Value[given.length];
+    Arrays.setAll(normal, i -> normalForm.apply(given[i]));
+    Value[] row = relation.shape.fit(normal, line);
     if (!where.isEmpty()
         && !where.entrySet().stream()
             .allMatch(each -> row[each.getKey()].equals(each.getValue()))) {
@@ -129,6 +181,10 @@ public final class Staging implements AutoCloseable {
     boolean isWanted = sections.getLast().mode() != Section.Mode.REMOVE;
     (isWanted ? relation.wanted : relation.unwanted)
         .add(row, new Origin(sections.size() - 1, line));
+    if (!isWanted && !Arrays.equals(normal, given)) {
+      relation.unwanted.add(relation.shape.fit(given, line), new Origin(sections.size() - 1, line));
+    }
+    relation.difference = null;
     relation.rows++;
     rows++;
   }
@@ -161,6 +217,11 @@ public final class Staging implements AutoCloseable {
     return relation(relation).wanted.sorted();
   }
 
+  /** The rows that the sections of one of its relations remove by name. */
+  public RowCursor unwanted(String relation) {
+    return relation(relation).unwanted.sorted();
+  }
+
   /** The rows of any stored relation at some version, in the order of the other cursors. */
   public RowCursor stored(String relation, Snapshot version) {
     int width = RowCheck.of(version.program(), relation).declaration().columns().size();
@@ -174,6 +235,7 @@ public final class Staging implements AutoCloseable {
   /** Takes these rows, which must fit the relation, in place of those {@link #given}. */
   public void replaceGiven(String relation, RowSorter rows) {
     relation(relation).wanted = rows;
+    relation(relation).difference = null;
   }
 
   /**
@@ -183,7 +245,7 @@ public final class Staging implements AutoCloseable {
    * @throws InvalidException if a relation's columns are not those by which the rows were read
    */
   public Comparison compareWith(Snapshot before, LongConsumer onProgress) {
-    return new Comparison(this, before, Map.of(), onProgress);
+    return new Comparison(this, (RecordingSnapshot) recording(before), onProgress);
   }
 
   StagedRelation relation(String name) {
