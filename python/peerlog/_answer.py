@@ -29,11 +29,12 @@ class Answer:
     today: date
     versions: dict[str, int] = field(repr=False)
     stats: dict[str, int] = field(repr=False)
+    expiring: int = field(default=0, repr=False)  # In a form that looks ahead: good today, but not for all its days.
 
     @property
     def passed(self) -> bool:
-        """Whether this is a complete audit with no findings."""
-        return self.complete and self.findings == 0
+        """Whether this is a complete audit with no findings, now or within the days that it looks ahead."""
+        return self.complete and self.findings == 0 and self.expiring == 0
 
     def __bool__(self) -> bool:
         raise TypeError("an answer is neither true nor false; test its `passed` or its `rows`")
@@ -67,4 +68,5 @@ def read_answer(document: dict[str, Any]) -> Answer:
         today=date.fromisoformat(document["today"]),
         versions=document["versions"],
         stats=document["stats"],
+        expiring=document.get("expiring", 0),
     )

@@ -10,6 +10,7 @@ const STATES = {
   complete: ["plain", "Complete"],
   passed: ["good", "Complete"],
   findings: ["alert", "Complete, with findings"],
+  expiring: ["warning", "Complete, with parts that expire"],
   partly: ["warning", "Complete, but not every part has a total"],
   incomplete: ["warning", "Incomplete"],
   busy: ["warning", "Busy"],

@@ -70,7 +70,7 @@ export class AnswerView {
     const { picture } = this.#inquiry;
     if (!verdict) this.#banner.show();
     else if (this.#inquiry.hasTotals) this.#banner.show(this.#summaryOfTotals());
-    else if (this.#inquiry.isRecall && rows.length) this.#banner.show(this.#summaryOfRecall());
+    else if (this.#inquiry.isRecall && verdict.findings && rows.length) this.#banner.show(this.#summaryOfRecall());
     else this.#banner.show(this.#summary());
     if (
       verdict &&
@@ -103,8 +103,8 @@ export class AnswerView {
   #summaryOfRecall() {
     const { state, rows, verdict } = this.#answer;
     const [part, , status] = rows[0];
-    const affected = `${state === "complete" ? "" : "at least "}${number(rows.length - 1)} affected`;
-    const covered = verdict.covers.map(visible).join(", ") || "nobody";
+    const affected = `${state === "complete" ? "" : "at least "}${count(verdict.findings, "finding")}: the part itself, and ${number(verdict.findings - 1)} affected`;
+    const covered = (verdict.covers ?? []).map(visible).join(", ") || "nobody";
     const finding = [
       h("strong.flag", {}, affected),
       h("p", {}, `${visible(part)} itself: ${visible(status)}. This covers the products of ${covered}.`),
@@ -118,10 +118,15 @@ export class AnswerView {
     const { columns, rows, state, truth, verdict } = this.#answer;
     if (!columns.length) return { finding: h("strong", {}, `the query is ${truth}`) };
     const complete = state === "complete";
-    const flagged = this.#table.flagged;
-    if (flagged || verdict.findings > 0) {
-      const text = `${complete ? "" : "at least "}${number(flagged || verdict.findings)} ${flagLabel(flag)}`;
-      return { finding: h("strong.flag", {}, text), outcome: "findings" };
+    // Only rows that the node has not judged are counted here.
+    const findings = verdict.findings ?? this.#table.flagged;
+    if (findings || verdict.expiring) {
+      const counts = [
+        findings && `${number(findings)} ${flagLabel(flag)}`,
+        verdict.expiring && `${number(verdict.expiring)} expiring`,
+      ];
+      const text = `${complete ? "" : "at least "}${counts.filter(Boolean).join(", and ")}`;
+      return { finding: h("strong.flag", {}, text), outcome: findings ? "findings" : "expiring" };
     }
     if (!complete) return {};
     if (!this.#answer.question.form)
@@ -138,9 +143,7 @@ export class AnswerView {
   }
 
   #noFindings() {
-    const { columns, rows } = this.#answer;
-    const result = columns.indexOf("Result");
-    const accepted = rows.filter((row) => row[result] === "accepted").length;
+    const { accepted } = this.#answer.verdict;
     return accepted ? `no findings, and ${number(accepted)} accepted` : "no findings";
   }
 

@@ -10,7 +10,7 @@ import { keepRecord, lastRecord } from "./last-record.js";
 /** @import {Change, Finding} from "./findings.js" */
 
 const MOST_LISTED = 500;
-const TONES = { new: "alert", changed: "warning", accepted: "plain", resolved: "good" };
+const TONES = { new: "alert", changed: "warning", "out of sight": "warning", accepted: "plain", resolved: "good" };
 
 /**
  * @param {string} peer
@@ -60,7 +60,7 @@ export function changesPane(peer, findings, open) {
       {},
       h(`span.badge.${TONES[kind]}`, {}, kind),
       h("strong", {}, ` ${visible(part)}`),
-      ` from ${visible(maker)}: ${kind === "resolved" ? `was “${visible(status)}”` : visible(status)}. `,
+      ` from ${visible(maker)}: ${kind === "resolved" || kind === "out of sight" ? `was “${visible(status)}”` : visible(status)}. `,
       products.length > 0 &&
         button(`In ${count(products.length, "product")}`, () => open(change), { class: "link" }),
     );

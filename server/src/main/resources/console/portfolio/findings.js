@@ -1,8 +1,11 @@
 // The rows of the form `portfolio`: by product, and beside those of an earlier record.
 
 /**
- * @typedef {{part: string, maker: string, status: string, result: string, products: string[]}} Finding
- * @typedef {Finding & {kind: "new" | "changed" | "accepted" | "resolved"}} Change
+ * `reasons` is empty or absent, and so is `supplier`, in an earlier release's record.
+ *
+ * @typedef {{part: string, maker: string, status: string, result: string, products: string[],
+ *     supplier?: string, reasons?: string}} Finding
+ * @typedef {Finding & {kind: "new" | "changed" | "out of sight" | "accepted" | "resolved"}} Change
  * @typedef {{columns: string[] | null, rows: unknown[][]}} Rows
  */
 
@@ -24,14 +27,27 @@ export function columnsOf({ columns, rows }, names) {
  * @returns {Finding[]}
  */
 export function findingsOf(answer) {
-  return columnsOf(answer, ["Part", "Maker", "Status", "Result", "Products"]).map(
-    ([part, maker, status, result, listed]) => {
+  return columnsOf(answer, ["Part", "Maker", "Status", "Result", "Products", "Supplier", "Reasons"]).map(
+    ([part, maker, status, result, listed, supplier, reasons]) => {
       const products = Array.from(listed.matchAll(PRODUCT), ([, name]) =>
         name.startsWith('"') ? JSON.parse(name) : name,
       );
-      return { part, maker, status, result, products };
+      return { part, maker, status, result, products, supplier, reasons };
     },
   );
+}
+
+/**
+ * A record has only the rows of its answer. Those that continue a list of products count as one.
+ *
+ * @param {{columns: string[], rows: unknown[][]}} record
+ * @returns {number} the `findings` of its verdict
+ */
+export function recordedFindings({ columns, rows }) {
+  const result = columns.indexOf("Result");
+  const varies = columns.map((name) => name === "Products" || name === "Note");
+  const found = rows.filter((row) => row[result] === "finding");
+  return new Set(found.map((row) => JSON.stringify(row.filter((_, i) => !varies[i]).map(String)))).size;
 }
 
 export const PRODUCT_COLUMNS = ["Product", "Result", "Findings", "Accepted"];
@@ -63,26 +79,44 @@ export function productRows(products, findings, isComplete) {
 }
 
 /**
- * Both answers must be complete.
+ * Both answers must be complete. Nothing is resolved if the contents of some part have gone out of
+ * sight in between, since it may be inside that part.
  *
  * @param {Finding[]} earlier
  * @param {Finding[]} later
  * @returns {Change[]} new findings first
  */
 export function changesBetween(earlier, later) {
-  const before = byKey(earlier);
-  const now = byKey(later);
+  const hasReasons = earlier.every((row) => row.reasons);
+  const before = byKey(earlier, hasReasons);
+  const now = byKey(later, hasReasons);
   /** @type {Change[]} */
   const changes = [];
   for (const [key, row] of now) {
     const old = before.get(key);
     if (old?.result !== row.result)
       changes.push({ ...row, kind: row.result === "finding" ? "new" : "accepted" });
-    else if (old.status !== row.status) changes.push({ ...row, kind: "changed" });
+    else if (old.status !== row.status || (hasReasons && old.reasons !== row.reasons))
+      changes.push({ ...row, kind: "changed" });
   }
-  for (const [key, row] of before) if (!now.has(key)) changes.push({ ...row, kind: "resolved" });
-  const order = ["new", "changed", "accepted", "resolved"];
+  const isBillLost = [...now].some(([key, row]) => hasLostItsBill(before.get(key), row));
+  for (const [key, row] of before)
+    if (!now.has(key)) changes.push({ ...row, kind: isBillLost ? "out of sight" : "resolved" });
+  const order = ["new", "changed", "out of sight", "accepted", "resolved"];
   return changes.sort((a, b) => order.indexOf(a.kind) - order.indexOf(b.kind));
+}
+
+/**
+ * A non-member's part needs no bill, so it hides something only if it has had one.
+ *
+ * @param {Finding | undefined} old
+ * @param {Finding} row
+ * @returns {boolean}
+ */
+function hasLostItsBill(old, row) {
+  const reasons = row.reasons?.split(" ") ?? [];
+  if (!reasons.includes("unknown_contents")) return false;
+  return old?.reasons ? !old.reasons.split(" ").includes("unknown_contents") : !reasons.includes("non_member");
 }
 
 /**
@@ -95,12 +129,13 @@ export function partKey({ part, maker }) {
 
 /**
  * @param {Finding[]} rows
+ * @param {boolean} hasSuppliers
  * @returns {Map<string, Finding>} the worst row for each part and non-member
  */
-function byKey(rows) {
+function byKey(rows, hasSuppliers) {
   const worst = new Map();
-  for (const row of rows) {
-    const key = partKey(row) + (row.status.startsWith("bought from ") ? row.status : "");
+  for (const row of rows.toSorted((a, b) => (a.status < b.status ? -1 : 1))) {
+    const key = partKey(row) + (hasSuppliers ? row.supplier : "");
     if (worst.get(key)?.result !== "finding") worst.set(key, row);
   }
   return worst;

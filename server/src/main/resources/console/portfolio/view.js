@@ -91,7 +91,7 @@ export function portfolioView(client, status) {
     panes.prepend(table.element);
     if (products.length && !tree.element.isConnected) openTree(products[0][0]);
     panes.append(changes.element);
-    banner.show(summary(findings, products, isComplete, catalogue.state === "complete"));
+    banner.show(summary(answer.verdict, products, isComplete, catalogue.state === "complete"));
   }
 
   ask();
@@ -108,20 +108,20 @@ export function portfolioView(client, status) {
 }
 
 /**
- * @param {import("./findings.js").Finding[]} findings
+ * @param {{findings: number, accepted: number}} verdict
  * @param {ReturnType<typeof productRows>} products
  * @param {boolean} isComplete
  * @param {boolean} hasAllProducts if not, those that pass may be left out
  * @returns {{finding?: HTMLElement, outcome?: string}}
  */
-function summary(findings, products, isComplete, hasAllProducts) {
+function summary(verdict, products, isComplete, hasAllProducts) {
   if (!isComplete) return { finding: h("strong", {}, "no product has a result") };
-  const open = findings.filter((each) => each.result === "finding").length;
+  const open = verdict.findings;
   const failed = products.filter(([, result]) => result === "failed").length;
   const among = !hasAllProducts
     ? "; the products that pass could not be listed"
     : ` in ${open ? `${number(failed)} of ` : ""}${count(products.length, "product")}`;
-  const accepted = findings.length > open ? `, and ${number(findings.length - open)} accepted` : "";
+  const accepted = verdict.accepted ? `, and ${number(verdict.accepted)} accepted` : "";
   return open
     ? { finding: h("strong.flag", {}, count(open, "finding"), among, accepted), outcome: "findings" }
     : { finding: h("strong", {}, "no findings", among, accepted), outcome: "passed" };

@@ -1,5 +1,6 @@
 // What has changed between two audits.
 
+import { recordedFindings } from "../portfolio/findings.js";
 import { Answer } from "../answer/answer.js";
 import { Table } from "../answer/table.js";
 import { missingList } from "../answer/verdict.js";
@@ -107,8 +108,7 @@ function describe(record, isLive) {
 
 /** Never green: anyone can write a record, and only the peers can confirm that it is a pass. */
 function completeNotice({ form, columns, rows }, facts) {
-  const result = columns.indexOf("Result");
-  const findings = form ? rows.filter((row) => row[result] === "finding").length : 0;
+  const findings = form ? recordedFindings({ columns, rows }) : 0;
   return findings
     ? notice("alert", `Complete, with ${count(findings, "finding")}.`, facts)
     : notice("plain", "Complete.", facts);

@@ -50,9 +50,19 @@ public record Verdict(
     return json.path("ordered").asBoolean();
   }
 
-  /** How many rows have the {@code Result} "finding". Null unless a form judged the rows. */
+  /** How many findings there are. Null unless a form judged the rows. */
   public @Nullable Long findings() {
     return json.has("findings") ? json.path("findings").asLong() : null;
+  }
+
+  /** How many findings a waiver or a buyer's word has closed. */
+  public long accepted() {
+    return json.path("accepted").asLong();
+  }
+
+  /** For a form that looks ahead: how many parts are good today, but not for all of its period. */
+  public long expiring() {
+    return json.path("expiring").asLong();
   }
 
   /** The members whose products a form looked through. Empty for any other answer. */

@@ -42,8 +42,19 @@ final class Audit implements Findings {
     String part = judgement.query().part();
     String maker = judgement.query().maker();
     return withinDays == null
-        ? List.of(part, maker, "Status", "Standard", "Expires", "Basis", Result.COLUMN, "Note")
-        : List.of(part, maker, "Expires", "DaysLeft", "Status", Result.COLUMN, "Note");
+        ? List.of(
+            part,
+            maker,
+            "Status",
+            "Standard",
+            "Expires",
+            "Basis",
+            Result.COLUMN,
+            "Note",
+            REASONS,
+            SETTLED)
+        : List.of(
+            part, maker, "Expires", DAYS_LEFT, "Status", Result.COLUMN, "Note", REASONS, SETTLED);
   }
 
   @Override
@@ -103,11 +114,11 @@ final class Audit implements Findings {
     }
 
     @Override
-    public boolean writeNext(ByteWriter out) {
+    public Result writeNext(ByteWriter out) {
       int part = next;
       next = part == product ? -1 : listedFrom(part + 1);
       if (part != product && passing.write(part, out)) {
-        return false;
+        return Result.PASS;
       }
       Outcome outcome = judgement.judge(part);
       Value[] row = countedRow(part, outcome);
@@ -115,7 +126,7 @@ final class Audit implements Findings {
         passing.remember(part, row);
       }
       out.putRow(row);
-      return outcome.result() == Result.FINDING;
+      return outcome.result();
     }
 
     private int listedFrom(int first) {
@@ -150,7 +161,9 @@ final class Audit implements Findings {
       shown.until(),
       outcome.basis().shownBasis(),
       outcome.result().text(),
-      note.isEmpty() ? BLANK : Value.of(note)
+      note.isEmpty() ? BLANK : Value.of(note),
+      outcome.reasons(),
+      outcome.settled()
     };
   }
 
@@ -197,7 +210,9 @@ final class Audit implements Findings {
           : BLANK,
       outcome.status(),
       outcome.result().text(),
-      Value.of(outcome.note())
+      Value.of(outcome.note()),
+      outcome.reasons(),
+      outcome.settled()
     };
   }
 }

@@ -1,6 +1,7 @@
 package org.peerlog.form;
 
 import org.jspecify.annotations.Nullable;
+import org.peerlog.form.Reason.Fault;
 import org.peerlog.value.Value;
 
 /**
@@ -9,32 +10,43 @@ import org.peerlog.value.Value;
  * @param product the number of the audit's one root, or -1
  */
 record BillFaults(Bills bills, int product, boolean isComplete) {
-  static final String LOOP = "its bill leads only round a loop, and to nothing raw";
+  static final Fault NO_BILL = Reason.NO_BILL.saying("no bill of materials, and not listed as raw");
+  static final Fault LOOP =
+      Reason.LOOP.saying("its bill leads only round a loop, and to nothing raw");
 
   /**
    * The product need not lead to an end. If it leads only round a loop, then the other parts of
    * that loop are findings; so its own row does not depend on whether its suppliers can be read.
    */
-  @Nullable String finding(int part) {
-    if (gap(part) instanceof String why) {
+  @Nullable Fault finding(int part) {
+    if (gap(part) instanceof Fault why) {
       return why;
     }
     if (!bills.hasLines(part)) {
-      return "its maker shows no line of its bill";
+      return Reason.NO_BILL.saying("its maker shows no line of its bill");
     }
     if (part == product || bills.isTraced(part)) {
       return null;
     }
-    return isComplete ? LOOP : "its bill could not be followed to anything raw";
+    return isComplete
+        ? LOOP
+        : Reason.UNREAD_BILL.saying("its bill could not be followed to anything raw");
   }
 
-  @Nullable String gap(int part) {
+  @Nullable Fault gap(int part) {
     if (!bills.tally().isWhole(part)) {
-      return "its bill could not be read";
+      return Reason.UNREAD_BILL.saying("its bill could not be read");
     }
     return bills.unreachedLine(part) instanceof Value[] line
-        ? "its bill has %.200s from %.200s, which the audit did not reach"
-            .formatted(line[0], line[1])
+        ? Reason.UNREACHED_LINE.saying(
+            "its bill has %.200s from %.200s, which the audit did not reach"
+                .formatted(line[0], line[1]))
         : null;
+  }
+
+  /** False if the fault may only mean that a missing peer's rows have not come. */
+  boolean isCertain(Fault fault) {
+    return isComplete
+        || (fault.reason() != Reason.UNREAD_BILL && fault.reason() != Reason.UNREACHED_LINE);
   }
 }

@@ -59,7 +59,9 @@ final class Bills {
    *
    * @param nonMember whom the part's maker buys it from, or null if it comes from the maker itself
    */
-  record Supply(@Nullable Value nonMember, IntList uses) {}
+  record Supply(@Nullable Value nonMember, IntList uses) {
+    static final Supply BY_NO_LINE = new Supply(null, IntList.of());
+  }
 
   Bills(Parts parts, MemoryAccount memory) {
     this.parts = parts;
@@ -225,8 +227,8 @@ final class Bills {
   }
 
   /**
-   * At least one, with the non-members in order. A maker whose bill for a part is that same part
-   * from a non-member only resells it, and so supplies none of its own.
+   * At least one, with the non-members in order. A maker whose bill for a part has nothing but that
+   * same part from non-members only resells it, and so supplies none of its own.
    */
   List<Supply> supplies(int part, boolean isProduct) {
     var bought = new TreeMap<Value, IntList>();
@@ -235,7 +237,7 @@ final class Bills {
     for (int use : usesOf(part).toIntArray()) {
       if (nonMemberOf(use) instanceof Value supplier) {
         bought.computeIfAbsent(supplier, _ -> new IntArrayList()).add(use);
-        isResold |= assemblyOf(use) == part;
+        isResold |= assemblyOf(use) == part && !hasLines(part);
       } else {
         made.add(use);
       }

@@ -1,15 +1,17 @@
 package org.peerlog.form;
 
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.collection.Chains;
+import org.peerlog.memory.Fuel;
 import org.peerlog.memory.MemoryAccount;
 
 /**
- * Finds the products that contain an assembly, by climbing the bills. Many findings lie below the
- * same loops and sub-assemblies, so the result of a long climb is kept, and later climbs stop
- * there.
+ * Finds the products that contain some assemblies, by one climb of the bills from them all. Many
+ * findings lie below the same loops and sub-assemblies. So after a long climb, about as much work
+ * again goes into keeping the products of parts that climbs share, and later climbs stop there.
  */
 final class Containment {
   private static final int LONG_CLIMB = 32;
@@ -32,6 +34,12 @@ final class Containment {
   private final int[] waiting;
   private int climbs;
 
+  /** How many parts the last climb met. They are the first in {@link #waiting}. */
+  private int count;
+
+  /** The parts that some long climb has met. */
+  private final BitSet visited = new BitSet();
+
   /**
    * @param places by part, its place among the products, or -1
    */
@@ -40,23 +48,63 @@ final class Containment {
     this.holders = holders;
     this.places = places;
     this.memory = memory;
-    memory.reserve(4L * Integer.BYTES * places.length);
+    memory.reserve(5L * Integer.BYTES * places.length);
     kept = new BitSet[places.length];
     met = new int[places.length];
     waiting = new int[places.length];
     room = (long) KEPT_BYTES_PER_PART * places.length;
   }
 
-  /** Adds the places of the products that are this assembly, or contain it. */
-  void addProductsWith(int assembly, BitSet found) {
-    found.or(kept[assembly] instanceof BitSet known ? known : climb(assembly));
+  /** The places of the products that are one of these assemblies, or contain one. */
+  BitSet productsWith(IntList assemblies) {
+    BitSet products = climb(assemblies);
+    if (count >= LONG_CLIMB && bytesOf(products) <= room) {
+      keepSomeOf(Arrays.copyOf(waiting, count));
+    }
+    return products;
   }
 
-  private BitSet climb(int start) {
+  /**
+   * The part halfway up shortens the climbs from above the start, and the nearest ones the others.
+   */
+  private void keepSomeOf(int[] climbed) {
+    int halfway = climbed[climbed.length / 2];
+    if (visited.get(halfway)) {
+      var _ = keep(halfway);
+    }
+    int work = 0;
+    for (int part : climbed) {
+      if (work < climbed.length && visited.get(part)) {
+        work += keep(part);
+      }
+      visited.set(part);
+    }
+  }
+
+  /** Returns how many parts it met. */
+  private int keep(int part) {
+    if (kept[part] != null) {
+      return 0;
+    }
+    BitSet products = climb(IntList.of(part));
+    if ((count >= LONG_CLIMB || bytesOf(products) <= KEPT_BYTES_PER_PART)
+        && bytesOf(products) <= room) {
+      memory.reserve(bytesOf(products));
+      room -= bytesOf(products);
+      kept[part] = products;
+    }
+    return count;
+  }
+
+  private static long bytesOf(BitSet products) {
+    return SET_BYTES + products.size() / Byte.SIZE;
+  }
+
+  private BitSet climb(IntList starts) {
     var products = new BitSet();
-    met[start] = ++climbs;
-    waiting[0] = start;
-    int count = 1;
+    climbs++;
+    count = 0;
+    starts.forEach(this::meet);
     for (int next = 0; next < count; next++) {
       int part = waiting[next];
       if (kept[part] instanceof BitSet known) {
@@ -67,29 +115,18 @@ final class Containment {
         products.set(places[part]);
       }
       for (int use = bills.newestUse(part); use != Chains.END; use = bills.olderUse(use)) {
-        count = meet(bills.assemblyOf(use), count);
+        meet(bills.assemblyOf(use));
       }
-      IntList above = holders.of(part);
-      for (int i = 0; i < above.size(); i++) {
-        count = meet(above.getInt(i), count);
-      }
+      holders.of(part).forEach(this::meet);
     }
-    long bytes = SET_BYTES + products.size() / Byte.SIZE;
-    if (count >= LONG_CLIMB && bytes <= room) {
-      memory.reserve(bytes);
-      room -= bytes;
-      kept[start] = products;
-    }
+    Fuel.spend(count, 0);
     return products;
   }
 
-  /** Returns how many parts this climb has met now. */
-  private int meet(int assembly, int count) {
-    if (met[assembly] == climbs) {
-      return count;
+  private void meet(int assembly) {
+    if (met[assembly] != climbs) {
+      met[assembly] = climbs;
+      waiting[count++] = assembly;
     }
-    met[assembly] = climbs;
-    waiting[count] = assembly;
-    return count + 1;
   }
 }

@@ -44,6 +44,7 @@ final class Dossiers extends PartRows {
   private final Row view = new Row();
   private final Row column = new Row();
   private final RowSet roots;
+  private final BitSet rootParts = new BitSet();
   private final RowSet packsOfStandards;
   private final ByteWriter makerAndPack = new ByteWriter(0);
   private final PackReader packs = new PackReader();
@@ -173,11 +174,16 @@ final class Dossiers extends PartRows {
           EvidenceQuery.LATER_EVIDENCE,
           EvidenceQuery.LATER_LINE,
           EvidenceQuery.LATER_SOURCE,
+          EvidenceQuery.LATER_WAIVER,
           EvidenceQuery.LATER_ACCEPTED ->
           outlook.add(kind, row, () -> partIn(row));
       case EvidenceQuery.WAIVER -> waivers.add(row.columns(1, Waivers.COLUMNS));
       case EvidenceQuery.WAIVER_COUNT -> waivers.setCount(row.columns(3, 1));
-      case EvidenceQuery.ROOT -> roots.add(partIn(row), row.columns(3, 1));
+      case EvidenceQuery.ROOT -> {
+        int part = partIn(row);
+        rootParts.set(part);
+        roots.add(part, row.columns(3, 1));
+      }
       case EvidenceQuery.ADDED_SOURCE ->
           holders.add(parts.number(row.columns(1, 2)), parts.number(row.columns(3, 2)));
       default -> partIn(row);
@@ -190,6 +196,10 @@ final class Dossiers extends PartRows {
 
   private static Value valueIn(Row row, int column) {
     return row.columns(column, 1).reader().getValue();
+  }
+
+  boolean isRoot(int part) {
+    return rootParts.get(part);
   }
 
   /** Whether the part is one of the query's many roots, and of that kind. */

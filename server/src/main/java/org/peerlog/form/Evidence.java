@@ -3,10 +3,9 @@ package org.peerlog.form;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.form.Reason.Fault;
 import org.peerlog.value.Date;
 import org.peerlog.value.Row;
 import org.peerlog.value.Text;
@@ -19,8 +18,16 @@ import org.peerlog.value.Value;
  * @param basis {@code bill}, {@code raw}, {@code bill and raw}, or anything else for neither
  * @param count how many certificates the maker has for the part, each in a row of its own
  * @param until the certificate's last day, which a revocation may have brought forward
+ * @param meaning that of its status
  */
-record Evidence(Value status, Value basis, Value count, Value standard, Value from, Value until) {
+record Evidence(
+    Value status,
+    Value basis,
+    Value count,
+    Value standard,
+    Value from,
+    Value until,
+    MakerStatus meaning) {
   static final int COLUMNS = 6;
   static final Text CERTIFIED = Value.of("certified");
   static final Text BLANK = Value.of("");
@@ -29,13 +36,12 @@ record Evidence(Value status, Value basis, Value count, Value standard, Value fr
   static final Comparator<Evidence> STEADY_ORDER =
       Comparator.comparing(Evidence::values, Arrays::compare);
 
-  static final Evidence NONE = new Evidence(BLANK, BLANK, BLANK, BLANK, BLANK, BLANK);
+  static final Evidence NONE = of(new Value[] {BLANK, BLANK, BLANK, BLANK, BLANK, BLANK});
 
-  /** How a maker's status begins if it buys the part from a non-member, whose name follows. */
-  static final String BOUGHT_OUTSIDE = "bought from non-member ";
-
-  /** How the status of a row begins that shows a non-member's site certificate. */
-  private static final String VOUCHES = "vouches for non-member ";
+  /**
+   * In place of a first day: the row has no certificate, and its last column is a revocation's day.
+   */
+  private static final Text REVOKED = Value.of("revoked");
 
   private static final Text BILL = Value.of("bill");
   private static final Text RAW = Value.of("raw");
@@ -46,16 +52,8 @@ record Evidence(Value status, Value basis, Value count, Value standard, Value fr
   private static final Row ENCODED_RAW = Row.of(RAW);
   private static final Row ENCODED_BILL_AND_RAW = Row.of(BILL_AND_RAW);
 
-  private static final Set<String> PLAIN_FINDINGS =
-      Set.of("no certificate", "not listed by its maker");
-  private static final Set<String> BEFORE_A_DATE =
-      Set.of("expired on ", "revoked on ", "not valid before ");
-  private static final int DATE_LENGTH = 10;
-  private static final Pattern FINDING_WITH_A_NAME =
-      Pattern.compile("(bought from non-member|standard not accepted:) .*");
-
   static Evidence of(Value[] row) {
-    return new Evidence(row[0], row[1], row[2], row[3], row[4], row[5]);
+    return new Evidence(row[0], row[1], row[2], row[3], row[4], row[5], MakerStatus.of(row[0]));
   }
 
   Value[] values() {
@@ -63,7 +61,7 @@ record Evidence(Value status, Value basis, Value count, Value standard, Value fr
   }
 
   Evidence between(Date first, Date last) {
-    return new Evidence(status, basis, count, standard, first, last);
+    return new Evidence(status, basis, count, standard, first, last, meaning);
   }
 
   /**
@@ -130,35 +128,46 @@ record Evidence(Value status, Value basis, Value count, Value standard, Value fr
 
   /** False if the status speaks of one certificate, and this row has another. */
   boolean fitsStatus() {
-    if (status.equals(CERTIFIED)) {
+    if (!(meaning instanceof MakerStatus.Objection(Fault fault, String subject))) {
       return true;
     }
-    String words = status.toString();
-    if (words.startsWith("expired on ")) {
-      return words.equals("expired on " + until);
-    }
-    if (words.startsWith("revoked on ")) {
-      return until instanceof Date last
-          && Date.parse(words.substring("revoked on ".length())) instanceof Date revoked
-          && revoked.epochDay() == last.epochDay() + 1L;
-    }
-    if (words.startsWith("not valid before ")) {
-      return words.equals("not valid before " + from);
-    }
-    return !words.startsWith("standard not accepted: ")
-        || words.equals("standard not accepted: " + standard);
+    return switch (fault.reason()) {
+      case EXPIRED -> subject.equals(until.toString());
+      case REVOKED ->
+          until instanceof Date last
+              && Date.parse(subject) instanceof Date revoked
+              && revoked.epochDay() == last.epochDay() + 1L;
+      case NOT_YET_VALID -> subject.equals(from.toString());
+      case STANDARD_NOT_ACCEPTED -> subject.equals(standard.toString());
+      default -> true;
+    };
+  }
+
+  /** What the maker itself finds wrong, if anything. */
+  @Nullable Fault objection() {
+    return meaning instanceof MakerStatus.Objection objection ? objection.fault() : null;
   }
 
   boolean saysBoughtOutside() {
-    return status.toString().startsWith(BOUGHT_OUTSIDE);
+    return objection() instanceof Fault fault && fault.reason() == Reason.NON_MEMBER;
   }
 
   boolean vouches() {
-    return status.toString().startsWith(VOUCHES);
+    return meaning instanceof MakerStatus.Vouches;
   }
 
   boolean vouchesFor(Value supplier) {
-    return status.toString().equals(VOUCHES + supplier);
+    return meaning instanceof MakerStatus.Vouches(String name) && name.equals(supplier.toString());
+  }
+
+  /** Whether the buyer of a non-member's part finds no other fault with it. */
+  static boolean onlySayBought(List<Evidence> all) {
+    return all.stream().allMatch(each -> each.saysBoughtOutside() || each.vouches());
+  }
+
+  /** The day on which the buyer revoked a non-member's part, if this row tells of that. */
+  @Nullable Date revocation() {
+    return from.equals(REVOKED) && until instanceof Date day ? day : null;
   }
 
   boolean hasCertificate() {
@@ -171,29 +180,5 @@ record Evidence(Value status, Value basis, Value count, Value standard, Value fr
 
   boolean holdsOn(Date day) {
     return startsBy(day.epochDay()) && ((Date) until).epochDay() >= day.epochDay();
-  }
-
-  /** Other words than the standard ones are marked, or {@code Certified} would read as a pass. */
-  String makersFinding() {
-    String words = Outcome.shortened(status);
-    boolean isStandard =
-        PLAIN_FINDINGS.contains(words)
-            || isDatedFinding(words)
-            || FINDING_WITH_A_NAME.matcher(words).matches();
-    return isStandard ? words : "its maker says: " + words;
-  }
-
-  private static boolean isDatedFinding(String words) {
-    int date = words.length() - DATE_LENGTH;
-    if (date < 0 || !BEFORE_A_DATE.contains(words.substring(0, date))) {
-      return false;
-    }
-    for (int i = date; i < words.length(); i++) {
-      char sign = words.charAt(i);
-      if (sign != '-' && (sign < '0' || sign > '9')) {
-        return false;
-      }
-    }
-    return true;
   }
 }

@@ -51,6 +51,7 @@ record EvidenceQuery(
   static final int ROOT = 15;
   static final int COVERED = 16;
   static final int ADDED_SOURCE = 17;
+  static final int LATER_WAIVER = 18;
 
   static final String GOAL = "?- form_row(Kind, Part, Maker, C1, C2, C3, C4, C5, C6, C7).";
 
@@ -96,6 +97,13 @@ record EvidenceQuery(
           waived(P, M, Reason, By, Until), Until >= today.
       form_row(14, "", "", Rows, "", "", "", "", "", "") :-
           Rows = count { P, M, Reason, By, Until : waived(P, M, Reason, By, Until), Until >= today }.
+      """;
+
+  /** Only if the origin's own rules make its waivers depend on the day. */
+  private static final String LATER_WAIVER_RULE =
+      """
+      form_row(18, P, M, "", "", "", "", "", "", D) :- O = self, form__is_dated@O(K), K != 0,
+          form__steady__waived@O(0), form_day(D), form__on_day__waived@O(P, M, _, _, Until, D), Until >= D.
       """;
 
   private static final String STANDARD_RULES =
@@ -158,6 +166,7 @@ record EvidenceQuery(
     String rows =
         ACCEPTED_RULE
             + (hasWaivers ? WAIVER_RULES : "")
+            + (hasWaivers && withinDays != null ? LATER_WAIVER_RULE : "")
             + (followsBills() ? LINE_RULES : "")
             + (withinDays == null ? "" : STANDARD_RULES + LATER_RULES)
             + (withinDays == null || !followsBills() ? "" : LATER_LINE_RULES)

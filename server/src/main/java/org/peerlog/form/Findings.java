@@ -7,6 +7,16 @@ import org.peerlog.value.Value;
 
 /** A summary whose rows begin with a part and its maker, and each have a {@link Result}. */
 public interface Findings extends Summary {
+  // The columns that say for programs what the others say in words.
+  String REASONS = "Reasons";
+  String SETTLED = "Settled";
+  String SUPPLIER = "Supplier";
+
+  /**
+   * Only a form that looks ahead has this column. Each of its rows is a finding, or soon will be.
+   */
+  String DAYS_LEFT = "DaysLeft";
+
   /**
    * The rules and body of a query that is true of all that this row rests on, and whose columns are
    * its part and maker. Null if the form has no such row, or if the row might be otherwise had the
@@ -16,7 +26,14 @@ public interface Findings extends Summary {
 
   @Override
   default RowCursor cursor(List<Missing> missing) {
-    return RowCursor.over(rows(missing), columns().indexOf(Result.COLUMN));
+    int column = columns().indexOf(Result.COLUMN);
+    return RowCursor.over(
+        rows(missing), (row, previous) -> continues(row, previous) ? null : Result.of(row[column]));
+  }
+
+  /** Whether the row only has what did not fit in the one before. */
+  default boolean continues(Value[] row, Value[] previous) {
+    return false;
   }
 
   /** The members whose products were looked through, in order. */

@@ -7,10 +7,16 @@ import static org.peerlog.form.Evidence.CERTIFIED;
 
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.form.Reason.Fault;
+import org.peerlog.memory.Fuel;
 import org.peerlog.value.Date;
 import org.peerlog.value.Value;
 
-/** Works out the last day on which a part passes, for a form that looks so many days ahead. */
+/**
+ * Works out the last day on which a part passes or is accepted, for a form that looks so many days
+ * ahead.
+ */
 record Foresight(
     Standards standards,
     Outlook outlook,
@@ -18,7 +24,9 @@ record Foresight(
     Date today,
     long days,
     boolean followsBills) {
-  private static final String UNFORESEEN = "its evidence for the coming days may not all have come";
+  private static final Fault UNFORESEEN =
+      Reason.UNFORESEEN.saying("its evidence for the coming days may not all have come");
+  private static final int STEPS_PER_DAY = 10;
 
   /**
    * By certificates alone. A pass needs one that the origin accepts, and one that the maker does.
@@ -48,39 +56,105 @@ record Foresight(
 
   /** Judges a part that passes today on each coming day, if its certificates alone can't tell. */
   Outcome lookAhead(int part, Value maker, Outcome passed, List<Evidence> all, boolean isComplete) {
-    if (!isComplete && !(outlook.isKnownUndated(maker) && outlook.isKnownUndated(origin))) {
-      return Outcome.finding(UNFORESEEN, passed.basis(), BLANK);
+    if (!canForesee(maker, isComplete)) {
+      return unforeseen(passed);
     }
     boolean isMakerDated = outlook.isDated(maker);
     if (!isMakerDated && !outlook.isDated(origin)) {
       return passed;
     }
+    Date last =
+        lastDayWhile(
+            day ->
+                isMakerDated
+                    ? passesOn(day, outlook.evidence(part, day))
+                    : passesOn(day, all) && makerAcceptsOn(day, part, all));
+    return watchBill(part, maker, Outcome.pass(passed.basis(), last), isComplete);
+  }
+
+  /**
+   * The outcome of a part that passes or is accepted, unless its bill changes meanwhile. Nothing
+   * closes that finding, since it is about parts that the audit has not seen.
+   */
+  Outcome watchBill(int part, Value maker, Outcome good, boolean isComplete) {
+    if (!canForesee(maker, isComplete)) {
+      return unforeseen(good);
+    }
+    if (!followsBills || !outlook.isDated(maker)) {
+      return good;
+    }
+    Date last =
+        lastDayWhile(day -> !billDiffersOn(day, part, good.basis(), outlook.evidence(part, day)));
+    if (!(dayAfter(last) instanceof Date day) || day.compareTo(good.lastDay()) > 0) {
+      return good;
+    }
+    String why = "its bill changes on " + day + ", and only today's has been audited";
+    return Outcome.finding(Reason.BILL_CHANGES.saying(why), good.basis(), last)
+        .from(good.supplier());
+  }
+
+  /**
+   * @param byCertificates the last day of the supplier's site certificates, by today's standards
+   */
+  Date lastDayVouchedFor(
+      int part, Value maker, Value supplier, List<Evidence> all, Date byCertificates) {
+    boolean isMakerDated = outlook.isDated(maker);
+    if (!isMakerDated && !outlook.isDated(origin)) {
+      return byCertificates;
+    }
+    return lastDayWhile(
+        day -> {
+          List<Evidence> then = isMakerDated ? outlook.evidence(part, day) : all;
+          return then.size() <= EvidenceRows.MOST_ROWS
+              && Evidence.onlySayBought(then)
+              && then.stream().anyMatch(each -> each.vouchesFor(supplier) && countsOn(day, each));
+        });
+  }
+
+  Date lastDayOf(Waivers.Waiver waiver) {
+    return outlook.originWaives(waiver, today)
+        ? lastDayWhile(day -> outlook.originWaives(waiver, day))
+        : waiver.until();
+  }
+
+  private boolean canForesee(Value maker, boolean isComplete) {
+    return isComplete || (outlook.isKnownUndated(maker) && outlook.isKnownUndated(origin));
+  }
+
+  private static Outcome unforeseen(Outcome today) {
+    return Outcome.finding(UNFORESEEN, today.basis(), BLANK)
+        .from(today.supplier())
+        .settledOnlyIf(false);
+  }
+
+  /** Today at the earliest, and the day after the period at the latest. */
+  private Date lastDayWhile(Predicate<Date> holds) {
     Date last = today;
-    while (last.epochDay() - today.epochDay() <= days
-        && Date.ofEpochDay(last.epochDay() + 1L) instanceof Date day) {
-      List<Evidence> then = isMakerDated ? outlook.evidence(part, day) : all;
-      if (!passesOn(day, then) || !(isMakerDated || makerAcceptsOn(day, part, all))) {
-        break;
-      }
-      if (isMakerDated && followsBills && billDiffersOn(day, part, passed.basis(), then)) {
-        String why = "its bill changes on " + day + ", and only today's has been audited";
-        return Outcome.finding(why, passed.basis(), last);
-      }
+    while (dayAfter(last) instanceof Date day && holds.test(day)) {
+      Fuel.spend(STEPS_PER_DAY, 0);
       last = day;
     }
-    return Outcome.pass(passed.basis(), last);
+    return last;
+  }
+
+  /** Null if that day was not asked about. */
+  private @Nullable Date dayAfter(Date day) {
+    return day.epochDay() - today.epochDay() <= days ? Date.ofEpochDay(day.epochDay() + 1L) : null;
   }
 
   private boolean passesOn(Date day, List<Evidence> then) {
-    Predicate<Evidence> counts =
-        outlook.isDated(origin)
-            ? each -> outlook.originAccepts(each.standard(), day)
-            : standards::isAccepted;
     return then.size() <= EvidenceRows.MOST_ROWS
         && Evidence.agree(then)
         && then.stream()
             .allMatch(each -> each.status().equals(CERTIFIED) && !each.shownBasis().equals(BLANK))
-        && then.stream().anyMatch(each -> each.holdsOn(day) && counts.test(each));
+        && then.stream().anyMatch(each -> countsOn(day, each));
+  }
+
+  private boolean countsOn(Date day, Evidence certificate) {
+    return certificate.holdsOn(day)
+        && (outlook.isDated(origin)
+            ? outlook.originAccepts(certificate.standard(), day)
+            : standards.isAccepted(certificate));
   }
 
   private boolean makerAcceptsOn(Date day, int part, List<Evidence> all) {

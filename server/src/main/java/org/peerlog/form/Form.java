@@ -206,6 +206,14 @@ public final class Form {
                     : Matcher.quoteReplacement(found.group()));
   }
 
+  /** Gives some variables other names. */
+  static String renamed(Map<String, String> names, String text) {
+    return STRING_COMMENT_BRACE_OR_VARIABLE
+        .matcher(text)
+        .replaceAll(
+            found -> Matcher.quoteReplacement(names.getOrDefault(found.group(), found.group())));
+  }
+
   /** Null if the form's rows are those of its query. */
   public @Nullable Summary summary(Text origin, Date today, MemoryAccount memory) {
     if (evidence == null) {
@@ -280,7 +288,7 @@ public final class Form {
         judge.has("root") ? value(judge.path("root").asText()) : null,
         judge.path("roots").textValue(),
         saved.at("/recall/covers").textValue(),
-        judge.has("days") ? whole(judge.path("days").asText()) : null);
+        judge.has("days") ? days(judge.path("days").asText()) : null);
   }
 
   private String filled(UnaryOperator<String> term) {
@@ -311,6 +319,13 @@ public final class Form {
       }
     }
     throw invalid("has no parameter " + parameter);
+  }
+
+  private long days(String parameter) {
+    if (whole(parameter) < 0) {
+      throw invalid("needs 0 or more for " + parameter);
+    }
+    return whole(parameter);
   }
 
   private long whole(String parameter) {

@@ -3,35 +3,50 @@ package org.peerlog.form;
 import static java.util.Comparator.comparing;
 import static java.util.stream.Collectors.joining;
 
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.form.Reason.Fault;
+import org.peerlog.value.Date;
 import org.peerlog.value.SizeLimits;
+import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
 /**
  * What a {@link Judgement} makes of one part.
  *
+ * @param faults all that is wrong, with the weightiest first. A pass has none.
  * @param basis the row of evidence that decided the status
  * @param lastDay on which the part passes or is accepted, or of its last certificate if that has
  *     run out. It can be relied on only in a form with days.
  * @param note why a finding is accepted
+ * @param supplier the non-member whose part this is about, if it matters which. It is shortened, as
+ *     in the status, so that outcomes which differ give rows that differ.
+ * @param isSettled whether the result and the reasons stand, whatever a missing peer would add
  */
 record Outcome(
-    Value status,
+    List<Fault> faults,
     Evidence basis,
     Value lastDay,
     Result result,
     String note,
-    Waivers.@Nullable Waiver waiver) {
+    Waivers.@Nullable Waiver waiver,
+    @Nullable Value supplier,
+    boolean isSettled) {
+  private static final Text YES = Value.of("yes");
+  private static final Text NO = Value.of("no");
+
   static Outcome pass(Evidence basis, Value lastDay) {
-    return new Outcome(Evidence.CERTIFIED, basis, lastDay, Result.PASS, "", null);
+    return new Outcome(List.of(), basis, lastDay, Result.PASS, "", null, null, true);
   }
 
-  static Outcome finding(String why, Evidence basis, Value lastDay) {
-    return new Outcome(Value.of(why), basis, lastDay, Result.FINDING, "", null);
+  static Outcome finding(Fault fault, Evidence basis, Value lastDay) {
+    return new Outcome(List.of(fault), basis, lastDay, Result.FINDING, "", null, null, true);
   }
 
   /** Of one part's outcomes, one for each supplier. Its status names every supplier. */
@@ -44,21 +59,32 @@ record Outcome(
             all,
             comparing((Outcome each) -> each.result != Result.FINDING)
                 .thenComparing(Outcome::lastDay));
-    List<String> statuses = all.stream().map(each -> each.status.toString()).distinct().toList();
-    String suppliers =
-        statuses.stream()
-            .filter(each -> each.startsWith(Evidence.BOUGHT_OUTSIDE))
-            .map(each -> each.substring(Evidence.BOUGHT_OUTSIDE.length()))
-            .collect(joining(", "));
-    String status =
-        sentences(
-            Stream.concat(
-                    statuses.stream().filter(each -> !each.startsWith(Evidence.BOUGHT_OUTSIDE)),
-                    Stream.of(suppliers.isEmpty() ? "" : Evidence.BOUGHT_OUTSIDE + suppliers))
-                .toList());
-    String note = sentences(all.stream().map(Outcome::note).toList());
+    List<String> words = new ArrayList<>();
+    var suppliers = new StringJoiner(", ", MakerStatus.BOUGHT_OUTSIDE, "").setEmptyValue("");
+    for (Outcome each : all) {
+      Fault first = each.faults.getFirst();
+      if (first.reason() == Reason.NON_MEMBER && each.supplier instanceof Value supplier) {
+        suppliers.add(shortened(supplier));
+      } else {
+        words.add(first.words());
+      }
+    }
+    words.add(suppliers.toString());
+    var faults = new LinkedHashSet<Fault>();
+    faults.add(worst.faults.getFirst().reason().saying(sentences(words)));
+    for (Outcome each : all) {
+      faults.add(each.faults.getFirst().reason().saying(""));
+      faults.addAll(each.faults.subList(1, each.faults.size()));
+    }
     return new Outcome(
-        Value.of(status), worst.basis, worst.lastDay, worst.result, note, worst.waiver);
+        List.copyOf(faults),
+        worst.basis,
+        worst.lastDay,
+        worst.result,
+        sentences(all.stream().map(Outcome::note).toList()),
+        worst.waiver,
+        worst.supplier,
+        all.stream().allMatch(Outcome::isSettled));
   }
 
   /** As {@code %.200s} gives it. */
@@ -75,15 +101,78 @@ record Outcome(
     return SizeLimits.fits(Value.of(all)) ? all : all.substring(0, SizeLimits.TEXT_BYTES / 4) + "…";
   }
 
-  Outcome withStatus(String words) {
-    return new Outcome(Value.of(words), basis, lastDay, result, note, waiver);
+  /**
+   * The words of the first fault. An accepted row has those of all, so that nothing is accepted
+   * unseen. So has a non-member's part, whose first only says where it comes from.
+   */
+  Value status() {
+    if (faults.isEmpty()) {
+      return Evidence.CERTIFIED;
+    }
+    return result == Result.ACCEPTED || has(Reason.NON_MEMBER)
+        ? Value.of(sentences(faults.stream().map(Fault::words).toList()))
+        : firstWords();
+  }
+
+  Value firstWords() {
+    return faults.isEmpty() ? Evidence.CERTIFIED : Value.of(faults.getFirst().words());
+  }
+
+  /** The column {@code Reasons}. */
+  Value reasons() {
+    var all = EnumSet.noneOf(Reason.class);
+    faults.forEach(each -> all.add(each.reason()));
+    if (all.stream().anyMatch(Reason::hidesContents)) {
+      all.add(Reason.UNKNOWN_CONTENTS);
+    }
+    return Value.of(all.stream().map(Reason::code).collect(joining(" ")));
+  }
+
+  /** The column {@code Settled}. */
+  Value settled() {
+    return isSettled ? YES : NO;
+  }
+
+  boolean has(Reason reason) {
+    return faults.stream().anyMatch(each -> each.reason() == reason);
+  }
+
+  Outcome and(@Nullable Fault fault) {
+    if (fault == null || faults.contains(fault)) {
+      return this;
+    }
+    List<Fault> more = Stream.concat(faults.stream(), Stream.of(fault)).toList();
+    return new Outcome(more, basis, lastDay, result, note, waiver, supplier, isSettled);
+  }
+
+  Outcome from(@Nullable Value nonMember) {
+    return new Outcome(
+        faults,
+        basis,
+        lastDay,
+        result,
+        note,
+        waiver,
+        nonMember == null ? null : Value.of(shortened(nonMember)),
+        isSettled);
+  }
+
+  Outcome settledOnlyIf(boolean condition) {
+    return condition
+        ? this
+        : new Outcome(faults, basis, lastDay, result, note, waiver, supplier, false);
+  }
+
+  Outcome vouchedFor(Evidence certificate, Date until, String why) {
+    return new Outcome(faults, certificate, until, Result.ACCEPTED, why, null, supplier, isSettled);
   }
 
   /** A part that is accepted already needs the waiver only if that lasts longer. */
-  Outcome waivedBy(Waivers.Waiver found) {
-    return result == Result.ACCEPTED && lastDay.compareTo(found.until()) >= 0
+  Outcome waivedBy(Waivers.Waiver found, Date until) {
+    return result == Result.ACCEPTED && lastDay.compareTo(until) >= 0
         ? this
-        : new Outcome(status, basis, found.until(), Result.ACCEPTED, found.note(), found);
+        : new Outcome(
+            faults, basis, until, Result.ACCEPTED, found.note(), found, supplier, isSettled);
   }
 
   /** The certificate that the status speaks of, or blanks. */

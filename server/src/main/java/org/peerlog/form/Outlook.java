@@ -16,7 +16,7 @@ import org.peerlog.value.Value;
  * <p>Invariant: these rows are not counted, so they are relied on only in a complete answer.
  */
 final class Outlook {
-  /** Stands for a part's number where the rows are the origin's accepted standards. */
+  /** Stands for a part's number where the rows are the origin's standards or waivers. */
   private static final int NO_PART = -1;
 
   private final RowSet dated;
@@ -41,12 +41,14 @@ final class Outlook {
       (isDated ? dated : undated).add(0, row.columns(2, 1));
       return;
     }
-    int of = kind == EvidenceQuery.LATER_ACCEPTED ? NO_PART : part.getAsInt();
+    boolean isOrigins = kind == EvidenceQuery.LATER_ACCEPTED || kind == EvidenceQuery.LATER_WAIVER;
+    int of = isOrigins ? NO_PART : part.getAsInt();
     int group = RowSet.numberOf(groups.add(tag(kind, of), row.columns(9, 1)));
     rows.add(
         group,
         switch (kind) {
           case EvidenceQuery.LATER_ACCEPTED -> row.columns(3, 1);
+          case EvidenceQuery.LATER_WAIVER -> row.columns(1, 2);
           case EvidenceQuery.LATER_LINE -> row.columns(3, 3);
           case EvidenceQuery.LATER_SOURCE -> row.columns(3, 2);
           default -> row.columns(3, 6);
@@ -92,8 +94,17 @@ final class Outlook {
   }
 
   boolean originAccepts(Value standard, Date day) {
-    int group = groups.find(tag(EvidenceQuery.LATER_ACCEPTED, NO_PART), Row.of(day));
-    return group >= 0 && rows.contains(group, Row.of(standard));
+    return originHas(EvidenceQuery.LATER_ACCEPTED, Row.of(standard), day);
+  }
+
+  /** False on every day, today too, if the origin's waivers do not depend on the day. */
+  boolean originWaives(Waivers.Waiver waiver, Date day) {
+    return originHas(EvidenceQuery.LATER_WAIVER, Row.of(waiver.part(), waiver.maker()), day);
+  }
+
+  private boolean originHas(int kind, Row row, Date day) {
+    int group = groups.find(tag(kind, NO_PART), Row.of(day));
+    return group >= 0 && rows.contains(group, row);
   }
 
   private List<Row> rowsOf(int kind, int part, Value day) {

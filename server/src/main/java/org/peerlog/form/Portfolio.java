@@ -1,15 +1,21 @@
 package org.peerlog.form;
 
+import static java.util.Objects.requireNonNullElse;
 import static org.peerlog.form.Evidence.BLANK;
 
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Spliterators;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.KeyedRows;
 import org.peerlog.engine.api.Missing;
@@ -32,7 +38,6 @@ import org.peerlog.value.Value;
  */
 final class Portfolio implements Findings {
   static final Text PRODUCT = Value.of("product");
-  private static final Bills.Supply BY_NO_LINE = new Bills.Supply(null, IntList.of());
   private static final int AFFECTED = 5;
   private static final int PRODUCTS = 6;
   private static final int NOTE = 8;
@@ -56,11 +61,14 @@ final class Portfolio implements Findings {
         "Maker",
         "Status",
         withinDays == null ? "Standard" : "Expires",
-        withinDays == null ? "Expires" : "DaysLeft",
+        withinDays == null ? "Expires" : DAYS_LEFT,
         "Affected",
         "Products",
         Result.COLUMN,
-        "Note");
+        "Note",
+        REASONS,
+        SETTLED,
+        SUPPLIER);
   }
 
   @Override
@@ -82,18 +90,22 @@ final class Portfolio implements Findings {
   public Stream<Value[]> rows(List<Missing> missing) {
     Products products = conclude(missing);
     if (products.isEmpty() && missing.isEmpty()) {
-      var nothing = Outcome.finding("there is no product to audit", Evidence.NONE, BLANK);
+      var nothing =
+          Outcome.finding(
+              Reason.NO_PRODUCT.saying("there is no product to audit"), Evidence.NONE, BLANK);
       return rowsOf(finding(BLANK, judgement.origin(), nothing), List.of(), false).stream();
     }
-    return parts
-        .listed()
-        .boxed()
-        .mapMulti(
-            (part, rows) ->
-                findings(part, products)
-                    .forEach(
-                        (outcome, affected) ->
-                            rowsOf(part, outcome, affected, products).forEach(rows)));
+    // A stream's iterator holds all that one element of its source gives, so that is one finding.
+    Iterator<Finding> each = allFindings(products).iterator();
+    return StreamSupport.stream(Spliterators.spliteratorUnknownSize(each, 0), false)
+        .flatMap(finding -> rowsOf(finding, products).stream());
+  }
+
+  @Override
+  public boolean continues(Value[] row, Value[] previous) {
+    return row.length == previous.length
+        && IntStream.range(0, row.length)
+            .allMatch(i -> i == PRODUCTS || i == NOTE || row[i].equals(previous[i]));
   }
 
   @Override
@@ -103,13 +115,11 @@ final class Portfolio implements Findings {
     if (part < 0) {
       return null;
     }
-    return findings(part, products).entrySet().stream()
+    return findings(part, products).stream()
         .filter(
-            each ->
-                rowsOf(part, each.getKey(), each.getValue(), products).stream()
-                    .anyMatch(given -> Arrays.equals(row, given)))
+            each -> rowsOf(each, products).stream().anyMatch(given -> Arrays.equals(row, given)))
         .findFirst()
-        .map(each -> judgement.grounds(part, each.getKey(), products.placeOf(part) < 0))
+        .map(each -> judgement.grounds(part, each.outcome, products.placeOf(part) < 0))
         .orElse(null);
   }
 
@@ -117,12 +127,8 @@ final class Portfolio implements Findings {
   void addTo(MergedFindings merged, List<Missing> missing) {
     Products products = conclude(missing);
     merged.beginSlice(products.names());
-    parts
-        .listed()
-        .forEach(
-            part ->
-                findings(part, products)
-                    .forEach((outcome, affected) -> merged.add(finding(part, outcome), affected)));
+    allFindings(products)
+        .forEach(each -> merged.add(finding(each.part, each.outcome), each.affected.get()));
   }
 
   private Products conclude(List<Missing> missing) {
@@ -135,39 +141,63 @@ final class Portfolio implements Findings {
         memory);
   }
 
-  /** What is wrong with the part, and the places of the products that each thing affects. */
-  private Map<Outcome, BitSet> findings(int part, Products products) {
+  /**
+   * @param affected gives the places of its products. They are found only when needed, since a part
+   *     may have thousands of suppliers, each in thousands of products.
+   */
+  private record Finding(int part, Outcome outcome, Supplier<BitSet> affected) {}
+
+  private Stream<Finding> allFindings(Products products) {
+    return parts.listed().boxed().mapMulti((part, all) -> findings(part, products).forEach(all));
+  }
+
+  private List<Finding> findings(int part, Products products) {
     Outcome own = judgement.judgeEvidence(part);
     if (!isListed(own)) {
-      return Map.of();
+      return List.of();
     }
     int place = products.placeOf(part);
     // A product's own audit finds fault with the other parts of its loop, and not with itself.
-    boolean isExempt = place >= 0 && own.status().equals(Value.of(BillFaults.LOOP));
-    Map<Outcome, BitSet> found = new LinkedHashMap<>();
-    for (Bills.Supply supply : judgement.supplies(part)) {
-      BitSet affected = found.computeIfAbsent(outcome(part, own, supply), _ -> new BitSet());
-      products.addAbove(supply.uses(), affected);
-      if (isExempt) {
-        affected.clear(place);
-      } else if (place >= 0 && supply.nonMember() == null) {
-        affected.set(place);
-      }
+    boolean isExempt = place >= 0 && own.faults().equals(List.of(BillFaults.LOOP));
+    List<Bills.Supply> supplies = judgement.supplies(part);
+    Map<Outcome, List<Supplier<BitSet>>> ways = new LinkedHashMap<>();
+    BiConsumer<Outcome, Supplier<BitSet>> add =
+        (outcome, way) -> ways.computeIfAbsent(outcome, _ -> new ArrayList<>(1)).add(way);
+    for (Bills.Supply supply : supplies) {
+      add.accept(outcome(part, own, supply), () -> products.with(part, List.of(supply)));
     }
     BitSet withNoLine = products.aboveHoldersOf(part);
-    found.values().forEach(withNoLine::andNot);
-    if (isExempt) {
-      withNoLine.clear(place);
+    if (!withNoLine.isEmpty()) {
+      withNoLine.andNot(products.with(part, supplies));
     }
     if (!withNoLine.isEmpty()) {
-      found.computeIfAbsent(outcome(part, own, BY_NO_LINE), _ -> new BitSet()).or(withNoLine);
+      add.accept(outcome(part, own, Bills.Supply.BY_NO_LINE), () -> withNoLine);
     }
-    found.values().removeIf(affected -> isExempt && affected.isEmpty());
-    if (isExempt && withinDays != null) {
-      found.computeIfAbsent(Outcome.pass(own.basis(), own.lastDay()), _ -> new BitSet()).set(place);
+    List<Finding> found = new ArrayList<>();
+    ways.forEach(
+        (outcome, some) ->
+            found.add(new Finding(part, outcome, () -> union(some, isExempt ? place : -1))));
+    if (isExempt) {
+      found.removeIf(each -> each.affected.get().isEmpty());
+      var itself = new BitSet();
+      itself.set(place);
+      found.add(
+          new Finding(part, judgement.passing(part, own.basis(), own.lastDay()), () -> itself));
     }
-    found.keySet().removeIf(outcome -> !isListed(outcome));
+    found.removeIf(each -> !isListed(each.outcome));
     return found;
+  }
+
+  /**
+   * @param except a place to leave out, or -1
+   */
+  private static BitSet union(List<Supplier<BitSet>> some, int except) {
+    var all = new BitSet();
+    some.forEach(each -> all.or(each.get()));
+    if (except >= 0) {
+      all.clear(except);
+    }
+    return all;
   }
 
   private Outcome outcome(int part, Outcome own, Bills.Supply supply) {
@@ -183,8 +213,11 @@ final class Portfolio implements Findings {
         || last.epochDay() - judgement.today() <= withinDays;
   }
 
-  private List<Value[]> rowsOf(int part, Outcome outcome, BitSet affected, Products products) {
-    return rowsOf(finding(part, outcome), products.namesOf(affected), !products.isEmpty());
+  private List<Value[]> rowsOf(Finding found, Products products) {
+    return rowsOf(
+        finding(found.part, found.outcome),
+        products.namesOf(found.affected.get()),
+        !products.isEmpty());
   }
 
   /** Fills in the columns of a finding that list the products that it affects. */
@@ -225,7 +258,10 @@ final class Portfolio implements Findings {
       BLANK,
       BLANK,
       outcome.result().text(),
-      Value.of(Outcome.sentences(List.of(outcome.note())))
+      Value.of(Outcome.sentences(List.of(outcome.note()))),
+      outcome.reasons(),
+      outcome.settled(),
+      requireNonNullElse(outcome.supplier(), BLANK)
     };
   }
 }

@@ -2,8 +2,8 @@ package org.peerlog.form;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -67,16 +67,21 @@ final class Products {
     return places[part];
   }
 
-  /** Adds the products that have one of these uses, at any depth. */
-  void addAbove(IntList uses, BitSet found) {
-    uses.forEach((int use) -> containment.addProductsWith(bills.assemblyOf(use), found));
+  /** The products that have the part by one of these supplies, at any depth, or are that part. */
+  BitSet with(int part, List<Bills.Supply> supplies) {
+    var assemblies = new IntArrayList();
+    supplies.forEach(
+        each -> each.uses().forEach((int use) -> assemblies.add(bills.assemblyOf(use))));
+    BitSet found = containment.productsWith(assemblies);
+    if (places[part] >= 0 && supplies.stream().anyMatch(each -> each.nonMember() == null)) {
+      found.set(places[part]);
+    }
+    return found;
   }
 
   /** The products that contain one of the part's {@link Holders}. */
   BitSet aboveHoldersOf(int part) {
-    var found = new BitSet(0);
-    holders.of(part).forEach((int holder) -> containment.addProductsWith(holder, found));
-    return found;
+    return containment.productsWith(holders.of(part));
   }
 
   /** By place. */

@@ -45,7 +45,8 @@ import org.peerlog.value.Value;
  * inside have none either if the part's bill is for another unit than its lines have.
  *
  * <p>Every part must be raw, or be bought only from non-members, or have a bill that leads to such
- * a part. Any other could contain anything, and so then no part has a total.
+ * a part. Any other could contain anything, and so then no part has a total. So could one from a
+ * member that its buyer lists in {@code outside}, whatever the buyer says of it.
  */
 final class QuantityTotals extends PartRows implements Summary {
   /** For a total of any length, a few ints, and a place in the sort. */
@@ -71,6 +72,7 @@ final class QuantityTotals extends PartRows implements Summary {
   private final BitSet raw = new BitSet();
 
   private final BitSet fromMembers = new BitSet();
+  private final BitSet fromUnaskedMembers = new BitSet();
 
   // Lines are numbered as they come.
   private final Chains linesIn;
@@ -86,6 +88,7 @@ final class QuantityTotals extends PartRows implements Summary {
   // By line. One buyer's word that it has a part from a non-member says nothing of another's line.
   private final BitSet linesFromNonMembers = new BitSet();
   private final BitSet linesWithNobodyToAsk = new BitSet();
+  private final BitSet linesFromUnaskedMembers = new BitSet();
 
   private final Row cell = new Row();
   private final Row column = new Row();
@@ -221,6 +224,10 @@ final class QuantityTotals extends PartRows implements Summary {
       linesFromNonMembers.set(number, !isMember.test(cells[3]));
       linesWithNobodyToAsk.set(
           number, cells[1].equals(Value.of(TotalsQuery.NON_MEMBER + cells[3])));
+      linesFromUnaskedMembers.set(
+          number,
+          !linesFromNonMembers.get(number)
+              && (linesWithNobodyToAsk.get(number) || cells[1].equals(parts.makerOf(assembly))));
     }
     if (group.add(line.bytes(), line.from(), quantity)) {
       numberLines();
@@ -277,6 +284,9 @@ final class QuantityTotals extends PartRows implements Summary {
           line = linesIn.older(line)) {
         int part = components.get(line);
         unfinishedLines.set(part, unfinishedLines.get(part) + 1);
+        if (linesFromUnaskedMembers.get(line)) {
+          fromUnaskedMembers.set(part);
+        }
         if (!inside.get(part)) {
           inside.set(part);
           waiting.add(part);
@@ -340,7 +350,7 @@ final class QuantityTotals extends PartRows implements Summary {
         IntArrayList.toList(all().filter(part -> raw.get(part) || !fromMembers.get(part)));
     while (!waiting.isEmpty()) {
       int part = waiting.popInt();
-      if (!traced.get(part) && !isUnread(part)) {
+      if (!traced.get(part) && unseenBill(part) == null) {
         traced.set(part);
         assembliesOf(part, waiting::add);
       }
@@ -349,14 +359,18 @@ final class QuantityTotals extends PartRows implements Summary {
         .filter(part -> !traced.get(part))
         .boxed()
         .min(
-            Comparator.comparing(this::hasBill)
+            Comparator.comparing((Integer part) -> hasBill(part) && unseenBill(part) == null)
                 .thenComparing(part -> unfinishedLines.get(part) == 0)
                 .thenComparing(parts::compare))
         .orElse(NONE);
   }
 
-  private boolean isUnread(int part) {
-    return needsDossiers && !parts.isReached(part);
+  /** Why the part's real bill was not seen, or null. */
+  private @Nullable String unseenBill(int part) {
+    if (fromUnaskedMembers.get(part)) {
+      return "is bought from a member that its buyer lists in outside";
+    }
+    return needsDossiers && !parts.isReached(part) ? "was not reached" : null;
   }
 
   private boolean hasBill(int part) {
@@ -420,7 +434,7 @@ final class QuantityTotals extends PartRows implements Summary {
                 total,
                 parts.nameOf(unknown),
                 parts.makerOf(unknown),
-                isUnread(unknown) ? "was not reached" : why));
+                Objects.requireNonNullElse(unseenBill(unknown), why)));
   }
 
   /** An unfinished part always has an unfinished assembly, so going up must come round. */

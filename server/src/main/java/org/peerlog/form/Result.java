@@ -6,7 +6,7 @@ import org.peerlog.value.Value;
 
 /** What a form makes of one of its rows. */
 @SuppressWarnings("ImmutableEnumChecker") // A text never changes.
-enum Result {
+public enum Result {
   PASS,
   /** A finding that is waived, or a non-member's part for which its buyer vouches. */
   ACCEPTED,
@@ -15,6 +15,10 @@ enum Result {
   static final String COLUMN = "Result";
 
   private final Text text = Value.of(name().toLowerCase(Locale.ROOT));
+
+  static Result of(Value text) {
+    return text.equals(PASS.text) ? PASS : text.equals(ACCEPTED.text) ? ACCEPTED : FINDING;
+  }
 
   Text text() {
     return text;

@@ -2,6 +2,7 @@ package org.peerlog.form;
 
 import java.util.Iterator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Value;
 
@@ -9,25 +10,35 @@ import org.peerlog.value.Value;
 public interface RowCursor {
   boolean hasNext();
 
-  /** Writes as {@link ByteWriter#putRow} does, and returns whether the row is a finding. */
-  boolean writeNext(ByteWriter out);
+  /** Writes as {@link ByteWriter#putRow} does. Returns what the row counts as, if anything. */
+  @Nullable Result writeNext(ByteWriter out);
 
-  /**
-   * @param resultColumn negative if the rows have no {@link Result}
-   */
-  static RowCursor over(Stream<Value[]> all, int resultColumn) {
+  /** Says what a row counts as. The first row's previous one is empty. */
+  interface Counting {
+    @Nullable Result of(Value[] row, Value[] previous);
+  }
+
+  static RowCursor over(Stream<Value[]> all) {
+    return over(all, (_, _) -> null);
+  }
+
+  static RowCursor over(Stream<Value[]> all, Counting counting) {
     Iterator<Value[]> rows = all.iterator();
     return new RowCursor() {
+      private Value[] previous = {};
+
       @Override
       public boolean hasNext() {
         return rows.hasNext();
       }
 
       @Override
-      public boolean writeNext(ByteWriter out) {
+      public @Nullable Result writeNext(ByteWriter out) {
         Value[] row = rows.next();
         out.putRow(row);
-        return resultColumn >= 0 && row[resultColumn].equals(Result.FINDING.text());
+        Result result = counting.of(row, previous);
+        previous = row;
+        return result;
       }
     };
   }

@@ -32,6 +32,11 @@ record SliceSummary(
   }
 
   @Override
+  public boolean continues(Value[] row, Value[] previous) {
+    return portfolio.continues(row, previous);
+  }
+
+  @Override
   public boolean isOrdered() {
     return portfolio.isOrdered();
   }

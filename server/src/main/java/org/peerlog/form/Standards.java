@@ -61,6 +61,10 @@ final class Standards {
         && ofOrigin.contains(row.standard());
   }
 
+  boolean areOriginsKnown() {
+    return ofOrigin.size() == originsCount;
+  }
+
   boolean makerAccepts(int part, Evidence row) {
     return ofMakers.find(makerOf(part), Row.of(row.standard())) >= 0;
   }

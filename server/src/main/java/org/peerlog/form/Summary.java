@@ -29,7 +29,7 @@ public interface Summary {
 
   /** In place of {@link #rows}, the same rows encoded. */
   default RowCursor cursor(List<Missing> missing) {
-    return RowCursor.over(rows(missing), -1);
+    return RowCursor.over(rows(missing));
   }
 
   boolean isOrdered();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -13,6 +14,7 @@ import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.api.Wait;
+import org.peerlog.memory.Fuel;
 import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.process.OwnThread;
 import org.peerlog.value.ByteWriter;
@@ -30,6 +32,7 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
   private static final int BATCH_BYTES = 16 << 10;
   private static final int USUAL_ROW_BYTES = 256;
   private static final int USUAL_KEY_BYTES = 24;
+  private static final int STEPS_PER_CHECK = 50_000;
 
   /** Summing up more than this takes longer than some milliseconds. */
   private static final int SMALL_BYTES = 256 << 10;
@@ -40,6 +43,7 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
   private final BooleanSupplier isLate;
   private volatile Queries.@Nullable Client client;
   private long takenBytes;
+  private long uncheckedSteps;
   private volatile boolean isDropped;
   private volatile boolean isTooLargeAlone;
 
@@ -156,7 +160,7 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
    */
   @Override
   public void verdict(Verdict verdict) {
-    Runnable delivery = () -> deliver(verdict);
+    Runnable delivery = () -> Fuel.runPaidBy(this::pay, () -> deliver(verdict));
     if (takenBytes <= SMALL_BYTES && summary.isLinear()) {
       delivery.run();
     } else if (takenBytes <= SMALL_BYTES) {
@@ -166,33 +170,46 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
     }
   }
 
+  /** Ends the work on rows that nobody waits for. Its memory is no longer charged by then. */
+  private void pay(long steps, long unusedBytes) {
+    uncheckedSteps += steps;
+    if (uncheckedSteps > STEPS_PER_CHECK) {
+      uncheckedSteps = 0;
+      if (isDropped || isLate.getAsBoolean()) {
+        throw new CancellationException();
+      }
+    }
+  }
+
   private void deliver(Verdict verdict) {
     List<Missing> missing = new ArrayList<>(verdict.missing());
     long delivered = 0;
-    long findings = 0;
+    var counts = new Counts(0, 0, 0);
     try {
       if (verdict.isComplete() && takenBytes > SMALL_BYTES) {
         confirmed(); // So that the rows can leave while more are made.
       }
       RowCursor rows =
-          isDropped ? RowCursor.over(Stream.empty(), -1) : summary.cursor(verdict.missing());
+          isDropped ? RowCursor.over(Stream.empty()) : summary.cursor(verdict.missing());
       var block = new ByteWriter((int) Math.min(takenBytes, BATCH_BYTES) + USUAL_ROW_BYTES);
       while (!isDropped && !verdict.isBusy() && rows.hasNext()) {
         if (isLate.getAsBoolean()) {
-          missing.add(
-              new Missing(
-                  origin, Missing.Reason.DEADLINE, "not every row was sent by the deadline"));
-          break;
+          throw new CancellationException();
         }
         int count = 0;
+        Counts unsent = counts;
         for (block.clear(); block.size() < BATCH_BYTES && rows.hasNext(); count++) {
-          findings += rows.writeNext(block) ? 1 : 0;
+          unsent = unsent.plus(rows.writeNext(block));
         }
         client().block(new RowBlock(block.array(), block.size(), count));
         delivered += count;
+        counts = unsent;
       }
     } catch (MemoryLimitException e) {
       drop(e);
+    } catch (CancellationException _) {
+      missing.add(
+          new Missing(origin, Missing.Reason.DEADLINE, "not every row was sent by the deadline"));
     }
     if (isDropped) {
       var reason = isTooLargeAlone ? Missing.Reason.LIMIT : Missing.Reason.BUSY;
@@ -201,12 +218,27 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
           new Missing(origin, reason, "there is not enough memory to sort or sum up the answer"));
     }
     Verdict.Stats stats = verdict.stats().withRows(delivered);
-    Verdict.Judged judged =
-        summary instanceof Findings form ? new Verdict.Judged(findings, form.covers()) : null;
+    Verdict.Judged judged = summary instanceof Findings form ? counts.of(form) : null;
     client()
         .verdict(
             new Verdict(
                 missing, verdict.versions(), stats, verdict.work(), summary.isOrdered(), judged));
+  }
+
+  private record Counts(long passed, long accepted, long findings) {
+    Counts plus(@Nullable Result result) {
+      return switch (result) {
+        case PASS -> new Counts(passed + 1, accepted, findings);
+        case ACCEPTED -> new Counts(passed, accepted + 1, findings);
+        case FINDING -> new Counts(passed, accepted, findings + 1);
+        case null -> this;
+      };
+    }
+
+    Verdict.Judged of(Findings form) {
+      long expiring = form.columns().contains(Findings.DAYS_LEFT) ? passed + accepted : 0;
+      return new Verdict.Judged(findings, accepted, expiring, form.covers());
+    }
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.util.Comparator.comparing;
 import static java.util.stream.Collectors.joining;
 
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.collection.RowSet;
@@ -54,15 +55,25 @@ final class Waivers {
     count = count < 0 ? claimed : Math.min(count, claimed);
   }
 
-  /** The one that lasts longest. It may name either the part's buyer or the non-member. */
-  @Nullable Waiver find(Value part, Value maker, @Nullable Value nonMember) {
+  /** An origin whose rules have no waivers sends no count either. */
+  boolean areKnown(boolean hasOriginAnswered) {
+    return size == count || (size == 0 && count < 0 && hasOriginAnswered);
+  }
+
+  /**
+   * The one that lasts longest. It may name either the part's buyer or the non-member.
+   *
+   * @param lastDay on which a waiver counts
+   */
+  @Nullable Waiver find(
+      Value part, Value maker, @Nullable Value nonMember, Function<Waiver, Date> lastDay) {
     if (size == 0 || size != count) {
       return null;
     }
     return Stream.of(maker, nonMember)
         .filter(Objects::nonNull)
         .flatMap(name -> of(part, name))
-        .max(comparing(Waiver::until).thenComparing(Waiver::atom))
+        .max(comparing(lastDay).thenComparing(Waiver::until).thenComparing(Waiver::atom))
         .orElse(null);
   }
 

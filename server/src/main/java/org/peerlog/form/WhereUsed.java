@@ -7,6 +7,8 @@ import static org.peerlog.form.Evidence.BLANK;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
@@ -57,6 +59,9 @@ final class WhereUsed implements Findings {
 
   /** For a holder that is in doubt, the part that it holds and that is the reason. */
   private final Int2IntMap doubtfulSources = new Int2IntOpenHashMap();
+
+  /** By cause. Finding one reads all the cause's uses, and each of those may have a row. */
+  private final Int2ObjectMap<String> doubts = new Int2ObjectOpenHashMap<>();
 
   /** For each assembly, the use in its own bill that leads down to its cause. */
   private int[] through = {};
@@ -203,12 +208,20 @@ final class WhereUsed implements Findings {
   private @Nullable String doubtAbout(int assembly) {
     int held = doubtfulSources.getOrDefault(assembly, NONE);
     if (held == NONE) {
-      return judgement.unknownContents(assembly);
+      return judgement.unknownContents(assembly) instanceof Reason.Fault fault
+          ? fault.words()
+          : null;
     }
     return mayBeSought(held)
         ? "its maker gives that number as a source, though no bill shows it"
         : "its maker gives %.200s from %.200s as a source, which may contain the part, though no bill shows it"
             .formatted(parts.nameOf(held), parts.makerOf(held));
+  }
+
+  private String wordsFor(int cause) {
+    String words = requireNonNullElse(doubtAbout(cause), RESOLD);
+    memory.reserve(PART_BYTES + 2L * words.length());
+    return words;
   }
 
   private boolean mayBeResold(int use) {
@@ -279,7 +292,7 @@ final class WhereUsed implements Findings {
             : "its maker is not a member";
     Value status =
         sought >= 0
-            ? judgement.judge(sought).status()
+            ? judgement.judge(sought).firstWords()
             : Value.of(
                 judgement.isMember(maker)
                     ? "no evidence from its maker; check the spelling"
@@ -297,7 +310,7 @@ final class WhereUsed implements Findings {
                     .formatted(
                         parts.nameOf(cause),
                         parts.makerOf(cause),
-                        requireNonNullElse(doubtAbout(cause), RESOLD)));
+                        doubts.computeIfAbsent(cause, this::wordsFor)));
     int use = through[assembly];
     Value line =
         use == NONE

@@ -122,7 +122,7 @@ final class DossierRules {
               L = max { C, M, Q, S : form__line(P, C, M, Q, S) },
               N = max { Part, Supplier, U : form__unit(P, Part, Supplier, U) }.
           form__unit(P, C, S, U) :- bom_unit(P, C, S, U), component(P, C, _, _, S).
-          form__unit(P, 0, 0, U) :- bill_unit(P, U).
+          form__unit(P, 0, 0, U) :- bill_unit(P, U), component(P, _, _, _, _).
           form__line(P, C, M, Q, S) :- component(P, C, M, Q, S), S = M.
           form__line(P, C, M, Q, S) :- component(P, C, M, Q, S), S != M, not makes(C).
           form__line(P, C, Other, Q, S) :-

@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Rows;
@@ -104,10 +103,12 @@ public record AuditRecord(
 
   /** The query that gives this answer again. */
   Query repetition() {
-    return (form == null ? Query.of(query) : Query.ofForm(form))
-        .with(parameters)
-        .asOf(versions)
-        .on(today);
+    return askedAfresh().asOf(versions).on(today);
+  }
+
+  /** The same question, about the latest versions and the day on which it is asked. */
+  Query askedAfresh() {
+    return (form == null ? Query.of(query) : Query.ofForm(form)).with(parameters);
   }
 
   /**
@@ -217,18 +218,11 @@ public record AuditRecord(
         peer, query, form, parameters, askedAt, today, status, missing, versions, asOf, columns);
   }
 
-  /**
-   * Rows under these columns, in the shape of this record's. Null if the columns are others. A
-   * form's record of 0.1.0 lacks the last two.
-   */
+  /** Rows under these columns, in the shape of this record's. Null if the columns are others. */
   @Nullable List<List<Object>> comparable(List<String> theirColumns, List<List<Object>> theirRows) {
-    if (theirColumns.equals(columns)) {
-      return theirRows;
-    }
-    List<String> widened = Stream.concat(columns.stream(), Stream.of("Result", "Note")).toList();
-    return form != null && theirColumns.equals(widened)
-        ? theirRows.stream().map(row -> row.subList(0, columns.size())).toList()
-        : null;
+    return theirColumns.equals(columns)
+        ? theirRows
+        : EarlierColumns.cut(this, theirColumns, theirRows);
   }
 
   /** The answer to its query, in its own columns if that can be. */

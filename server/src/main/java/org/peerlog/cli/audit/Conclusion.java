@@ -16,18 +16,16 @@ record Conclusion(Kind kind, String sentence) {
   }
 
   static Conclusion of(AuditRecord record) {
-    int findings = rowsWith(record, "finding").size();
-    int accepted = rowsWith(record, "accepted").size();
-    String counts =
-        !isJudged(record)
-            ? Screen.count(record.rows().size(), "row")
-            : (findings == 0 ? "no findings" : Screen.count(findings, "finding"))
-                + (accepted == 0 ? "" : ", and %,d accepted".formatted(accepted));
+    return of(record, RecordCounts.of(record));
+  }
+
+  static Conclusion of(AuditRecord record, RecordCounts counted) {
+    String counts = isJudged(record) ? words(counted) : Screen.count(record.rows().size(), "row");
     if (!record.isComplete()) {
       return new Conclusion(
           Kind.INCOMPLETE, "INCOMPLETE, so there is no result. It has " + counts + " so far.");
     }
-    if (findings > 0) {
+    if (counted.findings() > 0 || counted.expiring() > 0) {
       return new Conclusion(Kind.FINDINGS, "NOT PASSED: it has " + counts + ".");
     }
     return isJudged(record) && AUDITS.contains(record.form())
@@ -35,6 +33,17 @@ record Conclusion(Kind kind, String sentence) {
         : new Conclusion(
             Kind.UNJUDGED,
             "Complete, with " + counts + ". It is not an audit, and passes nothing.");
+  }
+
+  private static String words(RecordCounts counts) {
+    String findings =
+        counts.findings() == 0 ? "no findings" : Screen.count(counts.findings(), "finding");
+    if (counts.expiring() > 0) {
+      return (counts.findings() == 0 ? "" : findings + ", and ")
+          + "%,d expiring".formatted(counts.expiring());
+    }
+    return findings
+        + (counts.accepted() == 0 ? "" : ", and %,d accepted".formatted(counts.accepted()));
   }
 
   /**

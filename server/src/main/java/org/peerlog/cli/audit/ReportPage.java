@@ -19,11 +19,11 @@ import org.peerlog.trust.TrustException;
  * A record as one page of HTML, with no script and no outside resource. The page holds the record.
  *
  * <p>Invariant: the page follows from the record alone, so it is checked by making it again.
- * Reports are kept for years: a change to any of its text needs a new {@link #LAYOUT}, beside this
- * one.
+ * Reports are kept for years: a change to any of its text needs a new {@link #LAYOUT}, beside the
+ * earlier ones. The first counts rows, and takes those that expire for passes.
  */
 final class ReportPage {
-  private static final String LAYOUT = "<meta name=\"peerlog-report\" content=\"1\">";
+  private static final int LAYOUT = 2;
   private static final String RECORD_START = "<script type=\"application/json\" id=\"record\">\n";
   private static final String RECORD_END = "</script>";
   private static final int PRODUCT_LIST_CHARACTERS = 400;
@@ -52,15 +52,25 @@ final class ReportPage {
       """;
 
   private final AuditRecord record;
+  private final int layout;
   private final StringBuilder html = new StringBuilder();
 
-  private ReportPage(AuditRecord record) {
+  private ReportPage(AuditRecord record, int layout) {
+    this.layout = layout;
     this.record = record;
   }
 
   static String of(AuditRecord record) {
+    return of(record, LAYOUT);
+  }
+
+  private static String markOf(int layout) {
+    return "<meta name=\"peerlog-report\" content=\"" + layout + "\">";
+  }
+
+  private static String of(AuditRecord record, int layout) {
     try {
-      return new ReportPage(record).write();
+      return new ReportPage(record, layout).write();
     } catch (TrustException e) {
       throw new Failure(Exit.DIFFERENT, "the record can't be used: " + e.getMessage());
     } catch (JsonProcessingException e) {
@@ -73,12 +83,13 @@ final class ReportPage {
     String page = text.replace("\r\n", "\n");
     int start = page.indexOf(RECORD_START);
     int end = page.lastIndexOf(RECORD_END);
-    if (start < 0 || end < start || !page.contains(LAYOUT)) {
+    int layout = page.contains(markOf(1)) ? 1 : LAYOUT;
+    if (start < 0 || end < start || !page.contains(markOf(layout))) {
       throw Failure.badInput(
           name + " is not an audit record, nor a report that this release can read");
     }
     AuditRecord record = RecordJson.parse(name, page.substring(start + RECORD_START.length(), end));
-    if (!of(record).strip().equals(page.strip())) {
+    if (!of(record, layout).strip().equals(page.strip())) {
       throw new Failure(
           Exit.DIFFERENT,
           name
@@ -89,7 +100,10 @@ final class ReportPage {
   }
 
   private String write() throws JsonProcessingException {
-    html.append("<!doctype html>\n<html lang=\"en\">\n<meta charset=\"utf-8\">\n" + LAYOUT + "\n")
+    html.append(
+            "<!doctype html>\n<html lang=\"en\">\n<meta charset=\"utf-8\">\n"
+                + markOf(layout)
+                + "\n")
         .append("<meta http-equiv=\"Content-Security-Policy\"")
         .append(" content=\"default-src 'none'; style-src 'unsafe-inline'\">\n");
     element("title", title());
@@ -99,6 +113,7 @@ final class ReportPage {
     if (!record.missing().isEmpty()) {
       table(
           "Members that could not answer",
+          record.missing().size(),
           List.of("Member", "Reason", "Detail"),
           record.missing().stream()
               .map(m -> List.<Object>of(m.peer(), m.reason(), m.detail()))
@@ -106,10 +121,15 @@ final class ReportPage {
     }
     if (Conclusion.isJudged(record)) {
       judged("Findings", "finding");
-      judged("Accepted by a waiver, or on a buyer's word", "accepted");
-      judged("Passed", "pass");
+      if (layout > 1 && RecordCounts.looksAhead(record)) {
+        judged("Expiring, though certified today", "pass");
+        judged("Expiring, though accepted today", "accepted");
+      } else {
+        judged("Accepted by a waiver, or on a buyer's word", "accepted");
+        judged("Passed", "pass");
+      }
     } else {
-      table("Rows", record.columns(), record.rows());
+      table("Rows", record.rows().size(), record.columns(), record.rows());
     }
     provenance();
     // In JSON a < can only be inside a text, where its escape means the same.
@@ -127,7 +147,10 @@ final class ReportPage {
   }
 
   private void summary() {
-    Conclusion conclusion = Conclusion.of(record);
+    Conclusion conclusion =
+        layout == 1
+            ? Conclusion.of(record, new RecordCounts(count("finding"), count("accepted"), 0))
+            : Conclusion.of(record);
     String kind = conclusion.kind().name().toLowerCase(Locale.ROOT);
     element("p class=\"result " + kind + "\"", conclusion.sentence());
     (record.warningOfDate() + record.warningOfVersions())
@@ -171,12 +194,18 @@ final class ReportPage {
   private void judged(String heading, String result) {
     List<List<Object>> rows = Conclusion.rowsWith(record, result);
     if (!rows.isEmpty()) {
-      table(heading, record.columns(), rows);
+      table(heading, count(result), record.columns(), rows);
     }
   }
 
-  private void table(String heading, List<String> columns, List<List<Object>> rows) {
-    element("h2", heading + " (" + rows.size() + ")");
+  private long count(String result) {
+    return layout == 1
+        ? Conclusion.rowsWith(record, result).size()
+        : RecordCounts.count(record, result);
+  }
+
+  private void table(String heading, long count, List<String> columns, List<List<Object>> rows) {
+    element("h2", heading + " (" + count + ")");
     html.append("<table>\n<thead><tr>\n");
     columns.forEach(column -> element("th", column));
     html.append("</tr></thead>\n");

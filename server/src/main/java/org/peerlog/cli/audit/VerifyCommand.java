@@ -89,7 +89,10 @@ public final class VerifyCommand implements Callable<Integer> {
     Screen.say(finding.message() + record.warningOfDate() + record.warningOfVersions());
     if (finding.exitCode() == Exit.OK) {
       warnIfDatedEarly(peer, record, Verdicts.require(answer.outcome()).versions());
-      warnIfOutdated(peer, query, record);
+      Query latest = record.askedAfresh().within(deadline);
+      if (!warnIfOutdated(peer, latest.on(record.today()), record, "")) {
+        var _ = warnIfOutdated(peer, latest, record, " for today");
+      }
     }
     if (!finding.difference().isEmpty()) {
       finding.difference().print(record.columns());
@@ -129,17 +132,18 @@ public final class VerifyCommand implements Callable<Integer> {
 
   /**
    * A record that was true at its date may be so no longer. And a peer may not know when it served
-   * a version.
+   * a version. Returns whether it warned.
    */
-  private static void warnIfOutdated(PeerClient peer, Query query, AuditRecord record) {
+  private static boolean warnIfOutdated(
+      PeerClient peer, Query query, AuditRecord record, String when) {
     String doubt = "the peers' latest versions can't be read in full now";
     try {
-      Answer now = record.comparable(peer.ask(query.asOf(Map.of()), Verdicts::reportWaiting));
+      Answer now = record.comparable(peer.ask(query, Verdicts::reportWaiting));
       if (now.outcome() instanceof Outcome.Complete) {
         if (Difference.between(record.rows(), now.rows()).isEmpty()) {
-          return;
+          return false;
         }
-        doubt = "the peers' latest versions give other rows";
+        doubt = "the peers' latest versions give other rows" + when;
       }
     } catch (IOException e) {
       doubt += " (" + e.getMessage() + ")";
@@ -148,5 +152,6 @@ public final class VerifyCommand implements Callable<Integer> {
         Screen.harmless(
             "WARNING: %s. The record shows what held then, and not what holds now."
                 .formatted(doubt)));
+    return true;
   }
 }

@@ -1,8 +1,8 @@
 package org.peerlog.cli.monitor;
 
 import static java.util.Comparator.comparing;
-import static java.util.stream.Collectors.toSet;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -15,74 +15,133 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.monitor.Digest.Absence;
 import org.peerlog.cli.monitor.Digest.Change;
 import org.peerlog.cli.monitor.Digest.Kind;
+import org.peerlog.cli.monitor.Reported.Open;
 import org.peerlog.client.Verdict.Missing;
+import org.peerlog.form.Reason;
 
 /**
  * Brings what has been {@link Reported} up to date with one run's answers, and lists the changes.
  *
  * <p>Invariant: an incomplete answer only adds, and only what the complete one would have too. So a
- * supplier's outage neither resolves its findings nor makes new ones of its parts.
+ * supplier's outage neither resolves its findings nor makes new ones of its parts. Nor does a lost
+ * bill: a finding stays open while a part whose contents have since gone out of sight may hide it.
  */
 final class Comparison {
   private static final int MOST_PRODUCTS = 20;
 
   private final Reported before;
-  private final Map<List<String>, PortfolioRow> open;
+  private final long run;
+  private final Map<List<String>, Open> open = new LinkedHashMap<>();
   private final Map<List<String>, PortfolioRow> expiring;
   private final Map<String, String> reasons = new TreeMap<>();
   private final List<Change> changes = new ArrayList<>();
+  private final List<Digest.Hidden> hidden = new ArrayList<>();
 
-  Comparison(Reported before) {
+  /** Tells a part that has no row because it passes from one that the audit did not reach. */
+  interface Passes {
+    boolean test(PortfolioRow row) throws IOException, InterruptedException;
+  }
+
+  /**
+   * @param run the number of this run's digest
+   */
+  Comparison(Reported before, long run) {
     this.before = before;
-    this.open = byKey(before.open());
+    this.run = run;
+    before.open().forEach(each -> open.put(each.row().key(), each));
     this.expiring = byKey(before.expiring());
   }
 
-  void addPortfolio(String origin, List<PortfolioRow> rows, List<Missing> missing) {
-    Set<String> unread = missing.stream().map(Missing::peer).collect(toSet());
+  /** Takes the settled rows of an incomplete portfolio. */
+  void addSome(List<PortfolioRow> rows, List<Missing> missing) {
     missing.forEach(each -> reasons.putIfAbsent(each.peer(), each.reason()));
-    Map<List<String>, PortfolioRow> now = byKey(rows);
-    for (PortfolioRow row : now.values()) {
-      if (missing.isEmpty()) {
-        update(row);
-      } else if (row.isMakersOwnFault()
-          && !unread.contains(row.maker())
-          && !unread.contains(origin)) {
-        update(row.withProductsOf(open.getOrDefault(row.key(), row)));
+    for (PortfolioRow row : byKey(rows).values()) {
+      if (!(open.get(row.key()) instanceof Open(PortfolioRow old, long seen, long since))) {
+        if (row.isFinding()) {
+          update(new Open(row, run, unknownSince(row)));
+        }
+      } else if (row.isFinding() || !old.isFinding()) {
+        boolean isNews =
+            row.isFinding() != old.isFinding()
+                || !old.reasons().containsAll(row.reasons())
+                || (old.reasons().equals(row.reasons()) && !old.status().equals(row.status()));
+        update(
+            isNews
+                ? new Open(row.alsoIn(old.products()), seen, unknownSince(row))
+                : new Open(old.alsoIn(row.products()), seen, since));
       }
     }
-    for (PortfolioRow old : before.open()) {
-      if (missing.isEmpty() && !now.containsKey(old.key())) {
-        open.remove(old.key());
-        note(Kind.RESOLVED, old, null);
+  }
+
+  /** Takes the rows of a complete portfolio. */
+  void addAll(List<PortfolioRow> rows, Passes passes) throws IOException, InterruptedException {
+    Map<List<String>, Open> now = new LinkedHashMap<>();
+    byKey(rows).forEach((key, row) -> now.put(key, new Open(row, run, unknownSince(row))));
+    var lostBills = new LostBills(now.values());
+    for (Open each : now.values()) {
+      Open old = open.getOrDefault(each.row().key(), each);
+      List<String> unseen =
+          onlyIn(old.row(), each.row()).stream()
+              .filter(product -> lostBills.in(product, old.seen()).isPresent())
+              .toList();
+      update(
+          unseen.isEmpty()
+              ? each
+              : new Open(each.row().alsoIn(unseen), old.seen(), each.unknownSince()));
+    }
+    for (Open old : before.open()) {
+      PortfolioRow row = old.row();
+      if (now.containsKey(row.key())) {
+        continue;
+      }
+      PortfolioRow lost =
+          row.products().stream()
+              .flatMap(product -> lostBills.in(product, old.seen()).stream())
+              .findFirst()
+              .orElse(null);
+      if (lost == null || passes.test(row)) {
+        open.remove(row.key());
+        note(Kind.RESOLVED, row, null);
+      } else {
+        hidden.add(
+            new Digest.Hidden(row.part(), row.maker(), row.status(), lost.part(), lost.maker()));
       }
     }
+  }
+
+  /** A non-member's part needs no bill, so it hides something only if it has had one. */
+  private long unknownSince(PortfolioRow row) {
+    Open old = open.get(row.key());
+    if (row.doubts().isEmpty()) {
+      return 0;
+    }
+    if (old == null || old.row().reasons().isEmpty()) {
+      return row.has(Reason.NON_MEMBER) && row.doubts().size() == 1 ? 0 : run;
+    }
+    return old.row().doubts().equals(row.doubts()) ? old.unknownSince() : run;
   }
 
   void addExpiring(List<PortfolioRow> rows, List<Missing> missing) {
     missing.forEach(each -> reasons.putIfAbsent(each.peer(), each.reason()));
     Map<List<String>, PortfolioRow> now =
         byKey(
-            rows.stream()
-                .filter(row -> missing.isEmpty() || isSettled(row))
-                .filter(row -> !row.isFinding() || row.status().startsWith("its bill changes on "))
-                .toList());
+            rows.stream().filter(row -> !row.isFinding() || row.has(Reason.BILL_CHANGES)).toList());
     if (missing.isEmpty()) {
       expiring.keySet().retainAll(now.keySet());
     }
     for (PortfolioRow row : now.values()) {
-      PortfolioRow old = expiring.put(row.key(), row);
-      if (old == null || !old.expires().equals(row.expires())) {
-        note(Kind.EXPIRING, row, null);
+      PortfolioRow old = expiring.get(row.key());
+      PortfolioRow known = old == null || missing.isEmpty() ? row : row.alsoIn(old.products());
+      expiring.put(row.key(), known);
+      if (old == null || !old.expires().equals(row.expires()) || !onlyIn(row, old).isEmpty()) {
+        note(Kind.EXPIRING, known, old);
       }
     }
   }
 
-  /** A waiver also accepts a part for want of evidence, though the part may need no waiver. */
-  private boolean isSettled(PortfolioRow row) {
-    return row.result().equals("pass")
-        || (open.get(row.key()) instanceof PortfolioRow known
-            && known.status().equals(row.status()));
+  /** The open findings that a complete audit did not reach. */
+  List<Digest.Hidden> hidden() {
+    return hidden;
   }
 
   /** By kind, and then with those first that affect most products. */
@@ -111,14 +170,25 @@ final class Comparison {
         List.copyOf(open.values()), List.copyOf(expiring.values()), List.copyOf(absent.values()));
   }
 
-  private void update(PortfolioRow row) {
-    PortfolioRow old = open.put(row.key(), row);
+  private void update(Open now) {
+    PortfolioRow row = now.row();
+    PortfolioRow old = open.put(row.key(), now) instanceof Open earlier ? earlier.row() : null;
+    if (row.isFinding()) {
+      expiring.remove(row.key());
+    }
     if (old == null || old.isFinding() != row.isFinding()) {
       note(row.isFinding() ? Kind.NEW : Kind.ACCEPTED, row, old);
-    } else if (!old.status().equals(row.status())
-        || !new HashSet<>(old.products()).equals(new HashSet<>(row.products()))) {
+    } else if (differ(old, row)) {
       note(Kind.CHANGED, row, old);
     }
+  }
+
+  /** An accepted row's note says what it rests on. */
+  private static boolean differ(PortfolioRow old, PortfolioRow row) {
+    return !old.status().equals(row.status())
+        || !(old.reasons().isEmpty() || old.reasons().equals(row.reasons()))
+        || !(row.isFinding() || old.note().equals(row.note()))
+        || !new HashSet<>(old.products()).equals(new HashSet<>(row.products()));
   }
 
   private void note(Kind kind, PortfolioRow row, @Nullable PortfolioRow old) {
@@ -129,6 +199,8 @@ final class Comparison {
             row.maker(),
             row.status(),
             old == null || old.status().equals(row.status()) ? "" : old.status(),
+            row.reasons(),
+            old == null || old.reasons().equals(row.reasons()) ? List.of() : old.reasons(),
             row.expires(),
             row.note(),
             row.products().size(),
@@ -149,7 +221,8 @@ final class Comparison {
       all.merge(
           row.key(),
           row,
-          (one, other) -> one.isFinding() ? one.withProductsOf(other) : other.withProductsOf(one));
+          (one, other) ->
+              one.isFinding() ? one.alsoIn(other.products()) : other.alsoIn(one.products()));
     }
     return all;
   }

@@ -22,6 +22,7 @@ record Digest(
     long expiring,
     int withinDays,
     List<Change> changes,
+    List<Hidden> outOfSight,
     List<Absence> outOfReach,
     List<String> backInReach) {
   enum Kind {
@@ -39,6 +40,7 @@ record Digest(
 
   /**
    * @param was the former status, if that was another
+   * @param formerReasons likewise
    * @param products the first few of those affected
    */
   record Change(
@@ -47,12 +49,20 @@ record Digest(
       String maker,
       String status,
       String was,
+      List<String> reasons,
+      List<String> formerReasons,
       String expires,
       String note,
       int affected,
       List<String> products,
       List<String> addedProducts,
       List<String> removedProducts) {}
+
+  /**
+   * An open finding that the audit did not reach, and a part with unknown contents that may hide
+   * it.
+   */
+  record Hidden(String part, String maker, String status, String behindPart, String behindMaker) {}
 
   /** A member that could not answer, in every run since a time. */
   record Absence(String peer, String reason, String since) {}

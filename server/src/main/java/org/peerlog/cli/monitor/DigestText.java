@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.regex.Pattern;
 import org.peerlog.cli.monitor.Digest.Change;
 import org.peerlog.cli.monitor.Digest.Kind;
 import org.peerlog.cli.output.Screen;
@@ -13,6 +14,9 @@ import org.peerlog.cli.output.Screen;
 final class DigestText {
   private static final int MOST_LINES = 100;
   private static final int MOST_NAMES = 5;
+
+  /** The signs by which a chat service finds a link or a mention. */
+  private static final Pattern CHAT_MARKUP = Pattern.compile("<|](?=\\()|(?<!\\w)@");
 
   private DigestText() {}
 
@@ -42,11 +46,17 @@ final class DigestText {
     for (Kind kind : Kind.values()) {
       section(lines, heading(kind), ofKind(digest, kind).stream().map(DigestText::line).toList());
     }
+    section(
+        lines,
+        "Out of sight, so still open",
+        digest.outOfSight().stream().map(DigestText::line).toList());
     lines.add("");
     lines.add(
         "%s: %s, %,d accepted, %,d expiring within %s."
             .formatted(
-                digest.status().equals("complete") ? "In all" : "Last known",
+                digest.status().equals("complete") && digest.outOfSight().isEmpty()
+                    ? "In all"
+                    : "Last known",
                 Screen.count(digest.findings(), "finding"),
                 digest.accepted(),
                 digest.expiring(),
@@ -54,9 +64,12 @@ final class DigestText {
     if (!digest.record().isEmpty()) {
       lines.add("Signed record: " + digest.record());
     }
-    // Chat services take a < for the start of a link or a mention.
     return lines.stream()
-        .map(line -> Screen.harmless(line).replace("<", "\\u003c"))
+        .map(
+            line ->
+                CHAT_MARKUP
+                    .matcher(Screen.harmless(line))
+                    .replaceAll(found -> "\\\\u%04x".formatted(found.group().codePointAt(0))))
         .collect(joining("\n", "", "\n"));
   }
 
@@ -86,6 +99,16 @@ final class DigestText {
     }
   }
 
+  private static String line(Digest.Hidden hidden) {
+    String cause =
+        hidden.behindPart().isEmpty()
+            ? "there is no product to audit"
+            : "the bill of %s from %s was not seen in full"
+                .formatted(hidden.behindPart(), hidden.behindMaker());
+    return "%s from %s: was \"%s\", and %s"
+        .formatted(hidden.part(), hidden.maker(), hidden.status(), cause);
+  }
+
   private static String line(Change change) {
     var words = new StringJoiner("; ", change.part() + " from " + change.maker() + ": ", "");
     words.add(
@@ -96,6 +119,9 @@ final class DigestText {
         });
     if (!change.was().isEmpty()) {
       words.add("was \"" + change.was() + "\"");
+    } else if (!change.formerReasons().isEmpty()) {
+      words.add(
+          "its reasons are %s, and were %s".formatted(change.reasons(), change.formerReasons()));
     }
     if (!change.note().isEmpty()) {
       words.add(change.note());

@@ -1,11 +1,15 @@
 package org.peerlog.cli.monitor;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.audit.AuditRecord;
@@ -25,6 +29,10 @@ public final class Monitor {
   private final Duration deadline;
   private final StateFolder folder;
   private final Comparison comparison;
+  private final Set<String> auditedAlone = new HashSet<>();
+
+  /** The keys of the open findings whose parts pass in those products. */
+  private final Set<List<String>> passing = new HashSet<>();
 
   // What the run has come to.
   private @Nullable Verdict verdict;
@@ -36,7 +44,7 @@ public final class Monitor {
     this.withinDays = withinDays;
     this.deadline = deadline;
     this.folder = folder;
-    this.comparison = new Comparison(folder.reported());
+    this.comparison = new Comparison(folder.reported(), folder.nextNumber());
   }
 
   /** Returns the exit code. */
@@ -71,13 +79,36 @@ public final class Monitor {
     Query portfolio = Query.ofForm("portfolio").signed();
     Answer today = ask(portfolio);
     Verdict reached = Verdicts.require(today.outcome());
-    List<PortfolioRow> rows = PortfolioRow.in(today);
+    List<PortfolioRow> rows = PortfolioRow.settledIn(today);
     record = folder.keep(AuditRecord.of(peer.peer(), portfolio, today)).toString();
-    comparison.addPortfolio(peer.peer(), rows, reached.missing());
     verdict = reached;
+    if (reached.isComplete()) {
+      comparison.addAll(rows, row -> passes(row, reached));
+    } else {
+      comparison.addSome(rows, reached.missing());
+    }
     Answer ahead =
         ask(Query.ofForm("portfolio-expiring").with("days", withinDays).repeating(reached));
-    comparison.addExpiring(PortfolioRow.in(ahead), Verdicts.require(ahead.outcome()).missing());
+    comparison.addExpiring(
+        PortfolioRow.settledIn(ahead), Verdicts.require(ahead.outcome()).missing());
+  }
+
+  /** Whether the part passes in the audit of the first product that had it. */
+  private boolean passes(PortfolioRow row, Verdict reached)
+      throws IOException, InterruptedException {
+    String product = row.products().getFirst();
+    if (!passing.contains(row.key()) && auditedAlone.add(product)) {
+      Set<List<String>> wanted =
+          folder.reported().open().stream().map(each -> each.row().key()).collect(toSet());
+      Answer audit = ask(Query.ofForm("upstream").with("part", product).repeating(reached));
+      int result = audit.columns().indexOf("Result");
+      audit.rows().stream()
+          .filter(each -> result >= 0 && each.get(result).equals("pass"))
+          .map(each -> List.of(each.get(0).toString(), each.get(1).toString(), ""))
+          .filter(wanted::contains)
+          .forEach(passing::add);
+    }
+    return passing.contains(row.key());
   }
 
   private Answer ask(Query query) throws IOException, InterruptedException {
@@ -92,7 +123,7 @@ public final class Monitor {
   }
 
   private Digest digest(String time, Reported after) {
-    long findings = after.open().stream().filter(PortfolioRow::isFinding).count();
+    long findings = after.open().stream().filter(each -> each.row().isFinding()).count();
     List<String> absent = after.outOfReach().stream().map(Absence::peer).toList();
     return new Digest(
         UUID.randomUUID().toString(),
@@ -109,6 +140,7 @@ public final class Monitor {
         after.expiring().size(),
         withinDays,
         comparison.changes(),
+        comparison.hidden(),
         after.outOfReach(),
         folder.reported().outOfReach().stream()
             .map(Absence::peer)

@@ -2,58 +2,78 @@ package org.peerlog.cli.monitor;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.client.Answer;
+import org.peerlog.form.Findings;
+import org.peerlog.form.Reason;
 
 /**
  * One row of the form {@code portfolio} or {@code portfolio-expiring}.
  *
+ * @param supplier the non-member that it is about, or empty
+ * @param reasons their codes. A row that is no pass has none only if an earlier release saved it.
  * @param expires a day, or empty
  */
 record PortfolioRow(
     String part,
     String maker,
+    String supplier,
     String status,
+    List<String> reasons,
     String expires,
     String result,
     String note,
     List<String> products) {
   private static final List<String> COLUMNS =
-      List.of("Part", "Maker", "Status", "Expires", "Result", "Note", "Products");
+      List.of(
+          "Part",
+          "Maker",
+          Findings.SUPPLIER,
+          "Status",
+          Findings.REASONS,
+          "Expires",
+          "Result",
+          "Note",
+          "Products",
+          Findings.SETTLED);
 
   /** A name with a comma or a quote in it is written as in JSON. */
   private static final Pattern PRODUCT =
       Pattern.compile("\\G(\"(?:[^\"\\\\]|\\\\.)*+\"|[^,]*)(?:, |\\z)");
 
-  /** These rest on the maker and the origin alone, whoever else can't be read. */
-  private static final Pattern OWN_FAULT =
-      Pattern.compile(
-          "expired on |revoked on |not valid |no certificate|not listed by its maker|standard not"
-              + " accepted|its maker says: |its maker shows no certificate|no bill of materials");
-
-  static List<PortfolioRow> in(Answer answer) {
+  /** The rows that stand whatever a missing member would add. In a complete answer, all do. */
+  static List<PortfolioRow> settledIn(Answer answer) {
     int[] places = COLUMNS.stream().mapToInt(answer.columns()::indexOf).toArray();
     if (!answer.columns().isEmpty() && !answer.columns().containsAll(COLUMNS)) {
       throw new Failure(
           Exit.FAILED,
-          "this node's forms lack the columns of the standard ones; see its saved-queries.json");
+          "this node's forms lack the columns of the standard ones; upgrade it, or see its"
+              + " saved-queries.json");
     }
+    // All the parts of a shared assembly have the same long list.
+    Map<String, List<String>> lists = new HashMap<>();
     return answer.rows().stream()
-        .map(row -> row.stream().map(String::valueOf).toList())
+        .map(row -> IntStream.of(places).mapToObj(row::get).map(String::valueOf).toList())
+        .filter(cells -> cells.getLast().equals("yes"))
         .map(
-            row ->
+            cells ->
                 new PortfolioRow(
-                    row.get(places[0]),
-                    row.get(places[1]),
-                    row.get(places[2]),
-                    row.get(places[3]),
-                    row.get(places[4]),
-                    row.get(places[5]),
-                    products(row.get(places[6]))))
+                    cells.get(0),
+                    cells.get(1),
+                    cells.get(2),
+                    cells.get(3),
+                    cells.get(4).isEmpty() ? List.of() : List.of(cells.get(4).split(" ")),
+                    cells.get(5),
+                    cells.get(6),
+                    cells.get(7),
+                    lists.computeIfAbsent(cells.get(8), PortfolioRow::products)))
         .toList();
   }
 
@@ -77,20 +97,28 @@ record PortfolioRow(
 
   /** The same from run to run. A number that comes from several non-members has a row for each. */
   List<String> key() {
-    return List.of(part, maker, status.startsWith("bought from ") ? status : "");
+    return List.of(part, maker, supplier);
   }
 
   boolean isFinding() {
     return result.equals("finding");
   }
 
-  boolean isMakersOwnFault() {
-    return isFinding() && OWN_FAULT.matcher(status).lookingAt();
+  boolean has(Reason reason) {
+    return reasons.contains(reason.code());
   }
 
-  PortfolioRow withProductsOf(PortfolioRow other) {
+  /** Why the part may contain more than the audit has seen. */
+  List<Reason> doubts() {
+    return Stream.of(Reason.values()).filter(each -> each.hidesContents() && has(each)).toList();
+  }
+
+  PortfolioRow alsoIn(List<String> more) {
+    if (more.isEmpty() || more.equals(products)) {
+      return this;
+    }
     List<String> both =
-        Stream.concat(products.stream(), other.products.stream()).distinct().sorted().toList();
-    return new PortfolioRow(part, maker, status, expires, result, note, both);
+        Stream.concat(products.stream(), more.stream()).distinct().sorted().toList();
+    return new PortfolioRow(part, maker, supplier, status, reasons, expires, result, note, both);
   }
 }

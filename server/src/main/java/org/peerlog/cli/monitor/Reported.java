@@ -3,7 +3,14 @@ package org.peerlog.cli.monitor;
 import java.util.List;
 
 /** What a reader of all the digests so far believes. Each digest is a difference between two. */
-record Reported(
-    List<PortfolioRow> open, List<PortfolioRow> expiring, List<Digest.Absence> outOfReach) {
+record Reported(List<Open> open, List<PortfolioRow> expiring, List<Digest.Absence> outOfReach) {
   static final Reported NOTHING = new Reported(List.of(), List.of(), List.of());
+
+  /**
+   * A finding, accepted or not. Runs are known by their digests' numbers.
+   *
+   * @param seen the last run that saw it in all its products
+   * @param unknownSince the run in which the part's contents went out of sight, or 0
+   */
+  record Open(PortfolioRow row, long seen, long unknownSince) {}
 }

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.Closeable;
 import java.io.IOException;
@@ -22,7 +23,7 @@ import org.peerlog.config.TextFiles;
  * in one replacement of {@code state.json}. So a run that is killed loses nothing.
  */
 final class StateFolder implements Closeable {
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
 
   /**
    * @param made the number of the last digest
@@ -65,7 +66,11 @@ final class StateFolder implements Closeable {
     }
     State state;
     try {
-      state = MonitorJson.MAPPER.readValue(TextFiles.read(file), State.class);
+      JsonNode json = MonitorJson.MAPPER.readTree(TextFiles.read(file));
+      if (json instanceof ObjectNode object && json.path("format").asInt() == 1) {
+        FirstStateFormat.migrate(object);
+      }
+      state = MonitorJson.MAPPER.treeToValue(json, State.class);
     } catch (JsonProcessingException _) {
       state = null;
     }

@@ -54,7 +54,16 @@ public enum Format {
       // No row in an incomplete answer does not make the query false.
       out.println(!rows.isEmpty() ? "true" : verdict.isComplete() ? "false" : "unknown");
     } else if (this == TABLE) {
-      Table.print(out, columns, rows);
+      // A form's columns from Reasons on say for programs what the others say in words.
+      int shown = verdict.findings() == null ? -1 : columns.indexOf("Reasons");
+      if (shown < 0) {
+        Table.print(out, columns, rows);
+      } else {
+        Table.print(
+            out,
+            columns.subList(0, shown),
+            rows.stream().map(row -> row.subList(0, shown)).toList());
+      }
     } else {
       printCsv(out, columns, rows);
     }

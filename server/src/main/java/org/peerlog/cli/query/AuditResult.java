@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
@@ -20,12 +21,7 @@ import org.peerlog.client.Verdict;
  * @param rows findings first, then those that are accepted, and then those that pass
  */
 public record AuditResult(
-    String subject,
-    List<String> columns,
-    List<List<Object>> rows,
-    Verdict verdict,
-    long findings,
-    long accepted) {
+    String subject, List<String> columns, List<List<Object>> rows, Verdict verdict) {
   static final String RESULT_COLUMN = "Result";
   private static final List<Object> WORST_FIRST = List.of("finding", "accepted", "pass");
 
@@ -34,7 +30,7 @@ public record AuditResult(
     Verdict verdict = Verdicts.require(answer.outcome());
     int result = answer.columns().indexOf(RESULT_COLUMN);
     if (result < 0 && answer.rows().isEmpty() && !verdict.isComplete()) {
-      return new AuditResult(subject, answer.columns(), List.of(), verdict, 0, 0);
+      return new AuditResult(subject, answer.columns(), List.of(), verdict);
     }
     if (result < 0 || (verdict.findings() == null && verdict.isComplete())) {
       throw new Failure(
@@ -45,12 +41,15 @@ public record AuditResult(
         Rows.sorted(answer.rows()).stream()
             .sorted(Comparator.comparingInt(row -> WORST_FIRST.indexOf(row.get(result))))
             .toList();
-    long findings =
-        verdict.findings() instanceof Long counted
-            ? counted
-            : rows.stream().filter(row -> row.get(result).equals("finding")).count();
-    long accepted = rows.stream().filter(row -> row.get(result).equals("accepted")).count();
-    return new AuditResult(subject, answer.columns(), rows, verdict, findings, accepted);
+    return new AuditResult(subject, answer.columns(), rows, verdict);
+  }
+
+  public long findings() {
+    return Objects.requireNonNullElse(verdict.findings(), 0L);
+  }
+
+  public long accepted() {
+    return verdict.accepted();
   }
 
   /** The verdict, and then whether the subject passes. */
@@ -59,12 +58,12 @@ public record AuditResult(
     if (!verdict.isComplete()) {
       outcome =
           "NO RESULT, since the audit is incomplete. It has "
-              + Screen.count(findings, "finding")
+              + Screen.count(findings(), "finding")
               + " so far";
-    } else if (findings > 0) {
-      outcome = "FAILED. FINDINGS: " + Screen.count(findings, "row") + " not certified";
+    } else if (findings() > 0) {
+      outcome = "FAILED. FINDINGS: " + Screen.count(findings(), "row") + " not certified";
     } else {
-      outcome = "passed" + (accepted > 0 ? ", with " + accepted + " accepted" : "");
+      outcome = "passed" + (accepted() > 0 ? ", with " + accepted() + " accepted" : "");
     }
     return "%s\n%s: %s.".formatted(Verdicts.describe(verdict), Screen.harmless(subject), outcome);
   }
@@ -74,7 +73,7 @@ public record AuditResult(
     if (audits.stream().anyMatch(audit -> !audit.verdict.isComplete())) {
       return Exit.INCOMPLETE;
     }
-    return audits.stream().anyMatch(audit -> audit.findings > 0) ? Exit.FINDINGS : Exit.OK;
+    return audits.stream().anyMatch(audit -> audit.findings() > 0) ? Exit.FINDINGS : Exit.OK;
   }
 
   /**

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Screen;
@@ -14,6 +15,7 @@ import org.peerlog.cli.output.Verdicts;
 import org.peerlog.client.Answer;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.Query;
+import org.peerlog.client.Verdict;
 
 /** One of a node's forms, with a value for each of its parameters. The node works out its rows. */
 record Form(JsonNode saved, Map<String, String> values) {
@@ -50,43 +52,58 @@ record Form(JsonNode saved, Map<String, String> values) {
     return saved.has("totals");
   }
 
+  long lackingTotals(Answer answer) {
+    return hasTotals()
+        ? answer.rows().stream().filter(row -> row.getLast() instanceof String).count()
+        : 0;
+  }
+
   /** A sentence on the rows that need attention, or on there being no rows; null if neither. */
   @Nullable String findings(Answer answer, boolean isComplete) {
+    Verdict verdict = Verdicts.require(answer.outcome());
     if (hasTotals()) {
-      long lacking = answer.rows().stream().filter(row -> row.getLast() instanceof String).count();
+      long lacking = lackingTotals(answer);
       if (lacking > 0 || !isComplete) {
         return isComplete
             ? "NO TOTAL for " + Screen.count(lacking, "part") + ". Their rows say why."
             : "No totals are shown, since a missing line could change any of them.";
       }
     }
-    if (saved.has("recall") && !answer.rows().isEmpty()) {
-      // The first row is the part itself.
-      List<String> covered = Verdicts.require(answer.outcome()).covers();
-      return "FINDINGS: %s%s affected. This covers the products of %s."
-          .formatted(
-              isComplete ? "" : "at least ",
-              Screen.count(answer.rows().size() - 1, "row"),
-              covered.isEmpty() ? "nobody" : String.join(", ", covered));
-    }
     JsonNode flag = saved.path("flag");
-    int column = answer.columns().indexOf(flag.path("column").asText());
-    long flagged =
-        column < 0 ? 0 : answer.rows().stream().filter(row -> flags(flag, row.get(column))).count();
-    boolean flagsAll = !flag.has("equals") && !flag.has("except");
-    if (!flagsAll && Verdicts.require(answer.outcome()).findings() instanceof Long judged) {
-      flagged = judged;
+    long findings = verdict.findings() instanceof Long judged ? judged : flagged(flag, answer);
+    String atLeast = isComplete ? "" : "at least ";
+    var words = new StringJoiner(" ");
+    if (findings > 0 && saved.has("recall")) {
+      words.add(
+          "FINDINGS: %s%s, the part itself and %,d affected. This covers the products of %s."
+              .formatted(
+                  atLeast,
+                  Screen.count(findings, "row"),
+                  findings - 1,
+                  verdict.covers().isEmpty() ? "nobody" : String.join(", ", verdict.covers())));
+    } else if (findings > 0) {
+      String label = flag.path("label").asText(flag.path("equals").asText("flagged"));
+      words.add("FINDINGS: %s%s %s.".formatted(atLeast, Screen.count(findings, "row"), label));
     }
-    if (flagged > 0) {
-      return "FINDINGS: %s%s %s."
-          .formatted(
-              isComplete ? "" : "at least ",
-              Screen.count(flagged, "row"),
-              flag.path("label").asText(flag.path("equals").asText("flagged")));
+    if (verdict.expiring() > 0) {
+      words.add(
+          "EXPIRING: %s%s, good today."
+              .formatted(atLeast, Screen.count(verdict.expiring(), "row")));
+    }
+    if (words.length() > 0) {
+      return words.toString();
     }
     return isComplete && answer.rows().isEmpty() && !answer.columns().isEmpty()
         ? "No rows: " + saved.path("empty").asText("check what you typed") + "."
         : null;
+  }
+
+  /** For an operator's own form, whose rows the node does not judge. */
+  private static long flagged(JsonNode flag, Answer answer) {
+    int column = answer.columns().indexOf(flag.path("column").asText());
+    return column < 0
+        ? 0
+        : answer.rows().stream().filter(row -> flags(flag, row.get(column))).count();
   }
 
   private static boolean flags(JsonNode flag, Object value) {

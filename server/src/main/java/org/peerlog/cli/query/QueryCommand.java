@@ -31,6 +31,7 @@ import picocli.CommandLine.Option;
     exitCodeList = {
       "0:The answer is complete. It may have findings: only `peerlog audit` fails on those.",
       "3:It is incomplete: its rows are true, but some may be missing.",
+      "6:It is complete, but `quantities` has no total for some part.",
       "4:The consortium is busy. Ask again.",
       "2:The query or the arguments are not valid.",
       "1:Anything else."
@@ -75,7 +76,7 @@ public final class QueryCommand implements Callable<Integer> {
     int code = Verdicts.report(verdict);
     if (form != null && form.findings(answer, verdict.isComplete()) instanceof String findings) {
       Screen.note(Screen.harmless(findings));
-      return form.hasTotals() && !answer.rows().isEmpty() ? Exit.INCOMPLETE : code;
+      return verdict.isComplete() && form.lackingTotals(answer) > 0 ? Exit.FINDINGS : code;
     }
     if (form == null && MAKERS_STATUS.matcher(source.text()).find()) {
       Screen.note(

@@ -119,10 +119,11 @@ public record Verdict(
   }
 
   /**
-   * @param findings how many of the rows are findings
+   * @param findings how many there are. One whose products fill several rows counts once.
+   * @param expiring in a form that looks ahead, how many more there will be within its period
    * @param covers the members whose products were looked through; empty for an audit of one part
    */
-  public record Judged(long findings, List<String> covers) {}
+  public record Judged(long findings, long accepted, long expiring, List<String> covers) {}
 
   public record Work(long factsRead, long tuplesShipped) {
     Work plus(Work other) {

@@ -277,6 +277,8 @@ public final class AnswerLines {
 
   private void judged(Verdict.Judged judged) throws IOException {
     json.writeNumberField("findings", judged.findings());
+    json.writeNumberField("accepted", judged.accepted());
+    json.writeNumberField("expiring", judged.expiring());
     if (!judged.covers().isEmpty()) {
       json.writeFieldName("covers");
       json.writeArray(judged.covers().toArray(String[]::new), 0, judged.covers().size());
