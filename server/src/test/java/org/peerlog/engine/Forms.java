@@ -36,7 +36,22 @@ final class Forms {
   private final Directory members;
   final Program originsRules;
 
-  record Result(List<List<String>> rows, List<String> missing) {
+  /**
+   * @param rows as a person reads them
+   * @param data the rest of each row: its reasons, whether it is settled, and its supplier
+   */
+  record Result(List<List<String>> rows, List<List<String>> data, List<String> missing) {
+    Result(List<List<String>> rows, List<String> missing) {
+      this(rows, List.of(), missing);
+    }
+
+    List<String> dataOf(String part) {
+      return IntStream.range(0, rows.size())
+          .filter(i -> rows.get(i).getFirst().equals(part))
+          .mapToObj(i -> String.join("|", data.get(i)))
+          .toList();
+    }
+
     /** The rest of the part's one row, after its name and maker. */
     List<String> of(String part) {
       List<List<String>> found = rows.stream().filter(row -> row.getFirst().equals(part)).toList();
@@ -108,11 +123,15 @@ final class Forms {
     answer.keyedRows = summary.keyedRows();
     peers.finish(answer);
     answer.cells.forEach(row -> summary.add(Row.of(row.toArray(Value[]::new))));
-    return new Result(
+    List<List<String>> rows =
         summary
             .rows(answer.verdict().missing())
             .map(row -> Stream.of(row).map(Value::toString).toList())
-            .toList(),
+            .toList();
+    int width = (int) summary.columns().stream().takeWhile(each -> !each.equals("Reasons")).count();
+    return new Result(
+        rows.stream().map(row -> row.subList(0, width)).toList(),
+        rows.stream().map(row -> row.subList(width, row.size())).toList(),
         answer.missing());
   }
 

@@ -141,7 +141,8 @@ class JudgementTest {
     assertThat(rows(90L, current, renewal)).isEmpty();
     assertThat(rows(90L, current, renewal.replace("02-01", "02-02"), "0,q,b,,,,,,"))
         .containsExactly(
-            "q,b,,,no evidence from its maker,finding,", "p,b,2027-01-31,27,certified,pass,");
+            "q,b,,,no evidence from its maker,finding,,no_evidence unknown_contents,yes",
+            "p,b,2027-01-31,27,certified,pass,,,yes");
   }
 
   @Test
