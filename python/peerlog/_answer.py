@@ -1,5 +1,5 @@
 from dataclasses import dataclass, field
-from datetime import date
+from datetime import date, datetime
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from ._errors import PeerlogError
@@ -30,6 +30,7 @@ class Answer:
     versions: dict[str, int] = field(repr=False)
     stats: dict[str, int] = field(repr=False)
     expiring: int = field(default=0, repr=False)  # In a form that looks ahead: good today, but not for all its days.
+    written_at: dict[str, datetime] = field(default_factory=dict, repr=False)  # In a form: each member's last write.
 
     @property
     def passed(self) -> bool:
@@ -69,4 +70,5 @@ def read_answer(document: dict[str, Any]) -> Answer:
         versions=document["versions"],
         stats=document["stats"],
         expiring=document.get("expiring", 0),
+        written_at={peer: datetime.fromisoformat(time) for peer, time in document.get("written_at", {}).items()},
     )

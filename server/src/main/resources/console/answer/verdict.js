@@ -36,6 +36,20 @@ const WAITS = {
   slow: "is slow to answer",
 };
 
+/** Longer than a long weekend. */
+const USUAL_SILENCE_MILLIS = 4 * 24 * 3600 * 1000;
+
+/**
+ * @param {Record<string, string>} writtenAt
+ * @returns {HTMLElement | false} the members whose feeds may have stopped
+ */
+function silentList(writtenAt) {
+  const silent = Object.entries(writtenAt)
+    .filter(([, time]) => Date.now() - Date.parse(time) > USUAL_SILENCE_MILLIS)
+    .map(([peer, time]) => ({ peer, reason: "silent", detail: `since ${time.slice(0, 10)}` }));
+  return silent.length > 0 && peerList("Silent peers", silent, { silent: "has loaded nothing" });
+}
+
 export function missingList(missing) {
   return peerList("Missing peers", missing, REASONS);
 }
@@ -107,6 +121,7 @@ export class VerdictBanner {
       h("p", {}, h("b", {}, `${visible(this.subject)}. `), this.#explanation()),
       state === "running" && this.#waits,
       state === "incomplete" && missingList(verdict.missing),
+      silentList(verdict?.written_at ?? {}),
     );
     fill(this.#progress);
     fill(

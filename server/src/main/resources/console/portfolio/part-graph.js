@@ -6,7 +6,7 @@ import { columnsOf, partKey } from "./findings.js";
  * `inside` counts the distinct findings below a part, and `parent` is on its shortest way up.
  *
  * @typedef {{part: string, maker: string, status: string, result: string, note: string,
- *     children: Part[], users: Part[], inside: number, parent?: Part}} Part
+ *     children: Part[], users: Part[], inside: number, parent?: Part, hasNoLine?: boolean}} Part
  */
 
 /**
@@ -32,9 +32,21 @@ export function partGraph(audit, lines, rootKey) {
       used.users.push(user);
     }
   }
-  for (const part of parts.values()) if (part.result === "finding") countAbove(part);
   const root = parts.get(rootKey);
-  if (root) findParents(root);
+  if (root) {
+    // A maker's own rule may give a source that no line leads to. It is shown under the product.
+    const reached = new Set([root]);
+    findParents(root, reached);
+    const topsFirst = [...parts.values()].sort((a, b) => a.users.length - b.users.length);
+    for (const part of topsFirst) {
+      if (reached.has(part)) continue;
+      Object.assign(part, { parent: root, hasNoLine: true });
+      root.children.push(part);
+      part.users.push(root);
+      findParents(part, reached.add(part));
+    }
+  }
+  for (const part of parts.values()) if (part.result === "finding") countAbove(part);
   return parts;
 }
 
@@ -47,13 +59,18 @@ function countAbove(finding) {
   }
 }
 
-/** @param {Part} root */
-function findParents(root) {
-  const reached = new Set([root]);
-  for (const part of reached) {
+/**
+ * @param {Part} top
+ * @param {Set<Part>} reached gains all that is below it
+ */
+function findParents(top, reached) {
+  const waiting = [top];
+  for (const part of waiting) {
     for (const child of part.children) {
-      if (!reached.has(child)) child.parent = part;
+      if (reached.has(child)) continue;
+      child.parent = part;
       reached.add(child);
+      waiting.push(child);
     }
   }
 }

@@ -2,6 +2,7 @@ package org.peerlog.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -63,6 +64,14 @@ public record Verdict(
   /** For a form that looks ahead: how many parts are good today, but not for all of its period. */
   public long expiring() {
     return json.path("expiring").asLong();
+  }
+
+  /** For a form: when each member wrote the version that was read, if its node says. */
+  public Map<String, Instant> writtenAt() {
+    var times = new TreeMap<String, Instant>();
+    json.path("written_at")
+        .forEachEntry((peer, time) -> times.put(peer, Instant.parse(time.asText())));
+    return Collections.unmodifiableMap(times);
   }
 
   /** The members whose products a form looked through. Empty for any other answer. */

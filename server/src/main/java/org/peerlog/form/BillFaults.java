@@ -25,6 +25,17 @@ record BillFaults(Bills bills, int product, boolean isComplete) {
     if (!bills.hasLines(part)) {
       return Reason.NO_BILL.saying("its maker shows no line of its bill");
     }
+    return loop(part);
+  }
+
+  /**
+   * A part from a non-member needs no bill. But one that it has must be whole, and lead somewhere.
+   */
+  @Nullable Fault findingIfBought(int part) {
+    return gap(part) instanceof Fault why ? why : bills.hasLines(part) ? loop(part) : null;
+  }
+
+  private @Nullable Fault loop(int part) {
     if (part == product || bills.isTraced(part)) {
       return null;
     }

@@ -43,6 +43,12 @@ record Evidence(
    */
   private static final Text REVOKED = Value.of("revoked");
 
+  /** Likewise, for the day from which the part's bill has a line that is not stored. */
+  private static final Text BILL_CHANGES = Value.of("bill changes");
+
+  /** That row's basis, once the day has come. */
+  static final Row ENCODED_OUTDATED = Row.of(Value.of("outdated"));
+
   private static final Text BILL = Value.of("bill");
   private static final Text RAW = Value.of("raw");
 
@@ -168,6 +174,19 @@ record Evidence(
   /** The day on which the buyer revoked a non-member's part, if this row tells of that. */
   @Nullable Date revocation() {
     return from.equals(REVOKED) && until instanceof Date day ? day : null;
+  }
+
+  /** The first day for which the part's stored bill is not the whole, if there is one. */
+  static @Nullable Date billChange(List<Evidence> all) {
+    Date first = null;
+    for (Evidence each : all) {
+      if (each.from.equals(BILL_CHANGES)
+          && each.until instanceof Date day
+          && (first == null || day.compareTo(first) < 0)) {
+        first = day;
+      }
+    }
+    return first;
   }
 
   boolean hasCertificate() {

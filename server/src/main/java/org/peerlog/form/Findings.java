@@ -1,16 +1,19 @@
 package org.peerlog.form;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.value.Value;
 
 /** A summary whose rows begin with a part and its maker, and each have a {@link Result}. */
 public interface Findings extends Summary {
-  // The columns that say for programs what the others say in words.
+  // The last columns say for programs and records what a person is told in words.
   String REASONS = "Reasons";
   String SETTLED = "Settled";
   String SUPPLIER = "Supplier";
+  String COVERS = "Covers";
+  Set<String> FOR_PROGRAMS = Set.of(REASONS, SETTLED, SUPPLIER, COVERS);
 
   /**
    * Only a form that looks ahead has this column. Each of its rows is a finding, or soon will be.

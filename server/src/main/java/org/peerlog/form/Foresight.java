@@ -1,6 +1,7 @@
 package org.peerlog.form;
 
 import static java.util.Comparator.comparing;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static org.peerlog.form.Evidence.BLANK;
 import static org.peerlog.form.Evidence.CERTIFIED;
@@ -61,7 +62,7 @@ record Foresight(
     }
     boolean isMakerDated = outlook.isDated(maker);
     if (!isMakerDated && !outlook.isDated(origin)) {
-      return passed;
+      return watchBill(part, maker, passed, all, isComplete);
     }
     Date last =
         lastDayWhile(
@@ -69,23 +70,28 @@ record Foresight(
                 isMakerDated
                     ? passesOn(day, outlook.evidence(part, day))
                     : passesOn(day, all) && makerAcceptsOn(day, part, all));
-    return watchBill(part, maker, Outcome.pass(passed.basis(), last), isComplete);
+    return watchBill(part, maker, Outcome.pass(passed.basis(), last), all, isComplete);
   }
 
   /**
    * The outcome of a part that passes or is accepted, unless its bill changes meanwhile. Nothing
    * closes that finding, since it is about parts that the audit has not seen.
    */
-  Outcome watchBill(int part, Value maker, Outcome good, boolean isComplete) {
+  Outcome watchBill(int part, Value maker, Outcome good, List<Evidence> all, boolean isComplete) {
     if (!canForesee(maker, isComplete)) {
       return unforeseen(good);
     }
-    if (!followsBills || !outlook.isDated(maker)) {
+    Date stated = Evidence.billChange(all);
+    Date last;
+    if (followsBills && outlook.isDated(maker)) {
+      last =
+          lastDayWhile(day -> !billDiffersOn(day, part, good.basis(), outlook.evidence(part, day)));
+    } else if (stated != null && stated.compareTo(today) > 0) {
+      last = requireNonNull(Date.ofEpochDay(stated.epochDay() - 1L));
+    } else {
       return good;
     }
-    Date last =
-        lastDayWhile(day -> !billDiffersOn(day, part, good.basis(), outlook.evidence(part, day)));
-    if (!(dayAfter(last) instanceof Date day) || day.compareTo(good.lastDay()) > 0) {
+    if (!(dayAfter(last) instanceof Date day) || last.compareTo(good.lastDay()) > 0) {
       return good;
     }
     String why = "its bill changes on " + day + ", and only today's has been audited";

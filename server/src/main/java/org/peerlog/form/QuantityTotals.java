@@ -71,6 +71,7 @@ final class QuantityTotals extends PartRows implements Summary {
   private final BitSet inside = new BitSet();
   private final BitSet raw = new BitSet();
 
+  private final BitSet outdated = new BitSet();
   private final BitSet fromMembers = new BitSet();
   private final BitSet fromUnaskedMembers = new BitSet();
 
@@ -202,6 +203,8 @@ final class QuantityTotals extends PartRows implements Summary {
   private void addBasis(Row basis, int part) {
     if (Evidence.meansRaw(basis)) {
       raw.set(part);
+    } else if (basis.equals(Evidence.ENCODED_OUTDATED)) {
+      outdated.set(part);
     }
   }
 
@@ -369,6 +372,9 @@ final class QuantityTotals extends PartRows implements Summary {
   private @Nullable String unseenBill(int part) {
     if (fromUnaskedMembers.get(part)) {
       return "is bought from a member that its buyer lists in outside";
+    }
+    if (outdated.get(part)) {
+      return "has a bill that has changed since it was loaded";
     }
     return needsDossiers && !parts.isReached(part) ? "was not reached" : null;
   }

@@ -21,6 +21,7 @@ public enum Reason {
   NO_EVIDENCE(true),
   CONFLICTING_EVIDENCE(true),
   NO_BILL(true),
+  OUTDATED_BILL(true),
   UNREAD_BILL(true),
   UNREACHED_LINE(true),
   LOOP(true),

@@ -81,7 +81,7 @@ final class WhereUsed implements Findings {
 
   @Override
   public List<String> columns() {
-    return List.of("Assembly", "Maker", "Status", "Kind", "Through", Result.COLUMN);
+    return List.of("Assembly", "Maker", "Status", "Kind", "Through", Result.COLUMN, COVERS);
   }
 
   @Override
@@ -297,7 +297,8 @@ final class WhereUsed implements Findings {
                 judgement.isMember(maker)
                     ? "no evidence from its maker; check the spelling"
                     : outsider);
-    return new Value[] {part, maker, status, PART, BLANK, Result.FINDING.text()};
+    Value covers = Value.of(Outcome.sentences(List.of(String.join(", ", covered))));
+    return new Value[] {part, maker, status, PART, BLANK, Result.FINDING.text(), covers};
   }
 
   private Value[] row(int assembly) {
@@ -324,7 +325,8 @@ final class WhereUsed implements Findings {
       status,
       requireNonNull(kindOf(assembly)),
       line,
-      Result.FINDING.text()
+      Result.FINDING.text(),
+      BLANK
     };
   }
 }

@@ -1,6 +1,7 @@
 package org.peerlog.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerlog.engine.Forms.RULES;
 import static org.peerlog.engine.Forms.assembly;
 import static org.peerlog.engine.Forms.raw;
@@ -155,6 +156,117 @@ class AcceptedFindingsTest {
     String bought =
         DOOR + "revoked(diode, \"AS9100\", 2026-06-01)." + renewed.replace("(a,", "(zenith,");
     assertThat(door(bought).of("diode")).contains("finding");
+  }
+
+  @Test
+  void aPartIsResoldOnlyIfItsBillHasNothingElse() {
+    String buyer = assembly("door", "latch", "b");
+    String reseller =
+        RULES
+            + "outside(zenith). bom(latch, latch, zenith, 1)."
+            + site("zenith", "AS9100", "2030-01-01");
+    assertThat(door(buyer, reseller).of("latch")).contains("accepted");
+    assertThat(door(buyer, reseller + raw("spring") + "bom(latch, spring, b, 2).").of("latch"))
+        .contains("finding");
+  }
+
+  @Test
+  void aWaivedPartShowsThatItsBillIsMissing() {
+    String buyer = assembly("door", "pin", "b") + "waiver(pin, b, stock, dana, 2030-01-01).";
+    Forms.Result audit = door(buyer, EXPIRED.replace("raw(pin).", ""));
+    assertThat(audit.of("pin"))
+        .startsWith("expired on 2026-01-01; no bill of materials, and not listed as raw")
+        .contains("accepted");
+    assertThat(audit.dataOf("pin")).containsExactly("expired no_bill unknown_contents|yes");
+  }
+
+  @Test
+  void aBuyersWordDoesNotCloseALoopThatLeadsToNothing() {
+    String loop = DOOR + site("zenith", "AS9100", "2030-01-01") + "bom(diode, door, a, 1).";
+    assertThat(door(loop).of("diode")).contains("finding");
+    assertThat(door(loop + raw("paint") + "bom(diode, paint, a, 1).").of("diode"))
+        .contains("accepted");
+  }
+
+  @Test
+  void noWaiverHidesAComingChangeOfBill() {
+    String buyer = assembly("door", "latch", "b") + "waiver(latch, b, old, dana, 2030-01-01).";
+    String maker = assembly("latch", "pin", "b") + raw("pin");
+    for (String change :
+        List.of(
+            "component(latch, clip, self, 1, self) :- today >= 2027-01-14.",
+            "coming_line(latch, clip, b, 2027-01-14).")) {
+      for (String fault : List.of("", "revoked(latch, \"AS9100\", 2026-01-01).")) {
+        assertThat(due(buyer, maker + change + fault).of("latch"))
+            .startsWith("2027-01-13")
+            .contains("finding");
+      }
+    }
+  }
+
+  @Test
+  void aBillIsAFindingFromTheDayOfALineThatItLacks() {
+    String door = assembly("door", "pin", "a") + raw("pin") + raw("clip");
+    assertThat(door(door + "coming_line(door, clip, a, 2027-01-05).").of("door"))
+        .startsWith("certified", "AS9100", "2030-01-01");
+    String late = door + "coming_line(door, clip, a, 2027-01-04).";
+    assertThat(door(late).of("door"))
+        .startsWith("its bill changed on 2027-01-04, and has not been loaded since");
+    assertThat(total(late, "pin")).startsWith("no total");
+    assertThat(door(late + "bom(door, clip, a, 1).").of("door")).contains("pass");
+  }
+
+  @Test
+  void anAcceptedPartIsDueWhenADatedRuleEndsWhatItRestsOn() {
+    String iso = DOOR + site("zenith", "iso", "2030-01-01");
+    for (String rules :
+        List.of(
+            iso + "accepted(iso) :- today <= 2027-01-14.",
+            iso + "accepted(iso). status(diode, recalled) :- today > 2027-01-14.",
+            DOOR + "waiver(diode, zenith, trial, dana, 2030-01-01) :- today <= 2027-01-14.")) {
+      assertThat(due(rules).of("diode")).startsWith("2027-01-14").contains("accepted");
+    }
+  }
+
+  @Test
+  void aNonMembersRevocationIsShownUntilALaterCertificateLiftsIt() {
+    String revoked =
+        DOOR + site("zenith", "AS9100", "2030-01-01") + "revoked(diode, \"AS9100\", 2026-06-01).";
+    String later = "certificate(diode, \"EN 9100\", 2028-01-01, 2026-07-01).";
+    assertThat(door(revoked).of("diode"))
+        .startsWith("bought from non-member zenith; revoked on 2026-06-01");
+    assertThat(door(revoked + later).of("diode"))
+        .startsWith("bought from non-member zenith", "EN 9100", "2028-01-01")
+        .contains("accepted");
+    for (String open :
+        List.of(
+            revoked + later.replace("2026-07-01", "2026-06-01"),
+            revoked + later + "revoked(diode, \"AS9100\", 2026-08-01).",
+            revoked.replace("2024-01-01, 2030-01-01", "2024-01-01, 2026-12-31") + later)) {
+      assertThat(door(open).of("diode")).contains("finding");
+    }
+  }
+
+  @Test
+  void totalsFollowASubcontractedBillAndStopAtAMemberInOutside() {
+    String door =
+        assembly("door", "rivet", "a") + raw("rivet") + "part(panel). outside(zenith). outside(b).";
+    assertThat(total(door + "bom(door, panel, zenith, 2). bom(panel, rivet, a, 10).", "rivet"))
+        .isEqualTo("21");
+    for (String claim : List.of("raw(panel).", "bom(panel, rivet, a, 10).")) {
+      assertThat(total(door + "bom(door, panel, b, 2)." + claim, "rivet"))
+          .endsWith("that its buyer lists in outside");
+    }
+  }
+
+  @Test
+  void aPeriodCannotBeNegative() {
+    assertThatThrownBy(() -> new Forms(DOOR).form("portfolio-expiring", "days", "-1"))
+        .hasMessageContaining("0 or more");
+  }
+
+  private static String total(String rules, String part) {
+    return new Forms(rules, RULES).ask("quantities", "part", "door").of(part).getFirst();
   }
 
   private static String site(String holder, String standard, String expires) {

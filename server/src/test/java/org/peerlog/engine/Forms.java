@@ -17,6 +17,7 @@ import org.peerlog.directory.Directory;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.directory.Peer;
 import org.peerlog.fairness.Asker;
+import org.peerlog.form.Findings;
 import org.peerlog.form.Form;
 import org.peerlog.form.Summary;
 import org.peerlog.language.Program;
@@ -37,8 +38,8 @@ final class Forms {
   final Program originsRules;
 
   /**
-   * @param rows as a person reads them
-   * @param data the rest of each row: its reasons, whether it is settled, and its supplier
+   * @param data the end of each row, which is for programs: its reasons, whether it is settled, and
+   *     its supplier
    */
   record Result(List<List<String>> rows, List<List<String>> data, List<String> missing) {
     Result(List<List<String>> rows, List<String> missing) {
@@ -52,13 +53,13 @@ final class Forms {
           .toList();
     }
 
-    /** The rest of the part's one row, after its name and maker. */
+    /** The words of the part's one row, after its name and maker. */
     List<String> of(String part) {
       List<List<String>> found = rows.stream().filter(row -> row.getFirst().equals(part)).toList();
       if (found.size() != 1) {
         throw new AssertionError(part + " should have one row in " + this);
       }
-      return found.getFirst().subList(2, found.getFirst().size());
+      return found.getFirst().subList(2, found.getFirst().size() - data.getFirst().size());
     }
 
     /** These cells of each row, joined by bars. */
@@ -114,8 +115,10 @@ final class Forms {
     return new Form(saved, name, values, members);
   }
 
-  private Result ask(JsonNode saved, String name, String... parameters) {
-    Form form = form(saved, name, parameters);
+  /** A summary that has taken all the rows of its query. */
+  record Filled(Summary summary, Peers.Answer answer) {}
+
+  Filled fill(Form form) {
     Peers.Answer answer = peers.start(form.queryFor(originsRules), false, false);
     var memory = new MemoryBudget(1 << 28).open(new Asker(0, "auditor"));
     Summary summary = requireNonNull(form.summary(Value.of("a"), Dates.TODAY, memory));
@@ -123,16 +126,25 @@ final class Forms {
     answer.keyedRows = summary.keyedRows();
     peers.finish(answer);
     answer.cells.forEach(row -> summary.add(Row.of(row.toArray(Value[]::new))));
+    return new Filled(summary, answer);
+  }
+
+  private Result ask(JsonNode saved, String name, String... parameters) {
+    Filled filled = fill(form(saved, name, parameters));
+    Summary summary = filled.summary;
+    Peers.Answer answer = filled.answer;
     List<List<String>> rows =
         summary
             .rows(answer.verdict().missing())
             .map(row -> Stream.of(row).map(Value::toString).toList())
             .toList();
-    int width = (int) summary.columns().stream().takeWhile(each -> !each.equals("Reasons")).count();
+    int width =
+        (int)
+            summary.columns().stream()
+                .takeWhile(each -> !Findings.FOR_PROGRAMS.contains(each))
+                .count();
     return new Result(
-        rows.stream().map(row -> row.subList(0, width)).toList(),
-        rows.stream().map(row -> row.subList(width, row.size())).toList(),
-        answer.missing());
+        rows, rows.stream().map(row -> row.subList(width, row.size())).toList(), answer.missing());
   }
 
   private static JsonNode savedQueries() {

@@ -380,7 +380,10 @@ class FormsModelTest {
   private static Map<Part, List<String>> whole(Forms.Result result) {
     assertThat(result.missing()).isEmpty();
     return result.rows().stream()
-        .collect(toMap(FormsModelTest::partOf, row -> row.subList(2, row.size())));
+        .collect(
+            toMap(
+                FormsModelTest::partOf,
+                row -> row.subList(2, row.size() - result.data().getFirst().size())));
   }
 
   private static Part partOf(List<String> row) {

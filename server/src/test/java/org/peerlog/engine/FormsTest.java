@@ -339,6 +339,10 @@ class FormsTest {
         revoked(gearbox, "AS9100", 2020-06-01). revoked(gearbox, "AS9100", 2020-07-01).
         """;
     assertThat(upstream(new Forms(BUYER, expired + revoked)).of("gearbox"))
+        .startsWith("expired on 2026-09-30", "AS9100", "2026-09-30");
+    assertThat(
+            upstream(new Forms(BUYER, expired.replace("2021-01-01", "2020-01-01") + revoked))
+                .of("gearbox"))
         .startsWith("revoked on 2020-06-01", "AS9100", "2020-05-31");
     String coming = "certificate(gearbox, \"AS9100\", 2030-01-01, 2027-03-01).";
     assertThat(upstream(new Forms(BUYER, expired + coming)).of("gearbox"))

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Rows;
 import org.peerlog.cli.output.Screen;
@@ -82,7 +83,23 @@ public record AuditRecord(
    * Refuses a file that is not a record, or does not match its digest. A report holds its record.
    */
   static AuditRecord read(Path file) {
-    String text = TextFiles.read(file);
+    return parse(file, TextFiles.read(file));
+  }
+
+  /**
+   * As {@link #read}, but whatever is wrong inside the file means that it is not as it was signed.
+   */
+  static AuditRecord readAsSigned(Path file) {
+    try {
+      return read(file);
+    } catch (Failure e) {
+      throw Files.isRegularFile(file) && Files.isReadable(file)
+          ? new Failure(Exit.DIFFERENT, String.valueOf(e.getMessage()))
+          : e;
+    }
+  }
+
+  private static AuditRecord parse(Path file, String text) {
     return text.stripLeading().startsWith("<")
         ? ReportPage.recordIn(file.toString(), text)
         : RecordJson.parse(file.toString(), text);

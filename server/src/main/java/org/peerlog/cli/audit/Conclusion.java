@@ -1,8 +1,12 @@
 package org.peerlog.cli.audit;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.output.Screen;
+import org.peerlog.form.Findings;
 
 /** What a record comes to. Only a complete audit with no findings is a pass. */
 record Conclusion(Kind kind, String sentence) {
@@ -33,6 +37,20 @@ record Conclusion(Kind kind, String sentence) {
         : new Conclusion(
             Kind.UNJUDGED,
             "Complete, with " + counts + ". It is not an audit, and passes nothing.");
+  }
+
+  /** Whose products a recall has looked through. Null for any other answer. */
+  static @Nullable String cover(AuditRecord record) {
+    int column = record.columns().indexOf(Findings.COVERS);
+    if (column < 0 || !isJudged(record)) {
+      return "where-used".equals(record.form())
+          ? "only the products of %s, and of members that share theirs with it"
+              .formatted(record.peer())
+          : null;
+    }
+    String members =
+        record.rows().stream().map(row -> row.get(column).toString()).collect(joining());
+    return "only the products of " + (members.isEmpty() ? "nobody" : members);
   }
 
   private static String words(RecordCounts counts) {

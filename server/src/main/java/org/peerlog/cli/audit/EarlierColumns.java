@@ -10,7 +10,8 @@ import org.peerlog.form.Findings;
 /** Puts a form's rows as an earlier release gave them, so that its records can be compared. */
 final class EarlierColumns {
   private static final Set<String> ADDED =
-      Set.of("Result", "Note", Findings.REASONS, Findings.SETTLED, Findings.SUPPLIER);
+      Set.of(
+          "Result", "Note", Findings.REASONS, Findings.SETTLED, Findings.SUPPLIER, Findings.COVERS);
 
   private EarlierColumns() {}
 

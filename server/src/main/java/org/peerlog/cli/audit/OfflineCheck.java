@@ -31,6 +31,9 @@ final class OfflineCheck {
                 .formatted(signature.node(), record.peer(), signature.asker(), record.askedAt())));
     record.question().lines().forEach(line -> Screen.say("  " + Screen.harmless(line)));
     Screen.say(Conclusion.of(record).sentence());
+    if (Conclusion.cover(record) instanceof String cover) {
+      Screen.say(Screen.harmless("It covers " + cover + "."));
+    }
     Screen.say(record.digest() + record.warningOfDate() + record.warningOfVersions());
     doubts.forEach(doubt -> Screen.say("WARNING: " + doubt + "."));
     return record.isComplete() ? Exit.OK : Exit.INCOMPLETE;

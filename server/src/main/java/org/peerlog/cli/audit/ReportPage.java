@@ -34,6 +34,9 @@ final class ReportPage {
           "[\\p{Cc}\\u00a0\\u00ad\\u034f\\u061c\\u180e\\u2000-\\u200f\\u2028-\\u202f\\u205f-\\u206f\\u3164\\ufeff]|^"
               + " | \\z");
 
+  /** A browser shows two spaces as one. The first layout does not mark that. */
+  private static final Pattern INVISIBLE_OR_DOUBLED = Pattern.compile(INVISIBLE.pattern() + "|(?<= ) ");
+
   private static final String STYLE =
       """
       body { font: 10pt/1.4 system-ui, sans-serif; color: #111; max-width: 75em; margin: 2em auto; padding: 0 1em }
@@ -161,6 +164,9 @@ final class ReportPage {
     fact("Question", record.question());
     fact("Asked at", record.askedAt());
     fact("Judged for the day", record.today().toString());
+    if (layout > 1 && Conclusion.cover(record) instanceof String cover) {
+      fact("Covers", cover);
+    }
     html.append("</dl>\n");
   }
 
@@ -235,7 +241,7 @@ final class ReportPage {
         lines
             .lines()
             .map(String::strip)
-            .map(ReportPage::escaped)
+            .map(this::escaped)
             .collect(joining("<br>", "<dd>", "</dd>\n")));
   }
 
@@ -243,8 +249,8 @@ final class ReportPage {
     html.append("<%s>%s</%s>\n".formatted(opening, escaped(text), opening.split(" ", 2)[0]));
   }
 
-  private static String escaped(String text) {
-    return INVISIBLE
+  private String escaped(String text) {
+    return (layout == 1 ? INVISIBLE : INVISIBLE_OR_DOUBLED)
         .matcher(text.replace("&", "&amp;").replace("<", "&lt;").replace(">", "&gt;"))
         .replaceAll(found -> "‹U+%04X›".formatted(found.group().codePointAt(0)));
   }

@@ -61,10 +61,10 @@ public final class VerifyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    AuditRecord record = AuditRecord.read(file);
     if (isOffline) {
-      return OfflineCheck.run(record, target.authorityFile());
+      return OfflineCheck.run(AuditRecord.readAsSigned(file), target.authorityFile());
     }
+    AuditRecord record = AuditRecord.read(file);
     // Anyone may have written the query, and it can pass whatever it reads to another peer.
     PeerClient peer = target.connectTo(record.peer()).asAuditor();
     if (!peer.peer().equals(record.peer())) {

@@ -3,6 +3,7 @@ package org.peerlog.cli.monitor;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 
 /**
  * What one run has to tell. docs/monitor.md describes its fields.
@@ -24,7 +25,8 @@ record Digest(
     List<Change> changes,
     List<Hidden> outOfSight,
     List<Absence> outOfReach,
-    List<String> backInReach) {
+    List<String> backInReach,
+    Map<String, String> writtenAt) {
   enum Kind {
     NEW,
     CHANGED,

@@ -2,13 +2,17 @@ package org.peerlog.cli.monitor;
 
 import static java.util.stream.Collectors.joining;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.peerlog.cli.monitor.Digest.Change;
 import org.peerlog.cli.monitor.Digest.Kind;
 import org.peerlog.cli.output.Screen;
+import org.peerlog.cli.output.Verdicts;
 
 /** A digest for a person. No supplier's text is in its subject, or can begin or break a line. */
 final class DigestText {
@@ -50,6 +54,12 @@ final class DigestText {
         lines,
         "Out of sight, so still open",
         digest.outOfSight().stream().map(DigestText::line).toList());
+    Map<String, Instant> writtenAt = new TreeMap<>();
+    digest.writtenAt().forEach((member, time) -> writtenAt.put(member, Instant.parse(time)));
+    section(
+        lines,
+        "Nothing was loaded, so a feed may have stopped",
+        Verdicts.silentMembers(writtenAt, Instant.parse(digest.time())));
     lines.add("");
     lines.add(
         "%s: %s, %,d accepted, %,d expiring within %s."

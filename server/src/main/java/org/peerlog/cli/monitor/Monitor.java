@@ -9,7 +9,9 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.audit.AuditRecord;
@@ -125,6 +127,10 @@ public final class Monitor {
   private Digest digest(String time, Reported after) {
     long findings = after.open().stream().filter(each -> each.row().isFinding()).count();
     List<String> absent = after.outOfReach().stream().map(Absence::peer).toList();
+    Map<String, String> writtenAt = new TreeMap<>();
+    if (verdict != null) {
+      verdict.writtenAt().forEach((member, when) -> writtenAt.put(member, when.toString()));
+    }
     return new Digest(
         UUID.randomUUID().toString(),
         folder.nextNumber(),
@@ -145,6 +151,7 @@ public final class Monitor {
         folder.reported().outOfReach().stream()
             .map(Absence::peer)
             .filter(each -> !absent.contains(each))
-            .toList());
+            .toList(),
+        writtenAt);
   }
 }

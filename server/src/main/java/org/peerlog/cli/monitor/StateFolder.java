@@ -1,5 +1,6 @@
 package org.peerlog.cli.monitor;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -11,16 +12,19 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.peerlog.cli.audit.AuditRecord;
 import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.config.TextFiles;
+import org.peerlog.file.Durable;
 
 /**
  * What the monitor keeps between runs. One run holds it at a time.
  *
  * <p>Invariant: a change counts as reported only once its digest is on disk, and both take effect
- * in one replacement of {@code state.json}. So a run that is killed loses nothing.
+ * in one replacement of {@code state.json}. So a run that is killed loses nothing. The digest gets
+ * its number only after that, so one that the state does not know shows that the state is old.
  */
 final class StateFolder implements Closeable {
   private static final int FORMAT = 2;
@@ -48,6 +52,8 @@ final class StateFolder implements Closeable {
         throw new Failure(Exit.FAILED, "another monitor is using " + root);
       }
       this.state = read(root, peer);
+      refuseAnOldState();
+      numberLastDigest();
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
@@ -84,6 +90,34 @@ final class StateFolder implements Closeable {
     return state;
   }
 
+  private void refuseAnOldState() throws IOException {
+    try (Stream<Path> digests = Files.list(root.resolve("digests"))) {
+      long last =
+          digests
+              .map(file -> file.getFileName().toString())
+              .filter(name -> name.matches("\\d{1,18}\\.json"))
+              .mapToLong(name -> Long.parseLong(name.replace(".json", "")))
+              .max()
+              .orElse(0);
+      if (last > state.made) {
+        throw Failure.badInput(
+            "%s is older than digest %d, so changes could go untold; restore a later one, or begin again with another folder"
+                .formatted(root.resolve("state.json"), last));
+      }
+    }
+  }
+
+  private void numberLastDigest() throws IOException {
+    if (Files.exists(draftOf(state.made))) {
+      Files.move(draftOf(state.made), numbered(root, "digests", state.made), ATOMIC_MOVE);
+      Durable.sync(root.resolve("digests"));
+    }
+  }
+
+  private Path draftOf(long digest) {
+    return root.resolve("digests").resolve("%05d.draft".formatted(digest));
+  }
+
   Reported reported() {
     return state.reported;
   }
@@ -94,7 +128,11 @@ final class StateFolder implements Closeable {
 
   /** Keeps the record for the next digest, and returns its file. */
   Path keep(AuditRecord record) throws IOException {
-    Path file = nextFile("records");
+    saveFirstState();
+    Path file = numbered(root, "records", nextNumber());
+    for (int attempt = 2; Files.exists(file); attempt++) { // Left by a run that made no digest.
+      file = file.resolveSibling("%05d-%d.json".formatted(nextNumber(), attempt));
+    }
     record.write(file);
     return file;
   }
@@ -102,8 +140,10 @@ final class StateFolder implements Closeable {
   void commit(Digest digest, Reported reported) throws IOException {
     ObjectNode json = MonitorJson.MAPPER.valueToTree(digest);
     json.put("subject", DigestText.subject(digest)).put("text", DigestText.of(digest));
-    TextFiles.replace(nextFile("digests"), json.toPrettyString() + "\n");
+    saveFirstState();
+    TextFiles.replace(draftOf(nextNumber()), json.toPrettyString() + "\n");
     save(new State(FORMAT, state.peer, nextNumber(), state.sent, reported));
+    numberLastDigest();
   }
 
   /** Oldest first. It stops at the first that fails, so that they arrive in order. */
@@ -123,11 +163,10 @@ final class StateFolder implements Closeable {
   }
 
   /** The state is saved before any other file, so that its loss can't pass for a first run. */
-  private Path nextFile(String kind) throws IOException {
+  private void saveFirstState() throws IOException {
     if (state.made == 0) {
       save(state);
     }
-    return numbered(root, kind, nextNumber());
   }
 
   private void save(State next) throws IOException {

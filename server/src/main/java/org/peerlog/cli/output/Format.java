@@ -13,6 +13,7 @@ import java.util.Locale;
 import java.util.regex.Pattern;
 import org.peerlog.client.Values;
 import org.peerlog.client.Verdict;
+import org.peerlog.form.Findings;
 
 /** How an answer is printed. */
 public enum Format {
@@ -54,9 +55,9 @@ public enum Format {
       // No row in an incomplete answer does not make the query false.
       out.println(!rows.isEmpty() ? "true" : verdict.isComplete() ? "false" : "unknown");
     } else if (this == TABLE) {
-      // A form's columns from Reasons on say for programs what the others say in words.
-      int shown = verdict.findings() == null ? -1 : columns.indexOf("Reasons");
-      if (shown < 0) {
+      int shown =
+          (int) columns.stream().takeWhile(name -> !Findings.FOR_PROGRAMS.contains(name)).count();
+      if (verdict.findings() == null || shown == columns.size()) {
         Table.print(out, columns, rows);
       } else {
         Table.print(

@@ -1,6 +1,9 @@
 package org.peerlog.cli.output;
 
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.peerlog.client.Outcome;
 import org.peerlog.client.Verdict;
@@ -9,6 +12,9 @@ import org.peerlog.client.Wait;
 /** Tells a person, and a script, whether an answer is whole. */
 public final class Verdicts {
   private static final int MOST_NAMED = 5;
+
+  /** Longer than a long weekend. */
+  private static final Duration USUAL_SILENCE = Duration.ofDays(4);
 
   private Verdicts() {}
 
@@ -49,6 +55,27 @@ public final class Verdicts {
     return verdict.isComplete() ? Exit.OK : Exit.INCOMPLETE;
   }
 
+  /** The members whose feeds may have stopped, each with the day of its last write. */
+  public static List<String> silentMembers(Map<String, Instant> writtenAt, Instant now) {
+    return writtenAt.entrySet().stream()
+        .filter(each -> each.getValue().plus(USUAL_SILENCE).isBefore(now))
+        .sorted(Map.Entry.comparingByValue())
+        .map(each -> "%s, since %.10s".formatted(each.getKey(), each.getValue()))
+        .toList();
+  }
+
+  /** A line that names the first of them, or nothing. */
+  private static String silence(Verdict verdict) {
+    List<String> silent = silentMembers(verdict.writtenAt(), Instant.now());
+    int others = silent.size() - MOST_NAMED;
+    String named = String.join("; ", silent.subList(0, Math.min(silent.size(), MOST_NAMED)));
+    return silent.isEmpty()
+        ? ""
+        : "\nNothing was loaded at "
+            + Screen.harmless(named)
+            + (others > 0 ? "; and at " + others + " more." : ".");
+  }
+
   public static String describe(Verdict verdict) {
     Verdict.Stats stats = verdict.stats();
     String size =
@@ -58,7 +85,7 @@ public final class Verdicts {
                 Screen.count(stats.peers(), "peer"),
                 stats.elapsedMillis());
     if (verdict.isComplete()) {
-      return "Complete: " + size + ".";
+      return "Complete: " + size + "." + silence(verdict);
     }
     var text = new StringBuilder("INCOMPLETE: " + size + ". Rows may be missing, because of:");
     for (Verdict.Missing missing : verdict.missing()) {
@@ -71,6 +98,6 @@ public final class Verdicts {
     if (verdict.isOrdered()) {
       text.append("\nThe rows shown are in order, but they may not be the first.");
     }
-    return text.toString();
+    return text + silence(verdict);
   }
 }

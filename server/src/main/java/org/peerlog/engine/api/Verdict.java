@@ -125,9 +125,19 @@ public record Verdict(
    */
   public record Judged(long findings, long accepted, long expiring, List<String> covers) {}
 
-  public record Work(long factsRead, long tuplesShipped) {
+  /**
+   * @param writtenSeconds when the version that it read was written, since 1970, or 0 if unknown
+   */
+  public record Work(long factsRead, long tuplesShipped, long writtenSeconds) {
+    public Work(long factsRead, long tuplesShipped) {
+      this(factsRead, tuplesShipped, 0);
+    }
+
     Work plus(Work other) {
-      return new Work(factsRead + other.factsRead, tuplesShipped + other.tuplesShipped);
+      return new Work(
+          factsRead + other.factsRead,
+          tuplesShipped + other.tuplesShipped,
+          Math.max(writtenSeconds, other.writtenSeconds));
     }
   }
 }

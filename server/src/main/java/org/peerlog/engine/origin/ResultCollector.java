@@ -71,6 +71,7 @@ final class ResultCollector {
 
     long factsRead;
     long tuplesShipped;
+    long writtenSeconds;
 
     Share(long version, long epoch, int witness) {
       this.version = version;
@@ -117,6 +118,9 @@ final class ResultCollector {
       share.isConfirmed = share.isConfirmed || hosts(node, work.peer(), directory);
       if (work.isNarrowed() && hosts(node, work.peer(), directory)) {
         narrowedPeer = OptionalInt.of(work.peer());
+      }
+      if (work.writtenSeconds() > 0 && hosts(node, work.peer(), directory)) {
+        share.writtenSeconds = work.writtenSeconds();
       }
       share.factsRead += work.factsRead();
       share.tuplesShipped += work.tuplesShipped();
@@ -301,7 +305,8 @@ final class ResultCollector {
         Share share = entry.getValue();
         String name = share.name == null ? nameOf.apply(entry.getKey()) : share.name.toString();
         versions.put(name, share.version);
-        work.put(name, new Verdict.Work(share.factsRead, share.tuplesShipped));
+        work.put(
+            name, new Verdict.Work(share.factsRead, share.tuplesShipped, share.writtenSeconds));
         factsRead += share.factsRead;
         tuplesShipped += share.tuplesShipped;
       }

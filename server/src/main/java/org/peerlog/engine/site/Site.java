@@ -255,7 +255,7 @@ public final class Site {
       Message.PathNotes notes = paths.takeNotes(peers.takeCheckedVersions(), sink.seals());
       var progress =
           new Reporter.Progress(
-              peers.takeWork(),
+              workFor(sink),
               messages,
               Math.max(deepestLevel(), paths.mayStartLinks() ? 0 : -1),
               latePeers.isEmpty() ? List.of(busiestPeer()) : latePeers,
@@ -460,5 +460,18 @@ public final class Site {
     public int busiestPeer() {
       return Site.this.busiestPeer();
     }
+  }
+
+  /** A peer's first report says when its version was written, so that a dead feed shows. */
+  private List<Message.PeerWork> workFor(MessageSink sink) {
+    List<Message.PeerWork> work = peers.takeWork();
+    if (sink.wireVersion(terms.route().originNode()) >= Message.PeerWork.FIRST_WITH_TIMES) {
+      work.replaceAll(
+          each ->
+              each.epoch() != 0 && peers.called(each.peer()) instanceof PeerContext peer
+                  ? each.writtenAt(peer.snapshot().servedMillis() / 1000)
+                  : each);
+    }
+    return work;
   }
 }

@@ -20,6 +20,10 @@ public final class Codec {
   private static final int HAS_LOSSES = 1;
   private static final int HAS_TWO_REPLICAS = 2;
   private static final int IS_NARROWED = 4;
+  private static final int HAS_TIME = 8;
+
+  /** The last of the year 9999. */
+  private static final long LAST_SECOND = 253_402_300_799L;
 
   /** Nodes' ids are packed into keys beside other things. */
   public static final int MAX_NODE = 0xFFFF;
@@ -280,12 +284,16 @@ public final class Codec {
       out.putByte(
           (hasLosses ? HAS_LOSSES : 0)
               | (losses.hasTwoReplicas() ? HAS_TWO_REPLICAS : 0)
-              | (work.isNarrowed() ? IS_NARROWED : 0));
+              | (work.isNarrowed() ? IS_NARROWED : 0)
+              | (work.writtenSeconds() > 0 ? HAS_TIME : 0));
       if (hasLosses) {
         out.putVarint(losses.ownMillis()).putVarint(losses.partnersMillis());
       }
       if (losses.hasTwoReplicas()) {
         out.putVarint(losses.skippedMillis());
+      }
+      if (work.writtenSeconds() > 0) {
+        out.putVarint(work.writtenSeconds());
       }
     }
   }
@@ -332,14 +340,21 @@ public final class Codec {
     long epoch = in.getVarint();
     long factsRead = in.getVarint();
     long tuplesShipped = in.getVarint();
-    int flags = in.getInt(HAS_LOSSES | HAS_TWO_REPLICAS | IS_NARROWED);
+    int flags = in.getInt(HAS_LOSSES | HAS_TWO_REPLICAS | IS_NARROWED | HAS_TIME);
     LossAges losses =
         (flags & HAS_LOSSES) == 0 ? LossAges.NONE : new LossAges(in.getInt(), in.getInt());
     if ((flags & HAS_TWO_REPLICAS) != 0) {
       losses = losses.withTwoReplicas(in.getInt());
     }
     return new Message.PeerWork(
-        peer, version, epoch, factsRead, tuplesShipped, losses, (flags & IS_NARROWED) != 0);
+        peer,
+        version,
+        epoch,
+        factsRead,
+        tuplesShipped,
+        losses,
+        (flags & IS_NARROWED) != 0,
+        (flags & HAS_TIME) == 0 ? 0 : Math.clamp(in.getVarint(), 0, LAST_SECOND));
   }
 
   private void encodePathNotes(Message.PathNotes notes) {

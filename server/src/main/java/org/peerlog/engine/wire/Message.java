@@ -407,6 +407,8 @@ public sealed interface Message {
    * @param epoch of the version, in a site's first report of the peer, and afterwards 0
    * @param losses given only in a retry, for a peer that the origin has not pinned
    * @param isNarrowed whether its newest exports have made it show less than this version would
+   * @param writtenSeconds when the version was written, since 1970. It is 0 if it is not known, or
+   *     has been reported, and before wire version {@link #FIRST_WITH_TIMES}.
    */
   record PeerWork(
       int peer,
@@ -415,13 +417,41 @@ public sealed interface Message {
       long factsRead,
       long tuplesShipped,
       LossAges losses,
-      boolean isNarrowed) {
+      boolean isNarrowed,
+      long writtenSeconds) {
+    public static final int FIRST_WITH_TIMES = 18;
+
     public PeerWork(int peer, long version, long epoch, long factsRead, long tuplesShipped) {
-      this(peer, version, epoch, factsRead, tuplesShipped, LossAges.NONE, /* isNarrowed= */ false);
+      this(
+          peer,
+          version,
+          epoch,
+          factsRead,
+          tuplesShipped,
+          LossAges.NONE,
+          /* isNarrowed= */ false,
+          0);
+    }
+
+    public PeerWork(
+        int peer,
+        long version,
+        long epoch,
+        long factsRead,
+        long tuplesShipped,
+        LossAges losses,
+        boolean isNarrowed) {
+      this(peer, version, epoch, factsRead, tuplesShipped, losses, isNarrowed, 0);
     }
 
     public PeerWork with(LossAges ages) {
-      return new PeerWork(peer, version, epoch, factsRead, tuplesShipped, ages, isNarrowed);
+      return new PeerWork(
+          peer, version, epoch, factsRead, tuplesShipped, ages, isNarrowed, writtenSeconds);
+    }
+
+    public PeerWork writtenAt(long seconds) {
+      return new PeerWork(
+          peer, version, epoch, factsRead, tuplesShipped, losses, isNarrowed, seconds);
     }
   }
 

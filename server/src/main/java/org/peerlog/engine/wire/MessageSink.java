@@ -11,4 +11,9 @@ public interface MessageSink {
   int send(int node, Message message);
 
   Seals seals();
+
+  /** The newest version of the wire format that the node is known to read. */
+  default int wireVersion(int node) {
+    return 0;
+  }
 }

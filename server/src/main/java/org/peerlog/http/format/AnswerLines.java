@@ -13,6 +13,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,7 @@ public final class AnswerLines {
   private final boolean isDocument;
   private final ByteReader in = Row.EMPTY.reader();
   private boolean inRows;
+  private boolean showsTimes;
 
   /** What a verdict needs, to be saved with its rows as a signed record. */
   public record Signed(String askedAt, String signature) {}
@@ -206,6 +208,11 @@ public final class AnswerLines {
     }
   }
 
+  /** Makes the verdict say when each peer's version was written, as a form's does. */
+  public void showTimes() {
+    showsTimes = true;
+  }
+
   public int size() {
     return written.bytes.size();
   }
@@ -237,6 +244,9 @@ public final class AnswerLines {
       json.writeStringField("status", verdict.isComplete() ? "complete" : "incomplete");
       missing(verdict.missing());
       versions(verdict.versions());
+      if (showsTimes) {
+        writtenAt(verdict.work());
+      }
       json.writeStringField("today", today.toString());
       if (verdict.isOrdered()) {
         json.writeBooleanField("ordered", true);
@@ -289,6 +299,17 @@ public final class AnswerLines {
     json.writeObjectFieldStart("versions");
     for (var peer : versions.entrySet()) {
       json.writeNumberField(peer.getKey(), peer.getValue());
+    }
+    json.writeEndObject();
+  }
+
+  private void writtenAt(Map<String, Verdict.Work> work) throws IOException {
+    json.writeObjectFieldStart("written_at");
+    for (var peer : work.entrySet()) {
+      long seconds = peer.getValue().writtenSeconds();
+      if (seconds > 0) {
+        json.writeStringField(peer.getKey(), Instant.ofEpochSecond(seconds).toString());
+      }
     }
     json.writeEndObject();
   }

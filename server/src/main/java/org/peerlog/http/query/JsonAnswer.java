@@ -93,6 +93,9 @@ final class JsonAnswer implements AnswerFormat {
   }
 
   private ByteBuffer finish(Verdict verdict, AnswerLines.@Nullable Signed signed) {
+    if (request.form() != null) {
+      lines.showTimes();
+    }
     return lines.finish(verdict, request.today(), queryId, request.profile(), signed);
   }
 }

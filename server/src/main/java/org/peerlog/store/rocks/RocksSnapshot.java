@@ -64,6 +64,15 @@ final class RocksSnapshot implements Snapshot {
   }
 
   @Override
+  public long servedMillis() {
+    try {
+      return state.servedTimes().millisOf(version);
+    } catch (StoreFailedException _) {
+      return 0; // No row rests on it, and the next read meets the failure.
+    }
+  }
+
+  @Override
   public Program program() {
     return schema.program();
   }

@@ -25,6 +25,7 @@ final class ServedTimes {
   private final Database database;
   private final Log log;
   private volatile Served newest = new Served(0, 0);
+  private volatile Served lastAsked = newest;
 
   ServedTimes(Database database, Log log) {
     this.database = database;
@@ -76,6 +77,21 @@ final class ServedTimes {
               ? ByteBuffer.wrap(iterator.value()).getLong()
               : 0;
         });
+  }
+
+  /** 0 if it is not known. A copy that has caught up has an earlier time from its partner. */
+  long millisOf(long version) {
+    Served known = lastAsked;
+    Served last = newest;
+    if (version == 0 || version > last.version) {
+      return 0;
+    }
+    if (known.version != version) {
+      boolean isFirst = versionServedBy(last.millis - 1) < version;
+      known = new Served(isFirst ? last.millis : firstMillisOf(version), version);
+      lastAsked = known;
+    }
+    return known.millis;
   }
 
   /** By version. Some may be missed if the clock has gone back. */

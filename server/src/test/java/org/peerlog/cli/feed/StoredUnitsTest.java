@@ -81,7 +81,7 @@ class StoredUnitsTest {
     acme.file("bom.csv", BOM + "DOOR,PIN,rivet-co,500,g").run("load").expect(0);
     acme.file("bom.csv", BOM + "LATCH,PIN,rivet-co,1,kg").runAt("rivet-co", "sync").expect(0);
     try {
-      assertThat(acme.run("query", "--form", "quantities", "DOOR").expect(3).out())
+      assertThat(acme.run("query", "--form", "quantities", "DOOR").expect(6).out())
           .contains("no total: PIN has the unit")
           .doesNotContain("501");
     } finally {
@@ -93,7 +93,7 @@ class StoredUnitsTest {
   void aFileGivesTheUnitThatABillIsFor() throws IOException {
     String bills = BOM + "DOOR,GLUE,acme,0.5,kg\nGLUE,RESIN,Alder,600,g";
     acme.file("bom.csv", bills).run("load").expect(0);
-    assertThat(acme.run("query", "--form", "quantities", "DOOR").expect(3).out())
+    assertThat(acme.run("query", "--form", "quantities", "DOOR").expect(6).out())
         .contains("bill_unit has no row");
     try {
       acme.file("bill_unit.csv", "part,unit\nGLUE,KG").run("load").expect(0);

@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.peerlog.cli.InProcessCluster;
 import org.peerlog.cli.InProcessCluster.Result;
 import org.peerlog.cli.output.Failure;
+import org.peerlog.cli.output.Verdicts;
 import org.peerlog.client.StandardRules;
 
 /** Acme's jet has a pump, with a seal in it. Its cart has a wheel, and that seal too. */
@@ -193,6 +195,93 @@ class MonitorTest {
   }
 
   @Test
+  void aLostBillResolvesNothingInsideItButARepairElsewhereIsTold() throws IOException {
+    acmeHas("waiver(pump, pump, stock, dana, 2099-01-01). bom(jet, wheel, wheel, 1).");
+    certify("wheel", "2020-01-01");
+    certify("pump", "2020-01-01", "bom(pump, gasket, seal, 1).");
+    assertThat(monitor().expect(0).out()).contains("2 new, 1 accepted");
+    certify("wheel", VALID);
+    certify("pump", "2020-01-01", "");
+    assertThat(monitor().expect(0).out())
+        .contains(
+            "1 changed, 1 resolved\n",
+            "no bill",
+            "Resolved:\n  wheel",
+            "still open:\n  gasket",
+            "Last known: 1 finding");
+    assertThat(monitor().expect(0).out()).contains("no change", "still open:\n  gasket");
+    certify("pump", "2020-01-01");
+    assertThat(monitor().expect(0).out()).contains("Resolved:\n  gasket", "In all: 0 findings");
+  }
+
+  @Test
+  void anUnknownSupplierHidesNothingAboutANonMembersPart() throws IOException {
+    LocalDate soon = LocalDate.now(ZoneOffset.UTC).plusDays(9);
+    String tape = "bom(jet, knob, knobs, 1). outside(tesa). bom(jet, tape, tesa, 1).";
+    acmeHas(tape + "site_certificate(tesa, \"AS9100\", n, i, 2020-01-01, %s).".formatted(soon));
+    assertThat(monitor().expect(3).out()).contains("tape from acme: its last good day is " + soon);
+    acmeHas(tape);
+    assertThat(monitor().expect(3).out()).contains("New findings:\n  tape from acme", "0 expiring");
+  }
+
+  @Test
+  void aPartThatComesToRestOnItsWaiverAloneIsTold() throws IOException {
+    String tape =
+        "outside(tesa). bom(jet, tape, tesa, 1). waiver(tape, tesa, old, dana, 2099-06-01).";
+    acmeHas(tape + "site_certificate(tesa, \"AS9100\", n, i, 2020-01-01, 2099-01-01).");
+    monitor().expect(0);
+    acmeHas(tape);
+    assertThat(monitor().expect(0).out()).contains("1 changed", "not_vouched_for");
+  }
+
+  @Test
+  void aStateOfTheFirstFormatTellsNothingAgain() throws IOException {
+    acmeHas("outside(tesa). bom(jet, tape, tesa, 1).");
+    Files.writeString(
+        folder.resolve("state.json"),
+        """
+        {"format":1,"peer":"acme","made":7,"sent":7,"reported":{"open":[{"part":"tape","maker":"acme",
+         "status":"bought from non-member tesa","expires":"","result":"finding","note":"","products":["jet"]}],
+         "expiring":[],"out_of_reach":[]}}
+        """);
+    assertThat(monitor().expect(0).out()).contains("digest 8 for acme: no change", "1 finding");
+  }
+
+  @Test
+  void anOldStateIsRefusedAndAKilledRunsFilesAreNot() throws IOException {
+    monitor().expect(0);
+    Path state = folder.resolve("state.json");
+    String old = Files.readString(state);
+    Files.move(folder.resolve("digests/00001.json"), folder.resolve("digests/00001.draft"));
+    Files.writeString(folder.resolve("digests/00002.draft"), "unsent");
+    Files.writeString(folder.resolve("records/00002.json"), "kept");
+    monitor().expect(0);
+    assertThat(folder.resolve("digests").toFile().list()).containsOnly("00001.json", "00002.json");
+    assertThat(folder.resolve("records/00002.json")).hasContent("kept");
+    Files.writeString(state, old);
+    assertThat(monitor().expect(2).err()).contains("older than digest 2");
+  }
+
+  @Test
+  void aDigestSaysWhenEachMemberLastWrote() throws IOException {
+    monitor().expect(0);
+    Map<String, Instant> times = new HashMap<>();
+    MonitorJson.MAPPER
+        .readTree(folder.resolve("digests/00001.json").toFile())
+        .path("written_at")
+        .forEachEntry((member, time) -> times.put(member, Instant.parse(time.asText())));
+    assertThat(times).containsOnlyKeys("acme", "pump", "seal", "wheel");
+    assertThat(Verdicts.silentMembers(times, Instant.now().plus(Duration.ofDays(3)))).isEmpty();
+    assertThat(Verdicts.silentMembers(times, Instant.now().plus(Duration.ofDays(5)))).hasSize(4);
+  }
+
+  @Test
+  void aSuppliersTextMakesNoLinkOrMentionInAChat() throws IOException {
+    acmeHas("bom(jet, \"[here](https://x.example) @channel\", seal, 1).");
+    assertThat(monitor().expect(0).out()).contains("channel").doesNotContain("](", "@channel");
+  }
+
+  @Test
   void aRunThatGetsNoAnswerSaysSoAndForgetsNothing() throws IOException {
     certify("seal", "2020-01-01");
     monitor().expect(0);
@@ -294,13 +383,17 @@ class MonitorTest {
 
   /** Each supplier is named for the one part that it makes. */
   private static void certify(String part, String until) throws IOException {
+    certify(part, until, BILLS.getOrDefault(part, ""));
+  }
+
+  private static void certify(String part, String until, String bill) throws IOException {
     cluster
         .owner(part)
         .installRules(
             StandardRules.text()
                 + "part(%1$s). certificate(%1$s, \"AS9100\", %2$s, 2019-01-01)."
                     .formatted(part, until)
-                + BILLS.get(part));
+                + bill);
   }
 
   private static void breakRulesOf(String supplier) throws IOException {
