@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.collection.Chains;
+import org.peerlog.memory.Fuel;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.Row;
 import org.peerlog.value.Value;
@@ -200,6 +201,7 @@ final class Bills {
     for (int use = newestUse(part); use != Chains.END; use = olderUse(use)) {
       found.add(use);
     }
+    Fuel.spend(found.size(), 0);
     return found;
   }
 

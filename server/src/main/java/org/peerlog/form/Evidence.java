@@ -47,7 +47,9 @@ record Evidence(
   private static final Text BILL_CHANGES = Value.of("bill changes");
 
   /** That row's basis, once the day has come. */
-  static final Row ENCODED_OUTDATED = Row.of(Value.of("outdated"));
+  private static final Text OUTDATED = Value.of("outdated");
+
+  static final Row ENCODED_OUTDATED = Row.of(OUTDATED);
 
   private static final Text BILL = Value.of("bill");
   private static final Text RAW = Value.of("raw");
@@ -187,6 +189,10 @@ record Evidence(
       }
     }
     return first;
+  }
+
+  boolean isOutdated() {
+    return basis.equals(OUTDATED) && from.equals(BILL_CHANGES);
   }
 
   boolean hasCertificate() {

@@ -49,7 +49,10 @@ record Outcome(
     return new Outcome(List.of(fault), basis, lastDay, Result.FINDING, "", null, null, true);
   }
 
-  /** Of one part's outcomes, one for each supplier. Its status names every supplier. */
+  /**
+   * Of one part's outcomes, one for each supplier: the first to fail. Its status names every
+   * supplier.
+   */
   static Outcome worstOf(List<Outcome> all) {
     if (all.size() == 1) {
       return all.getFirst();
@@ -57,7 +60,9 @@ record Outcome(
     Outcome worst =
         Collections.min(
             all,
-            comparing((Outcome each) -> each.result != Result.FINDING)
+            comparing(
+                    (Outcome each) ->
+                        each.result != Result.FINDING || each.has(Reason.BILL_CHANGES))
                 .thenComparing(Outcome::lastDay));
     List<String> words = new ArrayList<>();
     var suppliers = new StringJoiner(", ", MakerStatus.BOUGHT_OUTSIDE, "").setEmptyValue("");

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.peerlog.memory.Fuel;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.SizeLimits;
@@ -95,6 +96,7 @@ final class Products {
 
   /** The names with commas between, in as few texts as hold them, and at least one. */
   static List<Text> lists(List<byte[]> some) {
+    Fuel.spend(some.size(), 0);
     List<Text> lists = new ArrayList<>(1);
     var list = new ByteWriter(64);
     boolean isFirst = true;

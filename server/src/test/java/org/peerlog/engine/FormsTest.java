@@ -197,7 +197,8 @@ class FormsTest {
     Forms.Result due = expiring(forms);
     assertThat(due.missing()).isEmpty();
     assertThat(due.rows())
-        .containsExactly(List.of("gearbox", "b", "2027-01-09", "5", "certified", "pass", ""));
+        .containsExactly(
+            List.of("gearbox", "b", "2027-01-09", "5", "certified", "pass", "", "", "yes"));
     assertThat(forms.ask("expiring", "part", "wing", "days", "5").rows()).hasSize(1);
     assertThat(forms.ask("expiring", "part", "wing", "days", "4").rows()).isEmpty();
   }
@@ -240,7 +241,9 @@ class FormsTest {
                 "27",
                 "its bill changes on 2027-02-01, and only today's has been audited",
                 "finding",
-                ""));
+                "",
+                "bill_changes",
+                "yes"));
   }
 
   @ParameterizedTest

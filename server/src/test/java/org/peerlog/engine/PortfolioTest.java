@@ -68,7 +68,7 @@ class PortfolioTest {
     assertThat(rows).hasSize(3).allMatch(row -> row.get(6).length() <= 8192);
     assertThat(rows).extracting(row -> row.get(5)).containsOnly("200");
     assertThat(rows).flatMap(row -> List.of(row.get(6).split(", "))).isEqualTo(names);
-    assertThat(rows.getLast()).endsWith("finding", "list 3 of 3 of its products");
+    assertThat(rows.getLast()).containsSequence("finding", "list 3 of 3 of its products");
   }
 
   @Test

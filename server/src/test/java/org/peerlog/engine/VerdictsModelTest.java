@@ -121,7 +121,7 @@ class VerdictsModelTest {
       int bad = results.indexOf("finding");
       if (bad == 0) {
         assertThat(rows)
-            .as("%s", part)
+            .as("%s in %s", part, own)
             .singleElement()
             .matches(row -> row.get(5).equals("finding"));
       } else if (bad > 0) {

@@ -35,7 +35,8 @@ final class ReportPage {
               + " | \\z");
 
   /** A browser shows two spaces as one. The first layout does not mark that. */
-  private static final Pattern INVISIBLE_OR_DOUBLED = Pattern.compile(INVISIBLE.pattern() + "|(?<= ) ");
+  private static final Pattern INVISIBLE_OR_DOUBLED =
+      Pattern.compile(INVISIBLE.pattern() + "|(?<= ) ");
 
   private static final String STYLE =
       """

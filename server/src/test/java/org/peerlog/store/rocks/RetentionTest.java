@@ -63,6 +63,10 @@ class RetentionTest {
     store.noteServed(4, 9000);
     assertThat(LongStream.of(2000, 2500, 3500, 4500).map(store::versionServedBy))
         .containsExactly(0L, 2L, 3L, 4L);
+    assertThat(
+            LongStream.of(4, 2, 3).mapToObj(version -> (Reading.Ready) store.snapshot(version, 4)))
+        .map(each -> each.snapshot().servedMillis())
+        .containsExactly(4100L, 2100L, 3100L);
 
     sweep(store, 0);
     sweep(store, 100 * DAY);
