@@ -1,10 +1,8 @@
 # B1020: after its state is restored, the monitor overwrites signed records and misses a finding
 
-- Status: open
+- Status: mended
 - Promises: P112, P186
-- Tests: audits/restored_state_overwrites_records.py
-- Kind: loss
-- Symptom: After its state is restored, the monitor overwrites signed records and misses a finding.
+- Tests: MonitorTest.anOldStateIsRefusedAndAKilledRunsFilesAreNot
 
 ## How it showed
 
@@ -15,3 +13,7 @@ Digest 1 tells of PIN, and digest 2 resolves it. `state.json` is then damaged. T
 ## Cause
 
 `StateFolder.read` believes `made`, and `nextFile` replaces whatever has the next number, digests too. A killed run can leave files of number `made + 1`, so their presence alone proves nothing. Never replace a record or digest. Where a later digest may have been sent, refuse, or tell every finding again.
+
+## Fix
+
+A digest gets its numbered name only after the state that counts it is saved. So a later digest proves the state to be old, and the run is refused. A record is never replaced.

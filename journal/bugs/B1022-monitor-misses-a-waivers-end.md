@@ -1,10 +1,8 @@
 # B1022: while any audit is incomplete, the monitor does not warn that a waiver is about to end
 
-- Status: open
+- Status: mended
 - Promises: P112, P186
-- Tests: audits/monitor_misses_a_waivers_end.py
-- Kind: false-pass
-- Symptom: While any audit is incomplete, the monitor does not warn that a waiver is about to end.
+- Tests: MonitorTest.anUnknownSupplierHidesNothingAboutANonMembersPart
 
 ## How it showed
 
@@ -15,3 +13,7 @@ HATCH has an unknown supplier, so portfolios are incomplete. In DOOR, PIN's waiv
 ## Cause
 
 `Comparison.isSettled` takes an accepted row only if `open` has it, and an incomplete portfolio never adds an accepted row to `open`. B698 and B709 are the like for findings. Have the form say which accepted rows are settled too.
+
+## Fix
+
+Accepted rows say whether they are [settled](../reasons.md) too, and the monitor warns of those.

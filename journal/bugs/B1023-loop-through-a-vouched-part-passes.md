@@ -1,10 +1,8 @@
 # B1023: a product whose bill leads only round a loop passes, if a vouched part is on that loop
 
-- Status: open
+- Status: mended
 - Promises: P137
-- Tests: audits/loop_through_a_vouched_part_passes.py
-- Kind: false-pass
-- Symptom: A product whose bill leads only round a loop passes, if a vouched part is on that loop.
+- Tests: AcceptedFindingsTest.aBuyersWordDoesNotCloseALoopThatLeadsToNothing
 
 ## How it showed
 
@@ -15,3 +13,7 @@ DOOR's only line is PAINTED, from a subcontractor that acme vouches for. PAINTED
 ## Cause
 
 `BillFaults.finding` spares the product, since "the other parts of that loop are findings". But `Judgement.bought` tests only `gap`, so a vouched part on the loop is none. By the code, a waiver for another fault of that part does the same. Test the loop there too, or do not spare the product in a complete answer.
+
+## Fix
+
+A buyer's word does not accept a part whose own bill leads only round a loop. A waiver does, and the row's status then shows the loop.

@@ -1,10 +1,8 @@
 # B1030: Python's `passed` is true of an `expiring` answer that lists a part
 
-- Status: open
+- Status: mended
 - Promises: P213
 - Tests: clients/python_passes_what_is_expiring.py
-- Kind: false-pass
-- Symptom: Python's `passed` is true of an `expiring` answer that lists a part.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A certificate ends in 5 days. `form("expiring", …).passed` is true for 90 days
 ## Cause
 
 python/peerlog/_answer.py tests only `findings == 0`, for any form, and such a row's `Result` is `pass`. This is B702, for Python. Only `upstream` and `portfolio` are audits.
+
+## Fix
+
+`passed` is false if the verdict counts any part as `expiring`.

@@ -1,10 +1,8 @@
 # B1032: the record and report of `where-used` do not say whose products they cover
 
-- Status: open
+- Status: mended
 - Promises: P146
-- Tests: audits/report_of_a_recall_names_no_cover.py
-- Kind: answer
-- Symptom: The record and report of `where-used` do not say whose products they cover.
+- Tests: OneVerdictTest.aRecallsReportHasItsCountAndSaysWhomItCovers
 
 ## How it showed
 
@@ -15,3 +13,7 @@ Acme asks where Rivet Co's PIN is used. The command says that this covers only a
 ## Cause
 
 `AuditRecord.of` and `RecordHead` leave out the verdict's `covers`. By the code, so does Python's `read_answer`. Sign and show it, or at least say on the page that only the peer and its sharers are covered.
+
+## Fix
+
+The part's own row has a column `Covers`, so the members are signed with the rows. The report and `verify --offline` name them.

@@ -1,10 +1,8 @@
 # B1033: `verify --offline` exits with 2, and not 5, for a record that was cut short
 
-- Status: open
+- Status: mended
 - Promises: P111
-- Tests: audits/cut_record_exits_with_2.py
-- Kind: operations
-- Symptom: `verify --offline` exits with 2, and not 5, for a record that was cut short.
+- Tests: OneVerdictTest.aFileThatWasCutShortIsNotAsItWasSigned
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A record and its report each lose their last 40 bytes. Both give the exit code f
 ## Cause
 
 `VerifyCommand.call` reads the file before the offline check, and `RecordJson.parse` and `ReportPage.recordIn` call it bad input.
+
+## Fix
+
+With `--offline`, any readable file that is not a sound record exits with 5.

@@ -1,10 +1,8 @@
 # B1034: the console's tree shows no finding for a source that a maker's own rule gives
 
-- Status: open
+- Status: mended
 - Promises: P102, P215
 - Tests: clients/tree_hides_a_source_with_no_line.py
-- Kind: false-pass
-- Symptom: The console's tree shows no finding for a source that a maker's own rule gives.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ By smelt's own rule for `source`, the uncertified SLAG is in ORE, so `peerlog au
 ## Cause
 
 console/portfolio/tree.js draws only what the lines of `component` lead to, and never shows the audit's verdict. Show its count of findings, and list the parts that no line reaches.
+
+## Fix
+
+The tree shows a part that no line leads to under the product, says so, and counts its findings.

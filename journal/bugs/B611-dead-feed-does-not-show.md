@@ -1,10 +1,8 @@
 # B611: no answer shows a dead feed
 
-- Status: open
+- Status: mended
 - Promises: P148
-- Tests: caveats/dead_feed_does_not_show.py
-- Kind: false-pass
-- Symptom: No answer shows a dead feed.
+- Tests: MonitorTest.aDigestSaysWhenEachMemberLastWrote
 
 ## How it showed
 
@@ -14,4 +12,8 @@ A supplier's feed has stopped. Its customer's audit passes, and neither the verd
 
 ## Cause
 
-It was not built. Fix: send each version's time with the version, as `verify` already gets it, and show it in forms, the monitor and the console.
+It was not built.
+
+## Fix
+
+From wire version 18, a site's first report of a peer says when its version was first served. That is five bytes for each peer. A form's verdict gives the times as `written_at`, and the command line, the monitor and the console name each member that has written nothing for four days. Any write counts, also new rules. A node of 0.2.0 gives no time, and a record holds none.

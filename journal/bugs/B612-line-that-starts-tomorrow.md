@@ -1,10 +1,8 @@
 # B612: a bill's dates are not stored, so `expiring` misses a line that starts tomorrow
 
-- Status: open
+- Status: mended
 - Promises: P74, P147, P166
-- Tests: caveats/line_that_starts_tomorrow.py
-- Kind: false-pass
-- Symptom: A bill's dates are not stored, so `expiring` misses a line that starts tomorrow.
+- Tests: AcceptedFindingsTest.aBillIsAFindingFromTheDayOfALineThatItLacks, MappingFileTest.aLineForALaterDayIsNotedUntilAFileGivesIt
 
 ## How it showed
 
@@ -14,4 +12,8 @@ A line with an uncertified part is valid from tomorrow. `expiring DOOR 30`, and 
 
 ## Cause
 
-Validity.java filters at load time. Fix: store the dates beside `bom`, as units are. Partial: store the first day on which a bill changes, and make later days a finding.
+Validity.java filters at load time.
+
+## Fix
+
+A load stores the lines that start later in `coming_line`. While `bom` lacks one, `evidence` has a row with its day. From that day the assembly is a finding and there are no totals, and `expiring` tells of it before. An origin of 0.2.0 then sees conflicting evidence, so it passes nothing either. The member needs the new standard rules. A line that only ends, or changes its quantity, is not noted.

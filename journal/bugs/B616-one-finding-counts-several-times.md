@@ -1,10 +1,8 @@
 # B616: a portfolio counts one finding several times
 
-- Status: open
+- Status: mended
 - Promises: P106, P143
-- Tests: caveats/one_finding_counts_several_times.py
-- Kind: answer
-- Symptom: A portfolio counts one finding several times.
+- Tests: OneVerdictTest.aFindingWhoseProductsFillSeveralRowsCountsOnce
 
 ## How it showed
 
@@ -14,4 +12,8 @@ One uncertified rivet is in 2,000 products. The portfolio has four rows for it, 
 
 ## Cause
 
-Portfolio.java:192 continues a list over 8 KiB in further rows, and each is counted. Fix: count distinct parts and makers.
+Portfolio.java:192 continues a list over 8 KiB in further rows, and each is counted.
+
+## Fix
+
+A row that only continues a list of products is not counted, in the verdict or in a record.

@@ -1,10 +1,8 @@
 # B636: `quantities` exits with 3 for a complete answer
 
-- Status: open
+- Status: mended
 - Promises: P96
-- Tests: caveats/quantities_exits_with_3.py
-- Kind: operations
-- Symptom: `quantities` exits with 3 for a complete answer.
+- Tests: StoredUnitsTest.twoBuyersOfOnePartInDifferentUnitsGetNoTotal
 
 ## How it showed
 
@@ -14,4 +12,8 @@ A member's part has unknown contents. The verdict is complete, and the exit code
 
 ## Cause
 
-QueryCommand.java:78. Fix: exit with 0 as I3 says, or give it a code of its own in the interface.
+QueryCommand.java:78.
+
+## Fix
+
+A complete answer that lacks a total exits with 6.

@@ -1,10 +1,8 @@
 # B693: an uncertified assembly is accepted as "resold"
 
-- Status: open
+- Status: mended
 - Promises: P72, P142
-- Tests: audits/own_assembly_passes_as_resold.py
-- Kind: false-pass
-- Symptom: An uncertified assembly is accepted as "resold".
+- Tests: AcceptedFindingsTest.aPartIsResoldOnlyIfItsBillHasNothingElse
 
 ## How it showed
 
@@ -15,3 +13,7 @@ Rivet Co builds LATCH from Stickwell's LATCH and two springs, the pattern that l
 ## Cause
 
 Bills.java:238 sets `isResold` if any line names the part itself, and line 245 then drops the maker's own work. It must be the bill's only part.
+
+## Fix
+
+A part is resold only if its bill has nothing but that part. Any other is also made, and that supply is the finding `its maker buys this number from a non-member`, whatever its certificate.

@@ -1,10 +1,8 @@
 # B698: one unknown supplier hides all non-members' findings from the monitor
 
-- Status: open
+- Status: mended
 - Promises: P112
-- Tests: audits/monitor_hides_non_member_findings.py
-- Kind: false-pass
-- Symptom: One unknown supplier hides all non-members' findings from the monitor.
+- Tests: MonitorTest.anUnknownSupplierHidesNothingAboutANonMembersPart
 
 ## How it showed
 
@@ -15,3 +13,7 @@ HATCH has a supplier that is not in `outside`, so portfolios are incomplete. Acm
 ## Cause
 
 PortfolioRow.java:33: `OWN_FAULT` lacks `bought from …`, which the buyer itself shows. Tell each settled row, and do not match words.
+
+## Fix
+
+The form says which rows are [settled](../reasons.md), and the monitor no longer matches words.

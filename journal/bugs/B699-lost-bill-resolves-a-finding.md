@@ -1,10 +1,8 @@
 # B699: an emptied bill under a waiver "resolves" a revoked part, and all passes
 
-- Status: open
+- Status: mended
 - Promises: P112, P137
-- Tests: audits/lost_bill_resolves_a_finding.py
-- Kind: false-pass
-- Symptom: An emptied bill under a waiver "resolves" a revoked part, and all passes.
+- Tests: MonitorTest.aLostBillResolvesNothingInsideItButARepairElsewhereIsTold, AcceptedFindingsTest.aWaivedPartShowsThatItsBillIsMissing
 
 ## How it showed
 
@@ -15,3 +13,7 @@ SPRING's expiry is waived, and WIRE inside it is revoked. Rivet Co's bom.csv is 
 ## Cause
 
 Judgement.java:320 gives only the first reason, and line 232 waives it. The manual lets a waiver accept whatever is found, but this is never shown. Put unknown contents in the status or note, and resolve nothing below them.
+
+## Fix
+
+An outcome has [all its reasons](../reasons.md), and an accepted row's status shows each. The waiver still accepts the part, as the interface says. The monitor keeps a finding open while a part whose contents have since become unknown may hide it, and the console calls it out of sight.

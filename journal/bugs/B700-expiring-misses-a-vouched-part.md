@@ -1,10 +1,8 @@
 # B700: `expiring` misses a non-member's part whose standard lapses
 
-- Status: open
+- Status: mended
 - Promises: P74, P147
-- Tests: audits/expiring_misses_a_vouched_part.py
-- Kind: false-pass
-- Symptom: `expiring` misses a non-member's part whose standard lapses.
+- Tests: AcceptedFindingsTest.anAcceptedPartIsDueWhenADatedRuleEndsWhatItRestsOn
 
 ## How it showed
 
@@ -15,3 +13,7 @@ Acme's own rule accepts ISO 9001 for 10 more days, and Stickwell has only that. 
 ## Cause
 
 Judgement.java:250 uses today's accepted standards for a vouched part, and never the outlook. The monitor asks the same code.
+
+## Fix
+
+`Foresight` follows a buyer's word day by day, as it does a pass, if the origin or the buyer has dated rules. It does the same for waivers that a dated rule gives.

@@ -1,10 +1,8 @@
 # B702: the report of `expiring` says "no findings" and "Passed"
 
-- Status: open
+- Status: mended
 - Promises: P183, P143
-- Tests: audits/report_of_expiring_says_passed.py
-- Kind: answer
-- Symptom: The report of `expiring` says "no findings" and "Passed".
+- Tests: OneVerdictTest.aPartThatExpiresIsNeitherAFindingNorAPass
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A certificate ends in 5 days. The command says "FINDINGS: 1 row". `report` and `
 ## Cause
 
 Conclusion.java:19 and ReportPage.java:110 read only `Result`, while cli/query/Form.java:76 flags every row. Conversely, a `where-used` with "0 rows affected" is reported as "1 finding".
+
+## Fix
+
+The verdict counts `findings` and `expiring` apart, and every client shows both. Reports have a second layout, which lists such parts as expiring. Those in the first still verify.

@@ -1,10 +1,8 @@
 # B703: `expiring` takes a negative period
 
-- Status: open
+- Status: mended
 - Promises: P147
-- Tests: audits/expiring_takes_negative_days.py
-- Kind: answer
-- Symptom: `expiring` takes a negative period.
+- Tests: AcceptedFindingsTest.aPeriodCannotBeNegative
 
 ## How it showed
 
@@ -15,3 +13,7 @@ An independent test of a week of audits found it at a82eeb51. It needs plain use
 ## Cause
 
 form/Form.java:316 takes any whole number, for `portfolio-expiring` too. Refuse one below 0.
+
+## Fix
+
+`Form` refuses a period below 0, for every form that looks ahead.

@@ -1,10 +1,8 @@
 # B704: `quantities` is short when a supplier in `outside` has joined
 
-- Status: open
+- Status: mended
 - Promises: P75, P138
-- Tests: audits/total_leaves_out_a_joined_supplier.py
-- Kind: answer
-- Symptom: `quantities` is short when a supplier in `outside` has joined.
+- Tests: AcceptedFindingsTest.totalsFollowASubcontractedBillAndStopAtAMemberInOutside
 
 ## How it showed
 
@@ -15,3 +13,7 @@ Acme lists PANEL as raw, and its supplier, now a member, in `outside`. The audit
 ## Cause
 
 QuantityTotals.java:340 takes the buyer's `raw`, or its bill, for the member's part. Treat it as `Judgement.unknownContents` does.
+
+## Fix
+
+A line from a member that its buyer lists in `outside` makes the part's contents unknown, whatever the buyer says of it. No part then has a total.

@@ -1,10 +1,8 @@
 # B709: the monitor never tells a revocation at a maker that keeps its bills secret
 
-- Status: open
+- Status: mended
 - Promises: P112, P151
-- Tests: audits/monitor_hides_a_secretive_makers_revocation.py
-- Kind: false-pass
-- Symptom: The monitor never tells a revocation at a maker that keeps its bills secret.
+- Tests: VerdictsModelTest.everyFormAndClientAgreesWithTheModel, audits/monitor_hides_a_secretive_makers_revocation.py
 
 ## How it showed
 
@@ -15,3 +13,7 @@ Rivet Co narrows its exports as the manual says, and later revokes PIN. `audit -
 ## Cause
 
 cli/monitor/Comparison.java:49 drops every row of a maker named in `missing`, though its evidence came whole. Line 50 does so for all makers if the origin is named. Have the form say which rows are settled (`Judgement.isSettled`).
+
+## Fix
+
+The form says which rows are [settled](../reasons.md), and the monitor tells those, whoever is missing.

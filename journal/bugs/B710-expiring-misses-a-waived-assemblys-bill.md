@@ -1,10 +1,8 @@
 # B710: any waiver hides a coming change of bill from `expiring`
 
-- Status: open
+- Status: mended
 - Promises: P74, P147
-- Tests: audits/expiring_misses_a_waived_assemblys_bill.py
-- Kind: false-pass
-- Symptom: Any waiver hides a coming change of bill from `expiring`.
+- Tests: AcceptedFindingsTest.noWaiverHidesAComingChangeOfBill
 
 ## How it showed
 
@@ -15,3 +13,7 @@ By Rivet Co's own rule, LATCH gets an uncertified clip in 10 days. LATCH is cert
 ## Cause
 
 Judgement.java:232 waives `its bill changes on …`, and takes the waiver's last day. Line 304 also never looks ahead below a part that is waived today. No waiver should close that row.
+
+## Fix
+
+`Foresight.watchBill` looks for a change of bill in every part that passes or is accepted, and no waiver closes what it finds.

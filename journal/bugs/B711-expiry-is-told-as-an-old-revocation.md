@@ -1,10 +1,8 @@
 # B711: an expiry is reported as a revocation that was lifted years ago
 
-- Status: open
+- Status: mended
 - Promises: P72, P136
-- Tests: audits/expiry_is_told_as_an_old_revocation.py
-- Kind: answer
-- Symptom: An expiry is reported as a revocation that was lifted years ago.
+- Tests: FormsTest.theCertificateShownIsTheOneThatTheStatusSpeaksOf
 
 ## How it showed
 
@@ -15,3 +13,7 @@ PIN was revoked in 2023 and certified anew. That certificate ran out yesterday. 
 ## Cause
 
 standard.dl:91 takes the last objection in the alphabet. Leave out a revocation that a later certificate has lifted.
+
+## Fix
+
+The standard rules give no objection for a revocation after which an accepted certificate was issued.

@@ -1,10 +1,8 @@
 # B712: a waived non-member's part is revoked, and the digest says "no change"
 
-- Status: open
+- Status: mended
 - Promises: P112
-- Tests: audits/monitor_misses_a_revoked_cover.py
-- Kind: answer
-- Symptom: A waived non-member's part is revoked, and the digest says "no change".
+- Tests: MonitorTest.aPartThatComesToRestOnItsWaiverAloneIsTold
 
 ## How it showed
 
@@ -15,3 +13,7 @@ TAPE is vouched for, and has an old waiver. It is revoked, and now rests on that
 ## Cause
 
 cli/monitor/Comparison.java:118 ignores the note and the last day, and a non-member's status never shows a revocation. Line 75 likewise misses an expiring part's new products.
+
+## Fix
+
+The monitor compares a row's reasons, and an accepted row's note. A part that has lost its buyer's word has `not_vouched_for`, under any release's rules. An expiring part's new products are told too.

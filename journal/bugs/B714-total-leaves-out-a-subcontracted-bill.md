@@ -1,10 +1,8 @@
 # B714: `quantities` drops the bill of an assembly that moved to a non-member
 
-- Status: open
+- Status: mended
 - Promises: P75
-- Tests: audits/total_leaves_out_a_subcontracted_bill.py
-- Kind: answer
-- Symptom: `quantities` drops the bill of an assembly that moved to a non-member.
+- Tests: AcceptedFindingsTest.totalsFollowASubcontractedBillAndStopAtAMemberInOutside
 
 ## How it showed
 
@@ -15,3 +13,7 @@ PANEL, with 10 rivets, moves to a subcontractor and stays in part.csv. The door'
 ## Cause
 
 DossierRules.java:127 and 134 stop at `makes(C)`, while `source` goes on. `BoughtPartCheck` holds that a row in `part` is no sign of making it. Give no total there, or follow the bill.
+
+## Fix
+
+In the standard rules, a row in `part` no longer makes a bought part's bill that of a namesake. `makes` needs it to be a product, or used as the member's own, or built from the bought one. So totals follow the bill. The buyer must run `rules upgrade`: the origin can't tell the two cases apart.

@@ -1,10 +1,8 @@
 # B716: `why` proves a finding with another supplier's line
 
-- Status: open
+- Status: mended
 - Promises: P106
-- Tests: audits/why_proves_another_supplier.py
-- Kind: answer
-- Symptom: `why` proves a finding with another supplier's line.
+- Tests: OneVerdictTest.aProofGoesThroughTheLineOfTheSupplierThatItsRowNames
 
 ## How it showed
 
@@ -15,3 +13,7 @@ TAPE comes from Stickwell for DOOR, and from Tapeco for HATCH. The proof of the 
 ## Cause
 
 `Grounds.of` names just the part and maker. Add the supplier's line, and an affected product.
+
+## Fix
+
+If a part has several suppliers, `Grounds` proves a line that names the row's, the way down to that line, and only the evidence that is about that supplier.

@@ -1,10 +1,8 @@
 # B717: a new certificate does not lift a non-member's revocation
 
-- Status: open
+- Status: mended
 - Promises: P140
-- Tests: audits/bought_parts_revocation_cannot_be_lifted.py
-- Kind: operations
-- Symptom: A new certificate does not lift a non-member's revocation.
+- Tests: AcceptedFindingsTest.aNonMembersRevocationIsShownUntilALaterCertificateLiftsIt
 
 ## How it showed
 
@@ -15,3 +13,7 @@ TAPE from Stickwell is revoked, and then gets a new certificate, as the manual s
 ## Cause
 
 standard.dl:147: `vouched_for` ends at every revocation, and a bought part's own certificates never count. Only `--allow-removals` helps. Honour the certificate, or say so.
+
+## Fix
+
+In the standard rules, a non-member's site certificate counts again while a later certificate of the part, to the same standard, holds. Until then the row says `revoked on …`.

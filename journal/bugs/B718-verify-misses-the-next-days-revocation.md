@@ -1,10 +1,8 @@
 # B718: `verify` does not warn of the next day's revocation
 
-- Status: open
+- Status: mended
 - Promises: P98
-- Tests: audits/verify_misses_the_next_days_revocation.py
-- Kind: operations
-- Symptom: `verify` does not warn of the next day's revocation.
+- Tests: OneVerdictTest.verifyWarnsOfWhatHasFailedSinceTheRecordsDay
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A portfolio passes and is recorded. The next day PIN is revoked, and the audit f
 ## Cause
 
 `VerifyCommand.warnIfOutdated` asks the latest versions about the record's day. Ask about today.
+
+## Fix
+
+`verify` asks the latest versions about the record's day, and then about today.

@@ -1,10 +1,8 @@
 # B804: the console's counts differ from the report's
 
-- Status: open
+- Status: mended
 - Promises: P102, P215
-- Tests: clients/console_and_report_count_differently.py
-- Kind: answer
-- Symptom: The console's counts differ from the report's.
+- Tests: OneVerdictTest.aRecallsReportHasItsCountAndSaysWhomItCovers, clients/console_and_report_count_differently.py
 
 ## How it showed
 
@@ -15,3 +13,7 @@ For `expiring`, the banner flags 2 rows, and the report has 1 finding; in the de
 ## Cause
 
 console/answer/view.js:123 prefers its own count to the verdict's, and flag.js:15 flags every row of `expiring`. view.js:106 leaves out the part itself, which Conclusion.java counts. portfolio/view.js:119 counts continuation rows as findings, unlike its own table (see B616). Show the verdict's count everywhere, and name other counts apart.
+
+## Fix
+
+The console shows the verdict's `findings`, `accepted` and `expiring`. A recall's count has the part itself everywhere, and says so.

@@ -1,10 +1,8 @@
 # B912: one `audit --all` kills both of the peer's nodes
 
-- Status: open
+- Status: mended
 - Promises: P53, P54, P90, P145
-- Tests: stress/portfolio_kills_both_nodes.py
-- Kind: crash
-- Symptom: One `audit --all` kills both of the peer's nodes.
+- Tests: FormWorkTest.aPortfolioMakesTheRowsOfOneSupplierAtATime
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A supplier's kit has one number from 1,500 non-members. Its customer has the kit
 ## Cause
 
 Portfolio.java:91. An iterator over `mapMulti` buffers all the rows of one part (suppliers × products' names), uncharged. `findings` also keeps an uncharged `BitSet` for each supplier. Make one supply's rows at a time.
+
+## Fix
+
+`Portfolio` finds one finding's products, and makes its rows, only when they are to be sent.

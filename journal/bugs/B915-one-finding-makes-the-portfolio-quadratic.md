@@ -1,10 +1,8 @@
 # B915: one revoked material makes the portfolio quadratic, so it misses its deadline
 
-- Status: open
+- Status: mended
 - Promises: P50, P106, P144
-- Tests: stress/one_finding_makes_the_portfolio_quadratic.py
-- Kind: crash
-- Symptom: One revoked material makes the portfolio quadratic, so it misses its deadline.
+- Tests: FormWorkTest.aPortfolioClimbsOnceFromAMaterialThatEveryAssemblyShares
 
 ## How it showed
 
@@ -15,3 +13,7 @@ An independent test of size and load found it at a82eeb51. It needs plain use.
 ## Cause
 
 `Products.addAbove` starts a separate climb from each use of the finding, and Containment.java:81 keeps a result only for the climb's start, which its siblings never meet. Climb once from all of a supply's uses, or pass the products' sets down once, by strongly connected components.
+
+## Fix
+
+`Containment` climbs once from all of a supply's uses. After a long climb it spends about as much again on keeping the products of parts that several climbs have met.

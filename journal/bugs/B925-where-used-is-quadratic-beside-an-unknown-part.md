@@ -1,10 +1,8 @@
 # B925: `where-used` is quadratic if a much-used part has unknown contents
 
-- Status: open
+- Status: mended
 - Promises: P50, P74
-- Tests: stress/where_used_is_quadratic_beside_an_unknown_part.py
-- Kind: crash
-- Symptom: `where-used` is quadratic if a much-used part has unknown contents.
+- Tests: FormWorkTest.aRecallLooksOnceAtAMuchUsedPartWithUnknownContents
 
 ## How it showed
 
@@ -15,3 +13,7 @@ An independent test of size and load found it at a82eeb51. It needs plain use.
 ## Cause
 
 WhereUsed.java:300 calls `doubtAbout(cause)` for every row, and each call lists all the cause's uses again, in `Bills.supplies`. Keep each cause's doubt.
+
+## Fix
+
+`WhereUsed` keeps each cause's words.

@@ -1,10 +1,8 @@
 # B926: `expiring` computes on after its verdict, and retries can kill the node
 
-- Status: open
+- Status: mended
 - Promises: P53, P54, P55, P90
 - Tests: stress/expiring_outlives_its_verdict.py
-- Kind: crash
-- Symptom: `expiring` computes on after its verdict, and retries can kill the node.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A peer with one dated rule asks `expiring`, for 250,000 parts and 3,650 days. Af
 ## Cause
 
 Foresight.java:59 judges every part on every day, inside `summary.cursor` (SummaryAnswer.java:178), which heeds no cancellation. Test for it there, and close the account only when the thread ends.
+
+## Fix
+
+Judging, looking ahead and climbing spend fuel, and `SummaryAnswer` ends them once the request is cancelled or late.

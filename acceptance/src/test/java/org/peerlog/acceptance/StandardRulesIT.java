@@ -331,12 +331,12 @@ class StandardRulesIT {
   void anImportedBillFromNonMembersCanBeAuditedAndAddedUp() throws Exception {
     assertThat(rows(form("c", "upstream", "board").expect(0)))
         .contains("chip,c,bought from non-member Chips Inc.,,,,finding,");
-    assertThat(rows(form("c", "quantities", "board").expect(3)))
+    assertThat(rows(form("c", "quantities", "board").expect(6)))
         .contains("chip,c,\"no total: at least 4, but ghost from b has no bill and is not raw\"");
     cluster.owner("b").write(new Changes().add("raw", "ghost").add("raw", "good "));
     try {
       assertThat(rows(form("c", "quantities", "board").expect(0)))
-          .contains("chip,c,4", "tape,non-member 3M,2", "tape,non-member Tesa,2");
+          .contains("chip,c,4", "tape,a,4", "good,b,2");
     } finally {
       cluster.owner("b").write(new Changes().remove("raw", "ghost").remove("raw", "good "));
     }
@@ -345,7 +345,7 @@ class StandardRulesIT {
   @Test
   void aMembersOwnRelationsMayHaveTheNamesThatTheFormsUse() throws Exception {
     var where = rows(form("c", "where-used", "good", "b").expect(0));
-    var totals = rows(form("c", "quantities", "board").expect(3));
+    var totals = rows(form("c", "quantities", "board").expect(6));
     String rules = cluster.owner("b").rules();
     String theirs = cluster.owner("c").rules();
     String own =
@@ -354,7 +354,7 @@ class StandardRulesIT {
     cluster.owner("c").installRules(theirs + own);
     try {
       assertThat(rows(form("c", "where-used", "good", "b").expect(0))).isEqualTo(where);
-      assertThat(rows(form("c", "quantities", "board").expect(3))).isEqualTo(totals);
+      assertThat(rows(form("c", "quantities", "board").expect(6))).isEqualTo(totals);
     } finally {
       cluster.owner("b").installRules(rules, InstallFlag.DISCARD_OWN_RULES);
       cluster.owner("c").installRules(theirs, InstallFlag.DISCARD_OWN_RULES);
@@ -377,7 +377,14 @@ class StandardRulesIT {
     return Launcher.run(Stream.concat(common, Stream.of(words)).toArray());
   }
 
+  /** Without the reasons and whether a row is settled, which the forms' own tests check. */
   private static List<String> rows(Launcher.Result result) {
-    return result.out().replace("\"\"", "").lines().skip(1).toList();
+    return result
+        .out()
+        .replace("\"\"", "")
+        .replaceAll("(?m),[a-z_ ]*,(yes|no)$", "")
+        .lines()
+        .skip(1)
+        .toList();
   }
 }

@@ -240,7 +240,7 @@ final class Bills {
       if (nonMemberOf(use) instanceof Value supplier) {
         bought.computeIfAbsent(supplier, _ -> new IntArrayList()).add(use);
         isResold |= assemblyOf(use) == part && !hasLines(part);
-      } else {
+      } else if (assemblyOf(use) != part || hasLines(part)) { // Such a line alone is no bill.
         made.add(use);
       }
     }

@@ -211,7 +211,7 @@ class AcceptedFindingsTest {
         .startsWith("certified", "AS9100", "2030-01-01");
     String late = door + "coming_line(door, clip, a, 2027-01-04).";
     assertThat(door(late).of("door"))
-        .startsWith("its bill changed on 2027-01-04, and has not been loaded since");
+        .startsWith("its bill changed on 2027-01-04 and has not been loaded since");
     assertThat(total(late, "pin")).startsWith("no total");
     assertThat(door(late + "bom(door, clip, a, 1).").of("door")).contains("pass");
   }

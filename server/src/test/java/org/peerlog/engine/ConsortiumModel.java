@@ -128,7 +128,7 @@ final class ConsortiumModel {
     Set<String> all = new TreeSet<>(part.equals(product) ? Set.of("") : Set.of());
     inside(product).stream()
         .flatMap(each -> bill(each).stream())
-        .filter(line -> line.part.equals(part))
+        .filter(line -> line.part.equals(part) && hasBill(line.assembly))
         .forEach(line -> all.add(line.nonMember));
     if (hasBill(part) && !hasOtherParts(part)) {
       all.remove(""); // It is only resold.

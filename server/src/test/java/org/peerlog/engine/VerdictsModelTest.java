@@ -26,7 +26,8 @@ import org.peerlog.engine.ConsortiumModel.Part;
 
 /**
  * The forms, the command line, the report and the monitor against one {@link ConsortiumModel}, over
- * several nights. {@code -Dforms.seeds=5000} tries more than the usual few.
+ * several nights. {@code -Dforms.seeds=5000} tries more than the usual few, and {@code -Dseed=7}
+ * replays one.
  */
 @Tag("long")
 @SuppressWarnings("NullAway.Init") // Set as the test begins.
@@ -45,7 +46,9 @@ class VerdictsModelTest {
   private record Supply(Part part, String supplier) {}
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("forms.seeds", 25));
+    return Integer.getInteger("seed") instanceof Integer seed
+        ? IntStream.of(seed)
+        : IntStream.range(0, Integer.getInteger("forms.seeds", 25));
   }
 
   @ParameterizedTest(name = "seed {0}")

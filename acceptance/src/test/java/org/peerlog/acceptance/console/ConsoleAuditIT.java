@@ -270,7 +270,7 @@ class ConsoleAuditIT extends ConsoleFixture {
     List<String> csv = Files.readAllLines(console.export("CSV", downloads));
     Path record = console.export("audit record", downloads);
     assertThat(csv.getFirst())
-        .isEqualTo("\uFEFFPart,Maker,Status,Standard,Expires,Basis,Result,Note");
+        .isEqualTo("\uFEFFPart,Maker,Status,Standard,Expires,Basis,Result,Note,Reasons,Settled");
     assertThat(csv.subList(1, csv.size())).containsExactlyInAnyOrderElementsOf(expected);
 
     Object[] renewal = {"HONEYCOMB", "AS9100", "2999-01-01"};

@@ -75,11 +75,11 @@ record Form(JsonNode saved, Map<String, String> values) {
     var words = new StringJoiner(" ");
     if (findings > 0 && saved.has("recall")) {
       words.add(
-          "FINDINGS: %s%s, the part itself and %,d affected. This covers the products of %s."
+          "FINDINGS: %s%,d, the part itself and %s affected. This covers the products of %s."
               .formatted(
                   atLeast,
-                  Screen.count(findings, "row"),
-                  findings - 1,
+                  findings,
+                  Screen.count(findings - 1, "row"),
                   verdict.covers().isEmpty() ? "nobody" : String.join(", ", verdict.covers())));
     } else if (findings > 0) {
       String label = flag.path("label").asText(flag.path("equals").asText("flagged"));

@@ -257,7 +257,9 @@ public final class Feed {
         sheet.layout().isIndented()
             ? indented.computeIfAbsent(sheet.relation(), _ -> new IndentedBills(mistakes))
             : null;
-    new SheetReader(sheet, reader, output, options, tables, bills, units).readAll(mistakes);
+    var coming = new ComingLines(sheet, declared);
+    new SheetReader(sheet, reader, output, options, tables, bills, units).readAll(mistakes, coming);
+    coming.sendTo(output);
     if (!reader.ignored().isEmpty()) {
       remarks.add(sheet.input().name(), 0, "ignoring the columns " + ignoredColumns(reader));
     }

@@ -55,6 +55,7 @@ final class RowReader {
   private final List<RowFilter> filters = new ArrayList<>();
   private final LeftOutLines leftOut = new LeftOutLines();
 
+  private @Nullable Date comingStart;
   private int levelPlace = -1;
   private int perPlace = -1;
   private List<Integer> unitPlaces = List.of();
@@ -154,6 +155,11 @@ final class RowReader {
     return false;
   }
 
+  /** The first day of a row that {@link #isLeftOut} because that is still to come. */
+  @Nullable Date comingStart() {
+    return comingStart;
+  }
+
   int line() {
     return csv.line();
   }
@@ -214,6 +220,7 @@ final class RowReader {
 
   /** Whether the mapping file leaves this row out, by a value or by its dates. */
   boolean isLeftOut() {
+    comingStart = null;
     refuseSwallowedRows();
     Fuel.spend(filters.size() + unitPlaces.size(), 0);
     for (RowFilter filter : filters) {
@@ -234,6 +241,7 @@ final class RowReader {
     shape.check();
     if (validity.whyInvalid() instanceof String reason) {
       leftOut.add(line(), reason);
+      comingStart = validity.comingStart();
       return true;
     }
     for (RowFilter filter : filters) {

@@ -1,5 +1,7 @@
 package org.peerlog.feed.csv;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.BitSet;
@@ -7,10 +9,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.client.StandardRules;
 import org.peerlog.language.ast.Declaration.Column;
 import org.peerlog.memory.Fuel;
+import org.peerlog.value.Date;
 import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Value;
 
@@ -64,16 +68,16 @@ final class SheetReader {
     this.sink = new UnitSections(output, sheet, options, this::unitOf);
   }
 
-  void readAll(Notes mistakes) throws IOException {
+  void readAll(Notes mistakes, ComingLines coming) throws IOException {
     if (bills != null) {
       bills.startFile(sheet.input().name(), sink);
     }
     while (reader.next()) {
       try {
         if (bills == null) {
-          readFlat();
+          readFlat(coming);
         } else {
-          readIndented(bills);
+          readIndented(bills, coming);
         }
       } catch (BadFieldException e) {
         mistakes.add(sheet.input().name(), reader.line(), String.valueOf(e.getMessage()));
@@ -85,8 +89,9 @@ final class SheetReader {
     sink.flush();
   }
 
-  private void readFlat() throws IOException {
+  private void readFlat(ComingLines coming) throws IOException {
     if (reader.isLeftOut()) {
+      noteIfComing(() -> tables.number(reader.valueOf(assembly)), coming);
       return;
     }
     @Nullable Value[] row = reader.values();
@@ -96,13 +101,28 @@ final class SheetReader {
     sink.accept(reader.line(), finish(row));
   }
 
+  /** A product's own row in an indented bill stands for all the lines below it. */
+  private void noteIfComing(Supplier<Value> parent, ComingLines coming) {
+    if (coming.areStored() && supplier >= 0 && reader.comingStart() instanceof Date day) {
+      Value number = reader.valueOf(part);
+      Value vendor = reader.valueOf(supplier);
+      if (vendor.equals(reader.fallback(supplier))
+          && tables.supplierOf(number) instanceof Value listed) {
+        vendor = listed;
+      }
+      Value name = tables.supplier(vendor);
+      coming.accept(
+          reader.line(), new Value[] {parent.get(), tables.numberAt(name, number), name, day});
+    }
+  }
+
   private Value assemblyNumber(Value written) {
     Value number = tables.number(written);
     tables.storedUnder(written, number);
     return number;
   }
 
-  private void readIndented(IndentedBills bills) throws IOException {
+  private void readIndented(IndentedBills bills, ComingLines coming) throws IOException {
     int depth;
     try {
       depth = IndentedBills.depth(reader.level(), sheet.layout());
@@ -128,6 +148,9 @@ final class SheetReader {
       return;
     }
     if (reader.isLeftOut()) {
+      noteIfComing(
+          () -> depth == 0 ? tables.number(reader.valueOf(part)) : requireNonNull(bills.parent()),
+          coming);
       return;
     }
     if (depth == 0) {

@@ -44,7 +44,7 @@ final class Validity {
   /** Watches a column that is not read, and says so, if its name is like that of a bound. */
   boolean suspect(int place) {
     String name = ColumnNames.letters(csv.nameOf(place));
-    boolean isStart = START.matcher(name).matches();
+    boolean isStart = START.matcher(name).matches() && !name.equals("valid");
     return (isStart || END.matcher(name).matches())
         && bounds.add(new Bound(place, isStart ? Layout.VALID_FROM : Layout.VALID_TO, false));
   }
@@ -73,6 +73,19 @@ final class Validity {
             ("%s is \"%s\", so this line may not be valid today; in the mapping file, say either"
                     + " columns.%s = \"%s\" or ignore = [\"%s\"]")
                 .formatted(column, field, bound.role, column, column));
+      }
+    }
+    return null;
+  }
+
+  /** The current row's first day, if the mapping gives one and it is still to come. */
+  @Nullable Date comingStart() {
+    for (Bound bound : bounds) {
+      if (bound.isMapped
+          && bound.role.equals(Layout.VALID_FROM)
+          && layout.dates().tryToRead(csv.value(bound.place)) instanceof Date day
+          && !admitsToday(bound.role, day)) {
+        return day;
       }
     }
     return null;

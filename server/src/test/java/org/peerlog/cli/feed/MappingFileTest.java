@@ -87,6 +87,19 @@ class MappingFileTest {
   }
 
   @Test
+  void aLineForALaterDayIsNotedUntilAFileGivesIt() throws IOException {
+    acme.map(INDENTED + "bom.columns.valid_from = From");
+    acme.file(
+        "bom.csv",
+        "Level,part,quantity,From\n0,DOOR,,\n1,HINGE,2,\n2,00417,4,\n1,00417,1,2025-02-01\n");
+    acme.run("sync", "--today", "2025-01-31").expect(0);
+    assertThat(acme.audit("DOOR"))
+        .containsEntry("DOOR", "its bill changed on 2025-02-01 and has not been loaded since");
+    acme.run("sync").expect(0);
+    assertThat(acme.audit("DOOR")).containsEntry("DOOR", "certified");
+  }
+
+  @Test
   void aLineThatHasEndedTakesAllBelowItAlong() throws IOException {
     acme.map(INDENTED + "bom.columns.valid_before = Until\ndates = \"M/d/yyyy\"");
     acme.file(
