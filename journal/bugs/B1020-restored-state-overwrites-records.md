@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P112, P186
-- Tests: MonitorTest.anOldStateIsRefusedAndAKilledRunsFilesAreNot
+- Tests: MonitorTest
 
 ## How it showed
 
@@ -17,3 +17,5 @@ Digest 1 tells of PIN, and digest 2 resolves it. `state.json` is then damaged. T
 ## Fix
 
 A digest gets its numbered name only after the state that counts it is saved. So a later digest proves the state to be old, and the run is refused. A record is never replaced.
+
+Shown by `MonitorTest.anOldStateIsRefusedAndAKilledRunsFilesAreNot`.

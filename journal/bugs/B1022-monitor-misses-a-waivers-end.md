@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P112, P186
-- Tests: MonitorTest.anUnknownSupplierHidesNothingAboutANonMembersPart
+- Tests: MonitorTest
 
 ## How it showed
 
@@ -17,3 +17,5 @@ HATCH has an unknown supplier, so portfolios are incomplete. In DOOR, PIN's waiv
 ## Fix
 
 Accepted rows say whether they are [settled](../reasons.md) too, and the monitor warns of those.
+
+Shown by `MonitorTest.anUnknownSupplierHidesNothingAboutANonMembersPart`.

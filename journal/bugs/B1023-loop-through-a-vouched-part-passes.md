@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P137
-- Tests: AcceptedFindingsTest.aBuyersWordDoesNotCloseALoopThatLeadsToNothing
+- Tests: AcceptedFindingsTest
 
 ## How it showed
 
@@ -17,3 +17,5 @@ DOOR's only line is PAINTED, from a subcontractor that acme vouches for. PAINTED
 ## Fix
 
 A buyer's word does not accept a part whose own bill leads only round a loop. A waiver does, and the row's status then shows the loop.
+
+Shown by `AcceptedFindingsTest.aBuyersWordDoesNotCloseALoopThatLeadsToNothing`.

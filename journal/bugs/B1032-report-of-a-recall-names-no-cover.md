@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P146
-- Tests: OneVerdictTest.aRecallsReportHasItsCountAndSaysWhomItCovers
+- Tests: OneVerdictTest
 
 ## How it showed
 
@@ -17,3 +17,5 @@ Acme asks where Rivet Co's PIN is used. The command says that this covers only a
 ## Fix
 
 The part's own row has a column `Covers`, so the members are signed with the rows. The report and `verify --offline` name them.
+
+Shown by `OneVerdictTest.aRecallsReportHasItsCountAndSaysWhomItCovers`.

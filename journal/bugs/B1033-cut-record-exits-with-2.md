@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P111
-- Tests: OneVerdictTest.aFileThatWasCutShortIsNotAsItWasSigned
+- Tests: OneVerdictTest
 
 ## How it showed
 
@@ -17,3 +17,5 @@ A record and its report each lose their last 40 bytes. Both give the exit code f
 ## Fix
 
 With `--offline`, any readable file that is not a sound record exits with 5.
+
+Shown by `OneVerdictTest.aFileThatWasCutShortIsNotAsItWasSigned`.

@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P148
-- Tests: MonitorTest.aDigestSaysWhenEachMemberLastWrote
+- Tests: MonitorTest
 
 ## How it showed
 
@@ -17,3 +17,5 @@ It was not built.
 ## Fix
 
 From wire version 18, a site's first report of a peer says when its version was first served. That is five bytes for each peer. A form's verdict gives the times as `written_at`, and the command line, the monitor and the console name each member that has written nothing for four days. Any write counts, also new rules. A node of 0.2.0 gives no time, and a record holds none.
+
+Shown by `MonitorTest.aDigestSaysWhenEachMemberLastWrote`.

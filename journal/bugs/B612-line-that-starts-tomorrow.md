@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P74, P147, P166
-- Tests: AcceptedFindingsTest.aBillIsAFindingFromTheDayOfALineThatItLacks, MappingFileTest.aLineForALaterDayIsNotedUntilAFileGivesIt
+- Tests: AcceptedFindingsTest, MappingFileTest
 
 ## How it showed
 
@@ -17,3 +17,5 @@ Validity.java filters at load time.
 ## Fix
 
 A load stores the lines that start later in `coming_line`. While `bom` lacks one, `evidence` has a row with its day. From that day the assembly is a finding and there are no totals, and `expiring` tells of it before. An origin of 0.2.0 then sees conflicting evidence, so it passes nothing either. The member needs the new standard rules. A line that only ends, or changes its quantity, is not noted.
+
+Shown by `AcceptedFindingsTest.aBillIsAFindingFromTheDayOfALineThatItLacks` and `MappingFileTest.aLineForALaterDayIsNotedUntilAFileGivesIt`.

@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P106, P143
-- Tests: OneVerdictTest.aFindingWhoseProductsFillSeveralRowsCountsOnce
+- Tests: OneVerdictTest
 
 ## How it showed
 
@@ -17,3 +17,5 @@ Portfolio.java:192 continues a list over 8 KiB in further rows, and each is coun
 ## Fix
 
 A row that only continues a list of products is not counted, in the verdict or in a record.
+
+Shown by `OneVerdictTest.aFindingWhoseProductsFillSeveralRowsCountsOnce`.

@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P96
-- Tests: StoredUnitsTest.twoBuyersOfOnePartInDifferentUnitsGetNoTotal
+- Tests: StoredUnitsTest
 
 ## How it showed
 
@@ -17,3 +17,5 @@ QueryCommand.java:78.
 ## Fix
 
 A complete answer that lacks a total exits with 6.
+
+Shown by `StoredUnitsTest.twoBuyersOfOnePartInDifferentUnitsGetNoTotal`.

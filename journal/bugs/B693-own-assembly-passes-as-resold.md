@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P72, P142
-- Tests: AcceptedFindingsTest.aPartIsResoldOnlyIfItsBillHasNothingElse
+- Tests: AcceptedFindingsTest
 
 ## How it showed
 
@@ -17,3 +17,5 @@ Bills.java:238 sets `isResold` if any line names the part itself, and line 245 t
 ## Fix
 
 A part is resold only if its bill has nothing but that part. Any other is also made, and that supply is the finding `its maker buys this number from a non-member`, whatever its certificate.
+
+Shown by `AcceptedFindingsTest.aPartIsResoldOnlyIfItsBillHasNothingElse`.

@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P112
-- Tests: MonitorTest.anUnknownSupplierHidesNothingAboutANonMembersPart
+- Tests: MonitorTest
 
 ## How it showed
 
@@ -17,3 +17,5 @@ PortfolioRow.java:33: `OWN_FAULT` lacks `bought from …`, which the buyer itsel
 ## Fix
 
 The form says which rows are [settled](../reasons.md), and the monitor no longer matches words.
+
+Shown by `MonitorTest.anUnknownSupplierHidesNothingAboutANonMembersPart`.

@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P112, P137
-- Tests: MonitorTest.aLostBillResolvesNothingInsideItButARepairElsewhereIsTold, AcceptedFindingsTest.aWaivedPartShowsThatItsBillIsMissing
+- Tests: MonitorTest, AcceptedFindingsTest
 
 ## How it showed
 
@@ -17,3 +17,5 @@ Judgement.java:320 gives only the first reason, and line 232 waives it. The manu
 ## Fix
 
 An outcome has [all its reasons](../reasons.md), and an accepted row's status shows each. The waiver still accepts the part, as the interface says. The monitor keeps a finding open while a part whose contents have since become unknown may hide it, and the console calls it out of sight.
+
+Shown by `MonitorTest.aLostBillResolvesNothingInsideItButARepairElsewhereIsTold` and `AcceptedFindingsTest.aWaivedPartShowsThatItsBillIsMissing`.

@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P74, P147
-- Tests: AcceptedFindingsTest.anAcceptedPartIsDueWhenADatedRuleEndsWhatItRestsOn
+- Tests: AcceptedFindingsTest
 
 ## How it showed
 
@@ -17,3 +17,5 @@ Judgement.java:250 uses today's accepted standards for a vouched part, and never
 ## Fix
 
 `Foresight` follows a buyer's word day by day, as it does a pass, if the origin or the buyer has dated rules. It does the same for waivers that a dated rule gives.
+
+Shown by `AcceptedFindingsTest.anAcceptedPartIsDueWhenADatedRuleEndsWhatItRestsOn`.

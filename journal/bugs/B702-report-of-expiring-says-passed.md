@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P183, P143
-- Tests: OneVerdictTest.aPartThatExpiresIsNeitherAFindingNorAPass
+- Tests: OneVerdictTest
 
 ## How it showed
 
@@ -17,3 +17,5 @@ Conclusion.java:19 and ReportPage.java:110 read only `Result`, while cli/query/F
 ## Fix
 
 The verdict counts `findings` and `expiring` apart, and every client shows both. Reports have a second layout, which lists such parts as expiring. Those in the first still verify.
+
+Shown by `OneVerdictTest.aPartThatExpiresIsNeitherAFindingNorAPass`.

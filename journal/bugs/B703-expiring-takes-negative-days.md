@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P147
-- Tests: AcceptedFindingsTest.aPeriodCannotBeNegative
+- Tests: AcceptedFindingsTest
 
 ## How it showed
 
@@ -17,3 +17,5 @@ form/Form.java:316 takes any whole number, for `portfolio-expiring` too. Refuse 
 ## Fix
 
 `Form` refuses a period below 0, for every form that looks ahead.
+
+Shown by `AcceptedFindingsTest.aPeriodCannotBeNegative`.

@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P75, P138
-- Tests: AcceptedFindingsTest.totalsFollowASubcontractedBillAndStopAtAMemberInOutside
+- Tests: AcceptedFindingsTest
 
 ## How it showed
 
@@ -17,3 +17,5 @@ QuantityTotals.java:340 takes the buyer's `raw`, or its bill, for the member's p
 ## Fix
 
 A line from a member that its buyer lists in `outside` makes the part's contents unknown, whatever the buyer says of it. No part then has a total.
+
+Shown by `AcceptedFindingsTest.totalsFollowASubcontractedBillAndStopAtAMemberInOutside`.

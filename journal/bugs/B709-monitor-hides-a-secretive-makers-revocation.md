@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P112, P151
-- Tests: VerdictsModelTest.everyFormAndClientAgreesWithTheModel, audits/monitor_hides_a_secretive_makers_revocation.py
+- Tests: VerdictsModelTest, audits/monitor_hides_a_secretive_makers_revocation.py
 
 ## How it showed
 
@@ -17,3 +17,5 @@ cli/monitor/Comparison.java:49 drops every row of a maker named in `missing`, th
 ## Fix
 
 The form says which rows are [settled](../reasons.md), and the monitor tells those, whoever is missing.
+
+Shown by `VerdictsModelTest.everyFormAndClientAgreesWithTheModel`.

@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P74, P147
-- Tests: AcceptedFindingsTest.noWaiverHidesAComingChangeOfBill
+- Tests: AcceptedFindingsTest
 
 ## How it showed
 
@@ -17,3 +17,5 @@ Judgement.java:232 waives `its bill changes on …`, and takes the waiver's last
 ## Fix
 
 `Foresight.watchBill` looks for a change of bill in every part that passes or is accepted, and no waiver closes what it finds.
+
+Shown by `AcceptedFindingsTest.noWaiverHidesAComingChangeOfBill`.

@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P72, P136
-- Tests: FormsTest.theCertificateShownIsTheOneThatTheStatusSpeaksOf
+- Tests: FormsTest
 
 ## How it showed
 
@@ -17,3 +17,5 @@ standard.dl:91 takes the last objection in the alphabet. Leave out a revocation 
 ## Fix
 
 The standard rules give no objection for a revocation after which an accepted certificate was issued.
+
+Shown by `FormsTest.theCertificateShownIsTheOneThatTheStatusSpeaksOf`.

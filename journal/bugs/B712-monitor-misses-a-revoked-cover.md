@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P112
-- Tests: MonitorTest.aPartThatComesToRestOnItsWaiverAloneIsTold
+- Tests: MonitorTest
 
 ## How it showed
 
@@ -17,3 +17,5 @@ cli/monitor/Comparison.java:118 ignores the note and the last day, and a non-mem
 ## Fix
 
 The monitor compares a row's reasons, and an accepted row's note. A part that has lost its buyer's word has `not_vouched_for`, under any release's rules. An expiring part's new products are told too.
+
+Shown by `MonitorTest.aPartThatComesToRestOnItsWaiverAloneIsTold`.

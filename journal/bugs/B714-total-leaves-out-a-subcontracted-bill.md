@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P75
-- Tests: AcceptedFindingsTest.totalsFollowASubcontractedBillAndStopAtAMemberInOutside
+- Tests: AcceptedFindingsTest
 
 ## How it showed
 
@@ -17,3 +17,5 @@ DossierRules.java:127 and 134 stop at `makes(C)`, while `source` goes on. `Bough
 ## Fix
 
 In the standard rules, a row in `part` no longer makes a bought part's bill that of a namesake. `makes` needs it to be a product, or used as the member's own, or built from the bought one. So totals follow the bill. The buyer must run `rules upgrade`: the origin can't tell the two cases apart.
+
+Shown by `AcceptedFindingsTest.totalsFollowASubcontractedBillAndStopAtAMemberInOutside`.

@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P106
-- Tests: OneVerdictTest.aProofGoesThroughTheLineOfTheSupplierThatItsRowNames
+- Tests: OneVerdictTest
 
 ## How it showed
 
@@ -17,3 +17,5 @@ TAPE comes from Stickwell for DOOR, and from Tapeco for HATCH. The proof of the 
 ## Fix
 
 If a part has several suppliers, `Grounds` proves a line that names the row's, the way down to that line, and only the evidence that is about that supplier.
+
+Shown by `OneVerdictTest.aProofGoesThroughTheLineOfTheSupplierThatItsRowNames`.

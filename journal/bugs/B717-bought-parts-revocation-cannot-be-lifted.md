@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P140
-- Tests: AcceptedFindingsTest.aNonMembersRevocationIsShownUntilALaterCertificateLiftsIt
+- Tests: AcceptedFindingsTest
 
 ## How it showed
 
@@ -17,3 +17,5 @@ standard.dl:147: `vouched_for` ends at every revocation, and a bought part's own
 ## Fix
 
 In the standard rules, a non-member's site certificate counts again while a later certificate of the part, to the same standard, holds. Until then the row says `revoked on …`.
+
+Shown by `AcceptedFindingsTest.aNonMembersRevocationIsShownUntilALaterCertificateLiftsIt`.

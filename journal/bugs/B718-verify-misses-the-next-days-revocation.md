@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P98
-- Tests: OneVerdictTest.verifyWarnsOfWhatHasFailedSinceTheRecordsDay
+- Tests: OneVerdictTest
 
 ## How it showed
 
@@ -17,3 +17,5 @@ A portfolio passes and is recorded. The next day PIN is revoked, and the audit f
 ## Fix
 
 `verify` asks the latest versions about the record's day, and then about today.
+
+Shown by `OneVerdictTest.verifyWarnsOfWhatHasFailedSinceTheRecordsDay`.

@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P102, P215
-- Tests: OneVerdictTest.aRecallsReportHasItsCountAndSaysWhomItCovers, clients/console_and_report_count_differently.py
+- Tests: OneVerdictTest, clients/console_and_report_count_differently.py
 
 ## How it showed
 
@@ -17,3 +17,5 @@ console/answer/view.js:123 prefers its own count to the verdict's, and flag.js:1
 ## Fix
 
 The console shows the verdict's `findings`, `accepted` and `expiring`. A recall's count has the part itself everywhere, and says so.
+
+Shown by `OneVerdictTest.aRecallsReportHasItsCountAndSaysWhomItCovers`.

@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P53, P54, P90, P145
-- Tests: FormWorkTest.aPortfolioMakesTheRowsOfOneSupplierAtATime
+- Tests: FormWorkTest
 
 ## How it showed
 
@@ -17,3 +17,5 @@ Portfolio.java:91. An iterator over `mapMulti` buffers all the rows of one part 
 ## Fix
 
 `Portfolio` finds one finding's products, and makes its rows, only when they are to be sent.
+
+Shown by `FormWorkTest.aPortfolioMakesTheRowsOfOneSupplierAtATime`.

@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P50, P106, P144
-- Tests: FormWorkTest.aPortfolioClimbsOnceFromAMaterialThatEveryAssemblyShares
+- Tests: FormWorkTest
 
 ## How it showed
 
@@ -17,3 +17,5 @@ An independent test of size and load found it at a82eeb51. It needs plain use.
 ## Fix
 
 `Containment` climbs once from all of a supply's uses. After a long climb it spends about as much again on keeping the products of parts that several climbs have met.
+
+Shown by `FormWorkTest.aPortfolioClimbsOnceFromAMaterialThatEveryAssemblyShares`.

@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P50, P74
-- Tests: FormWorkTest.aRecallLooksOnceAtAMuchUsedPartWithUnknownContents
+- Tests: FormWorkTest
 
 ## How it showed
 
@@ -17,3 +17,5 @@ WhereUsed.java:300 calls `doubtAbout(cause)` for every row, and each call lists 
 ## Fix
 
 `WhereUsed` keeps each cause's words.
+
+Shown by `FormWorkTest.aRecallLooksOnceAtAMuchUsedPartWithUnknownContents`.

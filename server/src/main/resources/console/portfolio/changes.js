@@ -20,7 +20,7 @@ const TONES = { new: "alert", changed: "warning", "out of sight": "warning", acc
  */
 export function changesPane(peer, findings, open) {
   const list = h("div.pane-body");
-  const input = h("input", { type: "file", accept: ".json", onchange: choose });
+  const input = h("input", { type: "file", accept: ".json,.html", onchange: choose });
 
   async function choose() {
     if (!input.files[0]) return;

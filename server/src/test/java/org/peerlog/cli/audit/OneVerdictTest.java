@@ -70,7 +70,7 @@ class OneVerdictTest {
     has(pinUntil(TODAY) + "bom(door, pin, acme, 1).");
     assertThat(
             run("query", "--record", record, "--form", "where-used", "pin", "acme").expect(0).err())
-        .contains("FINDINGS: 2 rows");
+        .contains("FINDINGS: 2, the part itself and 1 row");
     assertThat(report()).contains("it has 2 findings", "<dd>only the products of acme</dd>");
   }
 
