@@ -21,11 +21,9 @@ import org.peerlog.client.StandardRules;
 /** A command, its record's report, the check of that and a proof all tell the same story. */
 @SuppressWarnings("NullAway.Init") // Set before the tests.
 class OneVerdictTest {
-  private static final LocalDate TODAY = LocalDate.now(ZoneOffset.UTC);
-  private static final String SITE =
-      "site_certificate(%s, \"AS9100\", n, i, 2020-01-01, 2099-01-01).";
   private static InProcessCluster cluster;
 
+  private final LocalDate today = LocalDate.now(ZoneOffset.UTC);
   private final Path record;
   private final Path page;
 
@@ -46,7 +44,7 @@ class OneVerdictTest {
 
   @Test
   void aPartThatExpiresIsNeitherAFindingNorAPass() throws IOException {
-    has(pinUntil(TODAY.plusDays(5)));
+    has(pinUntil(today.plusDays(5)));
     assertThat(run("query", "--record", record, "--form", "expiring", "pin", 30).expect(0).err())
         .contains("EXPIRING: 1 row")
         .doesNotContain("FINDINGS");
@@ -56,7 +54,7 @@ class OneVerdictTest {
   @Test
   void aFindingWhoseProductsFillSeveralRowsCountsOnce() throws IOException {
     has(
-        SITE.formatted("acme")
+        "site_certificate(acme, \"AS9100\", n, i, 2020-01-01, 2099-01-01)."
             + IntStream.range(0, 200)
                 .mapToObj(n -> "part(%1$s). bom(%1$s, pin, acme, 1).".formatted("k".repeat(97) + n))
                 .collect(joining()));
@@ -67,7 +65,7 @@ class OneVerdictTest {
 
   @Test
   void aRecallsReportHasItsCountAndSaysWhomItCovers() throws IOException {
-    has(pinUntil(TODAY) + "bom(door, pin, acme, 1).");
+    has(pinUntil(today) + "bom(door, pin, acme, 1).");
     assertThat(
             run("query", "--record", record, "--form", "where-used", "pin", "acme").expect(0).err())
         .contains("FINDINGS: 2, the part itself and 1 row");
@@ -76,14 +74,14 @@ class OneVerdictTest {
 
   @Test
   void verifyWarnsOfWhatHasFailedSinceTheRecordsDay() throws IOException {
-    has(pinUntil(TODAY.minusDays(1)));
-    run("audit", "pin", "--today", TODAY.minusDays(1), "--record", record).expect(0);
+    has(pinUntil(today.minusDays(1)));
+    run("audit", "pin", "--today", today.minusDays(1), "--record", record).expect(0);
     assertThat(run("verify", record).expect(0).out()).contains("give other rows for today");
   }
 
   @Test
   void aFileThatWasCutShortIsNotAsItWasSigned() throws IOException {
-    has(pinUntil(TODAY.plusDays(5)));
+    has(pinUntil(today.plusDays(5)));
     run("audit", "pin", "--record", record).expect(0);
     for (String whole : List.of(report(), Files.readString(record))) {
       Files.writeString(record, whole.substring(0, whole.length() - 40));
