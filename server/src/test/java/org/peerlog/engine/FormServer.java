@@ -56,7 +56,7 @@ final class FormServer implements AutoCloseable {
       ByteBuffer body = ends.lines.finish(ends.end.join(), Dates.TODAY, null, false, null);
       exchange.getResponseHeaders().add("Content-Type", "application/x-ndjson");
       exchange.sendResponseHeaders(200, body.remaining());
-      exchange.getResponseBody().write(body.array(), 0, body.remaining());
+      exchange.getResponseBody().write(body.array(), body.arrayOffset(), body.remaining());
     }
   }
 
