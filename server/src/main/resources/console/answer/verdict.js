@@ -10,6 +10,7 @@ const STATES = {
   complete: ["plain", "Complete"],
   passed: ["good", "Complete"],
   findings: ["alert", "Complete, with findings"],
+  expiring: ["warning", "Complete, with parts that expire"],
   partly: ["warning", "Complete, but not every part has a total"],
   incomplete: ["warning", "Incomplete"],
   busy: ["warning", "Busy"],
@@ -34,6 +35,20 @@ const WAITS = {
   unreachable: "cannot be reached; waiting for it to come back",
   slow: "is slow to answer",
 };
+
+/** Longer than a long weekend. */
+const USUAL_SILENCE_MILLIS = 4 * 24 * 3600 * 1000;
+
+/**
+ * @param {Record<string, string>} writtenAt
+ * @returns {HTMLElement | false} the members whose feeds may have stopped
+ */
+function silentList(writtenAt) {
+  const silent = Object.entries(writtenAt)
+    .filter(([, time]) => Date.now() - Date.parse(time) > USUAL_SILENCE_MILLIS)
+    .map(([peer, time]) => ({ peer, reason: "silent", detail: `since ${time.slice(0, 10)}` }));
+  return silent.length > 0 && peerList("Silent peers", silent, { silent: "has loaded nothing" });
+}
 
 export function missingList(missing) {
   return peerList("Missing peers", missing, REASONS);
@@ -123,6 +138,7 @@ export class VerdictBanner {
       verdict && h("p", {}, askedTime(this.answer)),
       state === "running" && this.#waits,
       state === "incomplete" && missingList(verdict.missing),
+      silentList(verdict?.written_at ?? {}),
     );
     fill(this.#progress);
     fill(

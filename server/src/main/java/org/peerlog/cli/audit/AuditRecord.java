@@ -16,8 +16,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Rows;
 import org.peerlog.cli.output.Screen;
@@ -83,7 +83,23 @@ public record AuditRecord(
    * Refuses a file that is not a record, or does not match its digest. A report holds its record.
    */
   static AuditRecord read(Path file) {
-    String text = TextFiles.read(file);
+    return parse(file, TextFiles.read(file));
+  }
+
+  /**
+   * As {@link #read}, but whatever is wrong inside the file means that it is not as it was signed.
+   */
+  static AuditRecord readAsSigned(Path file) {
+    try {
+      return read(file);
+    } catch (Failure e) {
+      throw Files.isRegularFile(file) && Files.isReadable(file)
+          ? new Failure(Exit.DIFFERENT, String.valueOf(e.getMessage()))
+          : e;
+    }
+  }
+
+  private static AuditRecord parse(Path file, String text) {
     return text.stripLeading().startsWith("<")
         ? ReportPage.recordIn(file.toString(), text)
         : RecordJson.parse(file.toString(), text);
@@ -104,10 +120,12 @@ public record AuditRecord(
 
   /** The query that gives this answer again. */
   Query repetition() {
-    return (form == null ? Query.of(query) : Query.ofForm(form))
-        .with(parameters)
-        .asOf(versions)
-        .on(today);
+    return askedAfresh().asOf(versions).on(today);
+  }
+
+  /** The same question, about the latest versions and the day on which it is asked. */
+  Query askedAfresh() {
+    return (form == null ? Query.of(query) : Query.ofForm(form)).with(parameters);
   }
 
   /**
@@ -217,18 +235,11 @@ public record AuditRecord(
         peer, query, form, parameters, askedAt, today, status, missing, versions, asOf, columns);
   }
 
-  /**
-   * Rows under these columns, in the shape of this record's. Null if the columns are others. A
-   * form's record of 0.1.0 lacks the last two.
-   */
+  /** Rows under these columns, in the shape of this record's. Null if the columns are others. */
   @Nullable List<List<Object>> comparable(List<String> theirColumns, List<List<Object>> theirRows) {
-    if (theirColumns.equals(columns)) {
-      return theirRows;
-    }
-    List<String> widened = Stream.concat(columns.stream(), Stream.of("Result", "Note")).toList();
-    return form != null && theirColumns.equals(widened)
-        ? theirRows.stream().map(row -> row.subList(0, columns.size())).toList()
-        : null;
+    return theirColumns.equals(columns)
+        ? theirRows
+        : EarlierColumns.cut(this, theirColumns, theirRows);
   }
 
   /** The answer to its query, in its own columns if that can be. */
