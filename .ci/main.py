@@ -8,12 +8,11 @@ import subprocess
 import sys
 from pathlib import Path
 
-from parts import BUILD, CONFORMANCE, QUICK_BUILD, optional_parts, quick_parts, required_parts
+from parts import BUILD, CONFORMANCE, QUICK_BUILD, all_parts, quick_parts, unbuildable_parts
 from scheduler import LOGS, PRIVATE_NETWORK, Job, Part, Scheduler, say
 
 TIMES = Path(".ci/minutes.txt")
 FULL_RUN_CORES = 16  # A machine with fewer runs what it has time and cores for, and says what it left out.
-TARGET_MINUTES = 18
 LONG_MINUTES = 4
 SMALL_MACHINE_MINUTES = 65  # A run may take 90, and the recorded times are those of a fast machine.
 
@@ -25,14 +24,14 @@ def read_times() -> dict[str, float]:
 
 def record_times(jobs: list[Job]) -> None:
     times = read_times() | {job.part.name: job.minutes for job in jobs if job.passed}
-    known = {part.name for part in required_parts() + optional_parts()}
+    known = {part.name for part in all_parts()}
     lines = [f"{minutes:4.1f} {name}\n" for name, minutes in sorted(times.items()) if name in known]
     TIMES.write_text("# Only orders the parts. `.ci/run --record-times` writes it.\n" + "".join(lines))
 
 
 def in_order(parts: list[Part]) -> list[Part]:
     """Longest first, but the parts that lend come early, so that they meet those that borrow."""
-    needed = {part.after for part in parts}
+    needed = {name for part in parts for name in part.after}
 
     def rank(part: Part) -> tuple[bool, bool, float]:
         is_early = part.borrows or part.lends or part.expected_minutes >= LONG_MINUTES
@@ -42,28 +41,28 @@ def in_order(parts: list[Part]) -> list[Part]:
 
 
 def plan(names: list[str], cores: int) -> tuple[list[Part], list[Part]]:
-    """The parts to run, in order, and those for which this machine is too small."""
+    """The parts to run, in order, and those for which this machine is too small, or this clone too shallow."""
     if names == ["quick"]:
         return quick_parts(), []
     is_full_run = not names and cores >= FULL_RUN_CORES
-    required, optional, times = required_parts(is_full_run), optional_parts(), read_times()
-    for part in required + optional:
+    parts, times = all_parts(is_full_run), read_times()
+    for part in parts:
         part.expected_minutes = times.get(part.name, part.expected_minutes)
+    impossible = unbuildable_parts()
     if names:
-        if unknown := [name for name in names if not any(part.name.startswith(name) for part in required + optional)]:
+        if unknown := [name for name in names if not any(part.name.startswith(name) for part in parts)]:
             raise SystemExit(f"No part is named {', '.join(unknown)}; --list shows them.")
-        chosen = [part for part in required + optional if part.name.startswith(tuple(names))]
-        needed = {part.after for part in chosen}
-        return [part for part in required if part.name in needed and part not in chosen] + chosen, []
-    if is_full_run:
-        for part in optional:
-            part.must_end_by = TARGET_MINUTES
-        return in_order(required) + optional, []
-    for part in required + optional:
-        if part.name not in ("release", "readme", "lint"):
-            part.must_end_by = SMALL_MACHINE_MINUTES
-    parts = required + optional
-    return [part for part in parts if part.least_cores <= cores], [part for part in parts if part.least_cores > cores]
+        chosen = [part for part in parts if part.name.startswith(tuple(names))]
+        needed = {name for part in chosen for name in part.after}
+        parts = [part for part in parts if part.name in needed and part not in chosen] + chosen
+    elif is_full_run:
+        parts = in_order(parts)
+    else:
+        impossible |= {part.name for part in parts if part.least_cores > cores}
+        for part in parts:
+            if part.name not in ("release", "readme", "lint"):
+                part.must_end_by = SMALL_MACHINE_MINUTES
+    return [part for part in parts if part.name not in impossible], [part for part in parts if part.name in impossible]
 
 
 def report(jobs: list[Job], left_out: list[Part]) -> bool:
@@ -77,7 +76,7 @@ def report(jobs: list[Job], left_out: list[Part]) -> bool:
         notices += [line for line in lines if line.startswith("ATTENTION")]
     if not CONFORMANCE.exists():
         notices.append(f"ATTENTION: the conformance checks were skipped, since there is no {CONFORMANCE}")
-    notices += [f"ATTENTION: {part.name} was NOT RUN, for want of time or cores" for part in left_out]
+    notices += [f"ATTENTION: {part.name} was NOT RUN, for want of time, cores or history" for part in left_out]
     print("\n======== Summary", *notices, *jobs, sep="\n")
     held, busy = sum(job.minutes * len(job.cores) for job in jobs), sum(job.cpu_minutes for job in jobs)
     say(f"The parts held {held:.0f} core-minutes, and kept them busy for {busy:.0f}. Their logs are in {LOGS}.")
@@ -103,7 +102,7 @@ def main() -> int:
     parser.add_argument("--sequential", action="store_true", help="run one part at a time, on all the cores")
     parser.add_argument("--record-times", action="store_true", help=f"write the parts' times in {TIMES}")
     options = parser.parse_args()
-    parts, too_wide = plan(options.names, FULL_RUN_CORES if options.list else len(os.sched_getaffinity(0)))
+    parts, impossible = plan(options.names, FULL_RUN_CORES if options.list else len(os.sched_getaffinity(0)))
     if options.list:
         print(*(f"{part.cores} cores {part.expected_minutes:4.1f} min  {part.name}" for part in parts), sep="\n")
         return 0
@@ -118,11 +117,11 @@ def main() -> int:
     if not is_isolated:
         say("Network namespaces are not allowed here, so the parts run one at a time.")
     say(f"Built. Each part's log is in {LOGS}.")
-    scheduler = Scheduler(is_isolated, is_sequential=options.sequential or not is_isolated)
+    scheduler = Scheduler(is_isolated, is_sequential=options.sequential or not is_isolated, left_out=impossible)
     scheduler.run(parts)
     if options.record_times:
         record_times(scheduler.ended)
-    return 0 if report(scheduler.ended, too_wide + scheduler.left_out) else 1
+    return 0 if report(scheduler.ended, scheduler.left_out) else 1
 
 
 if __name__ == "__main__":

@@ -1,6 +1,6 @@
 """What CI builds and runs. docs/contributing.md says how to add to it."""
 
-import random
+import os
 import subprocess
 import sys
 from collections.abc import Iterator, Sequence
@@ -11,10 +11,12 @@ from scheduler import LOGS, Part
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "acceptance/cases"))
 from bugs import read_bugs
+from releases import FORMAT_ONE, RELEASE_0_1_0, RELEASE_0_2_0, home_of
 
 CONFORMANCE = Path("../shared/conformance/run.py")
+CASES = Path("acceptance/cases")
 
-LAST_BREAK = "8997f7a2"  # Release 0.1.0, which shares no wire version with later ones.
+os.environ.setdefault("PEERLOG_RELEASES", str((LOGS / "releases").resolve()))
 
 FAILSAFE = "failsafe:integration-test failsafe:verify"
 
@@ -59,14 +61,30 @@ AS_BUILT = ["env", "PEERLOG_NO_BUILD=1", "PEERLOG_NO_TRAINING=1"]
 RELEASED_PYTHON = [*AS_BUILT, f"PEERLOG={RELEASE}/peerlog", "python3", "-B", "-u"]
 BUILT_PYTHON = [*AS_BUILT, "python3", "-B", "-u"]
 
-# The operators' cases wait for states, with little load. The others judge deadlines under an attack or a crowd.
-CASE_CORES = {"operator": 2, "language": 2}
+# These folders' cases run commands or wait for states, with little load. The others judge deadlines under load.
+LIGHT_CASES = "access audits caveats clients files language membership operations operator writes".split()
+LIGHT_CASE_CORES = 2
 USUAL_CASE_CORES = 4
 CROWDED_CASE_CORES = {
+    "promises/expiring_outgrows_its_memory": 6,
     "promises/failover_is_slow_in_a_crowd": 8,
     "promises/goodput_falls_in_an_overload": 8,
     "promises/lost_packets_taken_for_load": 7,
 }
+
+# These bugs show best on nodes that start cold, so their cases get no trained cache.
+COLD_BUGS = {85, 107, 109, 110, 111, 116, 119, 120, 121}
+
+# What a case needs besides the release, by a word in its source or in a module that its folder shares.
+CASE_NEEDS = {
+    "python_client": "python-install",
+    "FORMAT_ONE": f"build-{FORMAT_ONE}",
+    "RELEASE_0_1_0": f"build-{RELEASE_0_1_0}",
+    "RELEASE_0_2_0": f"build-{RELEASE_0_2_0}",
+}
+
+# An open bug may be a hang, which must not hold its cores for long.
+OPEN_LIGHT_CASE_SECONDS, OPEN_CASE_SECONDS = 180, 300
 
 # The load simulations run in virtual time, so they can't disturb each other. The unit tests often wait for timers.
 SHARD_OPTIONS = {
@@ -135,7 +153,7 @@ def junit_parts(is_full_run: bool) -> Iterator[Part]:
     in_readme = ElementTree.parse("pom.xml").findtext("{*}properties/{*}failsafe.includes", "").split(",")
     for part in maven_parts("failsafe", FAILSAFE, process_shards, without=in_readme if is_full_run else []):
         if part.name.startswith(("acceptance", "console")):  # They start hundreds of commands.
-            part.after, part.command = "release", [*part.command, f"-Dpeerlog.installed={RELEASE}"]
+            part.after, part.command = ("release",), [*part.command, f"-Dpeerlog.installed={RELEASE}"]
         yield part
 
 
@@ -152,61 +170,97 @@ def conformance_parts() -> Iterator[Part]:
         ("limits", 6, 4, "limits"),
     ]
     for name, cores, least_cores, groups in shards if CONFORMANCE.exists() else []:
-        runner = [".ci/begin_afresh.py"] if name == "recovery" else []
-        command = [*RELEASED_PYTHON, *runner, str(CONFORMANCE), *(f"--only={group}" for group in groups.split())]
-        yield Part(f"conformance-{name}", cores, command, least_cores, after="release")
+        command = [*RELEASED_PYTHON, str(CONFORMANCE), *(f"--only={group}" for group in groups.split())]
+        yield Part(f"conformance-{name}", cores, command, least_cores, after=("release",))
+    if CONFORMANCE.exists():
+        loops = [*RELEASED_PYTHON, ".ci/untimed_loops.py", str(CONFORMANCE.with_name("loops.py"))]
+        yield Part("conformance-loops", 4, loops, least_cores=3, after=("release",))
+
+
+def promise_part(name: str, scenario: str, seed: int, python: Sequence[str] = RELEASED_PYTHON) -> Part:
+    check = ["acceptance/promise-check/check.py", scenario, f"--seed={seed}", "--as-listed"]
+    command = [*python, *check, f"--keep={LOGS}/promises-{name}"]
+    return Part(f"promises-{name}", 6, command, least_cores=6, after=("release",))
 
 
 def promise_parts() -> Iterator[Part]:
     """The seeds are fixed, so that a change is judged on the faults that the code before it withstood."""
-    faults = enumerate(["crash", "disk", "power", "network", "move", "three-copies"], start=5201)
-    for seed, scenario in [*faults, (5206, "upgrade")]:
-        check = ["acceptance/promise-check/check.py", scenario, f"--seed={seed}", "--as-listed"]
-        command = [*RELEASED_PYTHON, *check, f"--keep={LOGS}/promises-{scenario}"]
-        yield Part(f"promises-{scenario}", 6, command, least_cores=6, after="release")
+    seeds = {"crash": 5201, "disk": 5202, "power": 5203, "network": 5204, "move": 5205, "three-copies": 5206}
+    for test in (Path(test) for bug in read_bugs() if bug.is_open for test in bug.tests):
+        if test.parent.name == "promise-check" and test.name != "upgrade":
+            seeds.setdefault(test.name, 5207)
+    for scenario, seed in seeds.items():
+        yield promise_part(scenario, scenario, seed)
+    yield promise_part("next-release", "upgrade", 5206)
+    builds = [f"PEERLOG={home_of(RELEASE_0_2_0)}/peerlog", f"PEERLOG_NEXT={RELEASE}/peerlog"]
+    upgrade = promise_part("upgrade", "upgrade", 5206, ["env", *builds, *BUILT_PYTHON])
+    upgrade.after += (f"build-{RELEASE_0_2_0}",)
+    yield upgrade
+
+
+def old_build_parts() -> Iterator[Part]:
+    """The last release is trained, since the rolling upgrade from it judges deadlines."""
+    for commit, command in {FORMAT_ONE: "--version", RELEASE_0_1_0: "--version", RELEASE_0_2_0: "train"}.items():
+        build = ["python3", "-B", str(CASES / "releases.py"), commit, command]
+        yield Part(f"build-{commit}", 2, build, needs_registries=True)
+
+
+def unbuildable_parts() -> set[str]:
+    """The builds of commits that a shallow clone lacks."""
+
+    def is_absent(commit: str) -> bool:
+        return subprocess.run(["git", "cat-file", "-e", commit], capture_output=True, check=False).returncode != 0
+
+    return {part.name for part in old_build_parts() if is_absent(part.name.removeprefix("build-"))}
 
 
 def upgrade_parts() -> Iterator[Part]:
     demo = "acceptance/upgrade/installed_demo.sh"
-    yield Part("install-packages", 2, [demo, "archive", "deb"], after="release")
+    yield Part("install-packages", 2, [demo, "archive", "deb"], after=("release",))
     if Path(".git").exists():
         yield Part("install-clone", 2, [demo, "clone"], needs_registries=True)
-    # A shallow clone lacks the commit.
-    if subprocess.run(["git", "cat-file", "-e", LAST_BREAK], capture_output=True, check=False).returncode == 0:
-        cross = [*RELEASED_PYTHON, "acceptance/upgrade/across_a_break.py", LAST_BREAK, "--base-port=7500"]
-        yield Part("upgrade-across-a-break", 2, cross, after="release", needs_registries=True)
+    # That release shares no wire version with later ones.
+    cross = ["acceptance/upgrade/across_a_break.py", f"{home_of(RELEASE_0_1_0)}/peerlog", "--base-port=7500"]
+    yield Part("upgrade-across-a-break", 2, [*RELEASED_PYTHON, *cross], after=("release", f"build-{RELEASE_0_1_0}"))
     yield Part("monitoring", 1, ["tools/check-monitoring"], needs_registries=True)
 
 
-def case_parts(of_open_bugs: bool) -> list[Part]:
-    """Open bugs' cases get no trained cache, since some of those bugs need a cold start."""
-    tests = [test for bug in read_bugs() if bug.is_open == of_open_bugs for test in bug.tests]
-    parts = []
-    for case in dict.fromkeys(test.removesuffix(".py") for test in tests if test.endswith(".py")):
-        cores = CROWDED_CASE_CORES.get(case) or CASE_CORES.get(case.split("/")[0], USUAL_CASE_CORES)
-        runner = ["acceptance/cases/run.py", "--as-listed", f"--cores={cores}", case]
-        name = f"{'open' if of_open_bugs else 'case'}-{case.replace('/', '-')}"
+def needs_of(case: str) -> list[str]:
+    file = CASES / f"{case}.py"
+    source = "".join(path.read_text() for path in (file, *file.parent.glob("_*.py")) if path.exists())
+    return [part for word, part in CASE_NEEDS.items() if word in source]
+
+
+def case_parts(of_open_bugs: bool) -> Iterator[Part]:
+    bugs = [bug for bug in read_bugs() if bug.is_open == of_open_bugs]
+    cases = {test.removesuffix(".py"): bug for bug in bugs for test in bug.tests if test.endswith(".py")}
+    for case, bug in cases.items():
+        is_light = case.split("/")[0] in LIGHT_CASES
+        cores = LIGHT_CASE_CORES if is_light else CROWDED_CASE_CORES.get(case, USUAL_CASE_CORES)
+        python = BUILT_PYTHON if bug.number in COLD_BUGS else RELEASED_PYTHON
+        command = [*python, str(CASES / "run.py"), "--as-listed", f"--cores={cores}", case]
         if of_open_bugs:
-            parts.append(Part(name, cores, [*BUILT_PYTHON, *runner], least_cores=cores))
-        else:
-            lends = case.split("/")[0] in CASE_CORES
-            parts.append(Part(name, cores, [*RELEASED_PYTHON, *runner], cores, after="release", lends=lends))
-    return parts
+            command.append(f"--seconds={OPEN_LIGHT_CASE_SECONDS if is_light else OPEN_CASE_SECONDS}")
+        name = f"{'open' if of_open_bugs else 'case'}-{case.replace('/', '-')}"
+        after = ("release", *needs_of(case))
+        yield Part(name, cores, command, cores, after, lends=is_light, expected_minutes=0.3 if is_light else 1.0)
 
 
-def required_parts(is_full_run: bool = False) -> list[Part]:
+def all_parts(is_full_run: bool = False) -> list[Part]:
     """The most telling come first, for a machine that has no time for all."""
     return [
         Part("release", 4, ["bash", "-c", UNPACK], least_cores=2),
         Part("readme", 2, ["bash", "-c", README], needs_registries=True),
         Part("lint", 1, ["tools/lint"], needs_registries=True),
         Part("python-install", 1, ["tools/test-python", "install"], needs_registries=True),
-        Part("python-tests", 2, [*AS_BUILT, "tools/test-python", "run"], after="python-install"),
+        Part("python-tests", 2, [*AS_BUILT, "tools/test-python", "run"], after=("python-install",)),
         *conformance_parts(),
         *sorted(junit_parts(is_full_run), key=lambda part: part.name not in ("unit", "acceptance")),
+        *old_build_parts(),
         *promise_parts(),
         *upgrade_parts(),
         *case_parts(of_open_bugs=False),
+        *case_parts(of_open_bugs=True),
     ]
 
 
@@ -217,9 +271,3 @@ def quick_parts() -> list[Part]:
     if CONFORMANCE.exists():
         parts.append(Part("quick-conformance", 2, [*BUILT_PYTHON, str(CONFORMANCE), "--programs=10"]))
     return parts
-
-
-def optional_parts() -> list[Part]:
-    """They can't fail the build. They are shuffled, so that each gets its turn in the spare time of some run."""
-    parts = case_parts(of_open_bugs=True)
-    return random.sample(parts, len(parts))

@@ -36,12 +36,12 @@ class Part:
     cores: int
     command: list[str]
     least_cores: int = 1  # With fewer, it would miss its deadlines through no fault of the code.
-    after: str | None = None  # The name of a part that must end first.
+    after: tuple[str, ...] = ()  # The names of the parts that must end first.
     needs_registries: bool = False
     lends: bool = False  # It has no close deadline, so a part that borrows may run while it waits.
     borrows: bool = False
     expected_minutes: float = 1.0
-    must_end_by: float | None = None  # If set, it only fills spare time, and is left out if it would end later.
+    must_end_by: float | None = None  # On a small machine, it is left out if it would end later.
 
     @property
     def log(self) -> Path:
@@ -144,9 +144,12 @@ class Scheduler:
     def start_those_that_fit(self, waiting: list[Part]) -> None:
         all_cores = len(self.free) + sum(len(job.cores) for job in self.running)
         reserved_from, unreserved = float("inf"), 0
+        ended = {job.part.name for job in self.ended}
         for part in list(waiting):
-            unfinished = (other.name for other in [*waiting, *(job.part for job in self.running)])
-            if part.after and part.after in unfinished:
+            if any(other.name in part.after for other in self.left_out):
+                waiting.remove(part)
+                self.left_out.append(part)
+            if not ended.issuperset(part.after):
                 continue
             share = all_cores if self.is_sequential else min(part.cores, all_cores)
             end = now() + part.expected_minutes * max(1, part.cores / share)

@@ -49,7 +49,7 @@ def upgrade(rig, seconds):
 
     def confirm(node):
         run(new, "upgrade", machines.home(node), "--confirm", env=machines.environment)
-        if not given:
+        if formats(rig, node) != old_format:
             refusal = machines.command("node", machines.home(node))
             require("can't be taken back" in refusal.stderr, f"the old release opened {node}: {refusal.stderr[-300:]}")
 

@@ -2,7 +2,7 @@
 
 - Status: open
 - Promises: P35
-- Tests: promise-check/hung
+- Tests: promises/hung_disk_makes_a_refusal_late.py
 - Kind: overload
 - Symptom: While a node's disk reads hang, its refusal of a query can come seconds after the deadline.
 - Workaround: Keep Peerlog's own files off the data's disk. Give clients a timeout of their own, and ask at the other copy.

@@ -2,7 +2,7 @@
 
 - Status: open
 - Promises: P74
-- Tests: promise-check/big-walks
+- Tests: promises/expiring_outgrows_its_memory.py
 - Kind: operations
 - Symptom: If many makers' own rules read `today` for more than a certificate's last day, `expiring` can end with `limit` although its answer is small. On heaps of 384 MiB, 2,000 such parts and 13 days can be too many.
 - Workaround: Ask for a shorter period, or give the asked node a larger heap.

@@ -1,10 +1,8 @@
 # B647: two of the given checks do not pass as written
 
-- Status: open
+- Status: mended
 - Promises: P74, P122
-- Tests: none
-- Kind: tests
-- Symptom: Two of the given checks do not pass as written.
+- Tests: operator/plain_rules_begin_an_emptied_peer.py, language/where_used_round_a_long_loop.py
 
 ## How it showed
 
@@ -14,4 +12,9 @@ Loops.py exits with 1, at 15 of 16: its `where-used` case needs the walk upward 
 
 ## Cause
 
-Both checks predate I6, and the product seems right. Lost: a gate on long loops. Fix: bring the checks up to I6, and run loops.py in CI.
+Both checks were older than the interface's rules on `afresh` and on walking upward. The product was right.
+
+## Fix
+
+The conformance checks now send `afresh` themselves, and loops.py has no upward walk, so CI runs them with their requests unchanged. It lifts only loops.py's bounds on time.
+They accept a plain install too, so one case here requires the 409, on real nodes. The other asks `where-used` round a loop of 40 peers that share their catalogues.

@@ -1,31 +1,17 @@
 """What the cases about upgrades, packages and `peerlog status` share."""
 
 import json
-import os
 import subprocess
 import sys
-import tempfile
 from pathlib import Path
 
 from world import NEW, World
 
-RELEASE_0_1_0, FORMAT_ONE = "8997f7a2", "f03994ff"
 RESOURCES = Path("client/src/main/resources/org/peerlog/client")
 
 
 def standard_rules(release):
     return (RESOURCES / f"standard-{release}.dl").read_text()
-
-
-def launcher_of(commit):
-    """Builds that commit once, in the folder PEERLOG_RELEASES or the temporary one."""
-    home = Path(os.environ.get("PEERLOG_RELEASES", tempfile.gettempdir())) / f"peerlog-release-{commit}"
-    if not (home / "server/target/peerlog.jar").exists():
-        home.mkdir(parents=True, exist_ok=True)
-        sources = subprocess.run(["git", "archive", commit], check=True, capture_output=True).stdout
-        subprocess.run(["tar", "x", "-C", home], input=sources, check=True)
-        subprocess.run([home / "peerlog", "--version"], env=os.environ | {"PEERLOG_NO_BUILD": ""}, check=True)
-    return str(home / "peerlog")
 
 
 class Site(World):

@@ -10,7 +10,8 @@ import tarfile
 import tempfile
 from pathlib import Path
 
-from _operations import NEW, RELEASE_0_1_0, launcher_of, main
+from _operations import NEW, main
+from releases import RELEASE_0_1_0, launcher_of
 
 OF_0_1_0 = (
     "mkdir /opt/peerlog && tar xzf peerlog-VERSION-linux-x86_64.tar.gz -C /opt/peerlog --strip-components=1"

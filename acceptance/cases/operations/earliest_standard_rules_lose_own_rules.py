@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """A member with format 1's standard rules and a recall of its own takes the changelog's steps."""
 
-from _operations import FORMAT_ONE, Site, launcher_of, main
+from _operations import Site, main
+from releases import FORMAT_ONE, launcher_of
 
 
 def case(trigger):

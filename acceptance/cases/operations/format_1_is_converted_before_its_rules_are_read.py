@@ -2,7 +2,8 @@
 """A store in format 1 has a rule that its build took and this release does not: `24/12/10`, as arithmetic.
 The operator upgrades, and goes back as the copy's status and docs/operations.md say."""
 
-from _operations import FORMAT_ONE, NEW, Site, launcher_of, main
+from _operations import NEW, Site, main
+from releases import FORMAT_ONE, launcher_of
 from world import RULES, eventually
 
 

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """The first start after the upgrade of a format-1 peer finds neither data folder, as with a unit that lacks --data."""
 
-from _operations import FORMAT_ONE, Site, launcher_of, main
+from _operations import Site, main
+from releases import FORMAT_ONE, launcher_of
 from world import NEW, eventually
 
 

@@ -3,7 +3,8 @@
 
 import shutil
 
-from _operations import RELEASE_0_1_0, Site, launcher_of, main
+from _operations import Site, main
+from releases import RELEASE_0_1_0, launcher_of
 from world import NEW
 
 
