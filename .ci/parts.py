@@ -235,15 +235,18 @@ def case_parts(of_open_bugs: bool) -> Iterator[Part]:
     bugs = [bug for bug in read_bugs() if bug.is_open == of_open_bugs]
     cases = {test.removesuffix(".py"): bug for bug in bugs for test in bug.tests if test.endswith(".py")}
     for case, bug in cases.items():
-        is_light = case.split("/")[0] in LIGHT_CASES
-        cores = LIGHT_CASE_CORES if is_light else CROWDED_CASE_CORES.get(case, USUAL_CASE_CORES)
+        folder = case.split("/")[0]
+        is_light = folder in LIGHT_CASES
+        # Few cores can't make an open bug's case fail the build, but would give a bug of overload another cause.
+        needs_speed = folder in ("overload", "promises") if of_open_bugs else not is_light
+        cores = CROWDED_CASE_CORES.get(case, USUAL_CASE_CORES) if needs_speed else LIGHT_CASE_CORES
         python = BUILT_PYTHON if bug.number in COLD_BUGS else RELEASED_PYTHON
         command = [*python, str(CASES / "run.py"), "--as-listed", f"--cores={cores}", case]
         if of_open_bugs:
             command.append(f"--seconds={OPEN_LIGHT_CASE_SECONDS if is_light else OPEN_CASE_SECONDS}")
         name = f"{'open' if of_open_bugs else 'case'}-{case.replace('/', '-')}"
         after = ("release", *needs_of(case))
-        yield Part(name, cores, command, cores, after, lends=is_light, expected_minutes=0.3 if is_light else 1.0)
+        yield Part(name, cores, command, cores, after, lends=is_light, expected_minutes=0.25 if is_light else 1.0)
 
 
 def all_parts(is_full_run: bool = False) -> list[Part]:

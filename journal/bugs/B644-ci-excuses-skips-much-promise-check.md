@@ -1,10 +1,8 @@
 # B644: CI excuses or skips much of the promise check
 
-- Status: open
+- Status: mended
 - Promises: P34, P35, P48, P49, P52
-- Tests: none
-- Kind: tests
-- Symptom: CI excuses or skips much of the promise check.
+- Tests: promise-check/upgrade
 
 ## How it showed
 
@@ -14,4 +12,16 @@ Commit d247c3a7 skips it below six cores, after `three-copies` failed twice on f
 
 ## Cause
 
-expected.py excuses by symptom, and not by cause. Fix: cap every kind, use fewer nodes on small machines, and run the rest nightly on new seeds.
+expected.py excused thirteen kinds of violation, ten of them without a cap. Reading the judge showed three ways in which an excuse could hide something worse:
+
+- The first violation ended the judging of its request. So an excused one hid the rest, such as the check of a command's rows.
+- An incomplete final read of a copy, which is how a lost write is looked for, had an excused name.
+- The cases that run a scenario for an open bug looked only at their own promise, and would have passed beside a lost write.
+
+## Fix
+
+Nine kinds are excused, each by one open bug and up to [a cap](../excuses.md). The judge goes on after each of them, and refuses to raise one in any other way. Final reads are never excused.
+A scenario that is an open bug's case fails the build for any violation about data, answers or secrets. `restart`, `overload`, `lossy`, `hung` and `big-walks` run so.
+`selftest.py` spoils a history of `upgrade` in the first two ways.
+
+CI still has no time for `storm`, the hostile scenarios or new seeds, and below six cores it names the promise check as not run.

@@ -1,10 +1,8 @@
 # B646: the cases of open bugs never run in CI
 
-- Status: open
+- Status: mended
 - Promises: P209
 - Tests: none
-- Kind: tests
-- Symptom: The cases of open bugs never run in CI.
 
 ## How it showed
 
@@ -14,4 +12,10 @@ Commit 6c7c18b1 made them fill spare time, and there is none: all 16 are skipped
 
 ## Cause
 
-`optional_parts` in .ci/parts.py. Fix: require two in each run, in rotation.
+CI started them only in time that was left before its 18th minute, and 32 cores left none.
+
+## Fix
+
+Each is a part of the full run, and is stopped after three minutes, or five if it puts on load. The cases that put on little load get two cores and the trained release.
+A case starts after the parts that make what it needs: the Python package, or a build of an earlier commit.
+There is no test beyond CI's summary, which names every part that was not run.

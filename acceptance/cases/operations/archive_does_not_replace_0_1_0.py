@@ -29,8 +29,9 @@ def install(launcher, command, root, archive=None):
     if archive:
         shutil.copy(archive, file)
     else:
+        jars = home / "server/target" if (home / "pom.xml").exists() else home
         with tarfile.open(file, "w:gz", compresslevel=0) as tar:
-            for part in (home / "peerlog", home / "server/target/peerlog.jar", home / "server/target/lib"):
+            for part in (home / "peerlog", jars / "peerlog.jar", jars / "lib"):
                 tar.add(part, f"peerlog-{version}/{part.name}")
     command = command.replace("VERSION", version)
     code = subprocess.run(["bash", "-c", re.sub(r"/(opt|usr/local)\b", rf"{root}/\1", command)], cwd=root).returncode
