@@ -18,6 +18,13 @@ CASES = Path("acceptance/cases")
 
 os.environ.setdefault("PEERLOG_RELEASES", str((LOGS / "releases").resolve()))
 
+# By shard, each conformance check that a case takes the place of. journal/bugs/B600-*.md says why.
+REPLACED_CHECKS = {
+    "damage": [
+        ("a_peer_is_restored_while_a_query_waits_for_another", "caveats/restore_during_a_query_mixes_histories.py")
+    ]
+}
+
 FAILSAFE = "failsafe:integration-test failsafe:verify"
 
 # The parts have no network, so the build runs one test of each kind, which makes Maven fetch what runs tests.
@@ -171,6 +178,7 @@ def conformance_parts() -> Iterator[Part]:
     ]
     for name, cores, least_cores, groups in shards if CONFORMANCE.exists() else []:
         command = [*RELEASED_PYTHON, str(CONFORMANCE), *(f"--only={group}" for group in groups.split())]
+        command += [f"--skip={check}" for check, case in REPLACED_CHECKS.get(name, []) if (CASES / case).exists()]
         yield Part(f"conformance-{name}", cores, command, least_cores, after=("release",))
     if CONFORMANCE.exists():
         loops = [*RELEASED_PYTHON, ".ci/untimed_loops.py", str(CONFORMANCE.with_name("loops.py"))]
