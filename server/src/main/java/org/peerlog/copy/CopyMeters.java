@@ -59,7 +59,7 @@ final class CopyMeters {
             "peerlog.copies.lacking.writes",
             () -> count(copies, status -> !status.lostWrites().isEmpty()))
         .description(
-            "Copies that went on from an old disk or a backup, until the owner acknowledges it")
+            "Copies that lack acknowledged writes, and wait for a disk or for the owner")
         .register(registry);
   }
 

@@ -32,7 +32,7 @@ final class CopyRecords {
   private static final Logger LOG = LoggerFactory.getLogger(CopyRecords.class);
 
   /** No peer's name has a tilde. */
-  private static final String DRAFT = "~";
+  static final String DRAFT = "~";
 
   private final Path folder;
   private final Map<String, CopyRecord> byName = new ConcurrentHashMap<>();
@@ -104,7 +104,8 @@ final class CopyRecords {
         return;
       }
     }
-    LOG.warn("{} is damaged, and is ignored", file);
+    LOG.warn("{} is damaged, so its peer is taken to have had writes", file);
+    byName.put(String.valueOf(file.getFileName()), CopyRecord.UNREADABLE);
   }
 
   /**

@@ -26,4 +26,4 @@ record CopyResources(
     CopyMeters meters,
     ReplicationLimits limits,
     WatchedReads reads,
-    BooleanSupplier isStuck) {}
+    BooleanSupplier isStuck, ReturnedNotes returnedNotes) {}

@@ -1,5 +1,6 @@
 package org.peerlog.copy;
 
+import java.util.Collection;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +76,16 @@ final class NodeReplicatorHost implements ReplicatorHost {
   @Override
   public Reached reached() {
     return reached.read();
+  }
+
+  @Override
+  public Collection<Reached> returnedNotes() {
+    return node.returnedNotes().of(copy.peer().name()).values();
+  }
+
+  @Override
+  public boolean awaitsWitnesses() {
+    return node.returnedNotes().areAwaited;
   }
 
   @Override

@@ -24,6 +24,12 @@ final class PositionMac {
     }
   }
 
+  /** For {@link Witnesses}. No peer's name has a zero byte, so this is no entry's code. */
+  long ofNote(long version, long epoch, long placedAtMillis) {
+    mac.update(ByteBuffer.allocate(3 * Long.BYTES + 1).putLong(version).putLong(epoch).putLong(placedAtMillis).array());
+    return ByteBuffer.wrap(mac.doFinal(peer)).getLong();
+  }
+
   long of(long version, long epoch) {
     mac.update(ByteBuffer.allocate(2 * Long.BYTES).putLong(version).putLong(epoch).array());
     return ByteBuffer.wrap(mac.doFinal(peer)).getLong();

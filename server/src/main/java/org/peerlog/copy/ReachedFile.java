@@ -1,5 +1,8 @@
 package org.peerlog.copy;
 
+import org.peerlog.store.Forgotten;
+import java.nio.file.StandardCopyOption;
+import org.peerlog.file.Durable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -14,9 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What a node has {@link Reached} of one peer, in the node's own folder: nine longs and their
- * checksum. It is overwritten in place, and synced only for a new loss, so a power cut may set it
- * back.
+ * What a node has {@link Reached} of one peer, in the node's own folder: nine longs and their checksum. It is overwritten in place, and seldom synced, so a power cut may set it back.
  */
 final class ReachedFile implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReachedFile.class);
@@ -26,7 +27,7 @@ final class ReachedFile implements AutoCloseable {
   private final Path folder;
   private final Path file;
   private final OverwrittenFile writer;
-  private boolean hasFolder;
+  private boolean exists;
 
   ReachedFile(Path folder, String peer) {
     this.folder = folder;
@@ -34,21 +35,33 @@ final class ReachedFile implements AutoCloseable {
     this.writer = new OverwrittenFile(folder, peer);
   }
 
-  /** {@link Reached#NOTHING} if there is none, or it can't be read. */
+  
   Reached read() {
     try {
       var in = ByteBuffer.wrap(Files.readAllBytes(file));
       if (in.remaining() >= BYTES && in.getInt(BODY_BYTES) == checksum(in)) {
-        return new Reached(
-            position(in), position(in), in.getLong(), new Reached.Loss(position(in), position(in)));
+        return decode(in);
       }
-      LOG.warn("{} is damaged, and is ignored", file);
+      LOG.warn("{} is damaged", file);
     } catch (NoSuchFileException _) {
       return Reached.NOTHING;
     } catch (IOException e) {
-      LOG.warn("{} can't be read, and is ignored: {}", file, e.getMessage());
+      LOG.warn("{} can't be read: {}", file, e.getMessage());
     }
-    return Reached.NOTHING;
+    return Reached.UNREADABLE;
+  }
+
+  /** Release 0.2.0 ends the note with a write that the peer has gone on without, if there is one. */
+  private static Reached decode(ByteBuffer in) {
+    Position place = position(in);
+    Position rival = position(in);
+    long placedAtMillis = in.getLong();
+    long spentVersion = in.getLong();
+    long forgottenBefore = in.getLong();
+    long lostVersion = in.getLong();
+    return lostVersion == 0
+        ? new Reached(place, rival, placedAtMillis, spentVersion, new Forgotten(forgottenBefore, in.getLong()))
+        : Reached.at(new Position(lostVersion, in.getLong()), placedAtMillis);
   }
 
   private static Position position(ByteBuffer in) {
@@ -64,19 +77,28 @@ final class ReachedFile implements AutoCloseable {
   void write(Reached reached, boolean isSynced) {
     var out = ByteBuffer.allocate(BYTES);
     put(put(out, reached.place()), reached.rival()).putLong(reached.placedAtMillis());
-    put(put(out, reached.loss().wentOnFrom()), reached.loss().last());
+    out.putLong(reached.spentVersion()).putLong(reached.forgotten().before());
+ out.putLong(0).putLong(reached.forgotten().mac()).putInt(checksum(out));
     try {
-      if (!hasFolder) {
-        Files.createDirectories(folder);
-        hasFolder = true;
+      if (!exists && !Files.exists(file)) {
+        create(out.array());
       }
-      writer.write(out.putInt(checksum(out)).array());
+      exists = true;
+      writer.write(out.array());
       if (isSynced) {
         writer.sync();
       }
     } catch (IOException e) {
       throw new StoreFailedException("cannot write " + file + ": " + e.getMessage(), e);
     }
+  }
+
+  /** In one step, or a crash could leave a note that looks damaged. */
+  private void create(byte[] bytes) throws IOException {
+    Durable.createFolder(folder);
+    Path draft = Files.write(folder.resolve(file.getFileName() + CopyRecords.DRAFT), bytes);
+    Durable.sync(draft);
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
   private static ByteBuffer put(ByteBuffer out, Position place) {

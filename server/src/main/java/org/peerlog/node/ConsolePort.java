@@ -1,5 +1,7 @@
 package org.peerlog.node;
 
+import org.peerlog.process.Ports;
+import java.net.BindException;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Gauge;
@@ -53,6 +55,22 @@ final class ConsolePort implements AutoCloseable {
     return expiry;
   }
 
+  /** Fails as {@link #open} would. */
+  void check() {
+    if (!folder.get(Settings.CONSOLE_CERTIFICATE).isEmpty()) {
+      var _ = read();
+      int port = folder.get(Settings.CONSOLE_PORT);
+      try {
+        if (port == folder.httpPort() || port == folder.linkPort()) {
+          throw new BindException("it is one of this node's own");
+        }
+        Ports.requireUnused(folder.listenHost(), port);
+      } catch (IOException e) {
+        throw cannotListen(port, e);
+      }
+    }
+  }
+
   /** Does nothing unless a certificate is set. */
   void open(ApiServer api, MeterRegistry metrics) {
     if (folder.get(Settings.CONSOLE_CERTIFICATE).isEmpty()) {
@@ -63,10 +81,7 @@ final class ConsolePort implements AutoCloseable {
     try {
       api.listenForBrowsers(folder.listenHost(), port, certificate);
     } catch (IOException e) {
-      throw new ConfigException(
-          "cannot listen for browsers on port %d (%s). Stop what is using it, or set console.port."
-              .formatted(port, e.getMessage()),
-          e);
+      throw cannotListen(port, e);
     }
     expiry = certificate.expiry();
     Gauge.builder(
@@ -78,6 +93,13 @@ final class ConsolePort implements AutoCloseable {
     LOG.info("The console is on port {} too, with a certificate until {}", port, expiry);
     var _ =
         renewals.scheduleWithFixedDelay(Failures.guarded(() -> renew(api)), 1, 1, TimeUnit.SECONDS);
+  }
+
+  private static ConfigException cannotListen(int port, IOException why) {
+    return new ConfigException(
+        "cannot listen for browsers on port %d (%s). Stop what is using it, or set console.port."
+            .formatted(port, why.getMessage()),
+        why);
   }
 
   private void renew(ApiServer api) {

@@ -25,6 +25,9 @@ public record CopyRecord(
   /** For {@link #lastSeenAtMillis}: the peer has been under a placement that no history has. */
   public static final long UNLISTED_PLACEMENT = Long.MAX_VALUE / 2;
 
+  /** It vouches for nothing, and so not that the peer is new. */
+  public static final CopyRecord UNREADABLE = new CopyRecord(Standing.WRITTEN, false, 0, 0, 0);
+
   /** For a node that has none. A store that has served is from another machine, or outlived it. */
   static CopyRecord inferredFrom(Store store) {
     Standing standing =

@@ -20,14 +20,15 @@ final class Forgetting {
   private record Waiting(long before, Receipt receipt) {}
 
   private final Store store;
+ private final NodeMemory memory;
   private final ReplicatorHost host;
   private final Consumer<ReplicationMessage> replica;
   private final Executor outbox;
   private final List<Waiting> waiting = new ArrayList<>();
 
   Forgetting(
-      Store store, ReplicatorHost host, Consumer<ReplicationMessage> replica, Executor outbox) {
-    this.store = store;
+      Store store, NodeMemory memory, ReplicatorHost host, Consumer<ReplicationMessage> replica, Executor outbox) {
+    this.store = store; this.memory = memory;
     this.host = host;
     this.replica = replica;
     this.outbox = outbox;
@@ -45,11 +46,15 @@ final class Forgetting {
    * Goes once the logs match, and saves the latest order. A new primary thereby puts its own code
    * on a former one's.
    *
-   * @param atOtherCopies those of the replicas, and of the former copies in a roll call
+   * @param orders those of this node, of the replicas, and of the former copies in a roll call
    */
-  void match(List<Forgotten> atOtherCopies, boolean mustBelieve) {
+  void match(List<Forgotten> orders, boolean mustBelieve) {
     long before = store.forgotten().before();
-    for (Forgotten theirs : atOtherCopies) {
+    long noted = memory.lastOrderToForget().before();
+    if (SkippedVersions.isSkipped(noted, store)) {
+      before = noted; // Its code is of a write that has been given up.
+    }
+    for (Forgotten theirs : orders) {
       if (theirs.before() <= store.lastVersion()
           && (mustBelieve || theirs.equals(signed(theirs.before())))) {
         before = Math.max(before, theirs.before());
@@ -90,9 +95,7 @@ final class Forgetting {
 
   private Forgotten save(long before) {
     Forgotten order = signed(before);
-    if (!order.equals(store.forgotten())) {
-      store.forget(order);
-    }
+    memory.forget(order);
     return order;
   }
 

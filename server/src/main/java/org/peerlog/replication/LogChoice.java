@@ -75,10 +75,28 @@ enum LogChoice {
    * has lost entries, or that the peer has had another primary, needs no proof of that.
    */
   private static boolean mayTake(Primary primary, LogSummary mine, LogSummary theirs) {
-    return mine.isDamaged()
-        || mustBelieve(primary)
+    if (isBeyondOwnWork(primary, theirs)) {
+      return false;
+    }
+    return mine.isDamaged() || mustBelieve(primary)
         || (isOwnWork(primary, theirs)
             && theirs.end().version() > Math.max(mine.adopted(), primary.readable()));
+  }
+
+  /** The node's note outlives its data, so even an emptied copy can tell another's additions. */
+  private static boolean isBeyondOwnWork(Primary primary, LogSummary theirs) {
+    Reached noted = primary.memory.reached();
+    Position end = theirs.end();
+    Moves moves = primary.host.assignment().moves();
+    boolean wasAlwaysPrimary =
+        moves.hasWholeHistory()
+            && moves.history().stream().allMatch(each -> each.keys().indexOf(primary.host.key()) == 0);
+    return wasAlwaysPrimary
+        && noted.place().version() > 0
+        && !primary.memory.record().endsInOthersWrite()
+        && end.version() > noted.place().version()
+        && !isOwnWork(primary, theirs)
+        && !end.place().equals(moves.present().goOnFrom());
   }
 
   static boolean mustBelieve(Primary primary) {

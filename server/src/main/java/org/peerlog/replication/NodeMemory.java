@@ -1,5 +1,7 @@
 package org.peerlog.replication;
 
+import org.peerlog.store.Forgotten;
+import java.util.Iterator;
 import org.peerlog.directory.Moves;
 import org.peerlog.replication.ReplicationMessage.Introduction;
 import org.peerlog.store.Store;
@@ -30,6 +32,9 @@ final class NodeMemory {
   }
 
   Standing standing() {
+    if (reached.place().version() > 0) {
+      return Standing.WRITTEN; // Whatever has become of the record.
+    }
     return record.standing() == Standing.FOUNDING && !moves().hasNeverMoved()
         ? Standing.JOINING
         : record.standing();
@@ -50,12 +55,61 @@ final class NodeMemory {
             || moves().hasLost(partners.lastSeenAtMillis());
   }
 
+  /** An operator may choose either history, unless that loses a write that neither may have. */
   void noteConflict(Position rival) {
-    remember(new Reached(Position.endOf(store), rival, moves().placedAtMillis(), reached.loss()));
+    Position noted = reached.place();
+    boolean isInRival = noted.epoch() == rival.epoch() && noted.version() <= rival.version();
+    if (isInRival || !hasLostWrite()) {
+      Position end = Position.endOf(store);
+      remember(
+          keepingTheRest(new Reached(end, rival, moves().placedAtMillis())).withSpent(Math.max(end.version(), rival.version())));
+    }
   }
 
-  void noteOpening(Reconciliation current) {
-    remember(reached.goOnFrom(store, current.partnerReached, host.assignment()));
+  /** A former copy has used this number, and will not be asked again once the owner has signed. */
+  void noteSpent(long version) {
+    if (version > store.lastVersion()) {
+      remember(reached.withSpent(version));
+    }
+  }
+
+  private Reached keepingTheRest(Reached places) {
+    return places.withSpent(reached.spentVersion()).with(reached.forgotten());
+  }
+
+  /** Saves the order in the store, and outside it. */
+  void forget(Forgotten order) {
+    if (!order.equals(store.forgotten())) {
+      store.forget(order);
+    }
+    remember(reached.with(order));
+  }
+
+  Forgotten lastOrderToForget() {
+    Forgotten stored = store.forgotten();
+    return stored.before() < reached.forgotten().before() ? reached.forgotten() : stored;
+  }
+
+  private boolean hasLostWrite() {
+    return reached.isLostFrom(store, moves());
+  }
+
+  /**
+   * Adopts a note that a witness has handed back, if it is of a write that this node has forgotten.
+   * Returns whether it did.
+   */
+  boolean recall() {
+    boolean hasChanged = false;
+    for (Iterator<Reached> notes = host.returnedNotes().iterator(); notes.hasNext(); ) {
+      Reached note = notes.next();
+      if (note.place().version() <= reached.spentVersion() || !note.isLostFrom(store, moves())) {
+        notes.remove();
+      } else if (!hasLostWrite() || note.place().version() > reached.place().version()) {
+        remember(keepingTheRest(note));
+        hasChanged = true;
+      }
+    }
+    return hasChanged;
   }
 
   void noteSecured(Position place, boolean isOthersWrite) {
@@ -64,12 +118,12 @@ final class NodeMemory {
       host.save(next);
       record = next;
     }
-    remember(reached.advanceTo(place, moves()));
+    remember(reached.advanceTo(place, store, moves()));
   }
 
   private void remember(Reached next) {
     if (!next.equals(reached)) {
-      host.noteReached(next, /* isSynced= */ !next.loss().equals(reached.loss()));
+      host.noteReached(next, /* isSynced= */ next.spentVersion() != reached.spentVersion() || !next.forgotten().equals(reached.forgotten()));
       reached = next;
     }
   }

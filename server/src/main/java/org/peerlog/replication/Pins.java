@@ -32,9 +32,8 @@ public final class Pins {
               "version %d does not exist yet; the newest is %d".formatted(version, readable));
       case Pin.AsOf(long version) ->
           version <= status.safeVersion()
-              ? store.snapshot(version, Math.max(version, readable))
-              : UNAVAILABLE;
-      case Pin.NotBefore(long version, long millis) -> {
+              ? past(store, version, readable) : UNAVAILABLE;
+ case Pin.NotBefore(long version, long millis) -> {
         try {
           long served = Math.min(store.versionServedBy(millis), readable);
           yield open(status, store, new Pin.AsOf(Math.max(version, served)));
@@ -48,7 +47,17 @@ public final class Pins {
               "it went back to an older history while the query ran; ask again");
       // The partner served it, which proves what its lost confirmation would have said.
       case Pin.Served(long version) ->
-          version <= stored ? store.snapshot(version, Math.max(version, readable)) : UNAVAILABLE;
+          version <= stored ? past(store, version, readable) : UNAVAILABLE;
     };
+  }
+
+  private static Reading past(Store store, long version, long readable) {
+    try {
+      return SkippedVersions.isSkipped(version, store)
+          ? new Reading.VersionGone("version %d was lost, and has been given up".formatted(version))
+          : store.snapshot(version, Math.max(version, readable));
+    } catch (StoreFailedException _) {
+      return UNAVAILABLE;
+    }
   }
 }

@@ -1,5 +1,8 @@
 package org.peerlog.replication;
 
+import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.LogPlace;
+import org.peerlog.directory.Moves;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -39,6 +42,9 @@ final class Primary extends Replicator {
    */
   private static final int MOST_RETRIES_FOR_A_PART = 10;
 
+  /** In units of {@link ReplicationLimits#unknownVersions}, since each version takes time to skip. */
+  private static final int MOST_CLAIMED_SKIPS = 10;
+
   private final Pipeline pipeline;
   private final Forgetting forgetting;
 
@@ -59,10 +65,13 @@ final class Primary extends Replicator {
   /** Whether two of the copies that are being matched had every write between them. */
   private boolean isVouchedFor;
 
+  /** Where the log ended when it first matched a replica's. Negative until then. */
+  private long lastUnskipped = -1;
+
   Primary(Text peer, Store store, ReplicatorHost host, ReplicationLimits limits) {
     super(peer, CopyRole.PRIMARY, store, host, limits);
     pipeline = new Pipeline(store, limits, this::later, this::addMac);
-    forgetting = new Forgetting(store, host, this::broadcast, this::later);
+    forgetting = new Forgetting(store, memory, host, this::broadcast, this::later);
   }
 
   @Override
@@ -135,12 +144,12 @@ final class Primary extends Replicator {
   }
 
   private boolean hasMetEnough() {
-    return isWhole() || partnersLogs().size() == partners.size();
+    return isWhole() || (partnersLogs().size() == partners.size() && (!host.awaitsWitnesses() || isAnyCopyServing()));
   }
 
   private void compareLogs(Reconciliation current) {
     isVouchedFor |= LogChoice.areTwoWholeTogether(this);
-    // A write waits here, for want of a replica, only if it is the decision to begin afresh.
+    
     LogChoice choice = LogChoice.of(this, requireNonNull(current.unjudged), !pipeline.isEmpty());
     current.unjudged = null;
     isEmptied = choice == LogChoice.EMPTIED;
@@ -265,6 +274,11 @@ final class Primary extends Replicator {
     return true;
   }
 
+  /** A write waits for an epoch only if it is the decision to begin afresh. */
+  private boolean isBeginningAfresh() {
+    return !isInEpoch() && !pipeline.isEmpty();
+  }
+
   private boolean isInEpoch() {
     return !following.isEmpty() || any(each -> each.phase == Phase.ADOPTING);
   }
@@ -285,11 +299,10 @@ final class Primary extends Replicator {
     } else if (hasMetEnough() && !isInEpoch() && !isStampedByReplica()) {
       LogSummary mine = summary();
       boolean needsNoLogs =
-          isVouchedFor || partnersLogs().stream().allMatch(mine::isEmptiedTogetherWith);
-      var remembered = new ArrayList<>(List.of(memory.reached()));
-      reconciliations(_ -> true).forEach(each -> remembered.add(each.partnerReached));
+          isVouchedFor || isBeginningAfresh() || partnersLogs().stream().allMatch(mine::isEmptiedTogetherWith);
+      
       stamping.advanceMatching(
-          partnersLogs(), remembered, any(each -> each.showsLostPlacement), needsNoLogs);
+          partnersLogs(), any(each -> each.showsLostPlacement), needsNoLogs);
     } else {
       stamping.stop();
     }
@@ -344,7 +357,9 @@ final class Primary extends Replicator {
     } else if (current.feed == null
         ? current.partnersEnd().equals(Position.endOf(store))
         : current.feed.hasSentAll()) {
-      join(current);
+      if (!waitsFor(current, describeLoss(List.of(current)))) {
+        join(current);
+      }
     } else if (current.feed == null) {
       seek(current.partner);
     }
@@ -358,12 +373,19 @@ final class Primary extends Replicator {
         || awaitsRollCall(current)) {
       return;
     }
-    current.close();
     store.abandonPrepared();
+    if (!isWhole() && SkippedVersions.skipThrough(spentVersion(), store, host)) {
+      // One whose log was fetched takes no entries until the next meeting.
+      reconciliations(each -> each.feed == null).forEach(each -> seek(each.partner));
+      partners.forEach(catchUp::pour);
+      return;
+    }
+    current.close();
     // Before the new stamp, which ends the reason to believe an order of another primary's.
     var orders = new ArrayList<>(stamping.ordersToForget());
     reconciliations(_ -> true).forEach(each -> orders.add(each.partnersOrder));
-    forgetting.match(orders, LogChoice.mustBelieve(this));
+    orders.add(memory.lastOrderToForget());
+ forgetting.match(orders, LogChoice.mustBelieve(this));
     forgetting.tell(to(current));
     if (end.version() > Math.max(summary().reached(), current.partnersLog.reached())) {
       current.phase = Phase.ADOPTING;
@@ -373,10 +395,77 @@ final class Primary extends Replicator {
     }
   }
 
-  /** Once the logs match. The replica is told why, so that either copy's status can say. */
+  /** Once the logs match. */
   private boolean awaitsRollCall(Reconciliation current) {
     callRoll();
     String wait = isStampedByReplica() ? null : stamping.describeWait(partnersLogs());
+    if (!isWhole()) {
+      memory.noteSpent(stamping.highestVersionHeard());
+    }
+    List<Reconciliation> met = isWhole() ? List.of(current) : reconciliations(_ -> true);
+    return waitsFor(current, wait == null ? describeLoss(met) : wait);
+  }
+
+  /**
+   * Null unless these replicas' nodes or this one remember a write that the log lacks. A replica's
+   * word keeps only its own meeting waiting, so it can't stop a primary that serves.
+   */
+  private @Nullable String describeLoss(List<Reconciliation> met) {
+    Moves moves = host.assignment().moves();
+    List<Reached> notes = new ArrayList<>(List.of(memory.reached()));
+    met.forEach(each -> notes.add(each.partnerReached));
+    long version =
+        notes.stream()
+            .filter(note -> note.isLostFrom(store, moves))
+            .mapToLong(note -> note.place().version())
+            .max()
+            .orElse(0);
+    boolean isInDoubt =
+        notes.stream().anyMatch(Reached::isUnreadable)
+            && !knowsHowFarThePeerGot()
+            && !stamping.isOnOwnersWord();
+    if (isBeginningAfresh() || (version == 0 && !isInDoubt)) {
+      lostWrites = "";
+      return null;
+    }
+    lostWrites =
+        Wait.describeLoss(version, peer.toString(), host.assignment(), Position.endOf(store));
+    return lostWrites;
+  }
+
+  /** Every write was noted by the primary's node, and by a replica's. */
+  private boolean knowsHowFarThePeerGot() {
+    return isAnyCopyServing()
+        || memory.reached().isKnown()
+        || !any(each -> !each.partnerReached.isKnown());
+  }
+
+  private boolean isAnyCopyServing() {
+    return isServing() || isVouchedFor || any(each -> each.partnersLog.isWhole());
+  }
+
+  /** The last number that may have been given to a write. Others' word counts only so far. */
+  private long spentVersion() {
+    Reached own = memory.reached();
+    long claimed = Math.max(own.spentVersion(), own.rival().version());
+    for (Reconciliation each : reconciliations(_ -> true)) {
+      Reached theirs = each.partnerReached;
+      claimed = Math.max(claimed, Math.max(theirs.place().version(), theirs.rival().version()));
+    }
+    if (stamping.isOnOwnersWord()
+        && !knowsHowFarThePeerGot()
+        && host.assignment().moves().present().goOnFrom() instanceof LogPlace signed) {
+      claimed = Math.max(claimed, signed.version() + limits.unknownVersions());
+    }
+    if (lastUnskipped < 0) {
+      lastUnskipped = store.lastVersion();
+    }
+    long believed = lastUnskipped + MOST_CLAIMED_SKIPS * limits.unknownVersions();
+    return Math.max(own.place().version(), Math.min(claimed, believed));
+  }
+
+  /** The replica is told why, so that either copy's status can say. */
+  private boolean waitsFor(Reconciliation current, @Nullable String wait) {
     String reason = wait == null ? "" : wait;
     if (!reason.equals(current.waitsFor)) {
       current.waitsFor = reason;

@@ -1,75 +1,76 @@
 package org.peerlog.replication;
 
-import java.util.Comparator;
-import java.util.List;
+import org.peerlog.store.Forgotten;
 import org.peerlog.directory.Moves;
 import org.peerlog.store.Store;
 
 /**
  * The last place that a node knew to be on two disks. It is kept outside the data folder, so it
  * shows when every store that had a write is old or empty. Like a {@link CopyRecord} it can cause a
- * wait or a warning, but never says that a log is current.
+ * wait, but never says that a log is current.
+ *
+ * <p>Invariant: no epoch opens on a store that lacks a noted place, until the owner gives that up.
  *
  * @param rival the end of another history that met this one in a conflict. An operator may choose
  *     either, until one is written to. Otherwise the same place.
  * @param placedAtMillis the placement under which it was noted
- * @param loss what the peer has gone on without, until its owner acknowledges that
+ * @param spentVersion the numbers up to this one have been used, perhaps by another history
+ * @param forgotten the last order to forget, which an old store or a backup lacks
  */
-public record Reached(Position place, Position rival, long placedAtMillis, Loss loss) {
+public record Reached(Position place, Position rival, long placedAtMillis, long spentVersion, Forgotten forgotten) {
+  /** The node has no note. */
+  public static final Reached NOTHING = at(Position.START, 0);
+
+  /** The node has a note, and can't read it. Its rival is in no log. */
+  public static final Reached UNREADABLE = new Reached(Position.START, new Position(0, 1), 0);
+
+  /** As much as a partner is told. */
+  Reached(Position place, Position rival, long placedAtMillis) {
+    this(place, rival, placedAtMillis, 0, Forgotten.NOTHING);
+  }
+
+  public static Reached at(Position place, long placedAtMillis) {
+    return new Reached(place, place, placedAtMillis);
+  }
+
+  boolean isUnreadable() {
+    return rival.equals(UNREADABLE.rival);
+  }
+
+  /** Whether it says how far the peer had got. */
+  boolean isKnown() {
+    return place.version() > 0 || placedAtMillis > 0;
+  }
+
+  Reached withSpent(long version) {
+    return new Reached(place, rival, placedAtMillis, Math.max(spentVersion, version), forgotten);
+  }
+
+  Reached with(Forgotten order) {
+    return new Reached(place, rival, placedAtMillis, spentVersion, order);
+  }
+
   /**
-   * The writes between two places are gone.
-   *
-   * @param last its epoch is 0 if it stands for several losses, which no one disk makes good
+   * @param next a place in that store
    */
-  public record Loss(Position wentOnFrom, Position last) {
-    public static final Loss NONE = new Loss(Position.START, Position.START);
+  Reached advanceTo(Position next, Store store, Moves moves) {
+    boolean isNoWrite = SkippedVersions.isEndOfSkip(next);
+    boolean leavesChoice =
+        next.equals(place)
+            || next.equals(rival)
+            || (isNoWrite && !place.equals(rival) && (place.isIn(store) || rival.isIn(store)));
+    long spent = isNoWrite ? Math.max(spentVersion, next.version()) : spentVersion;
+    return leavesChoice && !isUnreadable()
+        ? new Reached(place, rival, moves.placedAtMillis(), spent, forgotten)
+        : new Reached(next, next, moves.placedAtMillis(), Math.min(spent, next.version()), forgotten);
   }
 
-  public static final Reached NOTHING = new Reached(Position.START, Position.START, 0, Loss.NONE);
-
-  /**
-   * Whether stores that lack a remembered write count as an operator's restore, which serves and
-   * reports the loss. Otherwise they wait for the owner.
-   */
-  static boolean allowsRestore(Assignment now) {
-    return now.others().size() == 1 && now.moves().hasNeverMoved();
-  }
-
-  Reached advanceTo(Position next, Moves moves) {
-    return next.equals(place) || next.equals(rival)
-        ? new Reached(place, rival, moves.placedAtMillis(), loss)
-        : new Reached(next, next, moves.placedAtMillis(), loss);
-  }
-
-  /** An epoch opens on this store, whatever it lacks of that which either node remembers. */
-  Reached goOnFrom(Store store, Reached partners, Assignment now) {
-    Moves moves = now.moves();
-    Position end = Position.endOf(store);
-    Position lost = lastMissing(List.of(this, partners), store, moves);
-    boolean stands = loss.wentOnFrom.isIn(store) && !loss.last.isIn(store) && !isSignedFor(moves);
-    Loss all = stands ? loss : Loss.NONE;
-    // An emptied peer opens an epoch only on its owner's word.
-    if (lost.version() > 0 && end.version() > 0 && allowsRestore(now) && !lost.equals(all.last)) {
-      all =
-          all.equals(Loss.NONE)
-              ? new Loss(end, lost)
-              : new Loss(
-                  all.wentOnFrom, new Position(Math.max(lost.version(), all.last.version()), 0));
-    }
-    // The log's last entry may yet be given up, so the place advances only once that is secure.
-    return all.equals(loss)
-        ? this
-        : new Reached(Position.START, Position.START, moves.placedAtMillis(), all);
-  }
-
-  /** The furthest place that a node remembers and this store lacks, or {@link Position#START}. */
-  static Position lastMissing(List<Reached> notes, Store store, Moves moves) {
-    return notes.stream()
-        .filter(
-            note -> !note.isSignedFor(moves) && !note.place.isIn(store) && !note.rival.isIn(store))
-        .map(Reached::place)
-        .max(Comparator.comparingLong(Position::version))
-        .orElse(Position.START);
+  /** Whether the store lacks this write, and the owner has not given it up. */
+  boolean isLostFrom(Store store, Moves moves) {
+    return !isSignedFor(moves)
+        && !place.isIn(store)
+        && !rival.isIn(store)
+        && !SkippedVersions.isSkipped(place.version(), store);
   }
 
   /** A place that any log must have, whichever history an operator chooses. */

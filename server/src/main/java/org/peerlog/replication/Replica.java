@@ -1,5 +1,6 @@
 package org.peerlog.replication;
 
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -55,8 +56,12 @@ final class Replica extends Replicator {
         current.reached(end);
         catchUp.feed(current);
       }
-      case ReplicationMessage.Waiting(String reason) when current.phase == Phase.MATCHING ->
-          current.waitsFor = reason;
+      case ReplicationMessage.Waiting(String reason) when current.phase == Phase.MATCHING -> {
+        current.waitsFor = reason;
+        if (!reason.isEmpty() && hasLostWrite(current)) {
+          withdraw();
+        }
+      }
       case ReplicationMessage.Conflict _ when current.isReceiving() -> enterConflict(current);
       case ReplicationMessage.Adopt(Position end) when current.phase == Phase.MATCHING -> {
         requireMatch(end);
@@ -92,6 +97,10 @@ final class Replica extends Replicator {
   @Override
   void greeted(Partner primary, long reconciliationId, ReplicationMessage message) {
     if (message instanceof ReplicationMessage.Hello(LogSummary theirs, var introduction)) {
+      if (host.awaitsWitnesses() && !theirs.isWhole() && !isServing()) {
+        leave(primary, "asking the other nodes how far the peer had got"); // It knocks afterwards.
+        return;
+      }
       Reconciliation current = convene(primary, reconciliationId, Phase.MATCHING);
       meet(current, theirs, introduction);
       current.takesLog = true;
@@ -102,8 +111,7 @@ final class Replica extends Replicator {
               summary(),
               covers(theirs),
               hasThreeCopies && theirs.isSettledIn(store),
-              memory.introduction(),
-              store.forgotten()));
+              memory.introduction(), memory.lastOrderToForget()));
     }
   }
 
@@ -127,8 +135,26 @@ final class Replica extends Replicator {
     }
   }
 
+  /** Whether either node remembers a write that the matched logs lack. */
+  private boolean hasLostWrite(Reconciliation current) {
+    Assignment now = host.assignment();
+    lostWrites =
+        Stream.of(memory.reached(), current.partnerReached)
+            .filter(note -> note.isLostFrom(store, now.moves()))
+            .map(note -> note.place().version())
+            .max(Long::compare)
+            .map(version -> Wait.describeLoss(version, peer.toString(), now, Position.endOf(store)))
+            .orElse("");
+    return !lostWrites.isEmpty();
+  }
+
   private void open(Reconciliation current, ReplicationMessage.Open open) {
     requireMatch(open.end());
+    // An emptied peer opens an epoch only on its owner's word.
+    if (open.end().version() > 0 && hasLostWrite(current)) {
+      withdraw();
+      throw new MalformedException(lostWrites);
+    }
     current.close();
     openEpoch(current);
     current.waitsFor = "";
@@ -144,8 +170,7 @@ final class Replica extends Replicator {
     if (order.before() > store.lastVersion()) {
       throw new MalformedException("version " + order.before() + " is not here to be kept");
     }
-    if (order.before() >= store.forgotten().before() && !order.equals(store.forgotten())) {
-      store.forget(order);
+    if (order.before() >= store.forgotten().before() ) { memory.forget(order);
     }
     send(current, new ReplicationMessage.Forget(store.forgotten()));
   }

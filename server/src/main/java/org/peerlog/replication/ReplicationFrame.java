@@ -310,7 +310,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
         number(in),
         key(in),
         number(in),
-        new Reached(position(in), position(in), number(in), Reached.Loss.NONE));
+        new Reached(position(in), position(in), number(in)));
   }
 
   private static ByteWriter put(ByteWriter out, List<Entry> entries) {

@@ -48,7 +48,7 @@ sealed interface ReplicationMessage {
    * Who is speaking, and under which placement.
    *
    * @param lastSeenAtMillis see {@link CopyRecord}
-   * @param reached what its node remembers apart from its store. A loss is not sent.
+   * @param reached what its node remembers apart from its store. Only its places and time are sent.
    */
   record Introduction(long placedAtMillis, String key, long lastSeenAtMillis, Reached reached) {}
 

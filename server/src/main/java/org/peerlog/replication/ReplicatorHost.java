@@ -1,5 +1,6 @@
 package org.peerlog.replication;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,15 @@ public interface ReplicatorHost {
 
   /** What {@link #noteReached} last noted, or {@link Reached#NOTHING}. */
   Reached reached();
+
+  /**
+   * This node's own notes, as witnesses have handed them back. The copy removes those that it has
+   * no more use for.
+   */
+  Collection<Reached> returnedNotes();
+
+  /** Whether the node has just started, and a witness that it can reach has yet to be heard. */
+  boolean awaitsWitnesses();
 
   /** Asks for a sign of life from that node. */
   void probe(int node);

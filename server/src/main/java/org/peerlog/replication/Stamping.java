@@ -30,8 +30,7 @@ final class Stamping {
 
   private @Nullable RollCall call;
 
-  /** By the present copies' nodes. */
-  private List<Reached> remembered = List.of();
+  
 
   private long process;
   private int quietTicks;
@@ -94,10 +93,10 @@ final class Stamping {
    */
   void advanceMatching(
       List<LogSummary> partners,
-      List<Reached> reached,
+      
       boolean isPlacementLost,
       boolean needsNoLogs) {
-    remembered = partners.stream().anyMatch(LogSummary::isWhole) ? List.of() : reached;
+    
     var stamps = new ArrayList<>(List.of(epochs.stamp()));
     partners.forEach(partner -> stamps.add(partner.stamp()));
     Roll.Mode mode = needsNoLogs ? Roll.Mode.SETTLED : Roll.Mode.RESTARTED;
@@ -188,6 +187,23 @@ final class Stamping {
             .toList();
   }
 
+  /** The highest version that the roll call knows to have been on two disks. */
+  long highestVersionHeard() {
+    Map<String, RollAnswer> answers = call == null ? null : call.answers();
+    return answers == null
+        ? 0
+        : answers.values().stream()
+            .flatMap(answer -> answer.reach().marks().stream())
+            .mapToLong(Reach.Mark::adopted)
+            .max()
+            .orElse(0);
+  }
+
+  /** Whether the store is about to get its stamp on the owner's word to go on from it. */
+  boolean isOnOwnersWord() {
+    return moves().present().goOnFrom() != null && !isStamped();
+  }
+
   boolean isCalling() {
     return call != null;
   }
@@ -214,19 +230,12 @@ final class Stamping {
     }
     List<Epochs.End> partnersEnds =
         partners.stream().flatMap(partner -> partner.ends().stream()).toList();
-    Wait wait =
-        call.roll.judge(
+    return call.roll.judge(
             answers,
             epochs.stamp() == Roster.NO_STAMP ? List.of() : ownKeys,
             place -> place.isIn(store),
             mark -> epochs.covers(mark, partnersEnds));
-    return wait == null && call.roll.mode() == Roll.Mode.RESTARTED ? lostWrite() : wait;
-  }
-
-  private @Nullable Wait lostWrite() {
-    long version = Reached.lastMissing(remembered, store, moves()).version();
-    return version == 0 || Reached.allowsRestore(host.assignment()) ? null : new Wait.Lost(version);
-  }
+    }
 
   private Moves moves() {
     return host.assignment().moves();

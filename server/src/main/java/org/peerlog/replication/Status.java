@@ -21,7 +21,7 @@ import org.peerlog.directory.Roster;
  * @param others the replicas for the primary, and the primary for a replica
  * @param reason for people: what keeps this copy from serving or the peer from taking writes; empty
  *     if nothing does
- * @param lostWrites for people: which writes the peer has gone on without; usually empty
+ * @param lostWrites for people: which writes the peer lacks, until its owner gives them up
  */
 public record Status(
     CopyRole role,

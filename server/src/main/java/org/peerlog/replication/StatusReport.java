@@ -42,21 +42,7 @@ final class StatusReport {
         copy.readIndex.newestElsewhere(),
         others,
         reason(deciding),
-        lostWrites());
-  }
-
-  private String lostWrites() {
-    Reached.Loss loss = copy.memory.reached().loss();
-    if (loss.last().version() == 0) {
-      return "";
-    }
-    return ("the peer had reached version %d, and went on from an old disk or a backup at version"
-            + " %d. Its answers lack the later writes. Put the right disk back, or send them"
-            + " again; see the runbook. To acknowledge this, the owner signs %s")
-        .formatted(
-            loss.last().version(),
-            loss.wentOnFrom().version(),
-            Wait.command(copy.peer.toString(), copy.host.assignment(), false, loss.wentOnFrom()));
+        copy.lostWrites);
   }
 
   /** A primary that has every write needs only its best replica, and any other needs them all. */

@@ -21,8 +21,7 @@ sealed interface Wait {
   /** This machine's log goes further than the one that would be served. */
   record Behind(String key, long version) implements Wait {}
 
-  /** One of the present nodes has reached this version, and no store has it now. */
-  record Lost(long version) implements Wait {}
+  
 
   /** The history does not say who has held the peer since the store's stamp. */
   record Gap() implements Wait {}
@@ -58,10 +57,7 @@ sealed interface Wait {
                       + " %d, lack that write. Keep its folder, on %s, and place the peer back"
                       + " there; see the runbook. If that folder is lost")
                   .formatted(version, end.version(), now.describe(key));
-          case Lost(long version) ->
-              ("the peer had reached version %d, and no copy has it now, so two disks are old or"
-                      + " empty. Put one back; see the runbook. If they are lost")
-                  .formatted(version);
+          
           case Gap _ ->
               held
                   + "writes wait, since the directory does not say who has held the peer since this"
@@ -77,13 +73,29 @@ sealed interface Wait {
         };
     boolean needsPlace = roll.mode() == Roll.Mode.RESTARTED;
     boolean needsOff =
-        !(this instanceof Emptied || this instanceof Lost || this instanceof WrongPlace);
+        !(this instanceof Emptied  || this instanceof WrongPlace);
     String givenUp = ", and any write after version %d may be given up".formatted(end.version());
     return "%s%s, the owner signs %s"
         .formatted(
             problem,
             needsPlace ? givenUp : "",
             command(peer, now, needsOff, needsPlace ? end : null));
+  }
+
+  /**
+   * For a log that lacks a write which a node has {@link Reached}.
+   *
+   * @param version that write's, or 0 if no note can be read
+   */
+  static String describeLoss(long version, String peer, Assignment now, Position end) {
+    String problem =
+        version == 0
+            ? "the nodes' notes of how far the peer had got can't be read, so both disks may be old"
+            : "the peer had reached version %d, and no copy has it now, so two disks are old or empty"
+                .formatted(version);
+    return ("%s. Put one back; see the runbook. If they are lost, and any write after version %d"
+            + " may be given up, the owner signs %s")
+        .formatted(problem, end.version(), command(peer, now, false, end));
   }
 
   /** That which places the peer where it is, with the owner's words. */

@@ -100,7 +100,7 @@ class DamagedDisksTest {
     assertNeitherServes();
 
     pair.restart(emptied, half.asBackup()); // The operator accepts the loss.
-    pair.settle();
+ pair.signToGoOn();
     assertThat(latest(pair.primary)).isEqualTo(half.content());
   }
 
@@ -119,8 +119,7 @@ class DamagedDisksTest {
     pair.save("d");
     pair.replica.stop();
     Image damaged = pair.replica.disk().withoutLast(1);
-    pair.restartBoth(backup, Image.EMPTY);
-    pair.settle();
+    pair.restartBoth(backup, Image.EMPTY); pair.signToGoOn();
     pair.save("other 1", "other 2");
     pair.restart(pair.replica, damaged);
     assertNeitherServes();
@@ -128,6 +127,7 @@ class DamagedDisksTest {
 
   @Test
   void twoEmptiedDisksServeOnlyOnceTheOwnerSaysToBeginAfresh() {
+ long lost = pair.primary.status().version();
     pair.restartBoth(Image.EMPTY, Image.EMPTY);
     assertNeitherServes();
     assertThat(pair.send("a fact")).isCompletedExceptionally();
@@ -139,8 +139,7 @@ class DamagedDisksTest {
 
     var outcome = pair.send(Write.Rules.afresh("afresh"));
     pair.settle();
-    assertThat(outcome).isCompletedWithValue(1L);
-    assertThat(latest(pair.replica)).containsExactly("afresh");
+    assertThat(outcome).isCompletedWithValue(lost + 2); assertThat(latest(pair.replica)).containsExactly("afresh");
   }
 
   @ParameterizedTest(name = "at the primary: {0}")

@@ -103,7 +103,7 @@ final class ForgettingSimulation {
         if (node.status().serving()) {
           long version = node.status().version();
           check(version >= knew[i], "version %d is served by one that knew %d", version, knew[i]);
-          check(version > 0 || acknowledged == 0, "an emptied peer passes for a new one");
+          check(version >= acknowledged, "version %d is served after %d", version, acknowledged);
         }
       }
     }
@@ -118,8 +118,7 @@ final class ForgettingSimulation {
       return;
     }
     check(
-        nodes.stream().allMatch(node -> node.status().state() == CopyState.CONFLICT),
-        "neither serving nor in conflict: %s",
+        nodes.stream().allMatch(node -> node.status().state() == CopyState.CONFLICT || !node.status().lostWrites().isEmpty()), "neither serving nor asking for an operator: %s",
         pair.primary.status());
     check(longest < acknowledged, "no write is lost, and yet %s", pair.primary.status());
     operators++;
@@ -128,8 +127,8 @@ final class ForgettingSimulation {
     acknowledged = 0;
     boolean keepsPrimary = pair.primary.store().lastVersion() == longest;
     Image kept = nodes.get(keepsPrimary ? 0 : 1).disk().asBackup();
-    pair.restartBoth(keepsPrimary ? kept : Image.EMPTY, keepsPrimary ? Image.EMPTY : kept);
-    pair.settle();
+    pair.restartBoth(keepsPrimary ? kept : Image.EMPTY, keepsPrimary ? Image.EMPTY : kept); pair.settle();
+ if (!pair.primary.status().lostWrites().isEmpty()) { pair.signToGoOn(); }
     var outcome = pair.send(Write.Rules.afresh("rules " + ++writes));
     pair.settle();
     acknowledged = outcome.resultNow();

@@ -99,8 +99,7 @@ class HostileReplicaTest {
     Image backup = pair.primary.disk().asBackup();
     pair.save("given up");
     Entry genuine = pair.replica.disk().entries().getLast();
-    pair.restartBoth(backup, Image.EMPTY);
-    pair.settle();
+    pair.restartBoth(backup, Image.EMPTY); pair.signToGoOn();
     pair.save("new 1", "new 2");
 
     pair.primary.losePartner();

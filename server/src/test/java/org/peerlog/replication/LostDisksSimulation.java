@@ -94,11 +94,18 @@ final class LostDisksSimulation {
       check(inConflict, "%s", story);
     } else if (isKnownToBeShort) {
       check(inConflict, "%s", story);
+    } else if (remembersALostWrite(pair.primary) || remembersALostWrite(pair.replica)) {
+      check(!serving, "%s", story);
     } else if (primarys.containsAll(replicas) || replicas.containsAll(primarys)) {
       check(serving, "%s", story);
     } else {
       check(serving || inConflict, "%s", story);
     }
+  }
+
+  private boolean remembersALostWrite(SimulatedNode noter) {
+    return Stream.of(pair.primary.store(), pair.replica.store())
+        .noneMatch(store -> noter.reached.place().isIn(store) || noter.reached.rival().isIn(store));
   }
 
   /** Whether this log lacks a place that either disk has noted, as a half-filled one does. */

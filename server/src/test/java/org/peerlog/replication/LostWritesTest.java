@@ -1,5 +1,10 @@
 package org.peerlog.replication;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.SplittableRandom;
+import org.peerlog.store.Entry;
+import org.peerlog.store.Reading;
+import org.peerlog.store.Pin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerlog.replication.Pair.latest;
 
@@ -20,7 +25,7 @@ class LostWritesTest {
     "empty, old, primary", "empty, old, replica",
     "old, old, primary", "backup, empty, replica"
   })
-  void aRestoreServesAndReportsItsLossUntilTheOwnerSigns(
+  void oldDisksWaitUntilTheOwnerSigns(
       String primarys, String replicas, String forgetful) {
     pair.save("kept");
     Image old = pair.primary.disk();
@@ -28,12 +33,12 @@ class LostWritesTest {
     (forgetful.equals("primary") ? pair.primary : pair.replica).reached = Reached.NOTHING;
     pair.restartBoth(disk(primarys, old), disk(replicas, old));
     assertReportsLoss("had reached version 2", "--go-on-from 1-");
-    pair.save("new");
-    pair.restartBoth(pair.primary.disk(), pair.replica.disk());
+    assertThat(pair.send("refused")).isCompletedExceptionally(); pair.restartBoth(pair.primary.disk(), pair.replica.disk());
     assertReportsLoss("had reached version 2");
 
-    pair.signToGoOn();
-    assertNoLoss();
+    pair.signToGoOn(); assertNoLoss(); pair.save("new");
+ assertThat(pair.replica.open(new Pin.AsOf(1))).isInstanceOf(Reading.Ready.class);
+ assertThat(pair.replica.open(new Pin.AsOf(2))).isInstanceOf(Reading.VersionGone.class);
     assertThat(latest(pair.replica)).containsExactly("kept", "new");
   }
 
@@ -93,16 +98,81 @@ class LostWritesTest {
     pair.settle();
     pair.restartBoth(real, Image.EMPTY);
     pair.settle();
-    pair.save("three");
-    assertNoLoss();
+    pair.save("three"); assertNoLoss();
+ long three = pair.primary.status().version();
+ assertThat(three).isGreaterThan(rival.entries().size());
     pair.restartBoth(Image.EMPTY, rival);
-    assertReportsLoss("had reached version 3");
+    assertReportsLoss("had reached version " + three);
+  }
+
+  @Test
+  void twoUnreadableNotesVouchForNothing() {
+    pair.save("kept");
+    pair.primary.reached = Reached.UNREADABLE;
+    pair.replica.reached = Reached.UNREADABLE;
+    pair.restartBoth(pair.primary.disk(), Image.EMPTY);
+    assertReportsLoss("can't be read");
+    pair.signToGoOn();
+    assertThat(pair.replica.status().version()).isGreaterThan(Pair.LIMITS.unknownVersions());
+    assertThat(latest(pair.replica)).containsExactly("kept");
+  }
+
+  @Test
+  void aReplicasNoteDoesNotStopAServingPrimary() {
+    pair.save("kept");
+    pair.replica.reached = Reached.at(new Position(1000, 7), 0);
+    pair.restart(pair.replica, pair.replica.disk());
+    pair.settle();
+    assertThat(pair.primary.status().version()).isEqualTo(1);
+    assertThat(pair.replica.status().serving()).isFalse();
+  }
+
+  @Test
+  void aReplicasWordSkipsOnlySoManyVersions() {
+    pair.save("kept");
+    pair.replica.reached = new Reached(Position.START, new Position(1L << 60, 7), 0);
+    pair.restartBoth(pair.primary.disk(), pair.replica.disk());
+    pair.settle();
+    assertThat(pair.replica.status().version()).isBetween(1L, 11 * Pair.LIMITS.unknownVersions());
+  }
+
+  @ParameterizedTest(name = "the backup has the order''s version: {0}")
+  @ValueSource(booleans = {true, false})
+  void aBackupDoesNotBringForgottenVersionsBack(boolean isRecent) {
+    pair.save("secret");
+    Image early = pair.primary.disk().asBackup();
+    pair.save("removed");
+    Image recent = pair.primary.disk().asBackup();
+    pair.primary.event(copy -> copy.forget(2, Pair.receipt(new CompletableFuture<>())));
+    pair.primary.flush();
+    pair.settle();
+    pair.restartBoth(isRecent ? recent : early, Image.EMPTY);
+    pair.settle();
+    if (!isRecent) {
+      pair.signToGoOn();
+    }
+    assertThat(pair.primary.open(new Pin.AsOf(1))).isInstanceOf(Reading.VersionGone.class);
+    assertThat(pair.replica.open(new Pin.AsOf(1))).isInstanceOf(Reading.VersionGone.class);
+  }
+
+  @Test
+  void anEmptiedPrimaryTakesNoWriteThatItsReplicasHostHasAdded() {
+    var peer = new PlacedPeer(new SplittableRandom(1), 1000, List.of(0, 1));
+    assertThat(peer.heal()).isTrue();
+    var _ = peer.write(0, 0);
+    peer.deliverAll();
+    peer.kill(0);
+    peer.kill(1);
+    peer.node(0).replaceDisk(Image.EMPTY);
+    peer.node(1).store().append(List.of(new Entry(2, 7, new byte[] {'x'})));
+    assertThat(peer.heal()).isFalse();
+    assertThat(peer.node(0).status().reason()).contains("with no proof");
   }
 
   private void assertReportsLoss(String... words) {
     pair.settle();
     for (SimulatedNode node : List.of(pair.primary, pair.replica)) {
-      assertThat(node.status().serving()).isTrue();
+      assertThat(node.status().serving()).isFalse();
       assertThat(node.status().lostWrites()).contains(words);
     }
   }

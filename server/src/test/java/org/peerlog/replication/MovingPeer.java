@@ -377,7 +377,7 @@ final class MovingPeer {
     }
     for (Host host : hosts) {
       if (host.copy.status().serving()) {
-        List<String> latest = Pair.latest(host.copy);
+        List<String> latest = Pair.latestLog(host.copy);
         checkHoldsAcknowledged(latest);
         witness.saw(latest);
         if (latest.size() > seen.version()) {

@@ -15,7 +15,7 @@ import org.peerlog.store.Write;
 
 /** Two simulated copies, for tests that script each step. They start out in step and empty. */
 final class Pair {
-  static final ReplicationLimits LIMITS = new ReplicationLimits(8, 2, 1000, 100, 2, 20);
+  static final ReplicationLimits LIMITS = new ReplicationLimits(8, 2, 1000, 100, 2, 20, 100);
 
   final SimulatedNode primary;
   final SimulatedNode replica;
@@ -149,7 +149,16 @@ final class Pair {
   }
 
   static List<String> latest(SimulatedNode node) {
+ return writesIn(latestLog(node));
+}
+
+ static List<String> latestLog(SimulatedNode node) {
     var ready = (Reading.Ready) node.open(new Pin.Latest());
     return ((SimulatedStore.View) ready.snapshot()).content();
+ }
+
+ /** Without the entries of {@link SkippedVersions}. */
+ static List<String> writesIn(List<String> log) {
+ return log.stream().filter(name -> !name.isEmpty()).toList();
   }
 }

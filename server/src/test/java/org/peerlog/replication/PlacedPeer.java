@@ -30,7 +30,7 @@ final class PlacedPeer {
   static final int NODES = 5;
 
   /** A replica is left out once it is a few writes behind the other. */
-  private static final ReplicationLimits LIMITS = new ReplicationLimits(8, 2, 24, 100, 2, 30);
+  private static final ReplicationLimits LIMITS = new ReplicationLimits(8, 2, 24, 100, 2, 30, 100);
 
   /** One direction. */
   final class Link {

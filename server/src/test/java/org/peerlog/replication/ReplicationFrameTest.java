@@ -31,7 +31,7 @@ class ReplicationFrameTest {
           -3);
   private static final ReplicationMessage.Introduction FROM =
       new ReplicationMessage.Introduction(
-          1, "key1", 9, new Reached(new Position(4, 5), new Position(6, 7), 8, Reached.Loss.NONE));
+          1, "key1", 9, new Reached(new Position(4, 5), new Position(6, 7), 8));
   static final List<ReplicationMessage> EVERY_KIND =
       List.of(
           new ReplicationMessage.Knock(),

@@ -1,5 +1,7 @@
 package org.peerlog.replication;
 
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -52,8 +54,9 @@ final class SimulatedNode implements ReplicatorHost {
   /** In that folder too. */
   Reached reached = Reached.NOTHING;
 
-  CopyRole role;
-  boolean congested;
+  final List<Reached> returnedNotes = new ArrayList<>();
+ boolean awaitsWitnesses;
+ CopyRole role; boolean congested;
   List<OpenQuery> readers = List.of();
   List<ReaderLoss> readerLosses = List.of();
 
@@ -248,6 +251,16 @@ final class SimulatedNode implements ReplicatorHost {
   @Override
   public Reached reached() {
     return reached;
+  }
+
+  @Override
+  public Collection<Reached> returnedNotes() {
+    return returnedNotes;
+  }
+
+  @Override
+  public boolean awaitsWitnesses() {
+    return awaitsWitnesses;
   }
 
   @Override

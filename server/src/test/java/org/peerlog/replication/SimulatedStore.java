@@ -261,7 +261,7 @@ final class SimulatedStore implements Store {
     String name =
         switch (write) {
           case Write.Rules rules -> rules.source();
-          case Write.Facts facts -> facts.add().keySet().iterator().next();
+          case Write.Facts facts -> String.join("", facts.add().keySet());
           case Write.Difference difference -> text(difference.entry());
         };
     prepared++;

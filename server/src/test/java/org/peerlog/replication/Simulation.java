@@ -60,7 +60,7 @@ final class Simulation {
     random = new SplittableRandom(seed);
     var limits =
         new ReplicationLimits(
-            oneOf(1, 8, 100), oneOf(1, 2, 8), oneOf(1, 12, 1000), oneOf(2, 100), 2, 20);
+            oneOf(1, 8, 100), oneOf(1, 2, 8), oneOf(1, 12, 1000), oneOf(2, 100), 2, 20, 100);
     int logEntries = oneOf(0, 2, 1000);
     nodes =
         List.of(

@@ -151,7 +151,11 @@ class SimulationTest {
   }
 
   @Test
-  void aSeedReplaysExactly() {
+  void noCopyServesWithoutAWriteWhileATraceOfItSurvives() {
+    assertThat(runEach(1000, seed -> new TracesSimulation(seed).run())).isPositive();
+  }
+
+  @Test void aSeedReplaysExactly() {
     assertThat(LongStream.range(0, 20).map(SimulationTest::run).toArray())
         .containsExactly(LongStream.range(0, 20).map(SimulationTest::run).toArray());
   }

@@ -39,8 +39,7 @@ class TwoHistoriesTest {
       pair.save("old " + i);
     }
     Image lateBackup = pair.primary.disk().asBackup();
-    pair.restartBoth(earlyBackup, Image.EMPTY);
-    pair.settle();
+    pair.restartBoth(earlyBackup, Image.EMPTY); pair.signToGoOn();
     pair.save("new");
     pair.restartBoth(pair.primary.disk(), pair.replica.disk());
 
@@ -54,8 +53,7 @@ class TwoHistoriesTest {
     Image backup = pair.primary.disk().asBackup();
     pair.save("old");
     Image old = node(atPrimary).disk();
-    pair.restartBoth(backup, Image.EMPTY);
-    pair.settle();
+    pair.restartBoth(backup, Image.EMPTY); pair.signToGoOn();
     pair.save("new 1", "new 2");
 
     meetInConflict(node(atPrimary), old);
@@ -95,8 +93,7 @@ class TwoHistoriesTest {
     pair.settle();
     pair.save("new");
     Image withNew = pair.replica.disk();
-    pair.restartBoth(stranded, Image.EMPTY);
-    pair.settle();
+    pair.restartBoth(stranded, Image.EMPTY); pair.signToGoOn();
     assertThat(latest(pair.primary)).containsExactly("adopted");
 
     meetInConflict(pair.replica, withNew);
@@ -140,12 +137,12 @@ class TwoHistoriesTest {
     Image replicasDisk = pair.replica.disk();
     pair.restart(pair.replica, Image.EMPTY);
     pair.settle();
-    assertThat(latest(pair.primary)).isEqualTo(primarys);
-    assertThat(latest(pair.replica)).isEqualTo(primarys);
+    assertThat(latest(pair.primary)).isEqualTo(Pair.writesIn(primarys));
+    assertThat(latest(pair.replica)).isEqualTo(Pair.writesIn(primarys));
 
     pair.restartBoth(Image.EMPTY, replicasDisk);
     pair.settle();
-    assertThat(latest(pair.primary)).isEqualTo(replicas);
+    assertThat(latest(pair.primary)).isEqualTo(Pair.writesIn(replicas));
   }
 
   private SimulatedNode node(boolean isPrimary) {

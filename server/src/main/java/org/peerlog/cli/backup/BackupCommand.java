@@ -42,6 +42,8 @@ import picocli.CommandLine.Parameters;
     footerHeading = "%nExample:%n",
     footer = "  peerlog backup --cluster DIR --at acme acme.zip")
 public final class BackupCommand implements Callable<Integer> {
+ private static final int MOST_LINKS = 40;
+
   @Parameters(
       paramLabel = "FILE",
       description =
@@ -61,7 +63,8 @@ public final class BackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Path folder = Objects.requireNonNullElse(file.toAbsolutePath().getParent(), file);
+    file = behindLinks(file);
+ Path folder = Objects.requireNonNullElse(file.toAbsolutePath().getParent(), file);
     if (!Files.isDirectory(folder) || (Files.exists(file) && !Files.isRegularFile(file))) {
       throw Failure.badInput(file + " is no place for a file; name one in a folder that exists");
     }
@@ -90,6 +93,18 @@ public final class BackupCommand implements Callable<Integer> {
             .formatted(
                 label.peer(), label.version(), file, Screen.count(Files.size(file), "byte")));
     return Exit.OK;
+  }
+
+  /** A link may lead to a file that is yet to be made. */
+  private static Path behindLinks(Path named) throws IOException {
+    Path path = named;
+    for (int links = 0; Files.isSymbolicLink(path); links++) {
+      if (links == MOST_LINKS) {
+        throw Failure.badInput(named + " is a loop of symbolic links");
+      }
+      path = path.resolveSibling(Files.readSymbolicLink(path));
+    }
+    return path;
   }
 
   private static void download(PeerClient peer, Path draft) throws IOException {

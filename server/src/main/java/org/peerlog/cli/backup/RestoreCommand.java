@@ -73,7 +73,8 @@ public final class RestoreCommand implements Callable<Integer> {
         handOver(folder, label.peer());
       }
       Screen.say(
-          "Restored %s at version %d. Start both its nodes; it serves once they have met."
+          ("Restored %s at version %d. Start both its nodes; it serves once they have met. If it has had later writes,"
+ + " it first waits for the owner to give those up, as `peerlog status` will say.")
               .formatted(label.peer(), label.version()));
       return Exit.OK;
     } catch (MalformedException e) {
@@ -127,15 +128,23 @@ public final class RestoreCommand implements Callable<Integer> {
 
   private void restore(Path folder, long version, Moves moves) throws IOException {
     int format = new DiskFormat(node, Release.DISK_FORMATS).confirmed();
-    try (Stores stores = new RocksStores(StoreSettings.defaults().inFormat(format));
-        Store store = stores.open(folder)) {
-      if (store.lastVersion() > 0) {
-        throw Failure.badInput(
-            ("%s already holds version %d, and the backup has version %d. To give up the writes"
-                    + " that the backup lacks, move that folder away first, and keep it")
-                .formatted(folder, store.lastVersion(), version));
+    try (var stores = new RocksStores(StoreSettings.defaults().inFormat(format))) {
+      if (stores.isOfEarlierFormat(folder)) {
+        throw occupied(folder, "a store of an earlier release", version);
       }
-      Backup.restore(file, store, stamp -> moves.indexOf(stamp) >= 0);
+      try (Store store = stores.open(folder)) {
+        if (store.lastVersion() > 0) {
+          throw occupied(folder, "version " + store.lastVersion(), version);
+        }
+        Backup.restore(file, store, stamp -> moves.indexOf(stamp) >= 0);
+      }
     }
+  }
+
+  private static Failure occupied(Path folder, String contents, long backupsVersion) {
+    return Failure.badInput(
+        ("%s already holds %s, and the backup has version %d. To give up the writes that the backup"
+                + " lacks, move that folder away first, and keep it")
+            .formatted(folder, contents, backupsVersion));
   }
 }

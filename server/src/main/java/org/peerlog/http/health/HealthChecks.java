@@ -80,7 +80,7 @@ final class HealthChecks {
         : problem(
             "lost_writes",
             status.lostWrites(),
-            "Do what that asks, and tell the consortium, since version numbers are used again.");
+            "Do what that asks. If writes are given up, send them again.");
   }
 
   /** With three copies, a peer takes writes while one replica is out. */

@@ -44,7 +44,7 @@ final class DateCheckingLexer extends DatalogLexer {
     refused =
         strictness == Strictness.NEW_TEXT
             ? List.of(MISTYPED_DATE, LATE_MONTH)
-            : List.of(MISTYPED_DATE);
+            : List.of();
   }
 
   @Override

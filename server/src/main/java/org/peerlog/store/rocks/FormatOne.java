@@ -1,5 +1,9 @@
 package org.peerlog.store.rocks;
 
+import org.peerlog.value.SizeLimits;
+import org.peerlog.value.MalformedException;
+import org.peerlog.language.error.InvalidException;
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -25,7 +29,7 @@ import org.rocksdb.RocksIterator;
  * long keys among the short ones, and a mark before each schema's next id. The log is left behind,
  * so a partner that lags catches up by a checkpoint.
  *
- * <p>Invariant: the old database is only read. A converted one replaces it in one step.
+ * <p>Invariant: the old database is only read. A converted one replaces it in one step, and only once this release is known to read it.
  */
 record FormatOne(Tuning tuning, StoreHealth health) {
   static final int NUMBER = 1;
@@ -35,6 +39,20 @@ record FormatOne(Tuning tuning, StoreHealth health) {
 
   /** After a crash, it may find the database converted already. */
   void convertInPlace(Path root, StoreFolder folder) throws IOException {
+    if (draft(root, folder) instanceof Path converted) {
+      folder.supersede(converted);
+    }
+    folder.writeFormat(RESULT);
+  }
+
+  /** Fails as {@link #convertInPlace} would, and leaves the store as it is. */
+  void rehearse(Path root, StoreFolder folder) throws IOException {
+    if (draft(root, folder) instanceof Path converted) {
+      StoreFolder.deleteScratch(converted);
+    }
+  }
+
+  private @Nullable Path draft(Path root, StoreFolder folder) throws IOException {
     Path commits = root.toAbsolutePath().resolve("../../commits").normalize();
     if (Files.isDirectory(commits) && hasFiles(commits)) {
       throw health.stop(
@@ -44,12 +62,17 @@ record FormatOne(Tuning tuning, StoreHealth health) {
           null);
     }
     Path database = folder.recover(path -> new Database(path, tuning, health).close());
-    if (!isConverted(database)) {
-      Path draft = folder.newScratch();
-      copy(database, draft);
-      folder.supersede(draft);
+    if (isConverted(database)) {
+      return null;
     }
-    folder.writeFormat(RESULT);
+    Path draft = folder.newScratch();
+    try {
+      copy(database, draft);
+      return draft;
+    } catch (IOException | RuntimeException e) {
+      StoreFolder.deleteScratch(draft);
+      throw e;
+    }
   }
 
   /** Fills an empty folder, and syncs it. */
@@ -68,10 +91,13 @@ record FormatOne(Tuning tuning, StoreHealth health) {
                 }
                 return converted;
               });
-      byte[] progress = Progress.read(converted).withEmptyLog().encode();
+      var _ = new Catalog(converted); // Its rules must parse.
+ byte[] progress = Progress.read(converted).withEmptyLog().encode();
       converted.write(batch -> batch.put(MetadataKeys.PROGRESS.prefix(), progress));
     } catch (RocksDBException e) {
       throw health.stop(e);
+    } catch (InvalidException | MalformedException e) {
+      throw RocksStore.stopAsUnreadable(health, e);
     }
     StoreFolder.sync(to);
   }
@@ -80,6 +106,11 @@ record FormatOne(Tuning tuning, StoreHealth health) {
     for (long bytes = 0; bytes < BATCH_BYTES && Database.isValid(records); records.next()) {
       byte[] key = records.key();
       byte[] value = records.value();
+      if (Math.max(key.length, value.length) > Records.MOST_BYTES) {
+        throw new MalformedException(
+            "a fact or a program has over %d MiB, and could not be sent to another copy"
+                .formatted(Records.MOST_BYTES >> 20));
+      }
       batch.put(key, MetadataKeys.SCHEMA.isKindOf(key) ? withoutMark(value) : value);
       bytes += key.length + value.length;
     }
@@ -88,7 +119,7 @@ record FormatOne(Tuning tuning, StoreHealth health) {
   /** The mark is 0, which no next id is. */
   private static byte[] withoutMark(byte[] schema) {
     var in = new ByteReader(schema);
-    var out = new ByteWriter(schema.length).putString(in.getString());
+    var out = new ByteWriter(schema.length).putString(in.getString(SizeLimits.SOURCE_BYTES));
     return in.getInt() != 0 ? schema : out.putRaw(schema, in.position(), in.remaining()).toArray();
   }
 

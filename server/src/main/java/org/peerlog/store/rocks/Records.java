@@ -25,8 +25,8 @@ final class Records {
           MetadataKeys.SCHEMA,
           MetadataKeys.SERVED);
 
-  /** For a key or a value. The longest are rules, and facts that old defaults made too long. */
-  private static final int MOST_BYTES = 2 * SizeLimits.SOURCE_BYTES;
+  /** For a key or a value. The longest are rules, and facts from before their limit. */
+  static final int MOST_BYTES = 2 * SizeLimits.SOURCE_BYTES;
 
   /** So that a small piece can't stand for a great many long keys. */
   private static final int MOST_SHARED_BYTES = 127;

@@ -1,5 +1,8 @@
 package org.peerlog.store.rocks;
 
+import org.peerlog.store.StoreFailedException;
+import org.peerlog.store.StoreDamagedException;
+import java.util.stream.IntStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -84,6 +87,29 @@ public final class RocksStores implements Stores {
     var _ =
         upkeep.scheduleWithFixedDelay(
             Failures.guarded(chore), periodMillis, periodMillis, TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * For a start, before it changes anything that an earlier release needs.
+   *
+   * @throws StoreFailedException if the store needs a conversion, and that would fail
+   */
+  public void rehearseConversion(Path root) {
+    var health = new StoreHealth(root);
+    var folder = new StoreFolder(root, health);
+    try {
+      if (folder.formatText().equals(StoreFolder.formatLine(FormatOne.NUMBER))) {
+        new FormatOne(tuning, health).rehearse(root, folder);
+      }
+    } catch (IOException | StoreDamagedException _) {
+      // Its own release could not open it either. The copy will stop, or be rebuilt.
+    }
+  }
+
+  /** Whether {@link #open} would raise the store's format. */
+  public boolean isOfEarlierFormat(Path root) throws IOException {
+    String text = new StoreFolder(root, new StoreHealth(root)).formatText();
+    return IntStream.range(1, settings.format()).mapToObj(StoreFolder::formatLine).anyMatch(text::startsWith);
   }
 
   @Override

@@ -1,0 +1,80 @@
+package org.peerlog.engine.wire;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.ByteWriter;
+import org.peerlog.value.Text;
+
+/**
+ * How a node leaves notes of its copies' versions with the nodes that have read them, and gets them
+ * back. It has the header of a {@link Message}, but belongs to no query, and no engine sees it.
+ */
+public sealed interface WitnessFrame {
+  int FIRST_WIRE_VERSION = 18;
+  int DEPOSIT = 50;
+  int RETURN = 51;
+  int READ_BY = 52;
+  int MOST_NOTES = 0xFFFF;
+
+  /**
+   * A place in a peer's log that was served.
+   *
+   * @param mac only the node that served it can make or check this
+   */
+  record Note(Text peer, long version, long epoch, long placedAtMillis, long mac) {
+    public ByteWriter writeTo(ByteWriter out) {
+      return out.putBytes(peer.utf8()).putLong(version).putLong(epoch).putLong(placedAtMillis).putLong(mac);
+    }
+
+    public static Note read(ByteReader in) {
+      return new Note(new Text(in.getBytes()), in.getLong(), in.getLong(), in.getLong(), in.getLong());
+    }
+  }
+
+  /** The receiver is to keep this, in place of the sender's last note of that peer. */
+  record Deposit(Note note) implements WitnessFrame {}
+
+  /** All that the sender keeps for the receiver. It is sent on each new connection. */
+  record Return(List<Note> notes) implements WitnessFrame {}
+
+  /** A replica asks its primary to leave a note with that node too. */
+  record ReadBy(Text peer, int node) implements WitnessFrame {}
+
+  default byte[] encode() {
+    ByteWriter out = new ByteWriter(128).putRaw(new byte[LoadNote.END], 0, LoadNote.END);
+    switch (this) {
+      case Deposit(Note note) -> note.writeTo(out.putByte(DEPOSIT));
+      case Return(List<Note> notes) -> {
+        out.putByte(RETURN).putVarint(notes.size());
+        notes.forEach(note -> note.writeTo(out));
+      }
+      case ReadBy(Text peer, int node) -> out.putByte(READ_BY).putBytes(peer.utf8()).putVarint(node);
+    }
+    return out.toArray();
+  }
+
+  /**
+   * Null if the frame is of another kind.
+   *
+   * @throws org.peerlog.value.MalformedException if it is of this kind, and malformed
+   */
+  static @Nullable WitnessFrame decode(byte[] frame) {
+    int kind = LoadNote.isIn(frame) ? frame[LoadNote.END] : 0;
+    if (kind < DEPOSIT || kind > READ_BY) {
+      return null;
+    }
+    var in = new ByteReader(frame, LoadNote.END + 1, frame.length);
+    if (kind != RETURN) {
+      return kind == DEPOSIT
+          ? new Deposit(Note.read(in))
+          : new ReadBy(new Text(in.getBytes()), in.getInt(Codec.MAX_NODE));
+    }
+    List<Note> notes = new ArrayList<>();
+    for (int left = in.getInt(MOST_NOTES); left > 0; left--) {
+      notes.add(Note.read(in));
+    }
+    return new Return(notes);
+  }
+}
