@@ -41,13 +41,7 @@ final class AcceptQueues extends ChannelInboundHandlerAdapter {
     this.server = server;
   }
 
-  /** Sockets that share a port would also share it, silently, with another node of this user. */
-  static void requireUnused(String host, int port) throws IOException {
-    try (var trial = new Socket()) {
-      trial.setReuseAddress(true);
-      trial.bind(new InetSocketAddress(host, port));
-    }
-  }
+  
 
   @Override
   public void channelActive(ChannelHandlerContext context) {

@@ -1,5 +1,6 @@
 package org.peerlog.replication;
 
+import org.peerlog.directory.Moves;
 import java.util.ArrayList;
 import java.util.List;
 import org.peerlog.directory.Roster;

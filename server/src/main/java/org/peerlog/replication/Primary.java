@@ -375,8 +375,7 @@ final class Primary extends Replicator {
     }
     store.abandonPrepared();
     if (!isWhole() && SkippedVersions.skipThrough(spentVersion(), store, host)) {
-      // One whose log was fetched takes no entries until the next meeting.
-      reconciliations(each -> each.feed == null).forEach(each -> seek(each.partner));
+      reconciliations(_ -> true).forEach(this::catchUpAgain);
       partners.forEach(catchUp::pour);
       return;
     }
@@ -392,6 +391,16 @@ final class Primary extends Replicator {
       send(current, new ReplicationMessage.Adopt(end));
     } else {
       open(current);
+    }
+  }
+
+  /** A new meeting would fail the write that waits to begin afresh. */
+  private void catchUpAgain(Reconciliation current) {
+    if (isBeginningAfresh()) {
+      current.close();
+      catchUp.feed(current);
+    } else {
+      seek(current.partner);
     }
   }
 

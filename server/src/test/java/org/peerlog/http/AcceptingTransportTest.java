@@ -1,5 +1,6 @@
 package org.peerlog.http;
 
+import org.peerlog.process.Ports;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -123,10 +124,10 @@ class AcceptingTransportTest {
     String host = InetAddress.getLoopbackAddress().getHostAddress();
     HttpServer server = vertx.createHttpServer().requestHandler(_ -> {}).listen(0, host).await();
     int port = server.actualPort();
-    assertThatThrownBy(() -> AcceptQueues.requireUnused(host, port))
+    assertThatThrownBy(() -> Ports.requireUnused(host, port))
         .isInstanceOf(BindException.class);
     server.close().await();
-    AcceptQueues.requireUnused(host, port);
+    Ports.requireUnused(host, port);
   }
 
   private int listen(Handler<HttpServerRequest> handler) {

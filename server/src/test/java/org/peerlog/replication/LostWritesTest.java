@@ -173,7 +173,7 @@ class LostWritesTest {
     pair.settle();
     for (SimulatedNode node : List.of(pair.primary, pair.replica)) {
       assertThat(node.status().serving()).isFalse();
-      assertThat(node.status().lostWrites()).contains(words);
+      assertThat(node.status().reason()).contains(words);
     }
   }
 
