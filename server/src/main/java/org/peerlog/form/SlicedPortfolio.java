@@ -24,8 +24,7 @@ import org.peerlog.value.Value;
  * outgrows a share of the memory, it asks for one range of products after another, and keeps only
  * their findings.
  *
- * <p>Invariant: once a verdict has given a peer's version, every later slice is asked as of that
- * version. So the whole answer rests on one version of each peer.
+ * <p>Invariant: the slices are one {@link Queries.Series}, and once a verdict has given a peer's version, every later slice is asked as of that version. So the whole answer rests on the first version of each peer that any slice read.
  *
  * <p>One slice runs at a time, and its end starts the next, so the state needs no lock.
  */
@@ -39,7 +38,10 @@ public final class SlicedPortfolio implements Queries.Admitted {
     CompletionStage<Queries.Admission> admit(
         ProductRange range, Map<String, Long> versions, Duration pause);
 
-    /** A new summary of the form. */
+    /** No slice will follow. */
+ void end();
+
+ /** A new summary of the form. */
     Summary summary(MemoryAccount memory);
 
     /** The query, with that summary's rows in place of its own. */
@@ -87,11 +89,11 @@ public final class SlicedPortfolio implements Queries.Admitted {
   public void cancel() {
     isCancelled = true;
     if (running instanceof Slice slice) {
-      slice.stop();
-    }
-  }
+      slice.stop(); } request.end(); }
 
-  private void run(Queries.Admitted admitted) {
+ private void conclude(Verdict verdict) { request.end(); client().verdict(verdict); }
+
+ private void run(Queries.Admitted admitted) {
     var slice = new Slice(admitted);
     running = slice;
     if (isCancelled) {
@@ -115,7 +117,7 @@ public final class SlicedPortfolio implements Queries.Admitted {
               switch (admission) {
                 case Queries.Admitted admitted -> run(admitted);
                 case Queries.Busy busy -> askNext(busy.retryAfter());
-                case null -> client().verdict(unaudited(Missing.Reason.LIMIT));
+                case null -> conclude(unaudited(Missing.Reason.LIMIT));
               }
             });
   }
@@ -198,10 +200,10 @@ public final class SlicedPortfolio implements Queries.Admitted {
         planner.advance(fullness);
         askNext(Duration.ZERO);
       } else if (range.before() == null) {
-        client().verdict(soFar);
+        conclude(soFar);
       } else {
         boolean isLate = isLate(verdict.missing());
-        client().verdict(unaudited(isLate ? Missing.Reason.DEADLINE : Missing.Reason.LIMIT));
+        conclude(unaudited(isLate ? Missing.Reason.DEADLINE : Missing.Reason.LIMIT));
       }
     }
 
@@ -214,7 +216,7 @@ public final class SlicedPortfolio implements Queries.Admitted {
       } else if (verdict.isBusy() && !isFirst) {
         askNext(Queries.Busy.FOR_A_SECOND.retryAfter());
       } else {
-        client().verdict(all);
+        conclude(all);
       }
     }
 
@@ -223,7 +225,7 @@ public final class SlicedPortfolio implements Queries.Admitted {
         stop();
         var reason = room.loss().isTooLargeAlone() ? Missing.Reason.LIMIT : Missing.Reason.BUSY;
         var lack = new Missing(origin, reason, "there is not enough memory for the portfolio");
-        giveUp(Verdict.EMPTY.withMissing(List.of(lack)));
+        giveUp(own.get().withMissing(List.of(lack)));
       }
     }
 
@@ -234,7 +236,7 @@ public final class SlicedPortfolio implements Queries.Admitted {
       }
       room.close();
       if (isFirst) {
-        client().refused(busy);
+        request.end(); client().refused(busy);
       } else {
         askNext(busy.retryAfter());
       }

@@ -89,7 +89,8 @@ class SlicedPortfolioTest {
     final List<Map<String, Long>> versionsAtRows = new ArrayList<>();
 
     private Supplier<Verdict> soFar = () -> Verdict.EMPTY;
-    private final Forms forms;
+    private volatile boolean isEnded;
+ private final Forms forms;
     private final Form form;
     private final IntFunction<@Nullable Reason> failure;
     private final CompletableFuture<Verdict> end = new CompletableFuture<>();
@@ -111,7 +112,8 @@ class SlicedPortfolioTest {
         end.get(5, TimeUnit.MINUTES);
       }
       assertThat(budget.heldBytes()).isZero();
-      return end.get();
+      assertThat(isEnded).isTrue();
+ return end.get();
     }
 
     private Queries.Admitted query(String text) {
@@ -152,7 +154,10 @@ class SlicedPortfolioTest {
     }
 
     @Override
-    public Summary summary(MemoryAccount memory) {
+ public void end() { isEnded = true; }
+
+ @Override
+ public Summary summary(MemoryAccount memory) {
       return requireNonNull(form.summary(Value.of("a"), Dates.TODAY, memory));
     }
 

@@ -40,8 +40,8 @@ final class LostDisksSimulation {
         case 1 -> pair.restart(pair.replica, anyDisk(pair.replica));
         default -> pair.restartBoth(anyDisk(pair.primary), anyDisk(pair.replica));
       }
-      List<String> primarys = pair.primary.disk().content();
-      List<String> replicas = pair.replica.disk().content();
+      List<String> primarys = logOf(pair.primary);
+      List<String> replicas = logOf(pair.replica);
       boolean isKnownToBeShort = isShort(pair.primary) && isShort(pair.replica);
       if (deliver(random.nextInt(4) == 0 ? random.nextInt(10) : Integer.MAX_VALUE)) {
         judgeMeeting(primarys, replicas, isKnownToBeShort);
@@ -53,6 +53,17 @@ final class LostDisksSimulation {
       }
     }
     return conflicts;
+  }
+
+  /** An entry that skips a version has no name, so it goes by its place. */
+  private static List<String> logOf(SimulatedNode node) {
+    List<String> names = new ArrayList<>(node.disk().content());
+    for (int i = 0; i < names.size(); i++) {
+      if (names.get(i).isEmpty()) {
+        names.set(i, Position.at(i + 1L, node.store()).toString());
+      }
+    }
+    return names;
   }
 
   private Image anyDisk(SimulatedNode node) {
@@ -70,13 +81,13 @@ final class LostDisksSimulation {
   /** Returns whether the two copies have no more to say. */
   private boolean deliver(int frames) {
     for (int frame = 0; frame < frames && !pair.isQuiet(); frame++) {
-      List<String> primarys = pair.primary.disk().content();
-      List<String> replicas = pair.replica.disk().content();
+      List<String> primarys = logOf(pair.primary);
+      List<String> replicas = logOf(pair.replica);
       disks.add(pair.primary.disk());
       disks.add(pair.replica.disk());
       pair.deliverNext();
-      check(!lacksAny(pair.primary.disk().content(), primarys), "the primary lost %s", primarys);
-      check(!lacksAny(pair.replica.disk().content(), replicas), "the replica lost %s", replicas);
+      check(!lacksAny(logOf(pair.primary), primarys), "the primary lost %s", primarys);
+      check(!lacksAny(logOf(pair.replica), replicas), "the replica lost %s", replicas);
     }
     disks.add(pair.primary.disk());
     return pair.isQuiet();

@@ -93,7 +93,7 @@ class TwoHistoriesTest {
     pair.settle();
     pair.save("new");
     Image withNew = pair.replica.disk();
-    pair.restartBoth(stranded, Image.EMPTY); pair.signToGoOn();
+    pair.primary.reached = Reached.NOTHING; pair.replica.reached = Reached.NOTHING; pair.restartBoth(stranded, Image.EMPTY); pair.settle();
     assertThat(latest(pair.primary)).containsExactly("adopted");
 
     meetInConflict(pair.replica, withNew);

@@ -26,8 +26,8 @@ final class VersionKeepers {
   private final TriedRoutes triedRoutes;
   private final ResultCollector results;
 
-  /** The nodes that keep this query's versions for a later attempt, until told that it is over. */
-  private final IntSet keepers = new IntLinkedOpenHashSet(0);
+  private final Readings readings;
+ private final IntSet keepers;
 
   /** Those that {@link #holdVersionsAt} has asked since they were last lost. */
   private final IntSet startingNodes = new IntArraySet(0);
@@ -37,13 +37,12 @@ final class VersionKeepers {
       long query,
       Question question,
       long deadline,
-      TriedRoutes triedRoutes,
-      ResultCollector results) {
+      Readings readings, ResultCollector results) {
     this.context = context;
     this.query = query;
     this.question = question;
     this.deadline = deadline;
-    this.triedRoutes = triedRoutes;
+    this.readings = readings; this.triedRoutes = readings.triedRoutes; this.keepers = readings.keepers;
     this.results = results;
   }
 
@@ -102,12 +101,8 @@ final class VersionKeepers {
 
   /** The query is over. */
   void release() {
-    for (int node : keepers) {
-      if (!context.health().isLost(node)) {
-        results.addFrame(context.send(node, new Message.Finish(query, /* attempt= */ 0)));
-      }
-    }
-  }
+ if (!readings.isOfSeries) { readings.release(context, query, results::addFrame); }
+ }
 
   private void hold(Int2ObjectMap<List<Integer>> byPartner) {
     long millisLeft = Math.max(0, deadline - context.nowMillis());

@@ -19,7 +19,7 @@ import org.peerlog.language.Query;
 import org.peerlog.memory.MemoryAccount;
 
 /** Asks the queries of a portfolio's slices, within one request and its deadline. */
-record PortfolioRequest(Queries queries, Call call, CheckedQuery.Sound checked, Form form)
+record PortfolioRequest(Queries.Series series, Call call, CheckedQuery.Sound checked, Form form)
     implements SlicedPortfolio.Request {
   @Override
   public CompletionStage<Queries.Admission> admit(
@@ -28,8 +28,10 @@ record PortfolioRequest(Queries queries, Call call, CheckedQuery.Sound checked, 
             () -> question(range, versions),
             CompletableFuture.delayedExecutor(
                 pause.toMillis(), MILLISECONDS, Thread::startVirtualThread))
-        .thenCompose(queries::admit);
-  }
+        .thenCompose(series::admit); }
+
+ @Override
+ public void end() { series.end(); }
 
   private Question question(ProductRange range, Map<String, Long> versions) {
     Query slice =

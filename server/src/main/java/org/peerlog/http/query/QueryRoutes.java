@@ -111,7 +111,7 @@ public final class QueryRoutes {
   private Queries.Admitted summed(
       Call call, CheckedQuery.Sound checked, @Nullable Summary summary, Queries.Admitted query) {
     if (checked.request().form() instanceof Form form && form.isPortfolio()) {
-      var request = new PortfolioRequest(queries, call, checked, form);
+      var request = new PortfolioRequest(queries.beginSeries(query), call, checked, form);
       return new SlicedPortfolio(
           query, request, call.peer().name().toString(), call.exchange().memory());
     }
