@@ -1,5 +1,6 @@
 package org.peerlog.config;
 
+import org.peerlog.trust.Register;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
@@ -50,7 +51,8 @@ public final class NodeFolder implements Supplier<Directory> {
   private final List<Consumer<Directory>> directoryListeners = new CopyOnWriteArrayList<>();
   private final List<Runnable> credentialListeners = new CopyOnWriteArrayList<>();
   private final List<BiConsumer<String, byte[]>> departureListeners = new CopyOnWriteArrayList<>();
-  private final FileWatch directoryWatch;
+  private final ForgottenPlacements forgotten;
+ private final FileWatch directoryWatch;
   private final FileWatch certificateWatch;
   private volatile SignedDirectory signed;
   private volatile Credentials credentials;
@@ -65,7 +67,7 @@ public final class NodeFolder implements Supplier<Directory> {
   private volatile boolean isDismissed;
 
   private NodeFolder(Path root) {
-    this.root = root;
+    this.root = root; forgotten = new ForgottenPlacements(root);
     directoryWatch = new FileWatch(root.resolve(DIRECTORY));
     certificateWatch = new FileWatch(root.resolve(CERTIFICATE));
     configuration = Configuration.read(root.resolve(CONFIGURATION));
@@ -145,8 +147,7 @@ public final class NodeFolder implements Supplier<Directory> {
    * another address holds none, since another process with the same key may be running there.
    */
   public Directory agreedDirectory() {
-    Directory now = inUse;
-    if (now.node(id()) instanceof NodeAddress listed
+    Directory now = withoutForgottenPlacements(inUse); if (now.node(id()) instanceof NodeAddress listed
         && now.keyOf(id()).equals(ownKey())
         && !Endpoint.of(listed).equals(Endpoint.of(address))) {
       LOG.error(
@@ -163,6 +164,33 @@ public final class NodeFolder implements Supplier<Directory> {
           "This node holds {} only once it has installed a certificate that names it", peer.name());
     }
     return unnamed.isEmpty() ? now : now.without(isUnnamed);
+  }
+
+  private Directory withoutForgottenPlacements(Directory now) {
+    List<Peer> behind =
+        now.peers().stream()
+            .filter(peer -> peer.livesOn(id()) && forgotten.concerns(peer.name().toString(), now.moves(peer)))
+            .toList();
+    for (Peer peer : behind) {
+      LOG.error(
+          "This node does not serve {}: its directory has forgotten a move, and another node may have later writes. See the runbook",
+          peer.name());
+    }
+    return behind.isEmpty() ? now : now.without(behind::contains);
+  }
+
+  /**
+   * Takes another node's directory that is no newer than ours, and stops the copies of any peer that
+   * has a later placement there.
+   *
+   * @throws TrustException if the authority did not sign it
+   */
+  public synchronized void compare(String text) {
+    Register shown = SignedDirectory.verify(text, signed.authorities().latest()).register();
+    if (shown.serial() <= signed.serial() && forgotten.learn(signed.register(), id(), shown)) {
+      directoryListeners.forEach(listener -> listener.accept(inUse));
+      forgotten.save();
+    }
   }
 
   public SignedDirectory signedDirectory() {

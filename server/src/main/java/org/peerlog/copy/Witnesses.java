@@ -36,6 +36,11 @@ import org.peerlog.value.Text;
  */
 public final class Witnesses implements Links.Listener, AutoCloseable {
   private static final long PATIENCE_MILLIS = 5000;
+  
+  /** A node that the directory has forgotten can't be asked, but dials again within this time. */
+  private static final long CALLERS_MILLIS = 2000;
+
+  private static final int ANY_CALLER = -1;
   private static final long TICK_MILLIS = 100;
 
   /** Another node. Its flags are of the present connection. */
@@ -70,7 +75,7 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
     held = new HeldNotes(self.folder().resolve("witnessed"), thread);
     if (Copies.hasRecords(self.folder())) {
       awaited.addAll(otherNodes());
-      copies.setAwaitingWitnesses(!awaited.isEmpty());
+      copies.setAwaitingWitnesses(true);
     }
   }
 
@@ -79,6 +84,8 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
     copies.onRead(this::noteRead);
     List<Integer> nodes = List.copyOf(awaited);
 nodes.forEach(links::probe);
+    awaited.add(ANY_CALLER);
+    var _ = thread.schedule(Failures.guarded(() -> stopAwaiting(ANY_CALLER)), CALLERS_MILLIS, MILLISECONDS);
     var _ = thread.scheduleWithFixedDelay(Failures.guarded(this::tick), 0, TICK_MILLIS, MILLISECONDS);
     Runnable giveUp = () -> nodes.forEach(this::stopAwaiting);
     var _ = thread.schedule(Failures.guarded(giveUp), PATIENCE_MILLIS, MILLISECONDS);

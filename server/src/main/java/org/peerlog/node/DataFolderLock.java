@@ -1,5 +1,6 @@
 package org.peerlog.node;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -51,6 +52,21 @@ final class DataFolderLock implements AutoCloseable {
           "cannot keep data in %s (%s). Check its permissions, or choose another folder with --data."
               .formatted(data, e),
           e);
+    }
+  }
+
+  /** Whether another process holds that folder. To open our own lock again would release it. */
+  static boolean isHeld(File data, Path ownData) {
+    var file = new File(data, "lock");
+    try {
+      if (!file.isFile() || Files.isSameFile(file.toPath(), ownData.resolve("lock"))) {
+        return false;
+      }
+      try (var lock = FileChannel.open(file.toPath(), StandardOpenOption.WRITE)) {
+        return !tryLock(lock);
+      }
+    } catch (IOException e) {
+      throw new ConfigException("cannot tell whether this node still runs in %s: %s".formatted(data, e), e);
     }
   }
 

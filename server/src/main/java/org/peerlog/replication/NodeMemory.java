@@ -104,6 +104,9 @@ final class NodeMemory {
       Reached note = notes.next();
       if (note.place().version() <= reached.spentVersion() || !note.isLostFrom(store, moves())) {
         notes.remove();
+        if (!note.place().isIn(store)) {
+          remember(reached.withSpent(note.place().version())); // The directory forgets signatures.
+        }
       } else if (!hasLostWrite() || note.place().version() > reached.place().version()) {
         remember(keepingTheRest(note));
         hasChanged = true;

@@ -59,7 +59,8 @@ public record Reached(Position place, Position rival, long placedAtMillis, long 
         next.equals(place)
             || next.equals(rival)
             || (isNoWrite && !place.equals(rival) && (place.isIn(store) || rival.isIn(store)));
-    long spent = isNoWrite ? Math.max(spentVersion, next.version()) : spentVersion;
+    Position passed = isNoWrite ? next : place.isIn(store) ? Position.START : place;
+    long spent = Math.max(spentVersion, passed.version());
     return leavesChoice && !isUnreadable()
         ? new Reached(place, rival, moves.placedAtMillis(), spent, forgotten)
         : new Reached(next, next, moves.placedAtMillis(), Math.min(spent, next.version()), forgotten);

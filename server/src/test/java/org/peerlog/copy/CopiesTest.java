@@ -460,10 +460,10 @@ class CopiesTest {
 
     rack.signOff(moved, Rack.placeAskedFor(rack.copy(0, moved)));
     rack.awaitPaired();
-    assertThat(rack.copy(0, moved).status().version()).isOne();
-  }
+    assertThat(facts(rack.copy(0, moved), LATEST)).isEmpty();
+ assertThat(rack.copy(0, moved).status().version()).isEqualTo(3); }
 
-  /** A data folder with the peer as it is now. */
+ /** A data folder with the peer as it is now. */
   private Path backUpInto(String name) throws IOException {
     Path file = folder.resolve(name + ".zip");
     try (Backup backup = rack.copy(0, ACME).backUp()) {
@@ -602,7 +602,7 @@ class CopiesTest {
     rack.reconnect(0);
     rack.reconnect(1);
     await(() -> primary.status().state() == CopyState.CONFLICT);
-    assertThat(primary.write(afresh).join()).isOne();
+    assertThat(primary.write(afresh).join()).isEqualTo(3);
   }
 
   @Test
@@ -652,10 +652,7 @@ class CopiesTest {
     rack.stop(node);
     Files.delete(running.resolve("metadata")); // The operator accepts the loss.
     for (int start = 0; start < 2; start++) {
-      rack.start(node, folder.resolve("n" + node));
-      rack.awaitPaired();
-      assertThat(facts(rack.copy(node, ACME), LATEST)).containsExactly(0L);
-      rack.stop(node);
+      rack.start(node, folder.resolve("n" + node)); if (start == 0) { rack.goOn(ACME); } rack.awaitPaired(); assertThat(facts(rack.copy(node, ACME), LATEST)).containsExactly(0L); rack.stop(node);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.peerlog.copy;
 
+import org.peerlog.replication.ReplicationLimits;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -99,7 +100,8 @@ class FormerReleaseTest {
     assertThat(reason).contains("acme --primary n0.pem --replica n2.pem --former-is-off");
 
     signToGoOnFrom(Rack.placeAskedFor(replica));
-    assertWholeAndWritable(acme);
+ // No node knows how many writes followed the backup.
+ assertWholeAndWritable(acme, 6 + ReplicationLimits.DEFAULTS.unknownVersions());
   }
 
   /** A restored owner's folder lists no former copy, and the history begins with its placement. */
@@ -147,12 +149,14 @@ class FormerReleaseTest {
             Map.of(peer.id(), moves)));
   }
 
-  private void assertWholeAndWritable(Peer peer) {
+  private void assertWholeAndWritable(Peer peer) { assertWholeAndWritable(peer, 5); }
+
+ private void assertWholeAndWritable(Peer peer, long nextVersion) {
     for (int node : List.of(peer.primary(), peer.replica())) {
       await(() -> rack.copy(node, peer).status().paired());
       assertThat(facts(rack.copy(node, peer), new Pin.Latest())).containsExactly(0L, 1L, 2L);
       assertThat(facts(rack.copy(node, peer), new Pin.AsOf(2))).containsExactly(0L);
     }
-    assertThat(rack.copy(peer.primary(), peer).write(add(3, 4)).join()).isEqualTo(5);
+    assertThat(rack.copy(peer.primary(), peer).write(add(3, 4)).join()).isEqualTo(nextVersion);
   }
 }

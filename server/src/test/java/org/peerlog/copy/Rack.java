@@ -177,6 +177,12 @@ final class Rack implements AutoCloseable {
     publish(List.of(peer), Map.of(peer.id(), sign(peer, true, goOnFrom)));
   }
 
+  /** Signs what the primary's status asks for. */
+  void goOn(Peer peer) {
+    signOff(peer, placeAskedFor(copy(peer.primary(), peer)));
+    awaitPaired();
+  }
+
   /** A removed peer comes back, without a node that was removed with it. */
   void readmit(Peer peer, int removedNode) {
     Moves moves = sign(peer, false, null).withRemoved(List.of("key" + removedNode));

@@ -130,7 +130,4 @@ final class ForgettingSimulation {
     pair.restartBoth(keepsPrimary ? kept : Image.EMPTY, keepsPrimary ? Image.EMPTY : kept); pair.settle();
  if (!pair.primary.status().lostWrites().isEmpty()) { pair.signToGoOn(); }
     var outcome = pair.send(Write.Rules.afresh("rules " + ++writes));
-    pair.settle();
-    acknowledged = outcome.resultNow();
-  }
-}
+    pair.settle(); check(!outcome.isCompletedExceptionally(), "the owner can't go on: %s", pair.primary.status()); acknowledged = outcome.resultNow(); } }

@@ -1,5 +1,6 @@
 package org.peerlog.transport.mesh.handshake;
 
+import org.peerlog.config.ConfigException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.PublicKey;
@@ -73,6 +74,21 @@ public final class Gossip {
           release.run();
           if (folder.get().serial() < claimedSerial && !folder.offer(new String(text, UTF_8))) {
             throw new TrustException("the directory is older than was claimed");
+          }
+        },
+        housekeeper);
+  }
+
+  /** See {@link NodeFolder#compare}. It never fails, since the text may be of a retired key. */
+  CompletableFuture<Void> compare(byte[] text, FrameQuota.Share sender) {
+    Runnable release = sender.hold(text);
+    return CompletableFuture.runAsync(
+        () -> {
+          release.run();
+          try {
+            folder.compare(new String(text, UTF_8));
+          } catch (TrustException | ConfigException e) {
+            LOG.debug("Another node's directory can't be compared: {}", e.getMessage());
           }
         },
         housekeeper);

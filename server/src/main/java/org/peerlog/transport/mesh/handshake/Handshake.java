@@ -1,5 +1,6 @@
 package org.peerlog.transport.mesh.handshake;
 
+import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -27,7 +28,7 @@ import org.peerlog.value.MalformedException;
 /**
  * A connection's first steps, on the handshaker's thread: TLS, a hello each way, and the newer
  * directory if the two differ. That last step lets a new member introduce itself to nodes that have
- * not heard of it.
+ * not heard of it. The older directory is shown first if it has other placements, since the newer may have forgotten one.
  *
  * <p>Invariant: it ends once, by handing a proven connection to a link or by closing it.
  */
@@ -38,8 +39,7 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
 
   private enum Stage {
     HELLO,
-    FAREWELL,
-    DIRECTORY,
+    FAREWELL, OLDER_DIRECTORY, DIRECTORY,
     ADOPTING,
     /** The other end's refusal follows. */
     DISMISSED,
@@ -56,7 +56,7 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
   private Stage stage = Stage.HELLO;
   private Lane lane;
   private long ownSerial;
-  private long theirSerial;
+  private long theirSerial; private long ownPlacements;
   private int wireVersion;
   private @Nullable Release theirRelease;
   private @Nullable RuntimeException refusal;
@@ -92,7 +92,8 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
   @Override
   public void secured(Connection which) {
     ownSerial = folder.hasStoppedServing() ? Hello.DISMISSED : folder.get().serial();
-    connection.send(new Hello(lane, ownSerial, handshaker.release()).frame());
+    ownPlacements = folder.signedDirectory().register().placementsDigest();
+ connection.send(new Hello(lane, ownSerial, handshaker.release(), ownPlacements).frame());
   }
 
   @Override
@@ -108,7 +109,9 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
       } else if (stage == Stage.FAREWELL && frame.kind() == Frame.Kind.FAREWELL) {
         takeFarewell(frame.payload());
       } else if (stage == Stage.DIRECTORY && frame.kind() == Frame.Kind.DIRECTORY) {
-        adopt(frame.payload());
+        goOnAfter(handshaker.gossip().adopt(frame.payload(), theirSerial, share()));
+      } else if (stage == Stage.OLDER_DIRECTORY && frame.kind() == Frame.Kind.DIRECTORY) {
+        goOnAfter(handshaker.gossip().compare(frame.payload(), share()));
       } else if (stage == Stage.DIRECTORY && frame.kind() == Frame.Kind.DISMISSAL) {
         stage = Stage.DISMISSED;
         handshaker.gossip().takeDismissal(new String(frame.payload(), UTF_8));
@@ -148,12 +151,18 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
       String key = Keys.fingerprint(certificate().getPublicKey());
       connection.send(Frame.farewell(folder.farewell(key)));
     }
+    boolean compares =
+        hello.placements() != 0 && hello.placements() != ownPlacements && Math.min(ownSerial, theirSerial) != Hello.DISMISSED;
+    if (compares && ownSerial <= theirSerial && listedNode() != null) {
+      connection.send(Frame.directory(folder.signedDirectory().text()));
+    } else if (compares && ownSerial <= theirSerial) {
+      connection.send(Frame.directory("")); // A former member must not learn the present ones.
+    }
     if (theirSerial == Hello.DISMISSED) {
       stage = Stage.FAREWELL;
       connection.allowFrames(Frame.MAX_FAREWELL_BYTES);
       connection.chargeTo(share());
-    } else if (theirSerial > ownSerial) {
-      stage = Stage.DIRECTORY;
+    } else if (theirSerial > ownSerial || compares) { stage = theirSerial > ownSerial ? Stage.DIRECTORY : Stage.OLDER_DIRECTORY;
       handshaker.awaitDirectory(this, certificate());
       connection.allowFrames(Frame.MAX_DIRECTORY_BYTES);
       connection.chargeTo(share());
@@ -201,8 +210,7 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
     return handshaker.gossip().shareOf(certificate().getPublicKey());
   }
 
-  private void adopt(byte[] directory) {
-    var adoption = handshaker.gossip().adopt(directory, theirSerial, share());
+  private void goOnAfter(CompletableFuture<Void> adoption) {
     stage = Stage.ADOPTING;
     connection.disown();
     adoption

@@ -16,8 +16,9 @@ import org.peerlog.value.MalformedException;
  *
  * @param lane counts only from the side that dialled
  * @param serial of the sender's directory, or {@link #DISMISSED}
+ * @param placements that directory's {@link org.peerlog.trust.Register#placementsDigest}, or 0 before wire version 18
  */
-public record Hello(Lane lane, long serial, Release release) {
+public record Hello(Lane lane, long serial, Release release, long placements) {
   /** The sender knows that its key is out of the directory, and has stopped serving. */
   static final long DISMISSED = -1;
 
@@ -25,7 +26,9 @@ public record Hello(Lane lane, long serial, Release release) {
     this(lane, serial, Release.CURRENT);
   }
 
-  public Frame frame() {
+  public Hello(Lane lane, long serial, Release release) { this(lane, serial, release, 0); }
+
+ public Frame frame() {
     var bytes =
         new ByteWriter(64)
             .putVarint(release.wire().newest())
@@ -33,7 +36,8 @@ public record Hello(Lane lane, long serial, Release release) {
             .putLong(serial)
             .putVarint(release.wire().oldest())
             .putString(release.name());
-    return new Frame(Frame.Kind.HELLO, bytes.toArray());
+    if (placements != 0) { bytes.putLong(placements); }
+ return new Frame(Frame.Kind.HELLO, bytes.toArray());
   }
 
   public static Hello read(byte[] payload) {
@@ -43,10 +47,11 @@ public record Hello(Lane lane, long serial, Release release) {
     long serial = bytes.getLong();
     int oldest = bytes.remaining() > 0 ? bytes.getInt() : newest;
     String name = bytes.remaining() > 0 ? bytes.getString() : Release.UNNAMED;
-    if (oldest > newest) {
+    long placements = bytes.remaining() >= Long.BYTES ? bytes.getLong() : 0;
+ if (oldest > newest) {
       throw new MalformedException("the range of wire versions is empty");
     }
-    return new Hello(lane, serial, new Release(name, new VersionRange(oldest, newest)));
+    return new Hello(lane, serial, new Release(name, new VersionRange(oldest, newest)), placements);
   }
 
   private static Lane laneNamed(String name) {
