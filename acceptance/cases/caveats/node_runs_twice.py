@@ -11,7 +11,7 @@ import time
 from _caveats import Site, as_group, cut, main
 
 
-def case(trigger):
+def case(trigger, left_out=("pid",)):
     with Site() as w:
         link = w.port["n1"] + 1
         with open(w.dir("n1") / "node.conf", "a") as settings:
@@ -25,7 +25,7 @@ def case(trigger):
             w.rules("n0")
             w.write("n0", "a")
             w.procs["n1"].send_signal(signal.SIGSTOP)
-            shutil.copytree(w.dir("n1"), w.dir("clone"), ignore=shutil.ignore_patterns("pid"))
+            shutil.copytree(w.dir("n1"), w.dir("clone"), ignore=shutil.ignore_patterns(*left_out))
             w.procs["n1"].send_signal(signal.SIGCONT)
             shutil.copy(w.dir("n0") / "node.conf", w.dir("clone"))
         finally:
@@ -63,4 +63,5 @@ asyncio.run(run())
 """
 
 
-main(case)
+if __name__ == "__main__":
+    main(case)

@@ -1,6 +1,5 @@
 package org.peerlog.config;
 
-import org.peerlog.trust.Register;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
@@ -23,6 +22,7 @@ import org.peerlog.trust.Dismissal;
 import org.peerlog.trust.Endpoint;
 import org.peerlog.trust.Keys;
 import org.peerlog.trust.Pem;
+import org.peerlog.trust.Register;
 import org.peerlog.trust.SignedDirectory;
 import org.peerlog.trust.TrustException;
 import org.slf4j.Logger;
@@ -52,7 +52,7 @@ public final class NodeFolder implements Supplier<Directory> {
   private final List<Runnable> credentialListeners = new CopyOnWriteArrayList<>();
   private final List<BiConsumer<String, byte[]>> departureListeners = new CopyOnWriteArrayList<>();
   private final ForgottenPlacements forgotten;
- private final FileWatch directoryWatch;
+  private final FileWatch directoryWatch;
   private final FileWatch certificateWatch;
   private volatile SignedDirectory signed;
   private volatile Credentials credentials;
@@ -67,7 +67,8 @@ public final class NodeFolder implements Supplier<Directory> {
   private volatile boolean isDismissed;
 
   private NodeFolder(Path root) {
-    this.root = root; forgotten = new ForgottenPlacements(root);
+    this.root = root;
+    forgotten = new ForgottenPlacements(root);
     directoryWatch = new FileWatch(root.resolve(DIRECTORY));
     certificateWatch = new FileWatch(root.resolve(CERTIFICATE));
     configuration = Configuration.read(root.resolve(CONFIGURATION));
@@ -147,7 +148,8 @@ public final class NodeFolder implements Supplier<Directory> {
    * another address holds none, since another process with the same key may be running there.
    */
   public Directory agreedDirectory() {
-    Directory now = withoutForgottenPlacements(inUse); if (now.node(id()) instanceof NodeAddress listed
+    Directory now = withoutForgottenPlacements(inUse);
+    if (now.node(id()) instanceof NodeAddress listed
         && now.keyOf(id()).equals(ownKey())
         && !Endpoint.of(listed).equals(Endpoint.of(address))) {
       LOG.error(
@@ -169,19 +171,23 @@ public final class NodeFolder implements Supplier<Directory> {
   private Directory withoutForgottenPlacements(Directory now) {
     List<Peer> behind =
         now.peers().stream()
-            .filter(peer -> peer.livesOn(id()) && forgotten.concerns(peer.name().toString(), now.moves(peer)))
+            .filter(
+                peer ->
+                    peer.livesOn(id())
+                        && forgotten.concerns(peer.name().toString(), now.moves(peer)))
             .toList();
     for (Peer peer : behind) {
       LOG.error(
-          "This node does not serve {}: its directory has forgotten a move, and another node may have later writes. See the runbook",
+          "This node does not serve {}: its directory has forgotten a move, and another node may"
+              + " have later writes. See the runbook",
           peer.name());
     }
     return behind.isEmpty() ? now : now.without(behind::contains);
   }
 
   /**
-   * Takes another node's directory that is no newer than ours, and stops the copies of any peer that
-   * has a later placement there.
+   * Takes another node's directory that is no newer than ours, and stops the copies of any peer
+   * that has a later placement there.
    *
    * @throws TrustException if the authority did not sign it
    */

@@ -58,8 +58,7 @@ final class CopyMeters {
     Gauge.builder(
             "peerlog.copies.lacking.writes",
             () -> count(copies, status -> !status.lostWrites().isEmpty()))
-        .description(
-            "Copies that lack acknowledged writes, and wait for a disk or for the owner")
+        .description("Copies that lack acknowledged writes, and wait for a disk or for the owner")
         .register(registry);
   }
 

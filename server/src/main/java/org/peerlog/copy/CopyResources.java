@@ -26,4 +26,5 @@ record CopyResources(
     CopyMeters meters,
     ReplicationLimits limits,
     WatchedReads reads,
-    BooleanSupplier isStuck, ReturnedNotes returnedNotes) {}
+    BooleanSupplier isStuck,
+    ReturnedNotes returnedNotes) {}

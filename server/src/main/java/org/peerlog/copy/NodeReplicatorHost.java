@@ -1,7 +1,7 @@
 package org.peerlog.copy;
 
-import java.util.Collection;
 import java.security.SecureRandom;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

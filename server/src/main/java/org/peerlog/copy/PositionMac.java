@@ -26,7 +26,12 @@ final class PositionMac {
 
   /** For {@link Witnesses}. No peer's name has a zero byte, so this is no entry's code. */
   long ofNote(long version, long epoch, long placedAtMillis) {
-    mac.update(ByteBuffer.allocate(3 * Long.BYTES + 1).putLong(version).putLong(epoch).putLong(placedAtMillis).array());
+    mac.update(
+        ByteBuffer.allocate(3 * Long.BYTES + 1)
+            .putLong(version)
+            .putLong(epoch)
+            .putLong(placedAtMillis)
+            .array());
     return ByteBuffer.wrap(mac.doFinal(peer)).getLong();
   }
 

@@ -1,23 +1,24 @@
 package org.peerlog.copy;
 
-import org.peerlog.store.Forgotten;
-import java.nio.file.StandardCopyOption;
-import org.peerlog.file.Durable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.zip.CRC32C;
+import org.peerlog.file.Durable;
 import org.peerlog.process.OverwrittenFile;
 import org.peerlog.replication.Position;
 import org.peerlog.replication.Reached;
+import org.peerlog.store.Forgotten;
 import org.peerlog.store.StoreFailedException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What a node has {@link Reached} of one peer, in the node's own folder: nine longs and their checksum. It is overwritten in place, and seldom synced, so a power cut may set it back.
+ * What a node has {@link Reached} of one peer, in the node's own folder: nine longs and their
+ * checksum. It is overwritten in place, and seldom synced, so a power cut may set it back.
  */
 final class ReachedFile implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReachedFile.class);
@@ -35,7 +36,6 @@ final class ReachedFile implements AutoCloseable {
     this.writer = new OverwrittenFile(folder, peer);
   }
 
-  
   Reached read() {
     try {
       var in = ByteBuffer.wrap(Files.readAllBytes(file));
@@ -51,7 +51,9 @@ final class ReachedFile implements AutoCloseable {
     return Reached.UNREADABLE;
   }
 
-  /** Release 0.2.0 ends the note with a write that the peer has gone on without, if there is one. */
+  /**
+   * Release 0.2.0 ends the note with a write that the peer has gone on without, if there is one.
+   */
   private static Reached decode(ByteBuffer in) {
     Position place = position(in);
     Position rival = position(in);
@@ -60,7 +62,12 @@ final class ReachedFile implements AutoCloseable {
     long forgottenBefore = in.getLong();
     long lostVersion = in.getLong();
     return lostVersion == 0
-        ? new Reached(place, rival, placedAtMillis, spentVersion, new Forgotten(forgottenBefore, in.getLong()))
+        ? new Reached(
+            place,
+            rival,
+            placedAtMillis,
+            spentVersion,
+            new Forgotten(forgottenBefore, in.getLong()))
         : Reached.at(new Position(lostVersion, in.getLong()), placedAtMillis);
   }
 
@@ -78,7 +85,7 @@ final class ReachedFile implements AutoCloseable {
     var out = ByteBuffer.allocate(BYTES);
     put(put(out, reached.place()), reached.rival()).putLong(reached.placedAtMillis());
     out.putLong(reached.spentVersion()).putLong(reached.forgotten().before());
- out.putLong(0).putLong(reached.forgotten().mac()).putInt(checksum(out));
+    out.putLong(0).putLong(reached.forgotten().mac()).putInt(checksum(out));
     try {
       if (!exists && !Files.exists(file)) {
         create(out.array());

@@ -36,7 +36,7 @@ import org.peerlog.value.Text;
  */
 public final class Witnesses implements Links.Listener, AutoCloseable {
   private static final long PATIENCE_MILLIS = 5000;
-  
+
   /** A node that the directory has forgotten can't be asked, but dials again within this time. */
   private static final long CALLERS_MILLIS = 2000;
 
@@ -59,14 +59,17 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
   private final Links links;
   private final Links.Listener next;
   private final ScheduledThreadPoolExecutor thread =
-      new ScheduledThreadPoolExecutor(1,
-          Thread.ofPlatform().name("witnesses").daemon().factory());
+      new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name("witnesses").daemon().factory());
   private final HeldNotes held;
   private final Map<Integer, Witness> byNode = new ConcurrentHashMap<>();
   private final Set<Integer> awaited = new HashSet<>();
 
   public Witnesses(
-      Copies.Identity self, Copies copies, Supplier<Directory> directory, Links links, Links.Listener next) {
+      Copies.Identity self,
+      Copies copies,
+      Supplier<Directory> directory,
+      Links links,
+      Links.Listener next) {
     this.self = self;
     this.copies = copies;
     this.directory = directory;
@@ -83,16 +86,22 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
   public synchronized void start() {
     copies.onRead(this::noteRead);
     List<Integer> nodes = List.copyOf(awaited);
-nodes.forEach(links::probe);
+    nodes.forEach(links::probe);
     awaited.add(ANY_CALLER);
-    var _ = thread.schedule(Failures.guarded(() -> stopAwaiting(ANY_CALLER)), CALLERS_MILLIS, MILLISECONDS);
-    var _ = thread.scheduleWithFixedDelay(Failures.guarded(this::tick), 0, TICK_MILLIS, MILLISECONDS);
+    var _ =
+        thread.schedule(
+            Failures.guarded(() -> stopAwaiting(ANY_CALLER)), CALLERS_MILLIS, MILLISECONDS);
+    var _ =
+        thread.scheduleWithFixedDelay(Failures.guarded(this::tick), 0, TICK_MILLIS, MILLISECONDS);
     Runnable giveUp = () -> nodes.forEach(this::stopAwaiting);
     var _ = thread.schedule(Failures.guarded(giveUp), PATIENCE_MILLIS, MILLISECONDS);
   }
 
   private List<Integer> otherNodes() {
-    return directory.get().nodes().stream().map(NodeAddress::id).filter(id -> id != self.node()).toList();
+    return directory.get().nodes().stream()
+        .map(NodeAddress::id)
+        .filter(id -> id != self.node())
+        .toList();
   }
 
   /** The links give no news of a first connection. */

@@ -24,7 +24,9 @@ import org.peerlog.value.Value;
  * outgrows a share of the memory, it asks for one range of products after another, and keeps only
  * their findings.
  *
- * <p>Invariant: the slices are one {@link Queries.Series}, and once a verdict has given a peer's version, every later slice is asked as of that version. So the whole answer rests on the first version of each peer that any slice read.
+ * <p>Invariant: the slices are one {@link Queries.Series}, and once a verdict has given a peer's
+ * version, every later slice is asked as of that version. So the whole answer rests on the first
+ * version of each peer that any slice read.
  *
  * <p>One slice runs at a time, and its end starts the next, so the state needs no lock.
  */
@@ -39,9 +41,9 @@ public final class SlicedPortfolio implements Queries.Admitted {
         ProductRange range, Map<String, Long> versions, Duration pause);
 
     /** No slice will follow. */
- void end();
+    void end();
 
- /** A new summary of the form. */
+    /** A new summary of the form. */
     Summary summary(MemoryAccount memory);
 
     /** The query, with that summary's rows in place of its own. */
@@ -89,11 +91,17 @@ public final class SlicedPortfolio implements Queries.Admitted {
   public void cancel() {
     isCancelled = true;
     if (running instanceof Slice slice) {
-      slice.stop(); } request.end(); }
+      slice.stop();
+    }
+    request.end();
+  }
 
- private void conclude(Verdict verdict) { request.end(); client().verdict(verdict); }
+  private void conclude(Verdict verdict) {
+    request.end();
+    client().verdict(verdict);
+  }
 
- private void run(Queries.Admitted admitted) {
+  private void run(Queries.Admitted admitted) {
     var slice = new Slice(admitted);
     running = slice;
     if (isCancelled) {
@@ -236,7 +244,8 @@ public final class SlicedPortfolio implements Queries.Admitted {
       }
       room.close();
       if (isFirst) {
-        request.end(); client().refused(busy);
+        request.end();
+        client().refused(busy);
       } else {
         askNext(busy.retryAfter());
       }

@@ -7,9 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +38,6 @@ final class AcceptQueues extends ChannelInboundHandlerAdapter {
   AcceptQueues(ServerBootstrap server) {
     this.server = server;
   }
-
-  
 
   @Override
   public void channelActive(ChannelHandlerContext context) {

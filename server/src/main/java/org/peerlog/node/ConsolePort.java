@@ -1,12 +1,11 @@
 package org.peerlog.node;
 
-import org.peerlog.process.Ports;
-import java.net.BindException;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.net.BindException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.concurrent.Executors;
@@ -21,6 +20,7 @@ import org.peerlog.config.TextFiles;
 import org.peerlog.http.ApiServer;
 import org.peerlog.http.ConsoleCertificate;
 import org.peerlog.process.Failures;
+import org.peerlog.process.Ports;
 import org.peerlog.trust.TrustException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -66,7 +66,8 @@ final class DataFolderLock implements AutoCloseable {
         return !tryLock(lock);
       }
     } catch (IOException e) {
-      throw new ConfigException("cannot tell whether this node still runs in %s: %s".formatted(data, e), e);
+      throw new ConfigException(
+          "cannot tell whether this node still runs in %s: %s".formatted(data, e), e);
     }
   }
 

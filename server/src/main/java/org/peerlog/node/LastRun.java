@@ -1,15 +1,16 @@
 package org.peerlog.node;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.io.File;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.peerlog.config.ConfigException;
 import org.peerlog.config.TextFiles;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Where a node last ran, so that a copy of its folder does not start beside the original. The two
@@ -35,7 +36,10 @@ record LastRun(Path file, String key, String machine, Path data) implements Auto
    * @throws ConfigException if the last run may not be over
    */
   LastRun begin() throws IOException {
-    List<String> last = Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8).lines().toList() : List.of();
+    List<String> last =
+        Files.exists(file)
+            ? new String(Files.readAllBytes(file), UTF_8).lines().toList()
+            : List.of();
     if (last.size() == 4 && last.get(0).equals(key)) {
       checkIsOver(last.get(1), last.get(2), last.get(3).equals(RUNNING));
     }
@@ -51,7 +55,9 @@ record LastRun(Path file, String key, String machine, Path data) implements Auto
               .formatted(file));
     }
     if (!lastData.equals(data.toString()) && DataFolderLock.isHeld(new File(lastData), data)) {
-      throw new ConfigException("this node is already running, with its data in %s. Stop that process first".formatted(lastData));
+      throw new ConfigException(
+          "this node is already running, with its data in %s. Stop that process first"
+              .formatted(lastData));
     }
   }
 

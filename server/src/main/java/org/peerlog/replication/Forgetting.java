@@ -20,15 +20,20 @@ final class Forgetting {
   private record Waiting(long before, Receipt receipt) {}
 
   private final Store store;
- private final NodeMemory memory;
+  private final NodeMemory memory;
   private final ReplicatorHost host;
   private final Consumer<ReplicationMessage> replica;
   private final Executor outbox;
   private final List<Waiting> waiting = new ArrayList<>();
 
   Forgetting(
-      Store store, NodeMemory memory, ReplicatorHost host, Consumer<ReplicationMessage> replica, Executor outbox) {
-    this.store = store; this.memory = memory;
+      Store store,
+      NodeMemory memory,
+      ReplicatorHost host,
+      Consumer<ReplicationMessage> replica,
+      Executor outbox) {
+    this.store = store;
+    this.memory = memory;
     this.host = host;
     this.replica = replica;
     this.outbox = outbox;

@@ -1,8 +1,8 @@
 package org.peerlog.replication;
 
-import org.peerlog.directory.Moves;
 import java.util.ArrayList;
 import java.util.List;
+import org.peerlog.directory.Moves;
 import org.peerlog.directory.Roster;
 import org.peerlog.replication.ReplicationMessage.Welcome;
 
@@ -79,7 +79,8 @@ enum LogChoice {
     if (isBeyondOwnWork(primary, theirs)) {
       return false;
     }
-    return mine.isDamaged() || mustBelieve(primary)
+    return mine.isDamaged()
+        || mustBelieve(primary)
         || (isOwnWork(primary, theirs)
             && theirs.end().version() > Math.max(mine.adopted(), primary.readable()));
   }
@@ -91,7 +92,8 @@ enum LogChoice {
     Moves moves = primary.host.assignment().moves();
     boolean wasAlwaysPrimary =
         moves.hasWholeHistory()
-            && moves.history().stream().allMatch(each -> each.keys().indexOf(primary.host.key()) == 0);
+            && moves.history().stream()
+                .allMatch(each -> each.keys().indexOf(primary.host.key()) == 0);
     return wasAlwaysPrimary
         && noted.place().version() > 0
         && !primary.memory.record().endsInOthersWrite()

@@ -1,9 +1,9 @@
 package org.peerlog.replication;
 
-import org.peerlog.store.Forgotten;
 import java.util.Iterator;
 import org.peerlog.directory.Moves;
 import org.peerlog.replication.ReplicationMessage.Introduction;
+import org.peerlog.store.Forgotten;
 import org.peerlog.store.Store;
 
 /**
@@ -62,7 +62,8 @@ final class NodeMemory {
     if (isInRival || !hasLostWrite()) {
       Position end = Position.endOf(store);
       remember(
-          keepingTheRest(new Reached(end, rival, moves().placedAtMillis())).withSpent(Math.max(end.version(), rival.version())));
+          keepingTheRest(new Reached(end, rival, moves().placedAtMillis()))
+              .withSpent(Math.max(end.version(), rival.version())));
     }
   }
 
@@ -126,7 +127,10 @@ final class NodeMemory {
 
   private void remember(Reached next) {
     if (!next.equals(reached)) {
-      host.noteReached(next, /* isSynced= */ next.spentVersion() != reached.spentVersion() || !next.forgotten().equals(reached.forgotten()));
+      host.noteReached(
+          next,
+          /* isSynced= */ next.spentVersion() != reached.spentVersion()
+              || !next.forgotten().equals(reached.forgotten()));
       reached = next;
     }
   }

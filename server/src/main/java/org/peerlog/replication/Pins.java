@@ -31,9 +31,8 @@ public final class Pins {
           new Reading.VersionGone(
               "version %d does not exist yet; the newest is %d".formatted(version, readable));
       case Pin.AsOf(long version) ->
-          version <= status.safeVersion()
-              ? past(store, version, readable) : UNAVAILABLE;
- case Pin.NotBefore(long version, long millis) -> {
+          version <= status.safeVersion() ? past(store, version, readable) : UNAVAILABLE;
+      case Pin.NotBefore(long version, long millis) -> {
         try {
           long served = Math.min(store.versionServedBy(millis), readable);
           yield open(status, store, new Pin.AsOf(Math.max(version, served)));

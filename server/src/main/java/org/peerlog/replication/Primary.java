@@ -1,14 +1,14 @@
 package org.peerlog.replication;
 
-import org.jspecify.annotations.Nullable;
-import org.peerlog.directory.LogPlace;
-import org.peerlog.directory.Moves;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.LogPlace;
+import org.peerlog.directory.Moves;
 import org.peerlog.replication.Reconciliation.Phase;
 import org.peerlog.replication.ReplicationMessage.Confirm;
 import org.peerlog.replication.ReplicationMessage.Welcome;
@@ -42,7 +42,9 @@ final class Primary extends Replicator {
    */
   private static final int MOST_RETRIES_FOR_A_PART = 10;
 
-  /** In units of {@link ReplicationLimits#unknownVersions}, since each version takes time to skip. */
+  /**
+   * In units of {@link ReplicationLimits#unknownVersions}, since each version takes time to skip.
+   */
   private static final int MOST_CLAIMED_SKIPS = 10;
 
   private final Pipeline pipeline;
@@ -144,12 +146,14 @@ final class Primary extends Replicator {
   }
 
   private boolean hasMetEnough() {
-    return isWhole() || (partnersLogs().size() == partners.size() && (!host.awaitsWitnesses() || isAnyCopyServing()));
+    return isWhole()
+        || (partnersLogs().size() == partners.size()
+            && (!host.awaitsWitnesses() || isAnyCopyServing()));
   }
 
   private void compareLogs(Reconciliation current) {
     isVouchedFor |= LogChoice.areTwoWholeTogether(this);
-    
+
     LogChoice choice = LogChoice.of(this, requireNonNull(current.unjudged), !pipeline.isEmpty());
     current.unjudged = null;
     isEmptied = choice == LogChoice.EMPTIED;
@@ -299,10 +303,11 @@ final class Primary extends Replicator {
     } else if (hasMetEnough() && !isInEpoch() && !isStampedByReplica()) {
       LogSummary mine = summary();
       boolean needsNoLogs =
-          isVouchedFor || isBeginningAfresh() || partnersLogs().stream().allMatch(mine::isEmptiedTogetherWith);
-      
-      stamping.advanceMatching(
-          partnersLogs(), any(each -> each.showsLostPlacement), needsNoLogs);
+          isVouchedFor
+              || isBeginningAfresh()
+              || partnersLogs().stream().allMatch(mine::isEmptiedTogetherWith);
+
+      stamping.advanceMatching(partnersLogs(), any(each -> each.showsLostPlacement), needsNoLogs);
     } else {
       stamping.stop();
     }
@@ -384,7 +389,7 @@ final class Primary extends Replicator {
     var orders = new ArrayList<>(stamping.ordersToForget());
     reconciliations(_ -> true).forEach(each -> orders.add(each.partnersOrder));
     orders.add(memory.lastOrderToForget());
- forgetting.match(orders, LogChoice.mustBelieve(this));
+    forgetting.match(orders, LogChoice.mustBelieve(this));
     forgetting.tell(to(current));
     if (end.version() > Math.max(summary().reached(), current.partnersLog.reached())) {
       current.phase = Phase.ADOPTING;

@@ -1,7 +1,7 @@
 package org.peerlog.replication;
 
-import org.peerlog.store.Forgotten;
 import org.peerlog.directory.Moves;
+import org.peerlog.store.Forgotten;
 import org.peerlog.store.Store;
 
 /**
@@ -17,7 +17,8 @@ import org.peerlog.store.Store;
  * @param spentVersion the numbers up to this one have been used, perhaps by another history
  * @param forgotten the last order to forget, which an old store or a backup lacks
  */
-public record Reached(Position place, Position rival, long placedAtMillis, long spentVersion, Forgotten forgotten) {
+public record Reached(
+    Position place, Position rival, long placedAtMillis, long spentVersion, Forgotten forgotten) {
   /** The node has no note. */
   public static final Reached NOTHING = at(Position.START, 0);
 
@@ -63,7 +64,8 @@ public record Reached(Position place, Position rival, long placedAtMillis, long 
     long spent = Math.max(spentVersion, passed.version());
     return leavesChoice && !isUnreadable()
         ? new Reached(place, rival, moves.placedAtMillis(), spent, forgotten)
-        : new Reached(next, next, moves.placedAtMillis(), Math.min(spent, next.version()), forgotten);
+        : new Reached(
+            next, next, moves.placedAtMillis(), Math.min(spent, next.version()), forgotten);
   }
 
   /** Whether the store lacks this write, and the owner has not given it up. */

@@ -1,8 +1,8 @@
 package org.peerlog.replication;
 
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.replication.Reconciliation.Phase;
 import org.peerlog.replication.ReplicationMessage.Confirm;
@@ -111,7 +111,8 @@ final class Replica extends Replicator {
               summary(),
               covers(theirs),
               hasThreeCopies && theirs.isSettledIn(store),
-              memory.introduction(), memory.lastOrderToForget()));
+              memory.introduction(),
+              memory.lastOrderToForget()));
     }
   }
 
@@ -170,7 +171,8 @@ final class Replica extends Replicator {
     if (order.before() > store.lastVersion()) {
       throw new MalformedException("version " + order.before() + " is not here to be kept");
     }
-    if (order.before() >= store.forgotten().before() ) { memory.forget(order);
+    if (order.before() >= store.forgotten().before()) {
+      memory.forget(order);
     }
     send(current, new ReplicationMessage.Forget(store.forgotten()));
   }

@@ -307,10 +307,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
 
   private static Introduction introduction(ByteReader in) {
     return new Introduction(
-        number(in),
-        key(in),
-        number(in),
-        new Reached(position(in), position(in), number(in)));
+        number(in), key(in), number(in), new Reached(position(in), position(in), number(in)));
   }
 
   private static ByteWriter put(ByteWriter out, List<Entry> entries) {

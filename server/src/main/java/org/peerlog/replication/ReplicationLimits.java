@@ -17,7 +17,8 @@ public record ReplicationLimits(
     int unconfirmedBytes,
     int queuedWrites,
     int retryTicks,
-    int patienceTicks, long unknownVersions) {
+    int patienceTicks,
+    long unknownVersions) {
 
   /** How often the shell calls {@link Replicator#tick}. */
   public static final int TICK_MILLIS = 100;

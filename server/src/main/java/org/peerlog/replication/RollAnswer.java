@@ -56,7 +56,11 @@ public record RollAnswer(
   /** For a former copy, whose store may be old or gone. */
   public RollAnswer remembering(Reached reached, Moves moves) {
     return new RollAnswer(
-        process, stamp, reach.atLeast(reached.certain(moves)), forgotten, tellsLog && !(reached.isUnreadable() && stamp == Roster.NO_STAMP));
+        process,
+        stamp,
+        reach.atLeast(reached.certain(moves)),
+        forgotten,
+        tellsLog && !(reached.isUnreadable() && stamp == Roster.NO_STAMP));
   }
 
   RollAnswer doubted() {

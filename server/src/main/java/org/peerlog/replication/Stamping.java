@@ -30,8 +30,6 @@ final class Stamping {
 
   private @Nullable RollCall call;
 
-  
-
   private long process;
   private int quietTicks;
 
@@ -91,12 +89,8 @@ final class Stamping {
    *
    * @param needsNoLogs see {@link Roll.Mode#SETTLED}
    */
-  void advanceMatching(
-      List<LogSummary> partners,
-      
-      boolean isPlacementLost,
-      boolean needsNoLogs) {
-    
+  void advanceMatching(List<LogSummary> partners, boolean isPlacementLost, boolean needsNoLogs) {
+
     var stamps = new ArrayList<>(List.of(epochs.stamp()));
     partners.forEach(partner -> stamps.add(partner.stamp()));
     Roll.Mode mode = needsNoLogs ? Roll.Mode.SETTLED : Roll.Mode.RESTARTED;
@@ -231,11 +225,11 @@ final class Stamping {
     List<Epochs.End> partnersEnds =
         partners.stream().flatMap(partner -> partner.ends().stream()).toList();
     return call.roll.judge(
-            answers,
-            epochs.stamp() == Roster.NO_STAMP ? List.of() : ownKeys,
-            place -> place.isIn(store) || SkippedVersions.isSkipped(place.version(), store),
-            mark -> epochs.covers(mark, partnersEnds));
-    }
+        answers,
+        epochs.stamp() == Roster.NO_STAMP ? List.of() : ownKeys,
+        place -> place.isIn(store) || SkippedVersions.isSkipped(place.version(), store),
+        mark -> epochs.covers(mark, partnersEnds));
+  }
 
   private Moves moves() {
     return host.assignment().moves();

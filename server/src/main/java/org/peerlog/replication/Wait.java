@@ -21,8 +21,6 @@ sealed interface Wait {
   /** This machine's log goes further than the one that would be served. */
   record Behind(String key, long version) implements Wait {}
 
-  
-
   /** The history does not say who has held the peer since the store's stamp. */
   record Gap() implements Wait {}
 
@@ -57,7 +55,7 @@ sealed interface Wait {
                       + " %d, lack that write. Keep its folder, on %s, and place the peer back"
                       + " there; see the runbook. If that folder is lost")
                   .formatted(version, end.version(), now.describe(key));
-          
+
           case Gap _ ->
               held
                   + "writes wait, since the directory does not say who has held the peer since this"
@@ -72,8 +70,7 @@ sealed interface Wait {
                   .formatted(signed);
         };
     boolean needsPlace = roll.mode() == Roll.Mode.RESTARTED;
-    boolean needsOff =
-        !(this instanceof Emptied  || this instanceof WrongPlace);
+    boolean needsOff = !(this instanceof Emptied || this instanceof WrongPlace);
     String givenUp = ", and any write after version %d may be given up".formatted(end.version());
     return "%s%s, the owner signs %s"
         .formatted(

@@ -1,6 +1,5 @@
 package org.peerlog.copy;
 
-import org.peerlog.store.Reading;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -29,6 +28,7 @@ import org.peerlog.directory.Peer;
 import org.peerlog.replication.CopyRole;
 import org.peerlog.replication.UnavailableException;
 import org.peerlog.store.Pin;
+import org.peerlog.store.Reading;
 import org.peerlog.store.Store;
 import org.peerlog.value.MalformedException;
 import org.peerlog.value.Value;
@@ -70,14 +70,14 @@ class BackupTest {
     rack.start(1, folder.resolve("restored"));
     rack.goOn(ACME);
 
- assertThat(rack.copy(0, ACME).write(add(7, 8)).join()).isEqualTo(5);
+    assertThat(rack.copy(0, ACME).write(add(7, 8)).join()).isEqualTo(5);
     assertThat(facts(rack.copy(0, ACME), new Pin.Latest())).containsExactly(0L, 1L, 7L);
 
     rack.stop(0);
     rack.start(0, folder.resolve("empty"));
     rack.awaitPaired();
     assertThat(facts(rack.copy(0, ACME), new Pin.AsOf(2))).containsExactly(0L, 1L);
- assertThat(rack.copy(0, ACME).open(new Pin.AsOf(3))).isInstanceOf(Reading.VersionGone.class);
+    assertThat(rack.copy(0, ACME).open(new Pin.AsOf(3))).isInstanceOf(Reading.VersionGone.class);
   }
 
   @Test
@@ -175,7 +175,9 @@ class BackupTest {
     restoreInto(folder.resolve("restored"));
     rack.start(0, folder.resolve("empty"));
     rack.start(1, folder.resolve("restored"));
-    rack.goOn(ACME); rack.copy(0, ACME).write(add(7, 8)).join(); rack.copy(0, ACME).write(add(8, 9)).join();
+    rack.goOn(ACME);
+    rack.copy(0, ACME).write(add(7, 8)).join();
+    rack.copy(0, ACME).write(add(8, 9)).join();
     Path overtaking = backUp("overtaking.zip");
     assertThat(lossByReplacing(file, overtaking)).isEmpty();
     assertThat(lossByReplacing(later, overtaking)).get().asString().contains("another history");

@@ -461,9 +461,10 @@ class CopiesTest {
     rack.signOff(moved, Rack.placeAskedFor(rack.copy(0, moved)));
     rack.awaitPaired();
     assertThat(facts(rack.copy(0, moved), LATEST)).isEmpty();
- assertThat(rack.copy(0, moved).status().version()).isEqualTo(3); }
+    assertThat(rack.copy(0, moved).status().version()).isEqualTo(3);
+  }
 
- /** A data folder with the peer as it is now. */
+  /** A data folder with the peer as it is now. */
   private Path backUpInto(String name) throws IOException {
     Path file = folder.resolve(name + ".zip");
     try (Backup backup = rack.copy(0, ACME).backUp()) {
@@ -652,7 +653,13 @@ class CopiesTest {
     rack.stop(node);
     Files.delete(running.resolve("metadata")); // The operator accepts the loss.
     for (int start = 0; start < 2; start++) {
-      rack.start(node, folder.resolve("n" + node)); if (start == 0) { rack.goOn(ACME); } rack.awaitPaired(); assertThat(facts(rack.copy(node, ACME), LATEST)).containsExactly(0L); rack.stop(node);
+      rack.start(node, folder.resolve("n" + node));
+      if (start == 0) {
+        rack.goOn(ACME);
+      }
+      rack.awaitPaired();
+      assertThat(facts(rack.copy(node, ACME), LATEST)).containsExactly(0L);
+      rack.stop(node);
     }
   }
 

@@ -1,6 +1,5 @@
 package org.peerlog.copy;
 
-import org.peerlog.replication.ReplicationLimits;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,6 +26,7 @@ import org.peerlog.directory.Moves;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.directory.Peer;
 import org.peerlog.directory.Roster;
+import org.peerlog.replication.ReplicationLimits;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Store;
 import org.peerlog.trust.Pem;
@@ -100,8 +100,8 @@ class FormerReleaseTest {
     assertThat(reason).contains("acme --primary n0.pem --replica n2.pem --former-is-off");
 
     signToGoOnFrom(Rack.placeAskedFor(replica));
- // No node knows how many writes followed the backup.
- assertWholeAndWritable(acme, 6 + ReplicationLimits.DEFAULTS.unknownVersions());
+    // No node knows how many writes followed the backup.
+    assertWholeAndWritable(acme, 6 + ReplicationLimits.DEFAULTS.unknownVersions());
   }
 
   /** A restored owner's folder lists no former copy, and the history begins with its placement. */
@@ -149,9 +149,11 @@ class FormerReleaseTest {
             Map.of(peer.id(), moves)));
   }
 
-  private void assertWholeAndWritable(Peer peer) { assertWholeAndWritable(peer, 5); }
+  private void assertWholeAndWritable(Peer peer) {
+    assertWholeAndWritable(peer, 5);
+  }
 
- private void assertWholeAndWritable(Peer peer, long nextVersion) {
+  private void assertWholeAndWritable(Peer peer, long nextVersion) {
     for (int node : List.of(peer.primary(), peer.replica())) {
       await(() -> rack.copy(node, peer).status().paired());
       assertThat(facts(rack.copy(node, peer), new Pin.Latest())).containsExactly(0L, 1L, 2L);

@@ -40,7 +40,8 @@ public final class WriteBenchmark {
             unconfirmedBytes,
             usual.queuedWrites(),
             usual.retryTicks(),
-            usual.patienceTicks(), usual.unknownVersions());
+            usual.patienceTicks(),
+            usual.unknownVersions());
     try (var rack = new Rack(ACME)) {
       rack.start(0, folder.resolve(name).resolve("n0"), limits);
       rack.start(1, folder.resolve(name).resolve("n1"), limits);

@@ -90,7 +90,7 @@ class SlicedPortfolioTest {
 
     private Supplier<Verdict> soFar = () -> Verdict.EMPTY;
     private volatile boolean isEnded;
- private final Forms forms;
+    private final Forms forms;
     private final Form form;
     private final IntFunction<@Nullable Reason> failure;
     private final CompletableFuture<Verdict> end = new CompletableFuture<>();
@@ -113,7 +113,7 @@ class SlicedPortfolioTest {
       }
       assertThat(budget.heldBytes()).isZero();
       assertThat(isEnded).isTrue();
- return end.get();
+      return end.get();
     }
 
     private Queries.Admitted query(String text) {
@@ -154,10 +154,12 @@ class SlicedPortfolioTest {
     }
 
     @Override
- public void end() { isEnded = true; }
+    public void end() {
+      isEnded = true;
+    }
 
- @Override
- public Summary summary(MemoryAccount memory) {
+    @Override
+    public Summary summary(MemoryAccount memory) {
       return requireNonNull(form.summary(Value.of("a"), Dates.TODAY, memory));
     }
 

@@ -1,6 +1,5 @@
 package org.peerlog.http;
 
-import org.peerlog.process.Ports;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,6 +23,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.peerlog.process.Ports;
 
 /** In what order one event loop does its work. */
 class AcceptingTransportTest {
@@ -124,8 +124,7 @@ class AcceptingTransportTest {
     String host = InetAddress.getLoopbackAddress().getHostAddress();
     HttpServer server = vertx.createHttpServer().requestHandler(_ -> {}).listen(0, host).await();
     int port = server.actualPort();
-    assertThatThrownBy(() -> Ports.requireUnused(host, port))
-        .isInstanceOf(BindException.class);
+    assertThatThrownBy(() -> Ports.requireUnused(host, port)).isInstanceOf(BindException.class);
     server.close().await();
     Ports.requireUnused(host, port);
   }

@@ -3,6 +3,7 @@ package org.peerlog.language;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.language.error.Diagnostic;
@@ -21,11 +22,16 @@ class MistypedDateTest {
   void isRefusedWithTheFix(String date) {
     for (String text : new String[] {"p(E) :- E = %s.", "p(1) :- q(1,%s). q(1, 2)."}) {
       Diagnostic refusal =
-          assertThrows(InvalidException.class, () -> Program.parse(text.formatted(date)))
+          assertThrows(InvalidException.class, () -> Program.parseNew(text.formatted(date)))
               .diagnostic();
       assertThat(refusal.message()).contains("is not a date", "2027-04-04", "spaces around");
       assertThat(refusal.span()).isEqualTo(new Span(1, 13));
     }
+  }
+
+  @Test
+  void storedRulesKeepTheirMeaning() {
+    assertThat(Program.parse("p(N) :- N = 24/12/10.").relations()).hasSize(1);
   }
 
   @ParameterizedTest
@@ -36,7 +42,7 @@ class MistypedDateTest {
             "\"04-04-2027\""
       })
   void arithmeticStillWorks(String expression) {
-    assertThat(Program.parse("p(E) :- E = %s. %% 04/04/2027".formatted(expression)).relations())
+    assertThat(Program.parseNew("p(E) :- E = %s. %% 04/04/2027".formatted(expression)).relations())
         .hasSize(1);
   }
 }

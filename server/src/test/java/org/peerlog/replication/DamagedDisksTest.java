@@ -100,7 +100,7 @@ class DamagedDisksTest {
     assertNeitherServes();
 
     pair.restart(emptied, half.asBackup()); // The operator accepts the loss.
- pair.signToGoOn();
+    pair.signToGoOn();
     assertThat(latest(pair.primary)).isEqualTo(half.content());
   }
 
@@ -119,7 +119,8 @@ class DamagedDisksTest {
     pair.save("d");
     pair.replica.stop();
     Image damaged = pair.replica.disk().withoutLast(1);
-    pair.restartBoth(backup, Image.EMPTY); pair.signToGoOn();
+    pair.restartBoth(backup, Image.EMPTY);
+    pair.signToGoOn();
     pair.save("other 1", "other 2");
     pair.restart(pair.replica, damaged);
     assertNeitherServes();
@@ -127,7 +128,7 @@ class DamagedDisksTest {
 
   @Test
   void twoEmptiedDisksServeOnlyOnceTheOwnerSaysToBeginAfresh() {
- long lost = pair.primary.status().version();
+    long lost = pair.primary.status().version();
     pair.restartBoth(Image.EMPTY, Image.EMPTY);
     assertNeitherServes();
     assertThat(pair.send("a fact")).isCompletedExceptionally();
@@ -139,7 +140,8 @@ class DamagedDisksTest {
 
     var outcome = pair.send(Write.Rules.afresh("afresh"));
     pair.settle();
-    assertThat(outcome).isCompletedWithValue(lost + 2); assertThat(latest(pair.replica)).containsExactly("afresh");
+    assertThat(outcome).isCompletedWithValue(lost + 2);
+    assertThat(latest(pair.replica)).containsExactly("afresh");
   }
 
   @ParameterizedTest(name = "at the primary: {0}")

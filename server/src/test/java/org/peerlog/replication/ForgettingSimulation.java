@@ -118,7 +118,12 @@ final class ForgettingSimulation {
       return;
     }
     check(
-        nodes.stream().allMatch(node -> node.status().state() == CopyState.CONFLICT || !node.status().lostWrites().isEmpty()), "neither serving nor asking for an operator: %s",
+        nodes.stream()
+            .allMatch(
+                node ->
+                    node.status().state() == CopyState.CONFLICT
+                        || !node.status().lostWrites().isEmpty()),
+        "neither serving nor asking for an operator: %s",
         pair.primary.status());
     check(longest < acknowledged, "no write is lost, and yet %s", pair.primary.status());
     operators++;
@@ -127,7 +132,14 @@ final class ForgettingSimulation {
     acknowledged = 0;
     boolean keepsPrimary = pair.primary.store().lastVersion() == longest;
     Image kept = nodes.get(keepsPrimary ? 0 : 1).disk().asBackup();
-    pair.restartBoth(keepsPrimary ? kept : Image.EMPTY, keepsPrimary ? Image.EMPTY : kept); pair.settle();
- if (!pair.primary.status().lostWrites().isEmpty()) { pair.signToGoOn(); }
+    pair.restartBoth(keepsPrimary ? kept : Image.EMPTY, keepsPrimary ? Image.EMPTY : kept);
+    pair.settle();
+    if (pair.primary.status().reason().contains("--go-on-from")) {
+      pair.signToGoOn();
+    }
     var outcome = pair.send(Write.Rules.afresh("rules " + ++writes));
-    pair.settle(); check(!outcome.isCompletedExceptionally(), "the owner can't go on: %s", pair.primary.status()); acknowledged = outcome.resultNow(); } }
+    pair.settle();
+    check(!outcome.isCompletedExceptionally(), "the owner can't go on: %s", pair.primary.status());
+    acknowledged = outcome.resultNow();
+  }
+}

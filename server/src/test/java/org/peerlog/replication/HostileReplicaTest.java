@@ -99,7 +99,8 @@ class HostileReplicaTest {
     Image backup = pair.primary.disk().asBackup();
     pair.save("given up");
     Entry genuine = pair.replica.disk().entries().getLast();
-    pair.restartBoth(backup, Image.EMPTY); pair.signToGoOn();
+    pair.restartBoth(backup, Image.EMPTY);
+    pair.signToGoOn();
     pair.save("new 1", "new 2");
 
     pair.primary.losePartner();

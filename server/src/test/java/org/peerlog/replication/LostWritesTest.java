@@ -1,19 +1,20 @@
 package org.peerlog.replication;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.SplittableRandom;
-import org.peerlog.store.Entry;
-import org.peerlog.store.Reading;
-import org.peerlog.store.Pin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerlog.replication.Pair.latest;
 
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.KnownBug;
 import org.peerlog.replication.SimulatedStore.Image;
+import org.peerlog.store.Entry;
+import org.peerlog.store.Pin;
+import org.peerlog.store.Reading;
 
 /** Two copies whose nodes remember a write that neither store has. */
 class LostWritesTest {
@@ -25,20 +26,22 @@ class LostWritesTest {
     "empty, old, primary", "empty, old, replica",
     "old, old, primary", "backup, empty, replica"
   })
-  void oldDisksWaitUntilTheOwnerSigns(
-      String primarys, String replicas, String forgetful) {
+  void oldDisksWaitUntilTheOwnerSigns(String primarys, String replicas, String forgetful) {
     pair.save("kept");
     Image old = pair.primary.disk();
     pair.save("lost");
     (forgetful.equals("primary") ? pair.primary : pair.replica).reached = Reached.NOTHING;
     pair.restartBoth(disk(primarys, old), disk(replicas, old));
     assertReportsLoss("had reached version 2", "--go-on-from 1-");
-    assertThat(pair.send("refused")).isCompletedExceptionally(); pair.restartBoth(pair.primary.disk(), pair.replica.disk());
+    assertThat(pair.send("refused")).isCompletedExceptionally();
+    pair.restartBoth(pair.primary.disk(), pair.replica.disk());
     assertReportsLoss("had reached version 2");
 
-    pair.signToGoOn(); assertNoLoss(); pair.save("new");
- assertThat(pair.replica.open(new Pin.AsOf(1))).isInstanceOf(Reading.Ready.class);
- assertThat(pair.replica.open(new Pin.AsOf(2))).isInstanceOf(Reading.VersionGone.class);
+    pair.signToGoOn();
+    assertNoLoss();
+    pair.save("new");
+    assertThat(pair.replica.open(new Pin.AsOf(1))).isInstanceOf(Reading.Ready.class);
+    assertThat(pair.replica.open(new Pin.AsOf(2))).isInstanceOf(Reading.VersionGone.class);
     assertThat(latest(pair.replica)).containsExactly("kept", "new");
   }
 
@@ -98,9 +101,10 @@ class LostWritesTest {
     pair.settle();
     pair.restartBoth(real, Image.EMPTY);
     pair.settle();
-    pair.save("three"); assertNoLoss();
- long three = pair.primary.status().version();
- assertThat(three).isGreaterThan(rival.entries().size());
+    pair.save("three");
+    assertNoLoss();
+    long three = pair.primary.status().version();
+    assertThat(three).isGreaterThan(rival.entries().size());
     pair.restartBoth(Image.EMPTY, rival);
     assertReportsLoss("had reached version " + three);
   }
@@ -167,6 +171,17 @@ class LostWritesTest {
     peer.node(1).store().append(List.of(new Entry(2, 7, new byte[] {'x'})));
     assertThat(peer.heal()).isFalse();
     assertThat(peer.node(0).status().reason()).contains("with no proof");
+  }
+
+  @Test
+  @KnownBug(id = "B605", cause = "an entry's code covers its place, and not its contents")
+  void anEmptiedPrimaryTakesNoWriteThatItsReplicasHostHasAltered() {
+    pair.save("true");
+    Entry real = pair.replica.disk().entries().getFirst();
+    var forged = new Entry(real.version(), real.epoch(), new byte[] {'x'}, real.mac());
+    pair.restartBoth(Image.EMPTY, new Image(List.of(forged), 1, pair.replica.disk().metadata()));
+    pair.settle();
+    assertThat(pair.primary.status().serving()).isFalse();
   }
 
   private void assertReportsLoss(String... words) {

@@ -149,16 +149,16 @@ final class Pair {
   }
 
   static List<String> latest(SimulatedNode node) {
- return writesIn(latestLog(node));
-}
+    return writesIn(latestLog(node));
+  }
 
- static List<String> latestLog(SimulatedNode node) {
+  static List<String> latestLog(SimulatedNode node) {
     var ready = (Reading.Ready) node.open(new Pin.Latest());
     return ((SimulatedStore.View) ready.snapshot()).content();
- }
+  }
 
- /** Without the entries of {@link SkippedVersions}. */
- static List<String> writesIn(List<String> log) {
- return log.stream().filter(name -> !name.isEmpty()).toList();
+  /** Without the entries of {@link SkippedVersions}. */
+  static List<String> writesIn(List<String> log) {
+    return log.stream().filter(name -> !name.isEmpty()).toList();
   }
 }

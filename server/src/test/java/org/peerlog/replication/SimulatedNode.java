@@ -1,8 +1,8 @@
 package org.peerlog.replication;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -55,8 +55,9 @@ final class SimulatedNode implements ReplicatorHost {
   Reached reached = Reached.NOTHING;
 
   final List<Reached> returnedNotes = new ArrayList<>();
- boolean awaitsWitnesses;
- CopyRole role; boolean congested;
+  boolean awaitsWitnesses;
+  CopyRole role;
+  boolean congested;
   List<OpenQuery> readers = List.of();
   List<ReaderLoss> readerLosses = List.of();
 

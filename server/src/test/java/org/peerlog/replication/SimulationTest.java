@@ -155,7 +155,8 @@ class SimulationTest {
     assertThat(runEach(1000, seed -> new TracesSimulation(seed).run())).isPositive();
   }
 
-  @Test void aSeedReplaysExactly() {
+  @Test
+  void aSeedReplaysExactly() {
     assertThat(LongStream.range(0, 20).map(SimulationTest::run).toArray())
         .containsExactly(LongStream.range(0, 20).map(SimulationTest::run).toArray());
   }

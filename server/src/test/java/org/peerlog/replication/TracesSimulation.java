@@ -75,13 +75,20 @@ final class TracesSimulation {
     for (int i = 0; i < nodes.size(); i++) {
       SimulatedNode node = nodes.get(i);
       List<Files> own = past.get(i);
-      node.record = random.nextBoolean() ? oneOf(own).record : random.nextBoolean() ? null : CopyRecord.UNREADABLE;
+      node.record =
+          random.nextBoolean()
+              ? oneOf(own).record
+              : random.nextBoolean() ? null : CopyRecord.UNREADABLE;
       if (!node.equals(spared) || trace != Trace.NOTE) {
-        node.reached = oneOf(List.of(node.reached, oneOf(own).note, Reached.NOTHING, Reached.UNREADABLE));
+        node.reached =
+            oneOf(List.of(node.reached, oneOf(own).note, Reached.NOTHING, Reached.UNREADABLE));
       }
       if (!node.equals(spared) || trace != Trace.STORE) {
         Image disk = random.nextInt(4) == 0 ? node.disk() : oneOf(own).disk;
-        node.replaceDisk(oneOf(List.of(disk, disk.asBackup(), disk.withoutLast(1), disk.setAside(0), Image.EMPTY)));
+        node.replaceDisk(
+            oneOf(
+                List.of(
+                    disk, disk.asBackup(), disk.withoutLast(1), disk.setAside(0), Image.EMPTY)));
       }
     }
     spared.awaitsWitnesses = trace == Trace.WITNESS;
@@ -104,7 +111,10 @@ final class TracesSimulation {
   /** By the runbook. */
   private void giveUp() {
     losses++;
-    Image longest = pair.primary.store().lastVersion() < pair.replica.store().lastVersion() ? pair.replica.disk() : pair.primary.disk();
+    Image longest =
+        pair.primary.store().lastVersion() < pair.replica.store().lastVersion()
+            ? pair.replica.disk()
+            : pair.primary.disk();
     pair.restartBoth(longest.asBackup(), Image.EMPTY);
     deliverAll();
     if (longest.entries().isEmpty()) {
@@ -140,7 +150,8 @@ final class TracesSimulation {
       states.forEach(
           (version, state) ->
               check(
-                  !(node.open(new Pin.AsOf(version)) instanceof Reading.Ready(SimulatedStore.View view))
+                  !(node.open(new Pin.AsOf(version))
+                          instanceof Reading.Ready(SimulatedStore.View view))
                       || Pair.writesIn(view.content()).equals(state),
                   "version %d names a second state",
                   version));

@@ -39,7 +39,8 @@ class TwoHistoriesTest {
       pair.save("old " + i);
     }
     Image lateBackup = pair.primary.disk().asBackup();
-    pair.restartBoth(earlyBackup, Image.EMPTY); pair.signToGoOn();
+    pair.restartBoth(earlyBackup, Image.EMPTY);
+    pair.signToGoOn();
     pair.save("new");
     pair.restartBoth(pair.primary.disk(), pair.replica.disk());
 
@@ -53,7 +54,8 @@ class TwoHistoriesTest {
     Image backup = pair.primary.disk().asBackup();
     pair.save("old");
     Image old = node(atPrimary).disk();
-    pair.restartBoth(backup, Image.EMPTY); pair.signToGoOn();
+    pair.restartBoth(backup, Image.EMPTY);
+    pair.signToGoOn();
     pair.save("new 1", "new 2");
 
     meetInConflict(node(atPrimary), old);
@@ -93,7 +95,10 @@ class TwoHistoriesTest {
     pair.settle();
     pair.save("new");
     Image withNew = pair.replica.disk();
-    pair.primary.reached = Reached.NOTHING; pair.replica.reached = Reached.NOTHING; pair.restartBoth(stranded, Image.EMPTY); pair.settle();
+    pair.primary.reached = Reached.NOTHING;
+    pair.replica.reached = Reached.NOTHING;
+    pair.restartBoth(stranded, Image.EMPTY);
+    pair.settle();
     assertThat(latest(pair.primary)).containsExactly("adopted");
 
     meetInConflict(pair.replica, withNew);

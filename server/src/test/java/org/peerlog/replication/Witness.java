@@ -76,14 +76,17 @@ final class Witness {
 
     switch (node.open(new Pin.AsOf(anyVersion))) {
       case Reading.Ready ready -> saw(content(ready));
-      case Reading.VersionGone gone -> check(anyVersion > seen.size() || isSkipped(anyVersion), "%s, yet it was seen", gone);
+      case Reading.VersionGone gone ->
+          check(anyVersion > seen.size() || isSkipped(anyVersion), "%s, yet it was seen", gone);
       case Reading.Unavailable _ -> check(anyVersion > version, "%d is readable", anyVersion);
     }
   }
 
   /** It has no write, and neither has the next, so it was never the latest. */
   private boolean isSkipped(long version) {
-    return version > 0 && version < seen.size() && seen.subList((int) version - 1, (int) version + 1).equals(List.of("", ""));
+    return version > 0
+        && version < seen.size()
+        && seen.subList((int) version - 1, (int) version + 1).equals(List.of("", ""));
   }
 
   int newestSeen() {

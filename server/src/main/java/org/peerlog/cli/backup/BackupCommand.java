@@ -42,7 +42,7 @@ import picocli.CommandLine.Parameters;
     footerHeading = "%nExample:%n",
     footer = "  peerlog backup --cluster DIR --at acme acme.zip")
 public final class BackupCommand implements Callable<Integer> {
- private static final int MOST_LINKS = 40;
+  private static final int MOST_LINKS = 40;
 
   @Parameters(
       paramLabel = "FILE",
@@ -64,7 +64,7 @@ public final class BackupCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     file = behindLinks(file);
- Path folder = Objects.requireNonNullElse(file.toAbsolutePath().getParent(), file);
+    Path folder = Objects.requireNonNullElse(file.toAbsolutePath().getParent(), file);
     if (!Files.isDirectory(folder) || (Files.exists(file) && !Files.isRegularFile(file))) {
       throw Failure.badInput(file + " is no place for a file; name one in a folder that exists");
     }

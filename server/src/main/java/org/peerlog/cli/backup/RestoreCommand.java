@@ -23,7 +23,6 @@ import org.peerlog.release.Release;
 import org.peerlog.store.Store;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.StoreSettings;
-import org.peerlog.store.Stores;
 import org.peerlog.store.rocks.RocksStores;
 import org.peerlog.value.MalformedException;
 import org.peerlog.value.Value;
@@ -73,8 +72,9 @@ public final class RestoreCommand implements Callable<Integer> {
         handOver(folder, label.peer());
       }
       Screen.say(
-          ("Restored %s at version %d. Start both its nodes; it serves once they have met. If it has had later writes,"
- + " it first waits for the owner to give those up, as `peerlog status` will say.")
+          ("Restored %s at version %d. Start both its nodes; it serves once they have met. If it"
+               + " has had later writes, it first waits for the owner to give those up, as `peerlog"
+               + " status` will say.")
               .formatted(label.peer(), label.version()));
       return Exit.OK;
     } catch (MalformedException e) {

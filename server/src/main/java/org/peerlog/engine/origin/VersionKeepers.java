@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +26,7 @@ final class VersionKeepers {
   private final ResultCollector results;
 
   private final Readings readings;
- private final IntSet keepers;
+  private final IntSet keepers;
 
   /** Those that {@link #holdVersionsAt} has asked since they were last lost. */
   private final IntSet startingNodes = new IntArraySet(0);
@@ -37,12 +36,15 @@ final class VersionKeepers {
       long query,
       Question question,
       long deadline,
-      Readings readings, ResultCollector results) {
+      Readings readings,
+      ResultCollector results) {
     this.context = context;
     this.query = query;
     this.question = question;
     this.deadline = deadline;
-    this.readings = readings; this.triedRoutes = readings.triedRoutes; this.keepers = readings.keepers;
+    this.readings = readings;
+    this.triedRoutes = readings.triedRoutes;
+    this.keepers = readings.keepers;
     this.results = results;
   }
 
@@ -101,8 +103,10 @@ final class VersionKeepers {
 
   /** The query is over. */
   void release() {
- if (!readings.isOfSeries) { readings.release(context, query, results::addFrame); }
- }
+    if (!readings.isOfSeries) {
+      readings.release(context, query, results::addFrame);
+    }
+  }
 
   private void hold(Int2ObjectMap<List<Integer>> byPartner) {
     long millisLeft = Math.max(0, deadline - context.nowMillis());

@@ -25,11 +25,16 @@ public sealed interface WitnessFrame {
    */
   record Note(Text peer, long version, long epoch, long placedAtMillis, long mac) {
     public ByteWriter writeTo(ByteWriter out) {
-      return out.putBytes(peer.utf8()).putLong(version).putLong(epoch).putLong(placedAtMillis).putLong(mac);
+      return out.putBytes(peer.utf8())
+          .putLong(version)
+          .putLong(epoch)
+          .putLong(placedAtMillis)
+          .putLong(mac);
     }
 
     public static Note read(ByteReader in) {
-      return new Note(new Text(in.getBytes()), in.getLong(), in.getLong(), in.getLong(), in.getLong());
+      return new Note(
+          new Text(in.getBytes()), in.getLong(), in.getLong(), in.getLong(), in.getLong());
     }
   }
 
@@ -50,7 +55,8 @@ public sealed interface WitnessFrame {
         out.putByte(RETURN).putVarint(notes.size());
         notes.forEach(note -> note.writeTo(out));
       }
-      case ReadBy(Text peer, int node) -> out.putByte(READ_BY).putBytes(peer.utf8()).putVarint(node);
+      case ReadBy(Text peer, int node) ->
+          out.putByte(READ_BY).putBytes(peer.utf8()).putVarint(node);
     }
     return out.toArray();
   }

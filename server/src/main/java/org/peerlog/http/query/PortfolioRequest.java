@@ -28,10 +28,13 @@ record PortfolioRequest(Queries.Series series, Call call, CheckedQuery.Sound che
             () -> question(range, versions),
             CompletableFuture.delayedExecutor(
                 pause.toMillis(), MILLISECONDS, Thread::startVirtualThread))
-        .thenCompose(series::admit); }
+        .thenCompose(series::admit);
+  }
 
- @Override
- public void end() { series.end(); }
+  @Override
+  public void end() {
+    series.end();
+  }
 
   private Question question(ProductRange range, Map<String, Long> versions) {
     Query slice =

@@ -41,10 +41,7 @@ final class DateCheckingLexer extends DatalogLexer {
 
   DateCheckingLexer(CharStream text, Strictness strictness) {
     super(text);
-    refused =
-        strictness == Strictness.NEW_TEXT
-            ? List.of(MISTYPED_DATE, LATE_MONTH)
-            : List.of();
+    refused = strictness == Strictness.NEW_TEXT ? List.of(MISTYPED_DATE, LATE_MONTH) : List.of();
   }
 
   @Override

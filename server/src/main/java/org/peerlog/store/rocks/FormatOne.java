@@ -1,9 +1,5 @@
 package org.peerlog.store.rocks;
 
-import org.peerlog.value.SizeLimits;
-import org.peerlog.value.MalformedException;
-import org.peerlog.language.error.InvalidException;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -11,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.language.error.InvalidException;
 import org.peerlog.store.rocks.database.AtomicWrite;
 import org.peerlog.store.rocks.database.Database;
 import org.peerlog.store.rocks.database.MetadataKeys;
@@ -19,6 +17,8 @@ import org.peerlog.store.rocks.database.StoreHealth;
 import org.peerlog.store.rocks.database.Tuning;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
+import org.peerlog.value.MalformedException;
+import org.peerlog.value.SizeLimits;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -29,7 +29,8 @@ import org.rocksdb.RocksIterator;
  * long keys among the short ones, and a mark before each schema's next id. The log is left behind,
  * so a partner that lags catches up by a checkpoint.
  *
- * <p>Invariant: the old database is only read. A converted one replaces it in one step, and only once this release is known to read it.
+ * <p>Invariant: the old database is only read. A converted one replaces it in one step, and only
+ * once this release is known to read it.
  */
 record FormatOne(Tuning tuning, StoreHealth health) {
   static final int NUMBER = 1;
@@ -92,7 +93,7 @@ record FormatOne(Tuning tuning, StoreHealth health) {
                 return converted;
               });
       var _ = new Catalog(converted); // Its rules must parse.
- byte[] progress = Progress.read(converted).withEmptyLog().encode();
+      byte[] progress = Progress.read(converted).withEmptyLog().encode();
       converted.write(batch -> batch.put(MetadataKeys.PROGRESS.prefix(), progress));
     } catch (RocksDBException e) {
       throw health.stop(e);

@@ -1,8 +1,5 @@
 package org.peerlog.store.rocks;
 
-import org.peerlog.store.StoreFailedException;
-import org.peerlog.store.StoreDamagedException;
-import java.util.stream.IntStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,8 +9,11 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.peerlog.process.Failures;
 import org.peerlog.store.Store;
+import org.peerlog.store.StoreDamagedException;
+import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.StoreSettings;
 import org.peerlog.store.Stores;
 import org.peerlog.store.rocks.database.NativeLibrary;
@@ -109,7 +109,9 @@ public final class RocksStores implements Stores {
   /** Whether {@link #open} would raise the store's format. */
   public boolean isOfEarlierFormat(Path root) throws IOException {
     String text = new StoreFolder(root, new StoreHealth(root)).formatText();
-    return IntStream.range(1, settings.format()).mapToObj(StoreFolder::formatLine).anyMatch(text::startsWith);
+    return IntStream.range(1, settings.format())
+        .mapToObj(StoreFolder::formatLine)
+        .anyMatch(text::startsWith);
   }
 
   @Override

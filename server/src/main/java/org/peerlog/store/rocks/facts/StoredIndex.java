@@ -6,7 +6,6 @@ import java.util.List;
 import org.peerlog.store.KeyHashes;
 import org.peerlog.store.entry.FactRows;
 import org.peerlog.value.ByteReader;
-import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Type;
 import org.peerlog.value.Value;
 
@@ -111,7 +110,8 @@ public final class StoredIndex {
   }
 
   /**
-   * Whether the bytes are an event that {@link #addEvents} could have made. Its texts may be of any length, as store format 1 allowed.
+   * Whether the bytes are an event that {@link #addEvents} could have made. Its texts may be of any
+   * length, as store format 1 allowed.
    *
    * @throws org.peerlog.value.MalformedException for some that are not
    */
@@ -126,7 +126,7 @@ public final class StoredIndex {
     key[0] = Events.NO_LEAD;
     for (int i = 0; i < columns.length; i++) {
       key[i] = i == 0 ? Events.lead(event) : rests.getValue();
-      if (!types.get(columns[i]).admits(key[i]) ) {
+      if (!types.get(columns[i]).admits(key[i])) {
         return false;
       }
     }

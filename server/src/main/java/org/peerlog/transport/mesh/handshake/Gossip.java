@@ -1,6 +1,5 @@
 package org.peerlog.transport.mesh.handshake;
 
-import org.peerlog.config.ConfigException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.PublicKey;
@@ -12,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.peerlog.config.ConfigException;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.transport.FrameQuota;
 import org.peerlog.transport.mesh.socket.Connection;

@@ -1,6 +1,5 @@
 package org.peerlog.transport.mesh.handshake;
 
-import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -9,6 +8,7 @@ import java.nio.channels.SocketChannel;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.config.NodeFolder;
@@ -28,7 +28,8 @@ import org.peerlog.value.MalformedException;
 /**
  * A connection's first steps, on the handshaker's thread: TLS, a hello each way, and the newer
  * directory if the two differ. That last step lets a new member introduce itself to nodes that have
- * not heard of it. The older directory is shown first if it has other placements, since the newer may have forgotten one.
+ * not heard of it. The older directory is shown first if it has other placements, since the newer
+ * may have forgotten one.
  *
  * <p>Invariant: it ends once, by handing a proven connection to a link or by closing it.
  */
@@ -39,7 +40,9 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
 
   private enum Stage {
     HELLO,
-    FAREWELL, OLDER_DIRECTORY, DIRECTORY,
+    FAREWELL,
+    OLDER_DIRECTORY,
+    DIRECTORY,
     ADOPTING,
     /** The other end's refusal follows. */
     DISMISSED,
@@ -56,7 +59,8 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
   private Stage stage = Stage.HELLO;
   private Lane lane;
   private long ownSerial;
-  private long theirSerial; private long ownPlacements;
+  private long theirSerial;
+  private long ownPlacements;
   private int wireVersion;
   private @Nullable Release theirRelease;
   private @Nullable RuntimeException refusal;
@@ -93,7 +97,7 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
   public void secured(Connection which) {
     ownSerial = folder.hasStoppedServing() ? Hello.DISMISSED : folder.get().serial();
     ownPlacements = folder.signedDirectory().register().placementsDigest();
- connection.send(new Hello(lane, ownSerial, handshaker.release(), ownPlacements).frame());
+    connection.send(new Hello(lane, ownSerial, handshaker.release(), ownPlacements).frame());
   }
 
   @Override
@@ -152,7 +156,9 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
       connection.send(Frame.farewell(folder.farewell(key)));
     }
     boolean compares =
-        hello.placements() != 0 && hello.placements() != ownPlacements && Math.min(ownSerial, theirSerial) != Hello.DISMISSED;
+        hello.placements() != 0
+            && hello.placements() != ownPlacements
+            && Math.min(ownSerial, theirSerial) != Hello.DISMISSED;
     if (compares && ownSerial <= theirSerial && listedNode() != null) {
       connection.send(Frame.directory(folder.signedDirectory().text()));
     } else if (compares && ownSerial <= theirSerial) {
@@ -162,7 +168,8 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
       stage = Stage.FAREWELL;
       connection.allowFrames(Frame.MAX_FAREWELL_BYTES);
       connection.chargeTo(share());
-    } else if (theirSerial > ownSerial || compares) { stage = theirSerial > ownSerial ? Stage.DIRECTORY : Stage.OLDER_DIRECTORY;
+    } else if (theirSerial > ownSerial || compares) {
+      stage = theirSerial > ownSerial ? Stage.DIRECTORY : Stage.OLDER_DIRECTORY;
       handshaker.awaitDirectory(this, certificate());
       connection.allowFrames(Frame.MAX_DIRECTORY_BYTES);
       connection.chargeTo(share());

@@ -16,7 +16,8 @@ import org.peerlog.value.MalformedException;
  *
  * @param lane counts only from the side that dialled
  * @param serial of the sender's directory, or {@link #DISMISSED}
- * @param placements that directory's {@link org.peerlog.trust.Register#placementsDigest}, or 0 before wire version 18
+ * @param placements that directory's {@link org.peerlog.trust.Register#placementsDigest}, or 0
+ *     before wire version 18
  */
 public record Hello(Lane lane, long serial, Release release, long placements) {
   /** The sender knows that its key is out of the directory, and has stopped serving. */
@@ -26,9 +27,11 @@ public record Hello(Lane lane, long serial, Release release, long placements) {
     this(lane, serial, Release.CURRENT);
   }
 
-  public Hello(Lane lane, long serial, Release release) { this(lane, serial, release, 0); }
+  public Hello(Lane lane, long serial, Release release) {
+    this(lane, serial, release, 0);
+  }
 
- public Frame frame() {
+  public Frame frame() {
     var bytes =
         new ByteWriter(64)
             .putVarint(release.wire().newest())
@@ -36,8 +39,10 @@ public record Hello(Lane lane, long serial, Release release, long placements) {
             .putLong(serial)
             .putVarint(release.wire().oldest())
             .putString(release.name());
-    if (placements != 0) { bytes.putLong(placements); }
- return new Frame(Frame.Kind.HELLO, bytes.toArray());
+    if (placements != 0) {
+      bytes.putLong(placements);
+    }
+    return new Frame(Frame.Kind.HELLO, bytes.toArray());
   }
 
   public static Hello read(byte[] payload) {
@@ -48,7 +53,7 @@ public record Hello(Lane lane, long serial, Release release, long placements) {
     int oldest = bytes.remaining() > 0 ? bytes.getInt() : newest;
     String name = bytes.remaining() > 0 ? bytes.getString() : Release.UNNAMED;
     long placements = bytes.remaining() >= Long.BYTES ? bytes.getLong() : 0;
- if (oldest > newest) {
+    if (oldest > newest) {
       throw new MalformedException("the range of wire versions is empty");
     }
     return new Hello(lane, serial, new Release(name, new VersionRange(oldest, newest)), placements);
