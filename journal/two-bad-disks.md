@@ -14,13 +14,11 @@ So each node notes, in its own folder and apart from `data/`, the last place tha
 | Always wait for the owner's `--go-on-from` (4326ea64, on the branch `copies-wait`) | The safest, and one rule. But those are exactly the disks of a restore. Two conformance checks put old `data/` folders back, and require writes with no signature. P43 promises the same of a backup. |
 | Wait only if the nodes did not stop cleanly | Not built. It would pass those checks by an accident of theirs: a wrong volume follows a clean stop, and a real restore follows a crash. |
 | Let the owner's next write end the wait | Not built. A nightly job would give the writes up. |
-| **Wait, except where a restore is promised to serve; and report the loss there** | Chosen. |
+| Wait, except where a restore is promised to serve; and report the loss there | Released in 0.2.0, and wrong: a customer's audit passed without an acknowledged revocation (B601). |
+| Always wait, but let `peerlog restore` count as consent | Not built. A replica's host can run that command too, and it names no write. |
+| **Always wait** | Chosen after all. A restore that loses writes costs the owner's signature and a new directory before the peer serves. |
 
-| the peer | no store has a write that a node remembers |
-|---|---|
-| has three copies, or has ever moved | It waits for `--go-on-from`. A former copy's node is asked too, even if its data has been deleted. |
-| has a copy that emptied itself after damage | `conflict`, as for two damaged disks. No operator chose that. |
-| has two copies, and has never moved | It serves. The log, `status`, `/health` and an alert name the versions, until the right disk is back or the owner signs. |
+A note is known, absent or unreadable. If one is unreadable, and neither the primary's nor every replica's is known, restarted copies wait as for a loss. One unreadable note beside a sound one needs no operator, since that is one damaged disk.
 
 ## What was wrong at first
 
@@ -29,7 +27,7 @@ So each node notes, in its own folder and apart from `data/`, the last place tha
 
 ## What can't be detected
 
-- Every node that had the write loses its own folder too, or goes back with it, as when whole machines are restored from snapshots. A node whose key is out of the directory is not asked for its note.
+- Every node that had the write loses its own folder too, or goes back with it, and [no witness](witnesses.md) has read it. A node whose key is out of the directory is not asked for its note.
 - The note is not synced, which would add a third sync to each write. A power cut at both nodes can take its last half minute. That matters only if the old disk is as young as that.
 - Writes from before a node first served with this release.
-- Writes that are in neither history of a conflict.
+

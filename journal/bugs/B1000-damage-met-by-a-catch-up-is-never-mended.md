@@ -1,11 +1,8 @@
 # B1000: with three copies, damage that a catch-up meets at the primary is not mended
 
-- Status: open
+- Status: mended
 - Promises: P10, P38, P39
 - Tests: storage/damage_met_by_a_catch_up_is_never_mended.py
-- Kind: operations
-- Symptom: With three copies, one flipped bit at the primary keeps a replica that has missed a large upload from catching up, though the other replica is whole.
-- Workaround: Restart the primary, so that it checks its tables and is rebuilt.
 
 ## How it showed
 
@@ -19,3 +16,7 @@ By the code, that lasts until a query, a merge or the daily check reads the bloc
 
 `Moment.read` turns damage into a `MalformedException`, and leaves the store running. That suits two copies, where the sender may be the only one left. With three, a checkpoint needs no second bad disk, and a whole replica is at hand.
 Stop the store as damaged if another copy is in step.
+
+## Fix
+
+If a checkpoint fails while another copy is in step, the sender verifies its tables. Damage then stops the store, which is rebuilt.

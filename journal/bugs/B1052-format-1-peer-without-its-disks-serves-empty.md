@@ -1,11 +1,8 @@
 # B1052: a format-1 peer whose disks are missing at the upgrade is served as new
 
-- Status: open
+- Status: mended
 - Promises: P122, P108
 - Tests: operations/format_1_peer_without_its_disks_serves_empty.py
-- Kind: loss
-- Symptom: If both nodes of a format-1 peer first start the new release without their data folders, the peer serves at version 0, and `status` says that all is well.
-- Workaround: Check the peer's version after the upgrade, before any load.
 
 ## How it showed
 
@@ -16,3 +13,7 @@ A format-1 peer has had writes. Both nodes start the new release without `data/`
 ## Cause
 
 Format 1 wrote no `copies/PEER`, so `CopyRecord.inferredFrom` gives FOUNDING for the empty store. The node's `owners.txt` is in format 1's form (KnownOwners.java:91), which shows that the folder is not new.
+
+## Fix
+
+A peer whose line in `owners.txt` is in format 1's form, and that has neither a record nor a store, is recorded as having had writes.

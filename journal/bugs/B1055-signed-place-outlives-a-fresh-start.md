@@ -1,11 +1,8 @@
 # B1055: an earlier `--go-on-from` stops a peer that has since begun afresh
 
-- Status: open
+- Status: mended
 - Promises: P38
 - Tests: operations/signed_place_outlives_a_fresh_start.py
-- Kind: operations
-- Symptom: A peer whose placement has `--go-on-from`, and that has since begun afresh, serves nothing after both nodes restart, until its owner signs again.
-- Workaround: Sign a plain placement after `--afresh`.
 
 ## How it showed
 
@@ -16,3 +13,7 @@ The owner restores a backup and signs for its place. Later both stores are lost,
 ## Cause
 
 Roll.java:126 demands the signed place even of stores that already bear that placement's stamp.
+
+## Fix
+
+A fresh start [skips the old numbers](../skipped-versions.md), and a signed place among them counts as given up. `TracesSimulation` found the same fault.

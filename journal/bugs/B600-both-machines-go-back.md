@@ -1,10 +1,8 @@
 # B600: two machines turned back to snapshots serve the past as complete
 
-- Status: open
+- Status: mended
 - Promises: P1, P12, P14, P123
-- Tests: caveats/both_machines_go_back.py
-- Kind: loss
-- Symptom: Two machines turned back to snapshots serve the past as complete.
+- Tests: caveats/both_machines_go_back.py, caveats/witness_returns_late.py, caveats/restore_during_a_query_mixes_histories.py
 
 ## How it showed
 
@@ -14,4 +12,10 @@ Write, snapshot both node folders, write again, and let another member read it. 
 
 ## Cause
 
-Reached.java keeps its note only on the peer's own machines. Partial fix: each origin saves the highest place that it has seen of each peer, and sends it with calls; a copy behind it stops. A starting pair also asks witnesses.
+`Reached` was kept only on the peer's own machines.
+
+## Fix
+
+A node leaves a sealed note with each node that reads its copy, and [that witness hands it back](../witnesses.md). The peer then waits as in B601. A write that no other node has read leaves no trace outside the two machines, so its loss can't be detected.
+
+`restore_during_a_query_mixes_histories.py` stands in for the conformance check `a_peer_is_restored_while_a_query_waits_for_another`, which writes to such a peer with no signature. It has the same steps and verdict, and the owner signs in between.

@@ -1,10 +1,8 @@
 # B601: a pair that knows it has lost writes still answers `complete`
 
-- Status: open
+- Status: mended
 - Promises: P1, P12, P14, P41
-- Tests: caveats/known_loss_is_served_as_complete.py
-- Kind: loss
-- Symptom: A pair that knows it has lost writes still answers `complete`.
+- Tests: LostWritesTest, BackupTest, caveats/known_loss_is_served_as_complete.py
 
 ## How it showed
 
@@ -14,4 +12,8 @@ A revocation is acknowledged. One node starts on an old `data/`, the other on an
 
 ## Cause
 
-Reached.java waits only if the peer has moved or has three copies. Fix: always wait (branch `copies-wait`), and let `peerlog restore` leave a mark that counts as consent. If old folders must serve, tell other members in the verdict.
+`Reached.allowsRestore` took two old disks of a pair that had never moved for an operator's restore.
+
+## Fix
+
+[One rule](../two-bad-disks.md): no epoch opens on a store that lacks a noted write until the owner signs. `allowsRestore` is gone. An unreadable note or record vouches for nothing. `TracesSimulation` damages or turns back every file by itself.

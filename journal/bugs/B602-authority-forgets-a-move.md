@@ -1,10 +1,8 @@
 # B602: an authority that forgets a move loses acknowledged writes
 
-- Status: open
+- Status: mended
 - Promises: P1, P194, P196
 - Tests: caveats/authority_forgets_a_move.py
-- Kind: loss
-- Symptom: An authority that forgets a move loses acknowledged writes.
 
 ## How it showed
 
@@ -14,4 +12,10 @@ The replica moves off a stopped node, and a write follows. The administrator's a
 
 ## Cause
 
-StaleDirectory.java relies on a file's time of creation. Fix: chain each directory to its predecessor's hash, so that nodes refuse a fork; and require a running node's recent directory before every signature.
+`StaleDirectory` relies on a file's time of creation, which a snapshot keeps. The node that knew better was refused as a stranger, and never heard.
+
+## Fix
+
+Two nodes whose directories have other placements compare them when they connect, even if one does not list the other. A node that is shown a later placement of its own peer, signed by the owner and the authority, stops serving that peer (`ForgottenPlacements`). A pair that restarts leaves 2 s for such a node to dial it.
+
+A chain of hashes would have changed the directory's format, and would not have helped: the rebuilt node has seen neither branch. To demand a node's directory before each signature can't be checked by an offline authority. If the node with the write is off or cut off, the left-over copy is served until it connects.

@@ -2,9 +2,10 @@
 
 - Status: open
 - Promises: P12, P14
-- Tests: caveats/node_runs_twice.py
+- Tests: caveats/cloned_machine_runs_twice.py, LastRunTest
 - Kind: answer
-- Symptom: A node that runs twice gives stale complete answers.
+- Symptom: If a whole machine is cloned, or a stopped node's folder is started on two machines, a process that is cut off can answer without writes that the other has confirmed.
+- Workaround: Stop the old process first.
 
 ## How it showed
 
@@ -14,4 +15,10 @@ A replica's folder is copied and started, while the original runs on, cut off. T
 
 ## Cause
 
-A node is known by its key alone. Partial fix: give each process an id, note a clean stop, and bind the folder to its machine and inode. A copied folder then counts as a new machine, whose roll call waits for the original. Whole fix: read leases.
+A node is known by its key alone.
+
+## Fix
+
+In part. A node's folder says where it last ran (`LastRun`). A copy does not start while the original holds its lock on the same machine. On another machine, a copy that was taken from a running node starts only on its operator's word.
+
+The rest can't be mended within the promises. To the primary and the clone, a cloned machine whose original is cut off is the same as a crash and a restart, after which writes must resume with no operator (P38). To the original it is the same as a dead primary, after which it must go on answering (P37). Read leases would mend it, and would end P37.

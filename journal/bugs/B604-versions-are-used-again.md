@@ -1,10 +1,8 @@
 # B604: version numbers are used again, so `as_of` gives another answer
 
-- Status: open
+- Status: mended
 - Promises: P7, P20, P21
-- Tests: caveats/versions_are_used_again.py
-- Kind: answer
-- Symptom: Version numbers are used again, so `as_of` gives another answer.
+- Tests: LostWritesTest, BackupTest, caveats/versions_are_used_again.py
 
 ## How it showed
 
@@ -14,4 +12,8 @@ Restore a backup as the runbook says, and write. `as_of` with a version from bef
 
 ## Cause
 
-The next version follows the store's last, though Reached.java knows a higher one. Fix: go on above the highest remembered version, and answer `version_gone` in the gap.
+The next version followed the store's last, though the nodes knew of a higher one.
+
+## Fix
+
+The log [skips the numbers that were given up](../skipped-versions.md), which are then `version_gone`. That holds after a restore, `--afresh`, or the choice of the shorter of two histories.

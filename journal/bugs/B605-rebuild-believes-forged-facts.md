@@ -2,9 +2,10 @@
 
 - Status: open
 - Promises: P2, P4, P89
-- Tests: caveats/rebuild_believes_forged_facts.py
+- Tests: LostWritesTest
 - Kind: loss
-- Symptom: A replica's host can replace acknowledged facts when the primary is rebuilt.
+- Symptom: A replica's host that edits the facts inside its store has them believed when the primary is rebuilt.
+- Workaround: After a rebuild from another company's machine, compare the peer with your own records.
 
 ## How it showed
 
@@ -14,4 +15,10 @@ The primary loses `data/`, and the host restores a trial cluster's backup in pla
 
 ## Cause
 
-An empty primary believes any checkpoint. Fix: the primary signs a running hash of its facts with each entry, and checks it after a rebuild, since its key outlives `data/`. B601's wait would stop this simple form. False confirmations can only be sampled.
+An entry's code covers its place in the log, and not its contents.
+
+## Fix
+
+In part. Another history lacks the place that the primary's node has noted, so the peer waits (B601). An emptied primary also refuses a log that goes beyond that place and does not end in its own code.
+
+A host that rewrites facts inside its store, and keeps their versions and epochs, is still believed. To catch that, each entry needs a signed hash of the facts that survives retention, new columns and new indexes. That is a new format of entries, and was not attempted.

@@ -1,10 +1,8 @@
 # B626: a restored backup brings forgotten versions back
 
-- Status: open
+- Status: mended
 - Promises: P109
-- Tests: caveats/restore_brings_back_the_forgotten.py
-- Kind: security
-- Symptom: A restored backup brings forgotten versions back.
+- Tests: LostWritesTest
 
 ## How it showed
 
@@ -14,4 +12,8 @@ Back up, `forget`, lose both stores, and restore. A rival reads the forgotten ro
 
 ## Cause
 
-Forgetting.java keeps the order only beside the store. Fix: keep it in the node's folder too, as revocations are, and apply it at each start.
+The order was kept only in the store.
+
+## Fix
+
+Each node notes the last order to forget in `Reached`, outside `data/`, and the primary applies it before an epoch opens. That holds also if the backup is older than the order's version.

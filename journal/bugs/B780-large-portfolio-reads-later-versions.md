@@ -1,10 +1,8 @@
 # B780: a portfolio that is asked in ranges reads a maker at a later version than it first did
 
-- Status: open
+- Status: mended
 - Promises: P14, P145
-- Tests: promises/large_portfolio_reads_later_versions.py
-- Kind: answer
-- Symptom: A portfolio that is asked in ranges reads a maker at a later version than it first did.
+- Tests: promises/large_portfolio_reads_later_versions.py, FirstVersionTest
 
 ## How it showed
 
@@ -14,4 +12,8 @@ A large portfolio is asked while a maker's replies are lost for 6 s, and that ma
 
 ## Cause
 
-SlicedPortfolio.java:112 asks each range as a new query, pinned only to reported versions, so the copies' kept versions go unused. Line 226 drops even the reported ones. Keep one query id and its `TriedRoutes` across the ranges.
+Each range was a new query, pinned only to the versions that had been reported.
+
+## Fix
+
+The ranges are one `Queries.Series`: they have one id and one `TriedRoutes`, and the copies keep their first versions until the last range is over. So each range is to the copies like a retry of the last. A range that loses its memory keeps the versions that it had heard of.

@@ -1,10 +1,8 @@
 # B811: one long text in a format-1 store stops every rebuild and restore
 
-- Status: open
+- Status: mended
 - Promises: P4, P38, P43
 - Tests: operations/long_text_of_format_1_stops_every_rebuild.py
-- Kind: crash
-- Symptom: One long text in a format-1 store stops every rebuild and restore.
 
 ## How it showed
 
@@ -14,4 +12,8 @@ A format-1 store has a text of 9,000 bytes. It is converted, and all seems well.
 
 ## Cause
 
-FormatOne.java:79 copies facts unchecked, and IncomingRecords.java:213 refuses any over 8 KiB. Refuse the conversion, naming the fact, or let such facts travel.
+A conversion kept long texts, and the receiver of a checkpoint refused them.
+
+## Fix
+
+A checkpoint may carry texts of any length that fits in a record. A conversion refuses a fact of over 2 MiB, and leaves the store as it was.

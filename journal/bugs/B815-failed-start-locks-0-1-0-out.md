@@ -1,10 +1,8 @@
 # B815: a start that a bad setting stops has already raised the store's format
 
-- Status: open
+- Status: mended
 - Promises: P100
 - Tests: operations/failed_start_locks_0_1_0_out.py
-- Kind: operations
-- Symptom: A start that a bad setting stops has already raised the store's format.
 
 ## How it showed
 
@@ -14,4 +12,8 @@ The first start on 0.1.0's folder fails, since `console.certificate` names no fi
 
 ## Cause
 
-Node.java:246 reads the console's files, and line 245 binds the clients' port, after the copies have been opened. Check both first, beside the identity providers. RestoreCommand.java:131 likewise opens a store before it refuses.
+The console's files were read, and the clients' port bound, after the stores had been opened.
+
+## Fix
+
+A start checks the console's files and the clients' ports before it opens a store. A store's format is raised only once it has opened. `restore` refuses a folder of an earlier format without opening it.

@@ -1,10 +1,8 @@
 # B816: `peerlog backup` replaces a symbolic link, and leaves the backup behind it old
 
-- Status: open
+- Status: mended
 - Promises: P43
 - Tests: operations/backup_replaces_a_symbolic_link.py
-- Kind: operations
-- Symptom: `peerlog backup` replaces a symbolic link, and leaves the backup behind it old.
 
 ## How it showed
 
@@ -14,4 +12,8 @@ X.zip is a link to a file on the backup volume. `peerlog backup x.zip` says "Sav
 
 ## Cause
 
-BackupCommand.java:65 and 76 follow the link, and the rename on line 84 does not. Resolve the path first.
+The checks followed the link, and the rename did not.
+
+## Fix
+
+The command follows links first, also one whose file is yet to be made.

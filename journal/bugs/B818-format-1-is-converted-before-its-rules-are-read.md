@@ -1,10 +1,8 @@
 # B818: a format-1 store is converted before its rules are read, and then no release opens it
 
-- Status: open
+- Status: mended
 - Promises: P200, P45
-- Tests: operations/format_1_is_converted_before_its_rules_are_read.py
-- Kind: loss
-- Symptom: A format-1 store is converted before its rules are read, and then no release opens it.
+- Tests: operations/format_1_is_converted_before_its_rules_are_read.py, MistypedDateTest
 
 ## How it showed
 
@@ -14,4 +12,8 @@ The store's rules compute `24/12/10`, which its build accepted. After the upgrad
 
 ## Cause
 
-FormatOne.java:50 replaces the database with no check that its rules parse. DateCheckingLexer.java:47 refuses stored rules that format 1 allowed. Read the catalogue before `supersede`.
+The database was replaced with no check that its rules parse, and the lexer refused stored rules that format 1 allowed.
+
+## Fix
+
+Stored rules are read without the checks for mistyped dates, as `Strictness` says. A conversion reads its result's rules before it replaces anything. A start first rehearses every conversion, so a failure comes before the tokens or any other store are rewritten. A first start on format 1 therefore copies each store twice.

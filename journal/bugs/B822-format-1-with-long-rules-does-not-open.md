@@ -1,10 +1,8 @@
 # B822: a format-1 store or backup does not open if its rules ever passed 8 KiB
 
-- Status: open
+- Status: mended
 - Promises: P43, P45
 - Tests: operations/format_1_with_long_rules_does_not_open.py
-- Kind: loss
-- Symptom: A format-1 store or backup does not open if its rules ever passed 8 KiB.
 
 ## How it showed
 
@@ -14,4 +12,8 @@ A format-1 peer has rules of 9 KB. After the upgrade both copies stop, with "…
 
 ## Cause
 
-FormatOne.java:91 reads the program with `getString()`, whose limit is a fact's. Schema.java:85 rightly passes `SizeLimits.SOURCE_BYTES`.
+`FormatOne` read the program with a fact's limit on texts.
+
+## Fix
+
+The conversion reads a program with a program's limit. Any other failure leaves the folder as it was (B818).

@@ -34,7 +34,7 @@ groups:
         expr: peerlog_copies_lacking_writes > 0
         labels: {severity: critical}
         annotations:
-          summary: A peer went on from an old disk or a backup, and answers without acknowledged writes.
+          summary: A peer lacks acknowledged writes, and waits for the right disk or for its owner.
           description: Run peerlog status for the versions, and what to do.
       - alert: PeerlogReplicaBehind
         expr: peerlog_replica_lag_seconds > 300

@@ -1,5 +1,6 @@
 package org.peerlog.config;
 
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -22,6 +23,9 @@ import org.peerlog.trust.TrustException;
  */
 public final class KnownOwners {
   public static final String FILE = "owners.txt";
+
+  /** With store format 1, the peer's number followed its name. */
+  private static final String FORMAT_ONE = "^(\\S+) \\d+( \\S+ \\S+ \\S+)$";
 
   /**
    * @param digest of the whole placement, so that a node checks each signature only once
@@ -69,6 +73,16 @@ public final class KnownOwners {
         && last.digest.equals(digestOf(placement));
   }
 
+  /** The peers that the node held with store format 1, which kept no other record of them. */
+  public static List<String> peersOfFormatOne(Path nodeFolder) {
+    Path file = nodeFolder.resolve(FILE);
+    return (Files.exists(file) ? TextFiles.read(file) : "")
+        .lines()
+        .filter(line -> line.matches(FORMAT_ONE))
+        .map(line -> line.replaceFirst(FORMAT_ONE, "$1"))
+        .toList();
+  }
+
   private static String digestOf(Placement placement) {
     return Keys.sha256(placement.text().getBytes(UTF_8));
   }
@@ -88,8 +102,7 @@ public final class KnownOwners {
   private void read() {
     String text = Files.exists(file) ? TextFiles.read(file) : "";
     for (String saved : text.lines().filter(line -> !line.isBlank()).toList()) {
-      // With store format 1, the peer's number followed its name.
-      String line = saved.replaceFirst("^(\\S+) \\d+( \\S+ \\S+ \\S+)$", "$1$2");
+      String line = saved.replaceFirst(FORMAT_ONE, "$1$2");
       if (!line.matches("\\S+ \\S+ -?\\d{1,18} \\S+")) {
         throw new ConfigException(file + " has a damaged line: " + line);
       }

@@ -50,7 +50,17 @@ final class CatchUp {
   void pour(Partner partner) {
     if (partner.reconciliation instanceof Reconciliation current
         && current.feed instanceof CatchUpSender feed) {
-      copy.guard(partner, () -> feed.pour(copy.to(current)));
+      copy.guard(partner, () -> pour(feed, current)); } }
+
+  /** A damaged store is stopped, and so rebuilt, only if a third copy has its writes. */
+  private void pour(CatchUpSender feed, Reconciliation current) {
+    try {
+      feed.pour(copy.to(current));
+    } catch (MalformedException unreadable) {
+      if (copy.partners.stream().anyMatch(Partner::isPaired)) {
+        copy.store.verifyFacts();
+      }
+      throw unreadable;
     }
   }
 

@@ -466,7 +466,10 @@ final class SimulatedStore implements Store {
     hazard.run();
   }
 
-  // The protocol uses nothing below.
+  @Override
+ public void verifyFacts() {}
+
+ // The protocol uses nothing below.
 
   @Override
   public Installation install() {

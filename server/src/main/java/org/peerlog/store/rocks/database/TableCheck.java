@@ -40,7 +40,7 @@ public final class TableCheck {
   }
 
   /** The first part of {@link #run}, with no rest. */
-  static void runOnFacts(Database database) {
+  public static void runOnFacts(Database database) {
     tablesOf(database, /* ofLog= */ false).forEach(table -> stopIfDamaged(database, table));
   }
 

@@ -1,0 +1,40 @@
+# Witnesses
+
+`copy.Witnesses` has the rule.
+
+## The problem
+
+If both of a peer's machines go back to snapshots, their notes go back too ([B600](bugs/B600-both-machines-go-back.md)). Other members have seen the later writes. But a copy that believed a member's word could be stopped by any of 400.
+
+## The options
+
+| option | outcome |
+|---|---|
+| An origin sends the highest version that it has seen, and a copy behind it stops | Not built. Any member could stop any peer with a large number. |
+| An origin only refuses, for itself, a version below that | Not built. Everybody else still gets the past, and a replica's host could block an origin with one false report. |
+| Reports carry the primary's code for the version, as proof | Not built. The code does not say when it was made, so a member could keep the codes of writes that were given up, and stop the peer with one after another. |
+| **A node leaves its own `Reached` with the origin, under its own seal** | Chosen. It adds no trust: a returned note is treated as the node's own file is, and the owner's signature ends it in the same way. |
+
+## Whose word counts
+
+| the note of | can |
+|---|---|
+| a witness, with no valid seal | do nothing |
+| the primary's node | stop every copy |
+| a replica's node | stop that replica, and keep a primary that has restarted waiting, which it could do by its silence anyway |
+
+So a replica that is read also asks its primary to leave a note.
+
+## What it costs
+
+- One frame of about 70 bytes for each version that a node reads of a peer, or three if it reads a replica. Reading the same version again costs none. Each new connection has one frame each way.
+- One small file at the witness for each copy that it has read, written with no sync.
+- If no copy of a peer is serving, a restarted one waits 2 s, and up to 5 s while some node neither answers nor refuses. A copy whose partner is whole does not wait.
+- Wire version 18. A node of 0.2.0 is no witness, and leaves no note.
+
+## What can't be detected
+
+- A write that no other node has read.
+- While every witness is off or cut off, the peer serves the past, and may use numbers again. It stops when one connects. To wait for them would let one member stop another.
+- A note that was sealed under a key that the node no longer has.
+- If only a replica was read, while its primary was down, and the witness returns after the pair has met, only that replica stops, and with it the writes.
