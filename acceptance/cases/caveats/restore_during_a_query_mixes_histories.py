@@ -5,7 +5,7 @@ and b is written again. The control only restarts them."""
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _known import Site, eventually, main, need
+from _caveats import Site, eventually, main, need
 from world import RULES
 
 QUERY = {"query": "r(X) :- f@b(X). r(X) :- f@c(X). ?- r(X).", "deadline_ms": 120_000}

@@ -85,6 +85,7 @@ final class Peers {
   private UnaryOperator<Message> tamper = UnaryOperator.identity();
   private long nowMillis;
   private long latestVersion = 1;
+  private long series;
   private long oldestVersion = 1;
   private final VersionAges versionAges = new VersionAges(() -> nowMillis);
   private final Map<Integer, Long> epochs = new HashMap<>();
@@ -337,9 +338,15 @@ final class Peers {
             wantsProof,
             keepsOriginsRules ? new Question.ReadBy(latestVersion, programs.getFirst()) : null);
     var answer = new Answer();
-    answer.query = random.nextLong();
+    answer.query = series != 0 ? series : random.nextLong();
     origin().ask(answer.query, question, answer, answer);
     return answer;
+  }
+
+  /** The queries from now on have one id. */
+  void beginSeries() {
+    series = random.nextLong() | 1;
+    origin().beginSeries(series);
   }
 
   Answer finish(Answer answer) {
@@ -672,6 +679,7 @@ final class Peers {
 
   private long latestVersionOf(Peer peer) {
     return restoredPeers.contains(peer.id()) ? 1 : latestVersion;
+  private long series;
   }
 
   private record RulesOnly(
