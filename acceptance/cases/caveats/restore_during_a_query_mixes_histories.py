@@ -35,7 +35,11 @@ def case(trigger):
         code, answer = asking.result()
         print(answer)
         need(code == 200 and '"status"' in answer, "no verdict")
-        return '"status":"complete"' in answer.replace(" ", "") and answer.count(' history"') != 1 and "the answer is not of one history"
+        return (
+            '"status":"complete"' in answer.replace(" ", "")
+            and answer.count(' history"') != 1
+            and "the answer is not of one history"
+        )
 
 
 main(case)

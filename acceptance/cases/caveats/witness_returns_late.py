@@ -2,7 +2,7 @@
 """Both of x's machines go back to snapshots while z, which has read a later write, is off. x is written again, and z returns.
 The owner then gives the write up. The control alters z's notes, which must stop nothing."""
 
-from _caveats import Site, eventually, main, need
+from _caveats import Site, main, need
 
 
 def case(trigger):

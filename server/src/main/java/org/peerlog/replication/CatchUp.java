@@ -50,7 +50,9 @@ final class CatchUp {
   void pour(Partner partner) {
     if (partner.reconciliation instanceof Reconciliation current
         && current.feed instanceof CatchUpSender feed) {
-      copy.guard(partner, () -> pour(feed, current)); } }
+      copy.guard(partner, () -> pour(feed, current));
+    }
+  }
 
   /** A damaged store is stopped, and so rebuilt, only if a third copy has its writes. */
   private void pour(CatchUpSender feed, Reconciliation current) {

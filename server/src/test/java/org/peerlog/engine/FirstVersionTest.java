@@ -61,7 +61,8 @@ class FirstVersionTest {
     assertThat(peers.memory(2).heldBytes()).isZero();
   }
 
-  @Test void aKeptVersionIsNotReadFromAnotherHistory() {
+  @Test
+  void aKeptVersionIsNotReadFromAnotherHistory() {
     Peers.Answer answer = askUnheard();
     peers.restore('b', ".export p. p(2).");
     peers.origin().lost(4);

@@ -679,7 +679,6 @@ final class Peers {
 
   private long latestVersionOf(Peer peer) {
     return restoredPeers.contains(peer.id()) ? 1 : latestVersion;
-  private long series;
   }
 
   private record RulesOnly(

@@ -467,9 +467,9 @@ final class SimulatedStore implements Store {
   }
 
   @Override
- public void verifyFacts() {}
+  public void verifyFacts() {}
 
- // The protocol uses nothing below.
+  // The protocol uses nothing below.
 
   @Override
   public Installation install() {
