@@ -24,8 +24,9 @@ import org.peerlog.value.Value;
  * outgrows a share of the memory, it asks for one range of products after another, and keeps only
  * their findings.
  *
- * <p>Invariant: once a verdict has given a peer's version, every later slice is asked as of that
- * version. So the whole answer rests on one version of each peer.
+ * <p>Invariant: the slices are one {@link Queries.Series}, and once a verdict has given a peer's
+ * version, every later slice is asked as of that version. So the whole answer rests on the first
+ * version of each peer that any slice read.
  *
  * <p>One slice runs at a time, and its end starts the next, so the state needs no lock.
  */
@@ -38,6 +39,9 @@ public final class SlicedPortfolio implements Queries.Admitted {
     /** After the pause, admits the form's query for those products. */
     CompletionStage<Queries.Admission> admit(
         ProductRange range, Map<String, Long> versions, Duration pause);
+
+    /** No slice will follow. */
+    void end();
 
     /** A new summary of the form. */
     Summary summary(MemoryAccount memory);
@@ -89,6 +93,12 @@ public final class SlicedPortfolio implements Queries.Admitted {
     if (running instanceof Slice slice) {
       slice.stop();
     }
+    request.end();
+  }
+
+  private void conclude(Verdict verdict) {
+    request.end();
+    client().verdict(verdict);
   }
 
   private void run(Queries.Admitted admitted) {
@@ -115,7 +125,7 @@ public final class SlicedPortfolio implements Queries.Admitted {
               switch (admission) {
                 case Queries.Admitted admitted -> run(admitted);
                 case Queries.Busy busy -> askNext(busy.retryAfter());
-                case null -> client().verdict(unaudited(Missing.Reason.LIMIT));
+                case null -> conclude(unaudited(Missing.Reason.LIMIT));
               }
             });
   }
@@ -198,10 +208,10 @@ public final class SlicedPortfolio implements Queries.Admitted {
         planner.advance(fullness);
         askNext(Duration.ZERO);
       } else if (range.before() == null) {
-        client().verdict(soFar);
+        conclude(soFar);
       } else {
         boolean isLate = isLate(verdict.missing());
-        client().verdict(unaudited(isLate ? Missing.Reason.DEADLINE : Missing.Reason.LIMIT));
+        conclude(unaudited(isLate ? Missing.Reason.DEADLINE : Missing.Reason.LIMIT));
       }
     }
 
@@ -214,7 +224,7 @@ public final class SlicedPortfolio implements Queries.Admitted {
       } else if (verdict.isBusy() && !isFirst) {
         askNext(Queries.Busy.FOR_A_SECOND.retryAfter());
       } else {
-        client().verdict(all);
+        conclude(all);
       }
     }
 
@@ -223,7 +233,7 @@ public final class SlicedPortfolio implements Queries.Admitted {
         stop();
         var reason = room.loss().isTooLargeAlone() ? Missing.Reason.LIMIT : Missing.Reason.BUSY;
         var lack = new Missing(origin, reason, "there is not enough memory for the portfolio");
-        giveUp(Verdict.EMPTY.withMissing(List.of(lack)));
+        giveUp(own.get().withMissing(List.of(lack)));
       }
     }
 
@@ -234,6 +244,7 @@ public final class SlicedPortfolio implements Queries.Admitted {
       }
       room.close();
       if (isFirst) {
+        request.end();
         client().refused(busy);
       } else {
         askNext(busy.retryAfter());

@@ -89,6 +89,7 @@ class SlicedPortfolioTest {
     final List<Map<String, Long>> versionsAtRows = new ArrayList<>();
 
     private Supplier<Verdict> soFar = () -> Verdict.EMPTY;
+    private volatile boolean isEnded;
     private final Forms forms;
     private final Form form;
     private final IntFunction<@Nullable Reason> failure;
@@ -111,6 +112,7 @@ class SlicedPortfolioTest {
         end.get(5, TimeUnit.MINUTES);
       }
       assertThat(budget.heldBytes()).isZero();
+      assertThat(isEnded).isTrue();
       return end.get();
     }
 
@@ -149,6 +151,11 @@ class SlicedPortfolioTest {
           pins.size() % 3 == 0
               ? Queries.Busy.FOR_A_SECOND
               : query(form.sliceFor(forms.originsRules, range)));
+    }
+
+    @Override
+    public void end() {
+      isEnded = true;
     }
 
     @Override
