@@ -167,9 +167,11 @@ final class Load {
     return isInDoubt;
   }
 
-  /** It reserves no memory, since a refusal would now say that the write has not happened. */
+  /** After a write it reserves no memory, since a refusal would say that nothing was saved. */
   static Future<?> reply(Exchange exchange, ObjectNode report) {
-    return exchange.sent(Json.send(exchange.response(), report));
+    return report.has("dry_run")
+        ? exchange.reply(report)
+        : exchange.sent(Json.send(exchange.response(), report));
   }
 
   /** Nothing stops a write now: a refusal would say that it has not happened. */
