@@ -166,7 +166,16 @@ class StandardRulesIT {
     Query audit = Query.ofForm("upstream").with("part", "TYPO");
     List<Object> row =
         List.of(
-            "good", "bee", "no evidence from its maker (unknown_peer)", "", "", "", "finding", "");
+            "good",
+            "bee",
+            "no evidence from its maker (unknown_peer)",
+            "",
+            "",
+            "",
+            "finding",
+            "",
+            "no_evidence unknown_contents",
+            "yes");
     assertThat(auditor.ask(audit).rows()).hasSize(2).contains(row);
     assertThat(auditor.why(audit, row).from())
         .extracting(Proof::relation)
