@@ -132,7 +132,13 @@ function question({ peer, query, form = "", parameters }) {
   return line([peer, query, form, ...byName(parameters)]);
 }
 
-function comparison(earlier, later) {
+function comparison(earlier, whole) {
+  // A form's record of an earlier release lacks the last columns.
+  const cut = (cells) => cells.slice(0, earlier.columns.length);
+  const later =
+    earlier.form && earlier.form === whole.form && earlier.columns.length
+      ? { ...whole, columns: cut(whole.columns), rows: whole.rows.map(cut) }
+      : whole;
   if (JSON.stringify(earlier.columns) !== JSON.stringify(later.columns)) {
     return notice(
       "bad",
