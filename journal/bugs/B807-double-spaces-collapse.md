@@ -1,10 +1,8 @@
 # B807: two spaces in a part's number are shown as one
 
-- Status: open
+- Status: mended
 - Promises: P102, P215
 - Tests: clients/double_spaces_collapse.py
-- Kind: answer
-- Symptom: Two spaces in a part's number are shown as one.
 
 ## How it showed
 
@@ -14,4 +12,8 @@ A certified part has two spaces between `PIN` and `8`. The tree, the green banne
 
 ## Cause
 
-console/ui/text.js:3 spells out only a space at either end, and HTML collapses the others. Only the table's cells have `white-space: pre`. ReportPage.java:49 lacks it too. Use `pre-wrap` wherever a fact is shown.
+Only a space at either end was spelled out, and HTML collapses the others.
+
+## Fix
+
+A space that follows another is spelled out, as `‹U+0020›`, in the console and in the report's second layout. `pre-wrap` was rejected: one space more is hard to see, and is lost at a line's end. Reports of the first layout stay as they are, so that they verify.

@@ -1,10 +1,8 @@
 # B849: Python calls a good token wrong while the primary waits for its tokens
 
-- Status: open
+- Status: mended
 - Promises: P212, P214
 - Tests: clients/good_token_is_called_wrong.py
-- Kind: operations
-- Symptom: Python calls a good token wrong while the primary waits for its tokens.
 
 ## How it showed
 
@@ -14,4 +12,8 @@ The primary starts on an empty disk, and has not yet met its replica. `load` rai
 
 ## Cause
 
-Gate.java:57 lets `/status` give 401 from a list that is not current. Copies.java:279 knows that, and _copies.py:76 does not. ShellCommand.java:42 and the console's sign-in also begin with `/status`. Give 503 there for an unknown token.
+`Gate` let `/status` give 401 from a list of tokens that was not current. Only the Java client's writes allowed for that.
+
+## Fix
+
+Until its tokens are current, a copy gives 503 for a token that it does not know, at every route. The Java client's second request, which made up for the 401, is gone. The case waited for 200 or 401 from `/status` to see that the node had started, and now takes 503 too.
