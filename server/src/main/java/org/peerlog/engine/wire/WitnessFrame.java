@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
+import org.peerlog.value.MalformedException;
 import org.peerlog.value.Text;
 
 /**
@@ -61,17 +62,20 @@ public sealed interface WitnessFrame {
     return out.toArray();
   }
 
-  /**
-   * Null if the frame is of another kind.
-   *
-   * @throws org.peerlog.value.MalformedException if it is of this kind, and malformed
-   */
+  /** Null for any other frame. A malformed one is left to be counted and dropped with those. */
   static @Nullable WitnessFrame decode(byte[] frame) {
     int kind = LoadNote.isIn(frame) ? frame[LoadNote.END] : 0;
     if (kind < DEPOSIT || kind > READ_BY) {
       return null;
     }
-    var in = new ByteReader(frame, LoadNote.END + 1, frame.length);
+    try {
+      return decode(kind, new ByteReader(frame, LoadNote.END + 1, frame.length));
+    } catch (MalformedException _) {
+      return null;
+    }
+  }
+
+  private static WitnessFrame decode(int kind, ByteReader in) {
     if (kind != RETURN) {
       return kind == DEPOSIT
           ? new Deposit(Note.read(in))
