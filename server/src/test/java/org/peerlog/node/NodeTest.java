@@ -195,7 +195,7 @@ class NodeTest {
   void aSecondStartLeavesTheFirstAlone() throws IOException {
     start(0, "data");
     assertRefused(() -> start(0, "data"), "in use by another node");
-    assertRefused(() -> start(0, "other"), "port");
+    assertRefused(() -> start(0, "other"), "already running");
     assertThat(Files.readString(home(0).resolve("pid")).strip())
         .isEqualTo(String.valueOf(ProcessHandle.current().pid()));
     assertThat(at(0, cluster.peer("acme").auditorToken()).status().state())

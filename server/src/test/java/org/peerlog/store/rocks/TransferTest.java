@@ -263,7 +263,7 @@ class TransferTest {
         Named.of("a missing cell", withRules().event(1, 2, row(1))),
         Named.of("a spare cell", withRules().event(1, 2, row(1, "b", "c"))),
         Named.of("another type", withRules().event(1, 2, row("a", "b"))),
-        Named.of("a long text", withRules().event(1, 2, row(1, "b".repeat(9000)))),
+        Named.of("a huge text", withRules().event(1, 2, row(1, "b".repeat(Records.MOST_BYTES)))),
         Named.of("a later fact", withRules().event(1, 3, row(1, "b"))),
         Named.of("disorder", withRules().event(1, 2, row(2, "b")).event(1, 2, row(1, "b"))));
   }
