@@ -36,6 +36,7 @@ import org.peerlog.value.Value;
  * is smelt. A fact is written as its relation and values, as in {@code bom,DOOR,PIN,smelt,2}.
  */
 final class StoredPeer implements AutoCloseable {
+  @SuppressWarnings("TimeInStaticInitializer") // Facts must stay the same across midnight.
   static final LocalDate TODAY = LocalDate.now(ZoneOffset.UTC);
 
   /** A member's own source of certificates. */
