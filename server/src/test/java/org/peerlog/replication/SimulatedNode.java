@@ -1,6 +1,8 @@
 package org.peerlog.replication;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -52,6 +54,8 @@ final class SimulatedNode implements ReplicatorHost {
   /** In that folder too. */
   Reached reached = Reached.NOTHING;
 
+  final List<Reached> returnedNotes = new ArrayList<>();
+  boolean awaitsWitnesses;
   CopyRole role;
   boolean congested;
   List<OpenQuery> readers = List.of();
@@ -248,6 +252,16 @@ final class SimulatedNode implements ReplicatorHost {
   @Override
   public Reached reached() {
     return reached;
+  }
+
+  @Override
+  public Collection<Reached> returnedNotes() {
+    return returnedNotes;
+  }
+
+  @Override
+  public boolean awaitsWitnesses() {
+    return awaitsWitnesses;
   }
 
   @Override

@@ -206,7 +206,7 @@ class ConsoleAuditIT extends ConsoleFixture {
                 "--form",
                 "quantities",
                 "K-7731")
-            .expect(3)
+            .expect(6)
             .out();
     // 24 frames, 30 panels and 2 doors, and in each of two wings 28 ribs and 4 flaps.
     int rivets = 24 * 120 + 30 * 300 + 2 * 80 + 2 * (28 * 20 + 4 * 60);
@@ -270,7 +270,7 @@ class ConsoleAuditIT extends ConsoleFixture {
     List<String> csv = Files.readAllLines(console.export("CSV", downloads));
     Path record = console.export("audit record", downloads);
     assertThat(csv.getFirst())
-        .isEqualTo("\uFEFFPart,Maker,Status,Standard,Expires,Basis,Result,Note");
+        .isEqualTo("\uFEFFPart,Maker,Status,Standard,Expires,Basis,Result,Note,Reasons,Settled");
     assertThat(csv.subList(1, csv.size())).containsExactlyInAnyOrderElementsOf(expected);
 
     Object[] renewal = {"HONEYCOMB", "AS9100", "2999-01-01"};
@@ -296,6 +296,8 @@ class ConsoleAuditIT extends ConsoleFixture {
                 "bill",
                 "finding",
                 "",
+                "expired",
+                "yes",
                 "+ added",
                 "HONEYCOMB",
                 "carbonloom",
@@ -304,7 +306,9 @@ class ConsoleAuditIT extends ConsoleFixture {
                 "2999-01-01",
                 "bill",
                 "pass",
-                ""
+                "",
+                "",
+                "yes"
               });
     } finally {
       cluster.owner("carbonloom").write(new Changes().remove("certificate", renewal));

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import org.peerlog.client.Values;
 import org.peerlog.client.Verdict;
+import org.peerlog.form.Findings;
 import org.peerlog.http.format.CsvLines;
 
 /** How an answer is printed. */
@@ -50,7 +51,16 @@ public enum Format {
       // No row in an incomplete answer does not make the query false.
       out.println(!rows.isEmpty() ? "true" : verdict.isComplete() ? "false" : "unknown");
     } else if (this == TABLE) {
-      Table.print(out, columns, rows);
+      int shown =
+          (int) columns.stream().takeWhile(name -> !Findings.FOR_PROGRAMS.contains(name)).count();
+      if (verdict.findings() == null || shown == columns.size()) {
+        Table.print(out, columns, rows);
+      } else {
+        Table.print(
+            out,
+            columns.subList(0, shown),
+            rows.stream().map(row -> row.subList(0, shown)).toList());
+      }
     } else {
       printCsv(out, columns, rows);
     }
