@@ -25,7 +25,19 @@ What a revocation ends is found by asking with it and without it (`Coverage`), s
 
 ## Costs
 
-COSTS
+`tools/measure-sync --rows 1000000`, one run each, on four cores of a shared machine. It was busier for the second: the command's own CPU time rose from about 3 s to 4.5 s.
+
+| | a82eeb51 | with the gate |
+|---|---|---|
+| first sync | 11.1 s | 27.0 s |
+| its checks | 1.2 s | 9.8 s |
+| a night with 0.1% changed | 4.5 to 5.4 s | 8.7 to 15.0 s |
+| the primary's CPU on such a night | 2.7 to 4.0 s | 5.6 to 9.5 s |
+| its peak memory | 946 MiB | 1,012 MiB |
+| the longest small write during such a night | 42 ms | 2.0 s |
+| the same, during the first sync | 5.3 s | 13.2 s |
+
+This was not profiled. The likely causes are a lookup for each assembly, and a second attempt, under a hold, when a small write reaches a relation that the checks have read.
 
 ## What it does not catch
 

@@ -4,7 +4,7 @@
 - Promises: P210, P158
 - Tests: caveats/export_cut_short.py
 - Kind: false-pass
-- Symptom: An export that was cut short makes a failing product pass.
+- Symptom: An export that was cut short by under ten lines, or under a tenth, makes a failing product pass.
 
 ## How it showed
 
@@ -15,3 +15,7 @@ Tonight's `bom.csv` has only the first 5 of 90 lines. `sync` exits with 0, and t
 ## Cause
 
 RemovalGuard.java:13 starts at 100 rows and a tenth. I6 allows that, so the fix is partial: let the mapping name a count or trailer line, and refuse a shorter file whose last line has no end.
+
+## Mended so far
+
+`ShortBillCheck` refuses a sync or `PUT` that takes ten lines or more, and over a tenth, out of bills that stay in use (`SlipGateTest`). A smaller loss looks like an ordinary night. The case now cuts only the last two lines.

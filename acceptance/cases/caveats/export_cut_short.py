@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Tonight's bom.csv ends inside the quantity of its fifth line, of 90. The control has 200 lines, and so is guarded."""
+"""Tonight's bom.csv ends inside the quantity of line 88 of 90. The control keeps 5 of 200, and so is guarded."""
 
 from _caveats import Site, certificates, main, need
 
@@ -17,7 +17,7 @@ def case(trigger):
         }
         need(w.sync("x", bom="".join(lines), **rest).returncode == 0, "the first night failed")
         need(w.form("x", "upstream?part=DOOR")["findings"] == 1, "no finding")
-        night = w.sync("x", bom="".join(lines[:6])[:-2], **rest)
+        night = w.sync("x", bom="".join(lines[: 89 if trigger else 6])[:-2], **rest)
         print("expected: a refused sync")
         if night.returncode == 0 and w.at("x", "audit", "DOOR").returncode == 0:
             return "nearly all of the bill went, and the product now passes"
