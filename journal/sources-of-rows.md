@@ -15,7 +15,7 @@ None of the rejected options was built or measured.
 | a row for each list, number and document | Rejected. It repeats what the document's lines say, needs a migration, and lingers when those lines are removed |
 | **work a document's rows out from its lines, and record only the rest, in `imported`** | Chosen |
 
-The rest is three things: that the files do not give a row, that a document calls a part empty, and that a product has a document with no lines. Each is a row of `imported` with no part.
+The rest is four things: that the files do not give a row, that a document calls a part empty, that a product has a document with no lines, and whose bill is left when an import drops its last purchase. We first guessed that last one, and two older tests showed the guess wrong in both directions. Each is a row of `imported` with no part.
 No rule and no format changes, and a document of a82eeb51 keeps its lines, parts, product and suppliers with no migration. Its word that a part is empty was never recorded.
 We thought of adopting such rows at the first sync, but they can't be told from rows that the files have just dropped. So they count as the files', which errs towards a finding until the document is imported again.
 

@@ -178,7 +178,8 @@ class LoadAndImportIT {
             "part.csv:5: id",
             "bom.csv:3: warning: the quantity -1 is negative",
             "bom.csv:5: this repeats line 2",
-            "4 mistakes");
+            "bom.csv:4: nut in K has another quantity on line 2",
+            "5 mistakes");
     assertThat(cluster.owner("fresh").status().version()).isZero();
 
     Object[] piped = arguments("fresh", "load", "-", "--into", "bom", "--skip-check", "quantities");

@@ -104,7 +104,7 @@ public final class ImportPlan {
 
   private void check() {
     if (isStandard) {
-      new SharedNumbers(given, lines, stored, owner, remarks).check();
+      new SharedNumbers(given, lines, stored, provenance, owner, remarks).check();
       new OtherProducts(given, lines, stored).check(raw, remarks);
     }
     if (isStandard && tables.hasBom()) {

@@ -10,7 +10,7 @@ import org.peerlog.value.Value;
 
 /**
  * The sources of a peer's rows: its files, or a product's document. The relation {@code imported}
- * records them, in three kinds of row, and no audit reads it.
+ * records them, in four kinds of row, and no audit reads it.
  *
  * <ul>
  *   <li>A line of {@code bom} and a source that gave it. A line with no such row is the files'.
@@ -18,6 +18,8 @@ import org.peerlog.value.Value;
  *       {@code raw}, {@code product} or {@code outside}. Which documents do follows from their
  *       lines, and from the next kind.
  *   <li>{@code (number, "", statement, 0, product)}: what a document says that no line shows.
+ *   <li>{@code (number, "", "was bought from S", 0, "")}: whose bill it is, after an import has
+ *       dropped the line that said so.
  * </ul>
  *
  * <p>Under rules that do not declare the relation, every row counts as the files'.
@@ -60,6 +62,7 @@ public final class Provenance {
 
   private static final List<String> COLUMNS =
       List.of("assembly", "part", "supplier", "quantity", "product");
+  private static final String BOUGHT_FROM = "was bought from ";
   private static final int SOURCE = 4;
   private static final Value NO_PART = Value.of("");
 
@@ -122,6 +125,18 @@ public final class Provenance {
   /** The products whose documents make a statement about a number. */
   public Stream<String> whoSays(String number, String statement) {
     return entries(Value.of(number), NO_PART, Value.of(statement)).map(Entry::source);
+  }
+
+  /** The non-members from which a number was bought, in lines that imports have dropped since. */
+  Stream<String> formerSuppliers(String number) {
+    return entries(Value.of(number), NO_PART)
+        .map(entry -> entry.line.supplier())
+        .filter(statement -> statement.startsWith(BOUGHT_FROM))
+        .map(statement -> statement.substring(BOUGHT_FROM.length()));
+  }
+
+  void setFormerSupplier(String number, String supplier, boolean isOne) {
+    set(number, BOUGHT_FROM + supplier, FILES, isOne);
   }
 
   /** Of a stored row of a list. */

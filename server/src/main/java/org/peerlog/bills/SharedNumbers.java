@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.peerlog.client.Check;
 import org.peerlog.memory.Fuel;
 
@@ -19,15 +20,22 @@ final class SharedNumbers {
   private final NewBills given;
   private final LineChanges lines;
   private final StoredFacts stored;
+  private final Provenance provenance;
   private final String owner;
   private final Remarks remarks;
   private final List<String> adopting = new ArrayList<>();
 
   SharedNumbers(
-      NewBills given, LineChanges lines, StoredFacts stored, String owner, Remarks remarks) {
+      NewBills given,
+      LineChanges lines,
+      StoredFacts stored,
+      Provenance provenance,
+      String owner,
+      Remarks remarks) {
     this.given = given;
     this.lines = lines;
     this.stored = stored;
+    this.provenance = provenance;
     this.owner = owner;
     this.remarks = remarks;
   }
@@ -48,6 +56,7 @@ final class SharedNumbers {
             });
     makers.forEach(this::check);
     given.own().forEach(id -> check(id, Set.of(owner)));
+    recordFormerSuppliers();
     remarks.object(
         Check.ASSEMBLIES,
         "These components would get a stored bill that nothing uses, and that may be a bought"
@@ -60,6 +69,23 @@ final class SharedNumbers {
         given.lostLines());
   }
 
+  /** A bill that files gave outlives the last line that buys it. */
+  private void recordFormerSuppliers() {
+    Stream.concat(given.own().stream(), given.boughtNumbers().stream())
+        .forEach(
+            id ->
+                provenance
+                    .formerSuppliers(id)
+                    .forEach(name -> provenance.setFormerSupplier(id, name, false)));
+    lines
+        .removed()
+        .filter(line -> given.isOutside(line.supplier()) && lines.hasBillAfter(line.part()))
+        .filter(
+            line ->
+                !given.own().contains(line.part()) && !given.boughtNumbers().contains(line.part()))
+        .forEach(line -> provenance.setFormerSupplier(line.part(), line.supplier(), true));
+  }
+
   private void check(String id, Set<String> described) {
     boolean hasBill = stored.hasBill(id);
     if (!hasBill && !lines.hasBillAfter(id)) {
@@ -67,6 +93,11 @@ final class SharedNumbers {
     }
     Set<String> known =
         stored.usesOf(id).map(Line::supplier).collect(toCollection(ChargedNames::new));
+    boolean isUnused =
+        known.stream().noneMatch(name -> name.equals(owner) || given.isOutside(name));
+    if (isUnused) {
+      provenance.formerSuppliers(id).forEach(known::add);
+    }
     boolean isOwn = described.contains(owner);
     boolean wasBought = known.stream().anyMatch(given::isOutside);
     boolean wasOwn = known.contains(owner) || stored.lists("product", id);
@@ -97,18 +128,13 @@ final class SharedNumbers {
                           Remarks.list(described.stream())));
             });
     boolean isOthersBill = hasBill && !wasBought && !stored.billOf(id).allMatch(given::isOnlyOurs);
-    if (!isOwn && isOthersBill && (replaces || wasOwn)) {
+    if (!isOwn && (borrows || isOthersBill)) {
       throw new ImportRefusedException(
           ("There is a bill for '%s' already, and nothing says that it is that of the part from %s."
                   + " Give this part another name, or remove that bill.")
               .formatted(id, Remarks.list(described.stream())));
     }
-    // A member's first files may come in any order, so its bills may come before any part.
-    if (isOwn
-        && borrows
-        && !wasOwn
-        && !given.products().contains(id)
-        && !stored.isEmpty(Tables.USUAL.parts())) {
+    if (isOwn && borrows && wasBought) {
       adopting.add(id);
     }
   }

@@ -24,8 +24,8 @@
  *       An audit of {@code DOOR} would still be of the old bill. So it is with a new component that
  *       has no contents.
  *   <li>{@code --skip-check assemblies}: You make a number that you also buy from a non-member, so
- *       what is in that one would be left out. Or a new part of yours would get a bill that nothing
- *       uses.
+ *       what is in that one would be left out. Or a new part of yours would get the bill of one
+ *       that you bought.
  *   <li>{@code --skip-check excluded}: A component that the document excludes would stay in the
  *       product, through a bill that the document does not give.
  *   <li>{@code --skip-check makers}: A component names no maker, and only a member's part leads to

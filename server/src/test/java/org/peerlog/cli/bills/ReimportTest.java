@@ -342,11 +342,9 @@ class ReimportTest extends ImportFixture {
   }
 
   @Test
-  void aBoughtPartDoesNotTakeAnEqualBillOfOursAwayWithIt() throws IOException {
+  void aBoughtPartDoesNotAdoptAnEqualBillOfOurs() throws IOException {
     add("bom PUMP SEAL acme 1");
-    imports(product("RIG", part("PUMP", part("SEAL").from("acme")).from("Waves")));
-    imports(product("RIG", rivet()));
-    assertThat(rows("bom")).contains("PUMP SEAL acme 1");
+    refuses(product("RIG", part("PUMP", part("SEAL").from("acme")).from("Waves")));
   }
 
   @Test
