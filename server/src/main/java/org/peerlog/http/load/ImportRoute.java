@@ -64,12 +64,7 @@ public final class ImportRoute {
     var body = new BodyStream(exchange, patience, turn::waitedForClient);
     return exchange
         .onOwnThread(() -> run(call, body, turn))
-        .compose(reply -> send(exchange, reply));
-  }
-
-  /** Only a dry run's reply can be large. */
-  private static Future<?> send(Exchange exchange, ObjectNode reply) {
-    return reply.has("dry_run") ? exchange.reply(reply) : Load.reply(exchange, reply);
+        .compose(reply -> Load.reply(exchange, reply));
   }
 
   private ObjectNode run(Call call, InputStream body, LoadTurn turn) throws InterruptedException {
