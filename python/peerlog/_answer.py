@@ -1,5 +1,5 @@
 from dataclasses import dataclass, field
-from datetime import date
+from datetime import date, datetime
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from ._errors import PeerlogError
@@ -29,11 +29,13 @@ class Answer:
     today: date
     versions: dict[str, int] = field(repr=False)
     stats: dict[str, int] = field(repr=False)
+    expiring: int = field(default=0, repr=False)  # In a form that looks ahead: good today, but not for all its days.
+    written_at: dict[str, datetime] = field(default_factory=dict, repr=False)  # In a form: each member's last write.
 
     @property
     def passed(self) -> bool:
-        """Whether this is a complete audit with no findings."""
-        return self.complete and self.findings == 0
+        """Whether this is a complete audit with no findings, now or within the days that it looks ahead."""
+        return self.complete and self.findings == 0 and self.expiring == 0
 
     def __bool__(self) -> bool:
         raise TypeError("an answer is neither true nor false; test its `passed` or its `rows`")
@@ -67,4 +69,6 @@ def read_answer(document: dict[str, Any]) -> Answer:
         today=date.fromisoformat(document["today"]),
         versions=document["versions"],
         stats=document["stats"],
+        expiring=document.get("expiring", 0),
+        written_at={peer: datetime.fromisoformat(time) for peer, time in document.get("written_at", {}).items()},
     )
