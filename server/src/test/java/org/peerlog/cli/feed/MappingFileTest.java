@@ -95,6 +95,7 @@ class MappingFileTest {
     acme.run("sync", "--today", "2025-01-31").expect(0);
     assertThat(acme.audit("DOOR"))
         .containsEntry("DOOR", "its bill changed on 2025-02-01 and has not been loaded since");
+    acme.map(INDENTED + "bom.columns.valid_from = From");
     acme.file("bom.csv", bill);
     acme.run("sync").expect(0);
     assertThat(acme.audit("DOOR")).containsEntry("DOOR", "certified");
