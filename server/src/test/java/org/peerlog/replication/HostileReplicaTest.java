@@ -100,7 +100,7 @@ class HostileReplicaTest {
     pair.save("given up");
     Entry genuine = pair.replica.disk().entries().getLast();
     pair.restartBoth(backup, Image.EMPTY);
-    pair.settle();
+    pair.signToGoOn();
     pair.save("new 1", "new 2");
 
     pair.primary.losePartner();
