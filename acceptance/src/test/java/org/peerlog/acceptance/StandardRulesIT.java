@@ -23,6 +23,7 @@ import org.peerlog.acceptance.harness.Launcher;
 import org.peerlog.acceptance.harness.LocalCluster;
 import org.peerlog.client.Answer;
 import org.peerlog.client.Changes;
+import org.peerlog.client.Check;
 import org.peerlog.client.InstallFlag;
 import org.peerlog.client.Outcome;
 import org.peerlog.client.PeerClient;
@@ -95,7 +96,7 @@ class StandardRulesIT {
         .installRules(
             StandardRules.text().replace("source@S(C, P, M).", "source@S(C, P, M), P != seal.")
                 + "accepted(\"SELF-DECLARED\"). status(recalled, unsafe).");
-    cluster.owner("b").write(maker);
+    cluster.owner("b").write(maker.skip(Check.ASSEMBLIES));
     Path board =
         Files.writeString(
             scratch.resolve("board.json"),

@@ -19,6 +19,9 @@ class AnswerReader implements Connections.Body {
 
   private static final byte[] DATE = "{\"date\":".getBytes(US_ASCII);
 
+  /** An audit is compared up to its {@code Note}, as the rivals give it. */
+  private static final int MOST_COLUMNS = 8;
+
   private final Digest.Builder digest = new Digest.Builder();
   private byte[] line = new byte[4096];
   private int length;
@@ -70,7 +73,8 @@ class AnswerReader implements Connections.Body {
 
   /** Digests a row that needed the parser, as any with a number does. */
   void readRow(JsonNode row, Digest.Builder digest) {
-    for (JsonNode value : row) {
+    for (int column = 0; column < Math.min(row.size(), MOST_COLUMNS); column++) {
+      JsonNode value = row.get(column);
       if (value.isIntegralNumber()) {
         digest.integer(value.asLong());
       } else if (value.has("date")) {
@@ -94,6 +98,7 @@ class AnswerReader implements Connections.Body {
     var batch = new Digest.Builder();
     int at = BATCH.length;
     while (line[at++] == '[') {
+      int column = 0;
       do {
         boolean isDate =
             Arrays.equals(line, at, Math.min(end, at + DATE.length), DATE, 0, DATE.length);
@@ -108,7 +113,10 @@ class AnswerReader implements Connections.Body {
         if (line[at] != '"') {
           return false;
         }
-        batch.text(line, from, at++);
+        if (column++ < MOST_COLUMNS) {
+          batch.text(line, from, at);
+        }
+        at++;
         if (isDate && line[at++] != '}') {
           return false;
         }
