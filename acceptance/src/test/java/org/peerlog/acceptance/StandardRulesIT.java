@@ -343,7 +343,8 @@ class StandardRulesIT {
         .contains("chip,c,bought from non-member Chips Inc.,,,,finding,");
     assertThat(rows(form("c", "quantities", "board").expect(6)))
         .contains("chip,c,\"no total: at least 4, but ghost from b has no bill and is not raw\"");
-    cluster.owner("b").write(new Changes().add("raw", "ghost").add("raw", "good "));
+    var raw = new Changes().add("raw", "ghost").add("raw", "good ");
+    cluster.owner("b").write(raw.skip(Check.NAMES));
     try {
       assertThat(rows(form("c", "quantities", "board").expect(0)))
           .contains("chip,c,4", "tape,a,4", "good,b,2");
