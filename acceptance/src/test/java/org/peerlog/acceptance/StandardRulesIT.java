@@ -23,6 +23,7 @@ import org.peerlog.acceptance.harness.Launcher;
 import org.peerlog.acceptance.harness.LocalCluster;
 import org.peerlog.client.Answer;
 import org.peerlog.client.Changes;
+import org.peerlog.client.Check;
 import org.peerlog.client.InstallFlag;
 import org.peerlog.client.Outcome;
 import org.peerlog.client.PeerClient;
@@ -95,7 +96,7 @@ class StandardRulesIT {
         .installRules(
             StandardRules.text().replace("source@S(C, P, M).", "source@S(C, P, M), P != seal.")
                 + "accepted(\"SELF-DECLARED\"). status(recalled, unsafe).");
-    cluster.owner("b").write(maker);
+    cluster.owner("b").write(maker.skip(Check.ASSEMBLIES));
     Path board =
         Files.writeString(
             scratch.resolve("board.json"),
@@ -342,7 +343,8 @@ class StandardRulesIT {
         .contains("chip,c,bought from non-member Chips Inc.,,,,finding,");
     assertThat(rows(form("c", "quantities", "board").expect(6)))
         .contains("chip,c,\"no total: at least 4, but ghost from b has no bill and is not raw\"");
-    cluster.owner("b").write(new Changes().add("raw", "ghost").add("raw", "good "));
+    var raw = new Changes().add("raw", "ghost").add("raw", "good ");
+    cluster.owner("b").write(raw.skip(Check.NAMES));
     try {
       assertThat(rows(form("c", "quantities", "board").expect(0)))
           .contains("chip,c,4", "tape,a,4", "good,b,2");
