@@ -44,6 +44,12 @@ def case(trigger):
         print("expected no rows; got", rows or w.query("f0", name, "?- price@x(C).", made[0]))
         if rows:
             return "the administrator has read what was exported only to acme"
+        if trigger:
+            for node in ("n0", "n1"):
+                known = w.dir(node) / "members.txt"
+                known.write_text(re.sub(r"(?m)^acme .*\n", "", known.read_text()))
+            if not eventually(lambda: w.query("f0", name, "?- price@x(C).", made[0])[1], 20):
+                return "the new key is refused even after x's operator has accepted it"
 
 
 main(case)
