@@ -3,6 +3,7 @@ package org.peerlog.cli.monitor;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 
 /**
  * What one run has to tell. docs/monitor.md describes its fields.
@@ -22,8 +23,10 @@ record Digest(
     long expiring,
     int withinDays,
     List<Change> changes,
+    List<Hidden> outOfSight,
     List<Absence> outOfReach,
-    List<String> backInReach) {
+    List<String> backInReach,
+    Map<String, String> writtenAt) {
   enum Kind {
     NEW,
     CHANGED,
@@ -39,6 +42,7 @@ record Digest(
 
   /**
    * @param was the former status, if that was another
+   * @param formerReasons likewise
    * @param products the first few of those affected
    */
   record Change(
@@ -47,12 +51,20 @@ record Digest(
       String maker,
       String status,
       String was,
+      List<String> reasons,
+      List<String> formerReasons,
       String expires,
       String note,
       int affected,
       List<String> products,
       List<String> addedProducts,
       List<String> removedProducts) {}
+
+  /**
+   * An open finding that the audit did not reach, and a part with unknown contents that may hide
+   * it.
+   */
+  record Hidden(String part, String maker, String status, String behindPart, String behindMaker) {}
 
   /** A member that could not answer, in every run since a time. */
   record Absence(String peer, String reason, String since) {}

@@ -1,0 +1,33 @@
+package org.peerlog.http.load;
+
+import org.jspecify.annotations.Nullable;
+import org.peerlog.store.Snapshot;
+import org.peerlog.store.load.Comparison;
+import org.peerlog.store.load.Staging;
+
+/** Merges the rows that a client sent with the stored facts. */
+final class UploadMerge implements Merge {
+  /** Of the latest attempt. */
+  private @Nullable ImportedRows imported;
+
+  @Override
+  public void merge(LoadRequest request, Staging attempt, Snapshot before) {
+    imported = ImportedRows.merge(request, attempt, before);
+  }
+
+  @Override
+  public void complete(LoadRequest request, Staging attempt, Comparison soFar) {
+    if (request.options().way() != WayIn.FACTS) {
+      LineUnits.stage(request, attempt, soFar);
+    }
+  }
+
+  @Override
+  public void check(LoadRequest request, Comparison staged, LoadNotes notes) {
+    RemovalGuard.check(request, staged, notes);
+    if (imported != null) {
+      imported.check(staged, notes);
+    }
+    LineUnits.refuseIfLost(request, staged, notes);
+  }
+}
