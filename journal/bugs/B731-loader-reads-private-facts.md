@@ -1,10 +1,8 @@
 # B731: a loader's token reads every private fact, by dry runs
 
-- Status: open
+- Status: mended
 - Promises: P107, P92
-- Tests: writes/loader_reads_private_facts.py
-- Kind: security
-- Symptom: A loader's token reads every private fact, by dry runs.
+- Tests: NoninterferenceTest
 
 ## How it showed
 
@@ -14,4 +12,8 @@ A dry run of PUT with an empty file shows ten stored rows. Send those back, and 
 
 ## Cause
 
-LoadReport.java:43 gives `sample_removed` to every role. Give a loader only counts, or log the rows and say so in SECURITY.md. Counts still confirm a guess.
+A load's reply sampled stored rows for every role, and its refusals quoted them.
+
+## Fix
+
+Only an owner's reply quotes a stored value. A loader gets counts and its own rows. Counts can still confirm a guess, so `Gate` puts a loader's dry runs in the disclosure log.

@@ -1,10 +1,8 @@
 # B890: a loader's token reads every stored fact, and leaves no trace
 
-- Status: open
+- Status: mended
 - Promises: P107, P78, P92
-- Tests: access/loader_reads_every_fact.py
-- Kind: security
-- Symptom: A loader's token reads every stored fact, and leaves no trace.
+- Tests: NoninterferenceTest
 
 ## How it showed
 
@@ -14,4 +12,8 @@ A loader sends `PUT /facts/price?dry_run=true` with no rows. `sample_removed` gi
 
 ## Cause
 
-LoadReport.java:43 samples stored rows for any role. The refusals of DroppedRevocationCheck, QuantityCheck and ImportedLinesCheck quote them too. Fix: give a loader only counts and its own rows, and log what still shows.
+A load's reply sampled stored rows for every role, and its refusals quoted them.
+
+## Fix
+
+Only an owner's reply quotes a stored value. A loader gets counts and its own rows. Counts can still confirm a guess, so `Gate` puts a loader's dry runs in the disclosure log.

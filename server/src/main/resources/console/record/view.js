@@ -12,17 +12,25 @@ import { difference } from "./difference.js";
 import { byName, isOfThePast, line, readRecord, toRecord } from "./record.js";
 
 const FOREIGN_QUERY =
-  "None of your nodes signed this query, and it could tell another member whatever your auditors may read. Have you read it, and is it harmless?";
+  "None of your nodes signed this query, and it could tell another member whatever your auditors may read. Read it before you ask it.";
 
 export function compareView(client) {
   const result = h("div.answer");
-  const askNow = button(
-    "Ask it again now",
-    () => later.load(answerNow(client.asAuditor(), earlier.record), true),
-    { disabled: true },
-  );
-  const earlier = slot("Earlier record", compare);
-  const later = slot("Later record", compare, askNow);
+  const askNow = button("Ask it again now", () => later.load(answerIfSignedHere(), true), { disabled: true });
+  const askAnyway = button("Ask it anyway", () => later.load(answerNow(client.asAuditor(), earlier.record), true));
+  const askButton = h("div", {}, askNow);
+  const earlier = slot("Earlier record", () => {
+    fill(askButton, askNow);
+    compare();
+  });
+  const later = slot("Later record", compare, askButton);
+
+  async function answerIfSignedHere() {
+    const { record } = earlier;
+    if (record.form || (await isOwnNode(client, record.signer))) return answerNow(client.asAuditor(), record);
+    if (record === earlier.record) fill(askButton, askAnyway);
+    throw new Error(FOREIGN_QUERY);
+  }
 
   function compare() {
     askNow.disabled = earlier.record?.peer !== client.peer;
@@ -85,9 +93,7 @@ function slot(label, changed, alternative) {
 }
 
 /** Anyone may have written the query, and it can pass whatever it reads to another peer. */
-async function answerNow(client, { query, form, parameters, signer }) {
-  if (!form && !(await isOwnNode(client, signer)) && !window.confirm(FOREIGN_QUERY))
-    throw new Error("Its query was not asked.");
+async function answerNow(client, { query, form, parameters }) {
   const answer = await new Answer(client, { ...(form ? { form } : { query }), parameters, sign: true }).ended;
   if (!answer.verdict) throw answer.error;
   return toRecord(answer);

@@ -155,6 +155,32 @@ class NoninterferenceTest {
         .contains("\"asker\":\"nightly\",\"relation\":\"price\",\"bindings\":2,\"tuples\":1");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          PUT /facts/price     | part,cents
+          PUT /facts/contract  | part,supplier
+          PUT /facts/bom       | assembly,part,supplier,quantity
+          PUT /facts/part      | id
+          PUT /facts/outside   | supplier
+          POST /facts/outside  | supplier;bolts
+          POST /facts/bom      | assembly,part,supplier,quantity;HIDDEN JET,BOLT,bolts,2
+          POST /facts/revoked  | part,standard,day;HIDDEN JET,AS9100,2020-01-01
+          """)
+  void aLoaderIsShownNoStoredValueThatItDidNotSend(String request, String lines) throws Exception {
+    String loader =
+        one.cluster
+            .owner("acme")
+            .createToken("feed", "loader", Duration.ofDays(1))
+            .path("token")
+            .asText();
+    assertThat(one.send("acme", loader, request + "?dry_run=true", lines.replace(';', '\n') + "\n"))
+        .matches("(?s)(200|400) .*")
+        .doesNotContain("HIDDEN-JET", "hiddenforge", "Stickwell", "PIN");
+  }
+
   /** The reply to a rival's auditor, less what depends on timing. */
   private static String ask(LocalConsortium at, String path, String request) throws Exception {
     return at.send("rival", at.cluster.peer("rival").auditorToken(), "POST " + path, request)

@@ -2,6 +2,7 @@ package org.peerlog.acceptance.console;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.peerlog.acceptance.harness.Launcher;
@@ -34,6 +35,26 @@ class ConsoleValuesIT extends ConsoleFixture {
     console.goTo("Compare");
     console.page().getByLabel("Earlier record").setInputFiles(record);
     console.button("Ask it again now").click();
+    assertThat(console.find(".answer")).containsText("The rows are the same.");
+  }
+
+  @Test
+  void compareRefusesAFalseSignatureAndRunsNoUnsignedQueryUnasked() throws Exception {
+    console.open(asAuditor() + ASK_LINK);
+    console.ask("v(1).\n?- v(X).");
+    console.awaitVerdict("Complete");
+    String signed = Files.readString(console.export("audit record", downloads));
+    String forged = signed.replaceFirst("\\.[\\w-]{86}\"", "." + "B".repeat(85) + "A\"");
+    String unsigned = signed.replaceFirst("  \"signature\".*\n", "");
+    console.goTo("Compare");
+
+    var earlier = console.page().getByLabel("Earlier record");
+    earlier.setInputFiles(Files.writeString(downloads.resolve("forged.json"), forged));
+    assertThat(console.find(".pair")).containsText("does not match its signature");
+    earlier.setInputFiles(Files.writeString(downloads.resolve("unsigned.json"), unsigned));
+    console.button("Ask it again now").click();
+    assertThat(console.find(".pair")).containsText("None of your nodes signed this query");
+    console.button("Ask it anyway").click();
     assertThat(console.find(".answer")).containsText("The rows are the same.");
   }
 
