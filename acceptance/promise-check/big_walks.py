@@ -84,7 +84,7 @@ class Clients:
             sections = [[{"relation": name, "mode": "replace"}, *rows.get(name, [])] for name in COLUMNS]
             body = "".join(json.dumps(line) + "\n" for line in itertools.chain(*sections, [{"end": True}]))
         else:
-            method, path, kind = "POST", "/facts", "application/json"
+            method, path, kind = "POST", f"/facts?allow_removals=true&{UNCHECKED}", "application/json"
             body = json.dumps(change | {"if_version": version})
         for attempt in itertools.count():
             reply = rig.exchange(peer, method, path, body.encode(), content_type=kind)
