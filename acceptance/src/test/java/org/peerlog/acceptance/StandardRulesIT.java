@@ -154,6 +154,9 @@ class StandardRulesIT {
             Outcome.Complete.class, end -> assertThat(end.verdict().findings()).isEqualTo(6));
     for (List<Object> row : auditor.ask(audit).rows()) {
       assertThat(auditor.why(audit, row).from()).extracting(Proof::relation).contains("evidence");
+      assertThat(auditor.why(audit, row.subList(0, 8)).from()).isNotEmpty();
+      assertThatThrownBy(() -> auditor.why(audit, row.subList(0, 7)))
+          .hasMessageContaining("not in the answer");
       var passed = new ArrayList<>(row);
       passed.set(2, "certified");
       assertThatThrownBy(() -> auditor.why(audit, passed))
@@ -326,6 +329,7 @@ class StandardRulesIT {
       assertThat(rows).hasSizeGreaterThan(1);
       for (List<Object> row : rows) {
         assertThat(auditor.why(form, row).by()).isEqualTo("query");
+        assertThat(auditor.why(form, row.subList(0, row.size() - 1)).by()).isEqualTo("query");
       }
     }
   }

@@ -137,7 +137,7 @@ final class Audit implements Findings {
 
   @Override
   public @Nullable String grounds(Value[] row, List<Missing> missing) {
-    if (rows(missing).noneMatch(each -> Arrays.equals(each, row))) {
+    if (rows(missing).noneMatch(each -> isNamedBy(each, row))) {
       return null;
     }
     int part = parts.find(row[0], row[1]);

@@ -1,5 +1,6 @@
 package org.peerlog.form;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,13 @@ public interface Findings extends Summary {
    * missing peers answered.
    */
   @Nullable String grounds(Value[] row, List<Missing> missing);
+
+  /** The values may stop before the columns for programs, which a table does not show. */
+  default boolean isNamedBy(Value[] row, Value[] values) {
+    return values.length <= row.length
+        && Arrays.equals(row, 0, values.length, values, 0, values.length)
+        && FOR_PROGRAMS.containsAll(columns().subList(values.length, row.length));
+  }
 
   @Override
   default RowCursor cursor(List<Missing> missing) {

@@ -111,13 +111,13 @@ final class Portfolio implements Findings {
   @Override
   public @Nullable String grounds(Value[] row, List<Missing> missing) {
     Products products = conclude(missing);
-    int part = row.length == columns().size() ? parts.find(row[0], row[1]) : -1;
+    int part = row.length >= 2 ? parts.find(row[0], row[1]) : -1;
     if (part < 0) {
       return null;
     }
     return findings(part, products).stream()
         .filter(
-            each -> rowsOf(each, products).stream().anyMatch(given -> Arrays.equals(row, given)))
+            each -> rowsOf(each, products).stream().anyMatch(given -> isNamedBy(given, row)))
         .findFirst()
         .map(each -> judgement.grounds(part, each.outcome, products.placeOf(part) < 0))
         .orElse(null);
