@@ -1,5 +1,6 @@
 // What has changed between two audits.
 
+import { recordedFindings } from "../portfolio/findings.js";
 import { Answer } from "../answer/answer.js";
 import { Table } from "../answer/table.js";
 import { missingList } from "../answer/verdict.js";
@@ -9,6 +10,9 @@ import { notice, problem } from "../ui/notice.js";
 import { count, moment, visible } from "../ui/text.js";
 import { difference } from "./difference.js";
 import { byName, isOfThePast, line, readRecord, toRecord } from "./record.js";
+
+const FOREIGN_QUERY =
+  "None of your nodes signed this query, and it could tell another member whatever your auditors may read. Have you read it, and is it harmless?";
 
 export function compareView(client) {
   const result = h("div.answer");
@@ -81,10 +85,17 @@ function slot(label, changed, alternative) {
 }
 
 /** Anyone may have written the query, and it can pass whatever it reads to another peer. */
-async function answerNow(client, { query, form, parameters }) {
+async function answerNow(client, { query, form, parameters, signer }) {
+  if (!form && !(await isOwnNode(client, signer)) && !window.confirm(FOREIGN_QUERY))
+    throw new Error("Its query was not asked.");
   const answer = await new Answer(client, { ...(form ? { form } : { query }), parameters, sign: true }).ended;
   if (!answer.verdict) throw answer.error;
   return toRecord(answer);
+}
+
+async function isOwnNode(client, key) {
+  const { placement } = await client.get("/placement");
+  return placement.split("\n").some((each) => each.split(" ")[2] === key);
 }
 
 function describe(record, isLive) {
@@ -96,6 +107,8 @@ function describe(record, isLive) {
     status === "complete"
       ? completeNotice(record, facts)
       : notice("warning", "Incomplete.", facts, missingList(missing)),
+    !isLive &&
+      h("p", {}, record.signer ? "It matches its signature. To check who signed, run `peerlog verify`." : "It is not signed."),
     !asked_at.startsWith(today) &&
       notice("warning", "Asked for another day.", `Its rules took today to be ${visible(today)}.`),
     isOfThePast(record) &&
@@ -109,8 +122,7 @@ function describe(record, isLive) {
 
 /** Never green: anyone can write a record, and only the peers can confirm that it is a pass. */
 function completeNotice({ form, columns, rows }, facts) {
-  const result = columns.indexOf("Result");
-  const findings = form ? rows.filter((row) => row[result] === "finding").length : 0;
+  const findings = form ? recordedFindings({ columns, rows }) : 0;
   return findings
     ? notice("alert", `Complete, with ${count(findings, "finding")}.`, facts)
     : notice("plain", "Complete.", facts);
@@ -120,7 +132,13 @@ function question({ peer, query, form = "", parameters }) {
   return line([peer, query, form, ...byName(parameters)]);
 }
 
-function comparison(earlier, later) {
+function comparison(earlier, whole) {
+  // A form's record of an earlier release lacks the last columns.
+  const cut = (cells) => cells.slice(0, earlier.columns.length);
+  const later =
+    earlier.form && earlier.form === whole.form && earlier.columns.length
+      ? { ...whole, columns: cut(whole.columns), rows: whole.rows.map(cut) }
+      : whole;
   if (JSON.stringify(earlier.columns) !== JSON.stringify(later.columns)) {
     return notice(
       "bad",

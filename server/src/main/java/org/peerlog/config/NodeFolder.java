@@ -22,6 +22,7 @@ import org.peerlog.trust.Dismissal;
 import org.peerlog.trust.Endpoint;
 import org.peerlog.trust.Keys;
 import org.peerlog.trust.Pem;
+import org.peerlog.trust.Register;
 import org.peerlog.trust.SignedDirectory;
 import org.peerlog.trust.TrustException;
 import org.slf4j.Logger;
@@ -50,8 +51,10 @@ public final class NodeFolder implements Supplier<Directory> {
   private final List<Consumer<Directory>> directoryListeners = new CopyOnWriteArrayList<>();
   private final List<Runnable> credentialListeners = new CopyOnWriteArrayList<>();
   private final List<BiConsumer<String, byte[]>> departureListeners = new CopyOnWriteArrayList<>();
+  private final ForgottenPlacements forgotten;
   private final FileWatch directoryWatch;
   private final FileWatch certificateWatch;
+  private final FileWatch membersWatch;
   private volatile SignedDirectory signed;
   private volatile Credentials credentials;
   private volatile Function<String, byte[]> farewell = _ -> new byte[0];
@@ -66,8 +69,10 @@ public final class NodeFolder implements Supplier<Directory> {
 
   private NodeFolder(Path root) {
     this.root = root;
+    forgotten = new ForgottenPlacements(root);
     directoryWatch = new FileWatch(root.resolve(DIRECTORY));
     certificateWatch = new FileWatch(root.resolve(CERTIFICATE));
+    membersWatch = new FileWatch(root.resolve(KnownMembers.FILE));
     configuration = Configuration.read(root.resolve(CONFIGURATION));
     X509Certificate authority = TextFiles.parse(root.resolve(AUTHORITY), Pem::certificate);
     signed =
@@ -83,7 +88,7 @@ public final class NodeFolder implements Supplier<Directory> {
     } catch (TrustException e) {
       throw new ConfigException(root.resolve(DIRECTORY) + ": " + e.getMessage(), e);
     }
-    inUse = signed.directory();
+    inUse = asKnownHere();
     if (Files.exists(root.resolve(DISMISSAL))) {
       try {
         dismiss(
@@ -145,7 +150,7 @@ public final class NodeFolder implements Supplier<Directory> {
    * another address holds none, since another process with the same key may be running there.
    */
   public Directory agreedDirectory() {
-    Directory now = inUse;
+    Directory now = withoutForgottenPlacements(inUse);
     if (now.node(id()) instanceof NodeAddress listed
         && now.keyOf(id()).equals(ownKey())
         && !Endpoint.of(listed).equals(Endpoint.of(address))) {
@@ -163,6 +168,37 @@ public final class NodeFolder implements Supplier<Directory> {
           "This node holds {} only once it has installed a certificate that names it", peer.name());
     }
     return unnamed.isEmpty() ? now : now.without(isUnnamed);
+  }
+
+  private Directory withoutForgottenPlacements(Directory now) {
+    List<Peer> behind =
+        now.peers().stream()
+            .filter(
+                peer ->
+                    peer.livesOn(id())
+                        && forgotten.concerns(peer.name().toString(), now.moves(peer)))
+            .toList();
+    for (Peer peer : behind) {
+      LOG.error(
+          "This node does not serve {}: its directory has forgotten a move, and another node may"
+              + " have later writes. See the runbook",
+          peer.name());
+    }
+    return behind.isEmpty() ? now : now.without(behind::contains);
+  }
+
+  /**
+   * Takes another node's directory that is no newer than ours, and stops the copies of any peer
+   * that has a later placement there.
+   *
+   * @throws TrustException if the authority did not sign it
+   */
+  public synchronized void compare(String text) {
+    Register shown = SignedDirectory.verify(text, signed.authorities().latest()).register();
+    if (shown.serial() <= signed.serial() && forgotten.learn(signed.register(), id(), shown)) {
+      directoryListeners.forEach(listener -> listener.accept(inUse));
+      forgotten.save();
+    }
   }
 
   public SignedDirectory signedDirectory() {
@@ -302,7 +338,7 @@ public final class NodeFolder implements Supplier<Directory> {
     if (isListed) {
       isDismissed = false;
     }
-    inUse = isListed ? offered.directory() : withoutOwnPeers(Dismissal.NO_PEER);
+    inUse = isListed ? asKnownHere() : withoutOwnPeers(Dismissal.NO_PEER);
     LOG.info("Now using directory {}", offered.serial());
     directoryListeners.forEach(listener -> listener.accept(inUse));
     isDismissed = !isListed;
@@ -361,9 +397,14 @@ public final class NodeFolder implements Supplier<Directory> {
     return isDismissed;
   }
 
-  private Directory withoutOwnPeers(String keptPeer) {
+  private Directory asKnownHere() {
     return signed
         .directory()
+        .withUnknownOwners(KnownMembers.withUnknownOwners(root, signed.register()));
+  }
+
+  private Directory withoutOwnPeers(String keptPeer) {
+    return asKnownHere()
         .without(peer -> peer.livesOn(id()) && !peer.name().toString().equals(keptPeer));
   }
 
@@ -390,6 +431,10 @@ public final class NodeFolder implements Supplier<Directory> {
       if (directoryWatch.hasChanged()) {
         refreshDirectory(root.resolve(DIRECTORY));
       }
+      if (membersWatch.hasChanged() && inUse.peers().stream().anyMatch(inUse::hasUnknownOwner)) {
+        inUse = inUse.withUnknownOwners(KnownMembers.withUnknownOwners(root, signed.register()));
+        directoryListeners.forEach(listener -> listener.accept(inUse));
+      }
     } catch (ConfigException e) {
       LOG.warn("Ignoring a changed directory. {}", e.getMessage());
     }
@@ -404,7 +449,7 @@ public final class NodeFolder implements Supplier<Directory> {
         && !ownKey().equals(formerKey)
         && signed.directory().keyOf(id()).equals(ownKey())) {
       isDismissed = false; // The directory that names the new key came just before the key.
-      inUse = signed.directory();
+      inUse = asKnownHere();
       directoryListeners.forEach(listener -> listener.accept(inUse));
     }
   }

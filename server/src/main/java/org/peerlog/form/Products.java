@@ -2,13 +2,14 @@ package org.peerlog.form;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.peerlog.memory.Fuel;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.SizeLimits;
@@ -67,16 +68,21 @@ final class Products {
     return places[part];
   }
 
-  /** Adds the products that have one of these uses, at any depth. */
-  void addAbove(IntList uses, BitSet found) {
-    uses.forEach((int use) -> containment.addProductsWith(bills.assemblyOf(use), found));
+  /** The products that have the part by one of these supplies, at any depth, or are that part. */
+  BitSet with(int part, List<Bills.Supply> supplies) {
+    var assemblies = new IntArrayList();
+    supplies.forEach(
+        each -> each.uses().forEach((int use) -> assemblies.add(bills.assemblyOf(use))));
+    BitSet found = containment.productsWith(assemblies);
+    if (places[part] >= 0 && supplies.stream().anyMatch(each -> each.nonMember() == null)) {
+      found.set(places[part]);
+    }
+    return found;
   }
 
   /** The products that contain one of the part's {@link Holders}. */
   BitSet aboveHoldersOf(int part) {
-    var found = new BitSet(0);
-    holders.of(part).forEach((int holder) -> containment.addProductsWith(holder, found));
-    return found;
+    return containment.productsWith(holders.of(part));
   }
 
   /** By place. */
@@ -90,6 +96,7 @@ final class Products {
 
   /** The names with commas between, in as few texts as hold them, and at least one. */
   static List<Text> lists(List<byte[]> some) {
+    Fuel.spend(some.size(), 0);
     List<Text> lists = new ArrayList<>(1);
     var list = new ByteWriter(64);
     boolean isFirst = true;

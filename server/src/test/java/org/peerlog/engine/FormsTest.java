@@ -197,7 +197,8 @@ class FormsTest {
     Forms.Result due = expiring(forms);
     assertThat(due.missing()).isEmpty();
     assertThat(due.rows())
-        .containsExactly(List.of("gearbox", "b", "2027-01-09", "5", "certified", "pass", ""));
+        .containsExactly(
+            List.of("gearbox", "b", "2027-01-09", "5", "certified", "pass", "", "", "yes"));
     assertThat(forms.ask("expiring", "part", "wing", "days", "5").rows()).hasSize(1);
     assertThat(forms.ask("expiring", "part", "wing", "days", "4").rows()).isEmpty();
   }
@@ -240,7 +241,9 @@ class FormsTest {
                 "27",
                 "its bill changes on 2027-02-01, and only today's has been audited",
                 "finding",
-                ""));
+                "",
+                "bill_changes",
+                "yes"));
   }
 
   @ParameterizedTest
@@ -339,6 +342,10 @@ class FormsTest {
         revoked(gearbox, "AS9100", 2020-06-01). revoked(gearbox, "AS9100", 2020-07-01).
         """;
     assertThat(upstream(new Forms(BUYER, expired + revoked)).of("gearbox"))
+        .startsWith("expired on 2026-09-30", "AS9100", "2026-09-30");
+    assertThat(
+            upstream(new Forms(BUYER, expired.replace("2021-01-01", "2020-01-01") + revoked))
+                .of("gearbox"))
         .startsWith("revoked on 2020-06-01", "AS9100", "2020-05-31");
     String coming = "certificate(gearbox, \"AS9100\", 2030-01-01, 2027-03-01).";
     assertThat(upstream(new Forms(BUYER, expired + coming)).of("gearbox"))

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.peerlog.process.Ports;
 
 /** In what order one event loop does its work. */
 class AcceptingTransportTest {
@@ -123,10 +124,9 @@ class AcceptingTransportTest {
     String host = InetAddress.getLoopbackAddress().getHostAddress();
     HttpServer server = vertx.createHttpServer().requestHandler(_ -> {}).listen(0, host).await();
     int port = server.actualPort();
-    assertThatThrownBy(() -> AcceptQueues.requireUnused(host, port))
-        .isInstanceOf(BindException.class);
+    assertThatThrownBy(() -> Ports.requireUnused(host, port)).isInstanceOf(BindException.class);
     server.close().await();
-    AcceptQueues.requireUnused(host, port);
+    Ports.requireUnused(host, port);
   }
 
   private int listen(Handler<HttpServerRequest> handler) {

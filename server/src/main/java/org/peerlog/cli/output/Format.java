@@ -10,19 +10,16 @@ import java.io.PrintWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Pattern;
 import org.peerlog.client.Values;
 import org.peerlog.client.Verdict;
+import org.peerlog.form.Findings;
+import org.peerlog.http.format.CsvLines;
 
 /** How an answer is printed. */
 public enum Format {
   TABLE,
   CSV,
   JSON;
-
-  /** The console's {@code csv.js} has the same rule. */
-  private static final Pattern LOOKS_LIKE_A_FORMULA =
-      Pattern.compile("[\\t\\r\\n]|\\s*[=+\\-@＝＋－＠]", Pattern.UNICODE_CHARACTER_CLASS);
 
   /**
    * Unquoted, a row of one empty text would be a blank line, which readers skip. And some
@@ -54,7 +51,16 @@ public enum Format {
       // No row in an incomplete answer does not make the query false.
       out.println(!rows.isEmpty() ? "true" : verdict.isComplete() ? "false" : "unknown");
     } else if (this == TABLE) {
-      Table.print(out, columns, rows);
+      int shown =
+          (int) columns.stream().takeWhile(name -> !Findings.FOR_PROGRAMS.contains(name)).count();
+      if (verdict.findings() == null || shown == columns.size()) {
+        Table.print(out, columns, rows);
+      } else {
+        Table.print(
+            out,
+            columns.subList(0, shown),
+            rows.stream().map(row -> row.subList(0, shown)).toList());
+      }
     } else {
       printCsv(out, columns, rows);
     }
@@ -75,11 +81,9 @@ public enum Format {
     csv.flush();
   }
 
-  /** Text that a spreadsheet would run gets a leading apostrophe. JSON keeps it exact. */
+  /** Text that a spreadsheet would run gets an apostrophe. JSON keeps it exact. */
   private static String cell(Object value) {
-    return value instanceof String text && LOOKS_LIKE_A_FORMULA.matcher(text).lookingAt()
-        ? "'" + text
-        : Values.format(value);
+    return value instanceof String text ? CsvLines.withoutFormulas(text) : Values.format(value);
   }
 
   private static void printJson(

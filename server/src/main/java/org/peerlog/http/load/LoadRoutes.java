@@ -18,6 +18,7 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.peerlog.client.StandardRules;
 import org.peerlog.directory.Directory;
+import org.peerlog.feed.Identifiers;
 import org.peerlog.http.exchange.BodyStream;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Exchange;
@@ -80,7 +81,7 @@ public final class LoadRoutes {
   }
 
   /** A peer that has never been written is taken to have the standard rules. */
-  private static Supplier<Program> rulesOf(Call call) {
+  static Supplier<Program> rulesOf(Call call) {
     Snapshot latest = call.latest();
     return () -> latest.version() == 0 ? Program.parse(StandardRules.text()) : latest.program();
   }
@@ -124,7 +125,7 @@ public final class LoadRoutes {
             onProgress.accept(staging.rows());
           }
         };
-    return start(call, optionsOf(call).removingAnyShare(), () -> rules, reader);
+    return start(call, optionsOf(call).by(WayIn.CSV), () -> rules, reader);
   }
 
   private static void readLines(InputStream body, Staging staging, LongConsumer onProgress)
@@ -149,19 +150,22 @@ public final class LoadRoutes {
         .onOwnThread(
             () -> {
               underWay.add(progress);
+              Load load = null;
               try (turn;
                   var staging = stage(call, options, rules.get(), turn)) {
                 LongConsumer onRows = progress::reached;
                 reader.read(body, staging, onRows.andThen(turn::received));
                 var request = new LoadRequest(call, directory.get(), options, staging.sections());
-                return reader.amend(new Load(request, staging, progress, turn).run());
+                load = new Load(request, staging, progress, turn, new UploadMerge());
+                return reader.amend(load.run());
               } catch (IOException | RuntimeException e) {
-                throw refusal(e, exchange).with("rows", 0);
+                Refusal refusal = refusal(e, exchange);
+                throw load != null && load.isInDoubt() ? refusal : refusal.with("rows", 0);
               } finally {
                 underWay.remove(progress);
               }
             })
-        .compose(exchange::reply);
+        .compose(report -> Load.reply(exchange, report));
   }
 
   /** What is bound to be refused is refused before the rows are sent. */
@@ -171,15 +175,20 @@ public final class LoadRoutes {
   }
 
   static Staging stage(Call call, Program rules, LoadTurn turn) {
-    return new Staging(
-        rules,
-        call.copy().scratchFolder(),
-        call.exchange().memory(),
-        LoadLimits.DEFAULTS,
-        turn::checkWanted);
+    var staging =
+        new Staging(
+            rules,
+            call.copy().scratchFolder(),
+            call.exchange().memory(),
+            LoadLimits.DEFAULTS,
+            turn::checkWanted);
+    if (StandardTables.underlie(rules)) {
+      staging.normalizeBy(Identifiers::normalized);
+    }
+    return staging;
   }
 
-  private static Refusal refusal(Exception failure, Exchange exchange) {
+  static Refusal refusal(Exception failure, Exchange exchange) {
     return switch (failure) {
       case IOException _ -> Refusal.invalid("the upload was cut short; send it again");
       case UncheckedIOException _ when Thread.interrupted() -> exchange.whyInterrupted();

@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.peerlog.config.ConfigException;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.transport.FrameQuota;
 import org.peerlog.transport.mesh.socket.Connection;
@@ -73,6 +74,21 @@ public final class Gossip {
           release.run();
           if (folder.get().serial() < claimedSerial && !folder.offer(new String(text, UTF_8))) {
             throw new TrustException("the directory is older than was claimed");
+          }
+        },
+        housekeeper);
+  }
+
+  /** See {@link NodeFolder#compare}. It never fails, since the text may be of a retired key. */
+  CompletableFuture<Void> compare(byte[] text, FrameQuota.Share sender) {
+    Runnable release = sender.hold(text);
+    return CompletableFuture.runAsync(
+        () -> {
+          release.run();
+          try {
+            folder.compare(new String(text, UTF_8));
+          } catch (TrustException | ConfigException e) {
+            LOG.debug("Another node's directory can't be compared: {}", e.getMessage());
           }
         },
         housekeeper);
