@@ -16,9 +16,9 @@ In a file of one column of texts, any title reads as a row.
 |---|---|
 | Refuse every such title | The interface promises that titles are taken. |
 | A key for the title's length | A new setting; `skip` can already name the line. |
-| **Judge by the lines around it** | Taken. An empty line below it, or a phrase among single words, makes a title. So does a line that is unlike the rows and stands where no sorting would put it. |
+| **Judge by the lines around it** | Taken. An empty line below it, the relation's name, or a phrase among single words, makes a title. So does a line that is unlike the rows and stands where no sorting would put it. |
 
-A row can still be taken for a title if someone types an empty line below it. The report then quotes it.
+A row can still be taken for a title if someone types an empty line below it, or if it alone is a phrase, such as `Acme Tool Works` above `Timken` and `Wurth`. The report then quotes it.
 
 ## Unread columns
 
@@ -29,7 +29,7 @@ A column in `skip` stays watched. Otherwise the advice to skip `Withdrawn` would
 
 ## Stray quotes
 
-Counting separators in a quoted field missed empty lines. Reading its later lines as rows refused any two-line note in the first column, as the random test showed at its fifth seed. So two of the row's lines must each read as a row.
+Counting separators in a quoted field missed empty lines. Reading its later lines as rows refused any two-line note in the first column, as the random test showed at its fifth seed. Asking that two of its lines read as rows missed a product's line, which has no quantity (B1120). So two must be whole lines, and one of them a row.
 
 ## What it costs
 

@@ -1,10 +1,8 @@
 # B1120: a stray quote on a line that is no row swallows the next row
 
-- Status: open
+- Status: mended
 - Promises: P153, P157
-- Tests: files/quote_on_a_products_line.py
-- Kind: false-pass
-- Symptom: A stray quote on a line that is no row swallows the next row.
+- Tests: DoubtfulLinesTest
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the feeds found it at 76f00299. A product's line has the 
 ## Cause
 
 The mend of B671 asks that two of the joined lines read as rows. A product's line or a text item has no quantity, so it does not.
+
+## Fix
+
+A row is refused if two of its lines are whole, and either reads as a row. A line is whole if it has the row's number of fields, or is one that `ragged` or `skip` lets end early.

@@ -1,10 +1,8 @@
 # B1121: `rules install` exits with 0 and keeps a rule or an export that the file has withdrawn
 
-- Status: open
+- Status: mended
 - Promises: P95, P110
-- Tests: files/withdrawn_rule_stays.py
-- Kind: false-pass
-- Symptom: `rules install` exits with 0 and keeps a rule or an export that the file has withdrawn.
+- Tests: RulesUpgradeTest
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the rules' guard found it at 76f00299. A member's file ha
 ## Cause
 
 The mend of B697 takes any file with just the standard statements for a request to upgrade, even one that its owner has edited.
+
+## Fix
+
+Only the standard text itself, with any white space, asks for an upgrade. An edited file goes to the node, which withdraws the export, or refuses to drop the rule without `--discard-own-rules`.

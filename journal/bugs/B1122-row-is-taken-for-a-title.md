@@ -1,10 +1,8 @@
 # B1122: a row above the header is still taken for a title
 
-- Status: open
+- Status: mended
 - Promises: P153, P156, P157
-- Tests: files/row_with_a_space_is_a_title.py
-- Kind: false-pass
-- Symptom: A row above the header is still taken for a title.
+- Tests: DoubtfulLinesTest
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the feeds found it at 76f00299. `sync` exits with 0, and 
 ## Cause
 
 `Title` took any key with a space for unlike the rows, and any empty line for one that sets a title off. `RowReader` took every line that it could not read for a title.
+
+## Fix
+
+A title must be unlike every row. An empty line sets nothing off in a file that has one after each line. A line with a bad day or number is refused if it has all of a row's texts, and shares a value with a row. See [the decision](../accounting-for-lines.md) for what can't be told apart.

@@ -1,10 +1,8 @@
 # B1123: a withdrawn certificate counts if its column has a remark in it
 
-- Status: open
+- Status: mended
 - Promises: P155, P157
-- Tests: files/withdrawn_among_other_values.py
-- Kind: false-pass
-- Symptom: A withdrawn certificate counts if its column has a remark in it.
+- Tests: DoubtfulLinesTest
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the feeds found it at 76f00299. A column `In force` has `
 ## Cause
 
 `UnreadColumns` gave up on a column's flags at its first other value. `StateWords` knew a state only if next to nothing followed it.
+
+## Fix
+
+A `No` beside a `Yes` or an `Approved` is refused, whatever else the column holds, also under `skip`. So is a `No` under a name such as `Certified`, and a state with a remark after it.

@@ -1,10 +1,8 @@
 # B1124: the advice on a near miss under `skip` drops every other line
 
-- Status: open
+- Status: mended
 - Promises: P157, P164
-- Tests: files/advice_on_a_near_miss.py
-- Kind: false-pass
-- Symptom: The advice on a near miss under `skip` drops every other line.
+- Tests: DoubtfulLinesTest
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the feeds found it at 76f00299. Under `skip { Type = N }`
 ## Cause
 
 `RowFilter` gave the same advice whether or not `only` named the column.
+
+## Fix
+
+Where `only` does not name the column, the advice says to list every value that is taken.

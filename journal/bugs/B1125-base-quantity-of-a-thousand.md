@@ -1,10 +1,8 @@
 # B1125: a bill for 1,000 of a product is taken to be for one
 
-- Status: open
+- Status: mended
 - Promises: P75, P157, P167
-- Tests: files/base_quantity_of_a_thousand.py
-- Kind: answer
-- Symptom: A bill for 1,000 of a product is taken to be for one.
+- Tests: DoubtfulLinesTest
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the feeds found it at 76f00299. With `numbers = "1.234,5"
 ## Cause
 
 The mend of B684 judged the product's quantity by a pattern, and not in the file's style.
+
+## Fix
+
+It is read like any other quantity, and compared with 1.

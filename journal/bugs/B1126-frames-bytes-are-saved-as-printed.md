@@ -1,10 +1,8 @@
 # B1126: Python saves a frame's bytes and lists as it would print them
 
-- Status: open
+- Status: mended
 - Promises: P213
 - Tests: clients/frames_bytes_are_saved_as_printed.py
-- Kind: false-pass
-- Symptom: Python saves a frame's bytes and lists as it would print them.
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the clients found it at 76f00299. A frame's cell `b"PIN"`
 ## Cause
 
 `cell` in `_upload.py` wrote `str(value)` for any type that it did not know.
+
+## Fix
+
+Bytes are read as UTF-8, and a collection raises `TypeError`.

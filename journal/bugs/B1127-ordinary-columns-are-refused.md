@@ -1,10 +1,8 @@
 # B1127: ordinary extra columns are refused
 
-- Status: open
+- Status: mended
 - Promises: P154, P155
-- Tests: files/ordinary_columns_are_refused.py
-- Kind: operations
-- Symptom: Ordinary extra columns are refused.
+- Tests: DoubtfulLinesTest
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the feeds found it at 76f00299. Release 0.2.0 loads each 
 ## Cause
 
 Each of the reader's new checks judged too early: flags before the column's other values were seen, a header without asking if the line is a row, a quote after a space before its field's end.
+
+## Fix
+
+Flags are judged after the last row, and 0 and 1 among other numbers are none. A line that reads as a row is no header. A quoted word after a space may be followed by more. `ignore` holds for an indented bill's `assembly`.

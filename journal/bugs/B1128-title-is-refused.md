@@ -1,10 +1,8 @@
 # B1128: a plain title is refused, even with an empty line below it
 
-- Status: open
+- Status: mended
 - Promises: P154
-- Tests: files/title_is_refused.py
-- Kind: operations
-- Symptom: A plain title is refused, even with an empty line below it.
+- Tests: DoubtfulLinesTest
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the feeds found it at 76f00299. `Products` above `id`, `D
 ## Cause
 
 `Title` knew no title of one word, and a line with as many fields as the header never reached it.
+
+## Fix
+
+A line that names the relation, where no row does, is a title. So is any line that is set off, unless it has a valid day or number in its place; the advice for that one is to delete or skip it.

@@ -1,10 +1,8 @@
 # B1129: with any style of dates in the mapping, a local midnight in UTC is read as the day before
 
-- Status: open
+- Status: mended
 - Promises: P157, P163
-- Tests: files/style_of_dates_shifts_a_day.py
-- Kind: answer
-- Symptom: With any style of dates in the mapping, a local midnight in UTC is read as the day before.
+- Tests: DoubtfulLinesTest
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the feeds found it at 76f00299. `2090-04-29T22:00:00Z` is
 ## Cause
 
 `DateStyle` took any stated style for consent to take such a day as written.
+
+## Fix
+
+Such a time is taken as written only by the style that the mapping states.

@@ -4,7 +4,7 @@ import io
 import os
 import shutil
 import tempfile
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from contextlib import ExitStack
 from dataclasses import dataclass, field
 from datetime import date, datetime
@@ -90,6 +90,11 @@ def cell(value: object) -> str:
         return value.isoformat()
     if isinstance(value, date | Real | Decimal) and not isinstance(value, bool):
         return plain_text(value)
+    if isinstance(value, bytes | bytearray | memoryview):
+        # The node refuses a name that has lost a letter, and a binary column may be one that it ignores.
+        return quoted(bytes(value).decode(errors="replace"))
+    if isinstance(value, Collection) and not isinstance(value, str):
+        raise TypeError(f"{value!r} is not one value; give each a row of its own, or drop its column")
     return quoted(str(value))
 
 

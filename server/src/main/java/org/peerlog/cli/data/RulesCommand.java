@@ -175,10 +175,15 @@ public final class RulesCommand {
     return program;
   }
 
+  private static String withoutLayout(String program) {
+    return program.replaceAll("[\\s\\uFEFF]", "");
+  }
+
+  /** Not so for a file that was edited, if only to turn an own rule or export into a comment. */
   private static boolean isUpgrade(Source program, InstallFlags flags, PeerClient peer)
       throws IOException {
     return !flags.discard
-        && new ProgramText(program.text()).saysTheSameAs(ProgramText.newestRelease())
+        && withoutLayout(program.text()).equals(withoutLayout(StandardRules.text()))
         && new ProgramText(peer.rules()).isBuiltOnStandardRules();
   }
 

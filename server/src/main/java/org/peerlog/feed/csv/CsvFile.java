@@ -225,9 +225,10 @@ final class CsvFile implements Closeable {
   /**
    * Whether this row is the header again, as where files were joined or a report has pages.
    *
+   * @param isRow tells a row whose values only happen to be names of columns
    * @throws BadFileException if it is another header, so that all below it would be misread
    */
-  boolean repeatsHeader() {
+  boolean repeatsHeader(BooleanSupplier isRow) {
     int likeNames = 0;
     for (byte[] field : fields) {
       likeNames += field.length > 0 && sketches.get(sketch(field)) ? 1 : 0;
@@ -247,7 +248,9 @@ final class CsvFile implements Closeable {
         names.add(name);
       }
     }
-    if (!isSame && names.size() >= Math.min(namedWidth(), NAMES_OF_A_HEADER)) {
+    if (!isSame
+        && names.size() >= Math.min(namedWidth(), NAMES_OF_A_HEADER)
+        && !isRow.getAsBoolean()) {
       throw new BadFileException(
           input.name(),
           line(),
@@ -267,13 +270,15 @@ final class CsvFile implements Closeable {
   }
 
   /**
-   * Whether several lines of this one row pass a test, which sees each as the current row. Two
-   * stray quotes in one column, as in {@code "big bolt} and later {@code 1/2"}, make one field of
-   * all the lines between them.
+   * Whether this one row also reads as several lines of the file, of which one is a row. Two stray
+   * quotes in one column, as in {@code "big bolt} and later {@code 1/2"}, make one field of all the
+   * lines between them.
    *
    * @param isFreeText the places at which any text may stand, unless its quotes are ditto marks
+   * @param isRow sees each of the lines as the current row, as does {@code mayEndEarly}
    */
-  boolean hasInnerLine(IntPredicate isFreeText, BooleanSupplier test) {
+  boolean hasInnerLine(
+      IntPredicate isFreeText, BooleanSupplier isRow, BooleanSupplier mayEndEarly) {
     List<byte[]> row = fields;
     try {
       for (int place = 0; place < row.size() && !input.isFrame(); place++) {
@@ -282,7 +287,8 @@ final class CsvFile implements Closeable {
         }
         String[] lines = new String(row.get(place), UTF_8).split("\r\n?|\n", -1);
         boolean isDitto = lines[0].isEmpty() || lines[0].charAt(0) == separator;
-        int passed = 0;
+        int wholeLines = 0;
+        boolean hasRow = false;
         for (int i = 0; i < lines.length && (isDitto || !isFreeText.test(place)); i++) {
           fields =
               Stream.of(lines[i].split(Pattern.quote(String.valueOf(separator)), -1))
@@ -291,7 +297,13 @@ final class CsvFile implements Closeable {
           fields.addAll(0, i == 0 ? row.subList(0, place) : List.of());
           fields.addAll(i == lines.length - 1 ? row.subList(place + 1, row.size()) : List.of());
           Fuel.spend(fields.size(), 0);
-          if (test.getAsBoolean() && ++passed > 1) {
+          boolean readsAsRow = isRow.getAsBoolean();
+          hasRow |= readsAsRow;
+          boolean isWhole =
+              readsAsRow
+                  || width() == row.size()
+                  || (i == 0 && width() > 1 && mayEndEarly.getAsBoolean());
+          if (isWhole && ++wholeLines > 1 && hasRow) {
             return true;
           }
         }
@@ -354,15 +366,20 @@ final class CsvFile implements Closeable {
     return named > 2 && filled() >= named;
   }
 
-  /** Judges the current line by those around it, and by their fields at one place. */
-  boolean isEvidentTitle(int keyPlace) throws IOException {
+  /** The current line, among those around it. */
+  Title asTitle(int keyPlace) throws IOException {
     List<Title.Line> lines = new ArrayList<>();
     try (var again = new CsvFile(input, layout, separator)) {
       while (lines.size() < 2 * MOST_TITLE_ROWS && again.next()) {
-        lines.add(new Title.Line(again.line(), again.text(keyPlace), again.filled()));
+        boolean sharesAValue =
+            IntStream.range(0, width())
+                .anyMatch(
+                    place ->
+                        !isBlank(field(place)) && Arrays.equals(field(place), again.field(place)));
+        lines.add(new Title.Line(again.line(), again.text(keyPlace), again.filled(), sharesAValue));
       }
     }
-    return Title.isEvident(line(), lines, headerLine);
+    return new Title(line(), lines, headerLine);
   }
 
   private int filled() {

@@ -87,10 +87,11 @@ final class DateStyle {
       return null;
     }
     Date day = remembered.get(field);
+    int usableFormats = formats.size();
     if (day == null && mayBeTheNextDay(field)) {
-      return null;
+      usableFormats = isStated ? 1 : 0; // Only its own style says to take it as written.
     }
-    for (int i = 0; day == null && i < formats.size(); i++) {
+    for (int i = 0; day == null && i < usableFormats; i++) {
       day = parse(formats.get(i), field);
       if (day != null && remembered.size() < MOST_REMEMBERED) {
         Fuel.spend(0, REMEMBERED_BYTES);
@@ -100,8 +101,8 @@ final class DateStyle {
     return day;
   }
 
-  private boolean mayBeTheNextDay(String field) {
-    return !isStated && EASTERN_MIDNIGHT.matcher(field).find();
+  private static boolean mayBeTheNextDay(String field) {
+    return EASTERN_MIDNIGHT.matcher(field).find();
   }
 
   private static @Nullable Date parse(DateTimeFormatter format, String field) {

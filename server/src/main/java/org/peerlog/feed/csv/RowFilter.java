@@ -68,9 +68,14 @@ final class RowFilter {
     }
     if (!field.isEmpty() && byFoldedForm.get(fold(field)) instanceof String near) {
       return new BadFieldException(
-          ("%s is \"%s\", but the mapping file has \"%s\"; list this spelling too, in only to take"
-                  + " such lines, or in skip to leave them out")
-              .formatted(column, field, near));
+          "%s is \"%s\", but the mapping file has \"%s\"; list this spelling too, in skip to leave such lines out, or %s"
+              .formatted(
+                  column,
+                  field,
+                  near,
+                  kept == null
+                      ? "take them by listing it in only with every other value that you take"
+                      : "in only to take them"));
     }
     return null;
   }

@@ -32,6 +32,7 @@ import org.peerlog.value.Value;
  * <p>Invariant: each line gives a row, is refused, or is among the {@link LeftOutLines}.
  */
 final class RowReader {
+  private final String relation;
   private final Layout layout;
   private final List<Column> columns;
   private final CsvFile csv;
@@ -64,7 +65,7 @@ final class RowReader {
   private BigDecimal usualPer = BigDecimal.ONE;
 
   RowReader(CsvFile csv, Sheet sheet, CrossReference tables, Date today) {
-    String relation = sheet.relation();
+    this.relation = sheet.relation();
     this.layout = sheet.layout();
     this.columns = sheet.columns();
     this.isStandard = StandardRules.RELATIONS.contains(relation);
@@ -75,7 +76,9 @@ final class RowReader {
     for (int i = 0; i < places.length; i++) {
       String name = columns.get(i).name();
       boolean isTaken = !layout.columns().containsKey(name) && isMappedToAnother(name);
-      places[i] = isTaken ? -1 : use(layout.columns().getOrDefault(name, name));
+      boolean isByLevels =
+          layout.isIndented() && name.equals("assembly") && layout.ignored().contains(name);
+      places[i] = isTaken || isByLevels ? -1 : use(layout.columns().getOrDefault(name, name));
     }
     findRoles();
     BitSet tested = findFilters();
@@ -119,30 +122,44 @@ final class RowReader {
   void skipTitle(String file) throws IOException {
     int keyPlace = IntStream.of(places).filter(place -> place >= 0).findFirst().orElse(0);
     while (csv.nextAboveHeader()) {
-      boolean isTitle =
-          filters.stream().anyMatch(filter -> filter.skips(csv.value(filter.place)))
-              || (!csv.isAsFullAsHeader()
-                  && switch (layout.isIndented() ? Likeness.NO_ROW : likeness()) {
-                    case NO_ROW -> true;
-                    case TEXTS -> csv.isEvidentTitle(keyPlace);
-                    case ROW -> false;
-                  });
-      if (!isTitle) {
+      Likeness likeness = layout.isIndented() ? Likeness.NO_ROW : likeness();
+      if (!isSkipped() && !isTitle(likeness, keyPlace)) {
         throw new BadFileException(
             file,
             csv.line(),
             ("this looks like a row, but the header is below it; put the header first. If it is a"
-                    + " title, leave an empty line below it, or say skip { \"%s\" = \"%s\" } in the"
-                    + " mapping file")
-                .formatted(csv.nameOf(keyPlace), csv.text(keyPlace)));
+                    + " title, %s, or say skip { \"%s\" = \"%s\" } in the mapping file")
+                .formatted(
+                    likeness == Likeness.ROW ? "delete it" : "add an empty line below it",
+                    csv.nameOf(keyPlace),
+                    csv.text(keyPlace)));
       }
       leftOut.add(csv.line(), "the title \"%.40s\"".formatted(csv.text(0)));
     }
   }
 
+  private boolean isTitle(Likeness likeness, int keyPlace) throws IOException {
+    boolean isSparse = !csv.isAsFullAsHeader();
+    if (likeness == Likeness.NO_ROW && isSparse) {
+      return true;
+    }
+    Title title = csv.asTitle(keyPlace);
+    return switch (likeness) {
+      case NO_ROW -> title.isSetOff();
+      case BAD_ROW -> title.isSetOff() || (isSparse && !title.resemblesTheRows());
+      case TEXTS -> title.isSetOff() || (isSparse && title.isEvident(relation));
+      case ROW -> false;
+    };
+  }
+
+  private boolean isSkipped() {
+    return filters.stream().anyMatch(filter -> filter.skips(csv.value(filter.place)));
+  }
+
   boolean next() throws IOException {
     while (csv.next()) {
-      if (!csv.repeatsHeader() || (!isStandard && likeness() != Likeness.NO_ROW)) {
+      if (!csv.repeatsHeader(() -> likeness() == Likeness.ROW)
+          || (!isStandard && likeness().compareTo(Likeness.TEXTS) >= 0)) {
         for (int place = empty.nextSetBit(0);
             place >= 0 && place < csv.width();
             place = empty.nextSetBit(place + 1)) {
@@ -152,6 +169,7 @@ final class RowReader {
       }
       leftOut.add(csv.line(), "the header again");
     }
+    unread.checkMarks();
     return false;
   }
 
@@ -211,7 +229,11 @@ final class RowReader {
   }
 
   void refuseSwallowedRows() {
-    if (csv.hasInnerLine(place -> !isStandard && used.get(place), this::isSwallowedRow)) {
+    int fullWidth = Math.min(csv.width(), csv.namedWidth());
+    if (csv.hasInnerLine(
+        place -> !isStandard && used.get(place),
+        () -> isSwallowedRow(fullWidth),
+        () -> layout.isRagged() || isSkipped())) {
       throw new BadFieldException(
           "a quote on this line is closed on a later one, so the rows between them would be lost;"
               + " double the quote and put its field in quotes, or take the line breaks out of it");
@@ -253,10 +275,9 @@ final class RowReader {
     return false;
   }
 
-  private boolean isSwallowedRow() {
+  private boolean isSwallowedRow(int fullWidth) {
     Likeness likeness = likeness();
-    return likeness == Likeness.ROW
-        || (likeness == Likeness.TEXTS && csv.width() >= csv.namedWidth());
+    return likeness == Likeness.ROW || (likeness == Likeness.TEXTS && csv.width() >= fullWidth);
   }
 
   /** The row's values, with null for each that is absent or blank. */
@@ -270,6 +291,8 @@ final class RowReader {
 
   private enum Likeness {
     NO_ROW,
+    /** It has all of a row's texts, but a bad or missing day or number. */
+    BAD_ROW,
     /** It has all that a row needs, but only texts, as any line might. */
     TEXTS,
     /** It also has a day or a number where one belongs. */
@@ -289,7 +312,14 @@ final class RowReader {
       }
       return hasDayOrNumber ? Likeness.ROW : Likeness.TEXTS;
     } catch (BadFieldException _) {
-      return Likeness.NO_ROW;
+      boolean lacksText =
+          IntStream.range(0, places.length)
+              .anyMatch(
+                  i ->
+                      has(i)
+                          && columns.get(i).type() == Type.TEXT
+                          && csv.value(places[i]).isEmpty());
+      return lacksText ? Likeness.NO_ROW : Likeness.BAD_ROW;
     }
   }
 
@@ -302,8 +332,8 @@ final class RowReader {
     usualPer = BigDecimal.ONE;
     for (int i = 0; i < places.length; i++) {
       if (columns.get(i).name().equals("quantity")
-          && perPlace < 0
-          && !csv.value(places[i]).matches("\\D*|[01]([.,]0*)?")) {
+          && (perPlace < 0 || perPlace == places[i])
+          && !isForOne(i)) {
         throw new BadFieldException(
             ("%s is \"%s\" for the product, so its lines may be for that many; export the bill for"
                  + " one, or name a column of base quantities with columns.per in the mapping file")
@@ -311,6 +341,14 @@ final class RowReader {
       }
     }
     return per();
+  }
+
+  private boolean isForOne(int quantity) {
+    String field = csv.value(places[quantity]);
+    return field.matches("[^1-9]*")
+        || csv.numberStyle(places[quantity])
+            .read(nameOf(quantity), field, Type.DECIMAL, csv.separator())
+            .equals(Value.of(1));
   }
 
   void takeBlankPerFor(BigDecimal base) {

@@ -10,16 +10,16 @@ final class StateWords {
   static final Predicate<String> NOTHING = words("|-|n/a");
   static final Predicate<String> IN_FORCE =
       words(
-          "valid|active|current|certified|released|approved|issued|ok|g.ltig|aktiv|valide|vigente");
+          "valid|active|current|certified|released|approved|issued|ok|in"
+              + " ?force|g.ltig|aktiv|valide|vigente");
 
   /** The first words say so even in a remark. The others may also describe a part. */
   static final Predicate<String> ENDED =
       words(
-          ".*\\b(withdrawn|revoked|rescinded|widerrufen|entzogen|zur.ckgezogen|r.voqu.e?|revoca[dt][oa])\\b.*"
-              + "|(suspended|expired|lapsed|void(ed)?|terminated|cancell?ed|deleted|obsolete|inactive|invalid|superseded|replaced|rejected|draft|pending|not"
-              + " (valid|active|approved|certified)"
+          ".*\\b(withdrawn|revoked|rescinded|widerrufen|entzogen|zur.ckgezogen|r.voqu.e?|revoca[dt][oa])\\b.*|(suspended|expired|lapsed|void(ed)?|terminated|cancell?ed|deleted|obsolete|inactive|invalid|superseded|replaced|rejected|draft|pending|on"
+              + " hold|not (valid|active|approved|certified)"
               + "|ung.ltig|inaktiv|abgelaufen|ausgesetzt|gesperrt|retir(.|ad[oa])|suspend(u|id[oa])|annul.)("
-              + " (on|by|since|until) .*|\\P{L}*)");
+              + " (on|by|since|until) .*|(\\s*[(:;]| \\p{Pd} ).*|\\P{L}*)");
 
   private StateWords() {}
 

@@ -5,43 +5,89 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/**
- * Tells a title from a row that stands above its header, in a file of texts alone, where any line
- * would read as a row.
- */
+/** Tells a title from a row that stands above its header, by the lines around it. */
 final class Title {
   private static final int WORDS_OF_A_PHRASE = 3;
+  private static final int FIELDS_OF_A_ROW = 3;
+
+  private final List<Line> lines;
+  private final List<Line> from;
+  private final List<Line> rows;
+  private final Line line;
 
   /**
    * One of the file's first lines.
    *
    * @param key its field in the first column that is read
    * @param filled how many of its fields have something in them
+   * @param sharesAValue whether one of its fields is the same as in the line that is judged
    */
-  record Line(int number, String key, int filled) {
+  record Line(int number, String key, int filled, boolean sharesAValue) {
     int words() {
       return key.split("\\s+", -1).length;
     }
+
+    boolean hasSmallLetter() {
+      return key.codePoints().anyMatch(Character::isLowerCase);
+    }
+
+    boolean mentions(String name) {
+      return Stream.of(key.split("\\s+", -1))
+          .anyMatch(word -> word.equalsIgnoreCase(name) || word.equalsIgnoreCase(name + "s"));
+    }
   }
 
-  private Title() {}
-
   /**
-   * A title is set off by an empty line, or is a phrase among single words. Failing that, it must
-   * be unlike the rows, and stand where no sorting would have put it.
-   *
+   * @param number that of the line to judge
    * @param lines the first that are not empty, with the header
    */
-  static boolean isEvident(int number, List<Line> lines, int headerLine) {
-    List<Line> from = lines.stream().filter(each -> each.number >= number).toList();
-    List<Line> rows = lines.stream().filter(each -> each.number > headerLine).toList();
-    Line line = from.getFirst();
-    boolean isSetOff = from.size() - rows.size() <= headerLine - number;
-    boolean isWordier = line.words() > 1 && rows.stream().allMatch(row -> row.words() == 1);
-    boolean isSparser = rows.stream().allMatch(row -> row.filled > line.filled);
-    return isSetOff
-        || (isWordier && line.words() >= WORDS_OF_A_PHRASE)
-        || ((line.words() > 1 || isSparser) && !isSorted(from));
+  Title(int number, List<Line> lines, int headerLine) {
+    this.lines = lines;
+    from = lines.stream().filter(each -> each.number >= number).toList();
+    rows = lines.stream().filter(each -> each.number > headerLine).toList();
+    line = from.getFirst();
+  }
+
+  /** Whether an empty line parts it from the header, in a file that has none after every line. */
+  boolean isSetOff() {
+    int usualStep = lines.size() > 2 ? steps(lines).min().orElseThrow() : 1;
+    return steps(from.subList(0, from.size() - rows.size())).anyMatch(step -> step > usualStep);
+  }
+
+  /** For a line that would be a row, but for a bad day or number. */
+  boolean resemblesTheRows() {
+    return rows.isEmpty()
+        ? line.filled >= FIELDS_OF_A_ROW
+        : rows.stream().anyMatch(Line::sharesAValue);
+  }
+
+  /**
+   * For a file of texts alone, where any line would read as a row. A title names its relation, or
+   * is a phrase among single words. Failing that, it must be unlike the rows, and stand where no
+   * sorting would have put it.
+   */
+  boolean isEvident(String relation) {
+    boolean namesRelation =
+        line.mentions(relation)
+            && !rows.isEmpty()
+            && rows.stream().noneMatch(row -> row.mentions(relation));
+    boolean isPhrase =
+        line.words() >= WORDS_OF_A_PHRASE && rows.stream().allMatch(row -> row.words() == 1);
+    return namesRelation || isPhrase || (isUnlikeTheRows() && !isSorted(from));
+  }
+
+  private boolean isUnlikeTheRows() {
+    if (rows.stream().allMatch(row -> row.filled > line.filled)) {
+      return line.words() > 1 || line.hasSmallLetter();
+    }
+    return rows.stream().allMatch(row -> row.words() < line.words())
+        || (line.words() > 1
+            && line.hasSmallLetter()
+            && rows.stream().noneMatch(Line::hasSmallLetter));
+  }
+
+  private static IntStream steps(List<Line> lines) {
+    return IntStream.range(1, lines.size()).map(i -> lines.get(i).number - lines.get(i - 1).number);
   }
 
   private static boolean isSorted(List<Line> lines) {

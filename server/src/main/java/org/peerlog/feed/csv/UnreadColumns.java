@@ -8,11 +8,13 @@ import static org.peerlog.feed.csv.StateWords.YES;
 import static org.peerlog.feed.csv.StateWords.words;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.peerlog.feed.ColumnNames;
 import org.peerlog.memory.Fuel;
 
@@ -41,6 +43,7 @@ final class UnreadColumns {
   private final CsvFile csv;
   private final Sheet sheet;
   private final List<Watch> watches = new ArrayList<>();
+  private final List<Marks> marks = new ArrayList<>();
 
   /**
    * @param use gives the setting that would take a field into account
@@ -48,24 +51,58 @@ final class UnreadColumns {
   private record Watch(int place, Predicate<String> isHarmless, UnaryOperator<String> use) {}
 
   /** Whatever its name, a column that marks some rows as in force says that the others are not. */
-  private static final class MarksAllOrNone implements Predicate<String> {
-    private boolean hasYes;
-    private boolean hasNo;
-    private boolean hasInForce;
-    private boolean hasOther;
+  private static final class Marks {
+    private final int place;
+    private final Set<Mark> seen = EnumSet.noneOf(Mark.class);
+    private int firstUnmarkedLine;
+    private String firstUnmarked = "";
 
-    @Override
-    public boolean test(String field) {
-      if (YES.test(field)) {
-        hasYes = true;
-      } else if (NO.test(field) || NOTHING.test(field)) {
-        hasNo = true;
-      } else if (IN_FORCE.test(field)) {
-        hasInForce = true;
-      } else {
-        hasOther = true;
+    Marks(int place) {
+      this.place = place;
+    }
+
+    void add(int line, String field) {
+      Mark mark = Mark.of(field);
+      seen.add(mark);
+      if (firstUnmarkedLine == 0 && mark != Mark.SET && mark != Mark.STATE_IN_FORCE) {
+        firstUnmarkedLine = line;
+        firstUnmarked = field;
       }
-      return hasOther ? !hasInForce : !(hasYes && hasNo);
+    }
+
+    /** Among other numbers, 0 and 1 are no flags. */
+    boolean setRowsApart() {
+      if (seen.contains(Mark.STATE_IN_FORCE)
+          && Stream.of(Mark.UNSET, Mark.ZERO, Mark.NUMBER, Mark.OTHER).anyMatch(seen::contains)) {
+        return true;
+      }
+      boolean mayBeUnset =
+          seen.contains(Mark.ZERO) || (seen.contains(Mark.BLANK) && !seen.contains(Mark.OTHER));
+      return seen.contains(Mark.SET)
+          && (seen.contains(Mark.UNSET) || (mayBeUnset && !seen.contains(Mark.NUMBER)));
+    }
+  }
+
+  private enum Mark {
+    SET,
+    ZERO,
+    UNSET,
+    BLANK,
+    STATE_IN_FORCE,
+    NUMBER,
+    OTHER;
+
+    static Mark of(String field) {
+      if (YES.test(field)) {
+        return SET;
+      } else if (NO.test(field)) {
+        return field.equals("0") ? ZERO : UNSET;
+      } else if (NOTHING.test(field)) {
+        return BLANK;
+      } else if (IN_FORCE.test(field)) {
+        return STATE_IN_FORCE;
+      }
+      return field.chars().allMatch(Character::isDigit) ? NUMBER : OTHER;
     }
   }
 
@@ -101,11 +138,11 @@ final class UnreadColumns {
       String only = "only { \"%s\" = [...] }".formatted(column);
       watches.add(new Watch(place, IN_FORCE.or(YES).or(String::isEmpty), _ -> only));
     } else if (isState || grants) {
-      watches.add(new Watch(place, (isState ? ENDED.or(NO) : ENDED).negate(), skip));
+      boolean isFlag = isState || IN_FORCE.test(name);
+      watches.add(new Watch(place, (isFlag ? ENDED.or(NO) : ENDED).negate(), skip));
     }
-    if (grants && !hasSkips) {
-      watches.add(
-          new Watch(place, new MarksAllOrNone(), _ -> "only { \"%s\" = [...] }".formatted(column)));
+    if (grants) {
+      marks.add(new Marks(place));
     }
     return isState;
   }
@@ -130,16 +167,32 @@ final class UnreadColumns {
 
   /** Refuses the current row if one of the columns may change its meaning. */
   void check() {
-    Fuel.spend(watches.size(), 0);
+    Fuel.spend(watches.size() + marks.size(), 0);
     for (Watch watch : watches) {
       String field = csv.value(watch.place);
       if (!watch.isHarmless.test(field)) {
-        String column = csv.nameOf(watch.place);
-        throw new BadFieldException(
-            ("%s is \"%s\", which may change what this line means; in the mapping file, say either"
-                    + " %s or ignore = [\"%s\"]")
-                .formatted(column, field, watch.use.apply(field), column));
+        throw new BadFieldException(doubt(watch.place, field, watch.use.apply(field)));
       }
     }
+    marks.forEach(each -> each.add(csv.line(), csv.value(each.place)));
+  }
+
+  /** After the last row, so that the rows' order makes no difference. */
+  void checkMarks() {
+    for (Marks each : marks) {
+      if (each.setRowsApart()) {
+        String only = "only { \"%s\" = [...] }".formatted(csv.nameOf(each.place));
+        throw new BadFileException(
+            sheet.input().name(),
+            each.firstUnmarkedLine,
+            doubt(each.place, each.firstUnmarked, only));
+      }
+    }
+  }
+
+  private String doubt(int place, String field, String use) {
+    return ("%s is \"%s\", which may change what this line means; in the mapping file, say either"
+            + " %s or ignore = [\"%s\"]")
+        .formatted(csv.nameOf(place), field, use, csv.nameOf(place));
   }
 }

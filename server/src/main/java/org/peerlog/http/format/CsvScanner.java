@@ -1,5 +1,7 @@
 package org.peerlog.http.format;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
@@ -81,11 +83,7 @@ public final class CsvScanner {
       append(first);
     }
     isQuoted = first == '"';
-    length = isQuoted ? 0 : length;
-    int after = isQuoted ? readQuoted() : readPlain(first);
-    while (allowsBareQuotes && after == ' ') {
-      after = next();
-    }
+    int after = isQuoted ? readQuotedAfterSpaces() : readPlain(first);
     endsInput = after == END;
     rowBytes += length;
     if (after == '\r' || after == '\n') {
@@ -129,7 +127,7 @@ public final class CsvScanner {
 
   private int readPlain(int first) throws IOException {
     int next = first;
-    while (next != separator && next != '\n' && next != '\r' && next != END) {
+    while (!endsField(next)) {
       if (next == '"' && !allowsBareQuotes) {
         throw badQuote("a field has a quote but does not start with one");
       }
@@ -137,6 +135,34 @@ public final class CsvScanner {
       next = next();
     }
     return next;
+  }
+
+  /** After a space, quotes may also enclose just a first word, as in {@code "A" grade}. */
+  private int readQuotedAfterSpaces() throws IOException {
+    int spacesBefore = length;
+    length = 0;
+    int after = readQuoted();
+    int spacesAfter = 0;
+    for (; allowsBareQuotes && after == ' ' && spacesAfter < field.length; after = next()) {
+      spacesAfter++;
+    }
+    if (spacesBefore == 0 || endsField(after)) {
+      return after;
+    }
+    String word = new String(field, 0, length, ISO_8859_1);
+    if (word.chars().anyMatch(next -> next == '"' || endsField(next))) {
+      return after;
+    }
+    isQuoted = false;
+    length = 0;
+    (" ".repeat(spacesBefore) + '"' + word + '"' + " ".repeat(spacesAfter))
+        .chars()
+        .forEach(this::append);
+    return readPlain(after);
+  }
+
+  private boolean endsField(int next) {
+    return next == separator || next == '\n' || next == '\r' || next == END;
   }
 
   private int readQuoted() throws IOException {

@@ -38,7 +38,8 @@ class RulesUpgradeTest {
   static void start() throws Exception {
     cluster =
         new InProcessCluster(
-            scratch.resolve("cluster"), List.of("old", "narrow", "own", "rival", "kept", "closed"));
+            scratch.resolve("cluster"),
+            List.of("old", "narrow", "own", "rival", "kept", "edited", "closed"));
     cluster.owner("rival").installRules(NEW);
   }
 
@@ -156,8 +157,9 @@ class RulesUpgradeTest {
     PeerClient peer = member("kept", NEW + OWN);
     for (String standard : List.of(NEW.replace("\n", "\r\n"), "% From the wiki.\n" + NEW)) {
       Path file = Files.writeString(scratch.resolve("saved.dl"), standard);
-      cluster.run("kept", "rules", "check", file).expect(0);
-      cluster.run("kept", "rules", "install", file).expect(0);
+      int exit = standard.startsWith("% From the wiki.") ? 2 : 0;
+      cluster.run("kept", "rules", "check", file).expect(exit);
+      cluster.run("kept", "rules", "install", file).expect(exit);
       assertThatThrownBy(() -> peer.installRules(standard, InstallFlag.WIDEN))
           .hasMessageContaining("undo your own changes to status");
     }
@@ -168,6 +170,20 @@ class RulesUpgradeTest {
 
     peer.installRules(NEW.replace("accepted(\"EN 9100\").", ""), InstallFlag.DISCARD_OWN_RULES);
     assertThatThrownBy(() -> peer.installRules(NEW)).hasMessageContaining("changes to accepted");
+  }
+
+  @Test
+  void aStatementThatBecameACommentNeverStaysWithExitCodeZero() throws Exception {
+    PeerClient peer = member("edited", NEW);
+    Path file = Files.writeString(scratch.resolve("edited.dl"), NEW + "% .export bom to rival.");
+    peer.installRules(NEW + ".export bom to rival.", InstallFlag.WIDEN);
+    cluster.run("edited", "rules", "install", file).expect(0);
+    assertThat(peer.rules()).isEqualTo(Files.readString(file));
+
+    peer.installRules(NEW + "accepted(iso).");
+    Files.writeString(file, NEW + "% accepted(iso).");
+    assertThat(cluster.run("edited", "rules", "install", file).expect(2).err())
+        .contains("--discard-own-rules");
   }
 
   @Test

@@ -1,0 +1,104 @@
+package org.peerlog.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.peerlog.client.StandardRules;
+import org.peerlog.feed.csv.Feed;
+import org.peerlog.feed.csv.FeedFiles;
+import org.peerlog.feed.csv.Input;
+import org.peerlog.language.Program;
+import org.peerlog.value.Date;
+import org.peerlog.value.Value;
+
+/** Files that have two readings, and ordinary ones that are much like them. A tilde ends a line. */
+class DoubtfulLinesTest {
+  private static final Program RULES = Program.parse(StandardRules.text());
+  private static final Value ACME = Value.of("acme");
+
+  private final Feed feed =
+      new Feed(RULES, ACME, Set.of(ACME), Date.of(LocalDate.of(2027, 1, 4)), true);
+  private final Path folder;
+  private int rows;
+
+  DoubtfulLinesTest(@TempDir Path folder) {
+    this.folder = folder;
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          bom | columns.level = level | closed on a later one | level,part,name,supplier,quantity~0,A,"big,,~1,P,2",acme,1
+          bom | columns.level = level | closed on a later one | level,part,name,supplier,quantity~0,A,,,~1,P,"big,acme,1~0,B,2",,
+          bom | skip.Type = T | closed on a later one | Type,assembly,part,name,supplier,quantity~T,A,,"see~L,A,P,2",acme,1
+          product | '' | closed on a later one | id,name,note~A,"big~B,2"
+          product | '' | looks like a row | DOOR ASSY~id~WING ASSY~FLAP ASSY
+          product | '' | looks like a row | DOOR~~id~~WING~~
+          product | '' | looks like a row | DOOR,~id,name~WING,left~FLAP,right
+          revoked | '' | looks like a row | NUT,AS9100,4/5/2025,~part,standard,day,note~WIRE,AS9100,2025-01-01,
+          bom | '' | looks like a row | AFT,P,acme,~BILL~DOOR,Q,acme,1
+          certificate | '' | Holds is | CERT,Holds~A,ROW,Yes~B,ROW,Yes (renewed)~C,ROW,No
+          certificate | '' | Approval is "No" | CERT,Approval~A,ROW,Approved~B,ROW,No
+          certificate | '' | Certified is "No" | CERT,Certified~A,ROW,No
+          certificate | skip.Status = Withdrawn | Status is | CERT,Status~A,ROW,Suspended (audit)
+          certificate | skip.Remark = Withdrawn | Remark is | CERT,Remark~A,ROW,Valid~B,ROW,Frozen
+          bom | skip.Type = N | with every other value | BILL,Type~A,P,acme,1,0
+          bom | columns.level = level, numbers = "1.234,5" | for that many | level;part;supplier;quantity~0;A;;1.000~1;P;acme;4.000
+          certificate | dates = "d.M.yyyy" | east of UTC | CERT~A,AS9100,2090-04-29T22:00:00Z
+          """)
+  void aFileWithTwoReadingsIsRefused(String relation, String keys, String cause, String text)
+      throws IOException {
+    assertThat(read(relation, keys, text)).isFalse();
+    assertThat(feed.mistakes().first().toString()).contains(cause);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          raw | '' | 3 | part,Revision~A,0~B,1~C,2
+          raw | '' | 3 | part,Plant~A,1~B,~C,2
+          raw | '' | 1 | part,Name~A, "A" grade
+          bom | '' | 1 | BILL,Parent,Type,Source~A,P,acme,1,Assembly,Part,Supplier
+          bom | columns.level = level, ignore = Assembly | 1 | level,part,supplier,quantity,Assembly~0,A,,,Yes~1,P,acme,4,No
+          bom | columns.level = level | 1 | level,part,supplier,quantity~0,A,,0001~1,P,acme,0004
+          bom | columns.level = level | 1 | level,part,supplier,quantity~0,A,,1.000~1,P,acme,4.000
+          product | '' | 2 | Products~id~DOOR~WING
+          part | '' | 1 | Parts list~id~DOOR
+          bom | '' | 1 | Company:,Acme,Printed:,2026-01-05~~BILL~A,P,acme,1
+          bom | '' | 1 | Acme, Inc., all bills~BILL~DOOR,P,acme,1
+          revoked | '' | 0 | Revocations, 5 January~part,standard,day
+          certificate | dates = yyyy-MM-dd | 1 | CERT~A,AS9100,2090-04-29T22:00:00Z
+          """)
+  void anOrdinaryFileGivesItsRows(String relation, String keys, int count, String text)
+      throws IOException {
+    assertThat(read(relation, keys, text)).as("%s", feed.mistakes().first()).isTrue();
+    assertThat(rows).isEqualTo(count);
+  }
+
+  private boolean read(String relation, String keys, String text) throws IOException {
+    String lines =
+        text.replace("~", "\n")
+            .replace("BILL", "assembly,part,supplier,quantity")
+            .replace("CERT", "part,standard,expires")
+            .replace("ROW", "AS9100,2099-01-01");
+    var file = new Input(relation + ".csv", Files.writeString(folder.resolve("rows"), lines));
+    var mapping =
+        new Input(
+            "erp.conf",
+            Files.writeString(folder.resolve("mapping"), "%s { %s }".formatted(relation, keys)));
+    return feed.read(
+        new FeedFiles(List.of(file), null, mapping, _ -> null), (_, _, _) -> (_, _) -> rows++);
+  }
+}
