@@ -14,4 +14,4 @@ An independent test of the feeds found it at 76f00299. `Products` above `id`, `D
 
 ## Fix
 
-A line that names the relation, where no row does, is a title. So is any line that is set off, unless it has a valid day or number in its place; the advice for that one is to delete or skip it.
+A line that names the relation or has the word "list", where no row does, is a title. So is any line that is set off, unless it has a valid day or number in its place; the advice for that one is to delete or skip it.

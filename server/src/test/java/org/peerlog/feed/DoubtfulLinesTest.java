@@ -75,7 +75,7 @@ class DoubtfulLinesTest {
           bom | columns.level = level | 1 | level,part,supplier,quantity~0,A,,0001~1,P,acme,0004
           bom | columns.level = level | 1 | level,part,supplier,quantity~0,A,,1.000~1,P,acme,4.000
           product | '' | 2 | Products~id~DOOR~WING
-          part | '' | 1 | Parts list~id~DOOR
+          product | '' | 1 | Parts list~id~DOOR
           bom | '' | 1 | Company:,Acme,Printed:,2026-01-05~~BILL~A,P,acme,1
           bom | '' | 1 | Acme, Inc., all bills~BILL~DOOR,P,acme,1
           revoked | '' | 0 | Revocations, 5 January~part,standard,day

@@ -62,18 +62,23 @@ final class Title {
   }
 
   /**
-   * For a file of texts alone, where any line would read as a row. A title names its relation, or
-   * is a phrase among single words. Failing that, it must be unlike the rows, and stand where no
-   * sorting would have put it.
+   * For a file of texts alone, where any line would read as a row. A title names its relation,
+   * calls itself a list, or is a phrase among single words. Failing that, it must be unlike the
+   * rows, and stand where no sorting would have put it.
    */
   boolean isEvident(String relation) {
-    boolean namesRelation =
-        line.mentions(relation)
-            && !rows.isEmpty()
-            && rows.stream().noneMatch(row -> row.mentions(relation));
     boolean isPhrase =
         line.words() >= WORDS_OF_A_PHRASE && rows.stream().allMatch(row -> row.words() == 1);
-    return namesRelation || isPhrase || (isUnlikeTheRows() && !isSorted(from));
+    return aloneMentions(relation)
+        || aloneMentions("list")
+        || isPhrase
+        || (isUnlikeTheRows() && !isSorted(from));
+  }
+
+  private boolean aloneMentions(String name) {
+    return line.mentions(name)
+        && !rows.isEmpty()
+        && rows.stream().noneMatch(row -> row.mentions(name));
   }
 
   private boolean isUnlikeTheRows() {
