@@ -32,11 +32,12 @@ An overloaded origin can run a few more queries than before, since modest tokens
 A tester who did not write the fix flooded a real one-core node with 300 costly queries a second from one token, with deadlines of 1 and 30 s mixed, of 6 s, and of 10 s. None of another member's 182 audits was refused or late.
 The same flood under a hundred tokens did get them refused; see [B131](B131-heavy-flood-counts-as-backlog.md#attempts-to-break-it).
 
-## Open again
+## A relapse before booking
 
 Its case passed in earlier runs of CI, and then failed in one at 615f22a, whose admission and engine are those of 236d740. At three times the capacity, goodput was 40 a second of 80, and 3 audits got 429 late. Beside the flood, 1 of the other member's 700 audits was refused.
-Other work ran on the machine's other cores at the time. The cause was not traced, and no fix was tried. So the fix above does not always hold, and the case, which is unchanged, is expected to fail. The unit tests above still run, and must pass.
+Other work ran on the machine's other cores at the time. The cause was not traced, and no fix was tried. The bug was open again until booking.
 
 ## Booking
 
 [Booking](../booking.md) mends it: the largest holder's work does not count against the others. None of the other member's 315 audits was refused in the case's seven floods, and the slowest took 0.4 s.
+The few refusals of one later run are [B1113](B1113-flood-gets-a-few-others-refused.md).

@@ -1,10 +1,8 @@
 # B643: the model of three copies was narrowed after a seed failed
 
-- Status: open
+- Status: mended
 - Promises: P14, P126
-- Tests: none
-- Kind: tests
-- Symptom: The model of three copies was narrowed after a seed failed.
+- Tests: SimulationTest
 
 ## How it showed
 
@@ -14,4 +12,10 @@ Commit f5faf473. Seed 5103507 read a later version when two copies crashed at on
 
 ## Cause
 
-The model took every crash for a lost disk. Fix: draw the two apart, and with two lost disks demand a right or incomplete answer.
+The model took every crash for a lost disk, yet went on serving the latest write even if no disk had it. Real copies can't. It was then narrowed further than that called for, to one lost disk at a time.
+
+## Fix
+
+The 200 seeds run in three ways: no crash loses a disk; every crash does, as before the narrowing; and every crash does unless no other disk has the latest write.
+The last lets two disks go at once, and demands a right or incomplete answer. Seed 5103507 passes in it. It still fails with `--lost-disks=ALL`, where both disks that had the write are lost. That is a lost write, which `ThreeCopiesTest` judges.
+The needless `version_gone` of other seeds is B510.

@@ -4,7 +4,7 @@
 - Promises: P14, P81, P194
 - Tests: none
 - Kind: tests
-- Symptom: The simulations miss planted bugs, and one was dropped.
+- Symptom: The simulations miss four planted bugs, which only scripted tests catch.
 
 ## How it showed
 
@@ -15,3 +15,7 @@ Commit 3fbd925c dropped a planted bug that no seed caught. Three more survived 3
 ## Cause
 
 The simulations seldom draw several faults together. Fix: weight such draws, and run `tools/plant-bugs` before a release.
+
+## What was mended
+
+The dropped bug is planted again, so `tools/plant-bugs` reports it for as long as it survives. All 102 edits still match the sources. The tool was not run, and the simulations' draws are unchanged.

@@ -4,7 +4,7 @@
 - Promises: P33, P49, P54
 - Tests: none
 - Kind: tests
-- Symptom: Tests that flake, and failures that nobody traced.
+- Symptom: `AbuseIT` and `WideFaultsIT` can fail on a starved machine, and one run of the promise check's `replace` blamed a reachable peer. None was traced.
 
 ## How it showed
 
@@ -15,3 +15,10 @@ A reading of what the documents, the journal and the tests admitted found it at 
 ## Cause
 
 None was traced. Fix: repeat seeds 949007 and 949008, fix `today` in tests, and file what remains.
+
+## What was mended
+
+- B108 and B112 are mended. Their files told of a relapse before booking, as if it were the present. One later failure is now B1113.
+- Two cases read the date twice, and so could fail across midnight. They read it once. That was found by reading, and no run has crossed midnight since.
+- `hostile` gave no verdict because it was stopped, for want of cores: see [that check](../last-promise-check.md).
+- Nine classes with fixed dates or recorded files, 112 tests in all, pass with the clock 1,500 days ahead. The tests that start real nodes were not tried so.

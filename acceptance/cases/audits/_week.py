@@ -26,8 +26,11 @@ HEADERS = {
 }
 
 
+TODAY = datetime.datetime.now(datetime.UTC).date()
+
+
 def day(offset):
-    return str(datetime.datetime.now(datetime.UTC).date() + datetime.timedelta(offset))
+    return str(TODAY + datetime.timedelta(offset))
 
 
 def site(holder, standard="AS9100", until=900):

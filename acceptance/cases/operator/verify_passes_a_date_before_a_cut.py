@@ -38,7 +38,7 @@ def main():
             text, file = f'?- component("{product}", Part, Maker, _, _), status@Maker(Part, Status).', cluster.folder / "record.json"
             peerlog("query", text, "--record", file, env=auditor)
             answer = cluster.query("acme", text, as_of={"acme": bought, "smelt": certified})
-            record = json.loads(file.read_text()) | {"asked_at": f"{then:%Y-%m-%dT%H:%M:%S}Z", "versions": answer.versions, "rows": list(map(list, answer.rows))}
+            record = json.loads(file.read_text()) | {"asked_at": f"{then:%Y-%m-%dT%H:%M:%S}Z", "today": str(then.date()), "versions": answer.versions, "rows": list(map(list, answer.rows))}
             file.write_text(json.dumps(unsigned(record)))
             done = peerlog("verify", "--trust-query", file, must=False, env=auditor)
             said[product] = done.returncode, done.stdout

@@ -88,15 +88,11 @@ public final class ReaderTrio {
     isInStep[replica] = false;
   }
 
-  /**
-   * That copy forgets its readers. It loses what it has saved too, unless another is still without
-   * its own, since three copies survive one lost disk at a time. A primary meets both replicas at
-   * once.
-   */
-  public void restart(int index) {
+  /** That copy forgets its readers. A primary meets both replicas at once. */
+  public void restart(int index, boolean losesDisk) {
     Readers saved = copies[index];
     copies[index] = new Readers(clockMillis);
-    if (IntStream.range(0, 3).anyMatch(other -> other != index && !isServing[other])) {
+    if (!losesDisk) {
       copies[index].replaceVersions(saved.versions());
       copies[index].losses().recall(saved.losses().takeUnsaved());
     }

@@ -21,7 +21,8 @@ import org.peerlog.simulation.LoadedCluster.Conditions;
 /**
  * Admission and the engine together, with many origins. All times are virtual. The model is
  * chaotic, and any change to the engine's frames reshuffles it. So no seed is chosen for its
- * result, and a bound that is a rate is judged over all of a test's seeds together.
+ * result, and each run is held to its bound. A row that misses one is an open bug, and also has a
+ * floor that it must keep.
  */
 @Tag("long")
 class LoadTest {
@@ -31,7 +32,11 @@ class LoadTest {
 
   private record Compared(Outcome loaded, Outcome baseline) {}
 
-  private record Overloads(Outcome threefold, Outcome tenfold, double peak) {}
+  private record Overloads(Outcome threefold, Outcome tenfold, double peak) {
+    double leastGoodput() {
+      return Math.min(threefold.goodput(), tenfold.goodput());
+    }
+  }
 
   @ParameterizedTest
   @FieldSource("BOTH_SIZES")
@@ -94,28 +99,34 @@ class LoadTest {
 
   @Test
   void aMemberThatLiesAboutItsOwnLoadAndTheHubsGetsAlmostNothingRefused() {
-    assertThat(new LoadRuns(400, 200, NEAR, 4).together(LoadScenarios::besideLiar).shareOnTime())
-        .isGreaterThanOrEqualTo(0.99);
+    assertThat(new LoadRuns(400, 200, NEAR, 4).each(LoadScenarios::besideLiar))
+        .allMatch(run -> run.shareOnTime() >= 0.99);
   }
 
   @ParameterizedTest
-  @CsvSource({"12, 500, 0.995, 5", "12, 300, 0.8, 10", "400, 300, 0.95, 10"})
+  @CsvSource({"12, 500, 1, 5", "12, 300, 0.8, 10", "400, 300, 0.95, 10"})
   void aBurstThatFitsIsServed(int nodes, int capacity, double share, int withinSeconds) {
     List<Outcome> each = new LoadRuns(nodes, capacity, NEAR, 8).each(on -> on.burst(2000, 0.2));
     Outcome bursts = Outcome.of(each);
-    assertThat(each).allMatch(burst -> burst.shareOnTime() >= 0.8);
     assertThat(bursts.missed()).isZero();
-    assertThat(bursts.shareOnTime()).isGreaterThanOrEqualTo(share);
+    assertThat(each).allMatch(burst -> burst.shareOnTime() >= share);
     assertThat(bursts.seconds(1)).isLessThanOrEqualTo(withinSeconds);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {12, 400})
+  @KnownBug(id = "B1111", cause = "On some graphs, up to a dozen audits are refused.")
+  void aBurstThatJustFitsIsServedWhole(int nodes) {
+    aBurstThatFitsIsServed(nodes, 300, 1, 10);
   }
 
   /** The cluster itself fails if any reply comes over a second late. */
   @ParameterizedTest
   @CsvSource({"12, 50", "12, 100", "40, 100"})
   void theExcessOfABurstIsRefusedPromptly(int nodes, int capacity) {
-    Outcome bursts = new LoadRuns(nodes, capacity, NEAR, 8).together(on -> on.burst(2000, 0.2));
-    assertFewAreMissed(bursts);
-    assertThat(bursts.count(Fate.LATE)).isZero();
+    List<Outcome> bursts = new LoadRuns(nodes, capacity, NEAR, 8).each(on -> on.burst(2000, 0.2));
+    bursts.forEach(LoadTest::assertFewAreMissed);
+    assertThat(Outcome.of(bursts).count(Fate.LATE)).isZero();
   }
 
   @Test
@@ -135,34 +146,34 @@ class LoadTest {
 
   /** With 400 origins, each asks once in two seconds, so it learns of the load very slowly. */
   @ParameterizedTest
-  @CsvSource({
-    "12, 200, NEAR, 3",
-    "12, 200, LOSSY, 4",
-    "40, 100, NEAR, 4",
-    "40, 100, LOSSY, 4",
-    "400, 200, NEAR, 1",
-    "400, 200, LOSSY, 2",
-    "400, 400, LOSSY, 1"
-  })
+  @CsvSource({"12, 200, NEAR, 3", "400, 200, NEAR, 1", "400, 400, LOSSY, 1"})
   void anOverloadIsRefusedPromptlyAndWastesLittleWork(
       int nodes, int capacity, Conditions network, int seeds) {
-    List<Overloads> runs =
-        new LoadRuns(nodes, capacity, network, seeds)
-            .each(
-                on ->
-                    new Overloads(
-                        on.steady(3, 30), on.steady(10, 30), on.steady(1.5, 30).goodput()));
+    assertThat(overloads(new LoadRuns(nodes, capacity, network, seeds)))
+        .allMatch(run -> run.leastGoodput() > 0.9 * Math.max(run.peak, capacity));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12, 200, LOSSY", "40, 100, NEAR", "40, 100, LOSSY"})
+  @KnownBug(id = "B1110", cause = "On some graphs, goodput is just under nine tenths of the peak.")
+  void anOverloadWastesLittleWorkOnEveryGraph(int nodes, int capacity, Conditions network) {
+    anOverloadIsRefusedPromptlyAndWastesLittleWork(nodes, capacity, network, 4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12, 200, LOSSY, 4", "40, 100, NEAR, 4", "40, 100, LOSSY, 4", "400, 200, LOSSY, 2"})
+  void anOverloadIsRefusedPromptlyAndWastesLittleWorkOnAverage(
+      int nodes, int capacity, Conditions network, int seeds) {
+    List<Overloads> runs = overloads(new LoadRuns(nodes, capacity, network, seeds));
     // The capacity is measured on a near network. On a far one, some graphs cost their hub more.
     for (Overloads run : runs) {
-      assertThat(Math.min(run.threefold.goodput(), run.tenfold.goodput()))
+      assertThat(run.leastGoodput())
           .isGreaterThan(0.85 * Math.max(run.peak, (network == NEAR ? 1 : 0.85) * capacity));
     }
     double peak =
         runs.stream().mapToDouble(run -> Math.max(capacity, run.peak)).average().orElseThrow();
     List<Outcome> threefold = runs.stream().map(Overloads::threefold).toList();
     List<Outcome> tenfold = runs.stream().map(Overloads::tenfold).toList();
-    assertRefusedPromptly(threefold);
-    assertRefusedPromptly(tenfold);
     assertThat(meanGoodput(threefold)).isGreaterThan(0.9 * peak);
     // The next test holds that one row to the full bound.
     boolean fallsShort = nodes == 400 && capacity == 200 && network == LOSSY;
@@ -170,26 +181,40 @@ class LoadTest {
   }
 
   @Test
-  @KnownBug(id = "B118", cause = "The hub never rests, but on one graph its audits cost it more.")
+  @KnownBug(id = "B1110", cause = "The hub never rests, but on one graph its audits cost it more.")
   void eachOverloadOfTheConsortiumWithLossKeepsMostOfTheCapacityOfANearNetwork() {
     assertThat(new LoadRuns(400, 200, LOSSY, 2).each(on -> on.steady(10, 30)))
         .allMatch(overload -> overload.goodput() > 0.9 * 200);
   }
 
+  private static List<Overloads> overloads(LoadRuns cluster) {
+    List<Overloads> runs =
+        cluster.each(
+            on -> new Overloads(on.steady(3, 30), on.steady(10, 30), on.steady(1.5, 30).goodput()));
+    runs.forEach(run -> assertRefusedPromptly(List.of(run.threefold, run.tenfold)));
+    return runs;
+  }
+
   /** Workers see none of this queue. */
   @ParameterizedTest
-  @ValueSource(ints = {3, 10})
-  void anOverloadOfTheNetworkIsRefusedPromptlyAndWastesLittleWork(int load) {
+  @CsvSource({"3, 0.9", "10, 0.75"})
+  void anOverloadOfTheNetworkIsRefusedPromptlyAndWastesLittleWork(int load, double share) {
     List<Outcome> overloads =
         new LoadRuns(12, 100, NEAR, 6).each(on -> on.networkOverload(load, 30));
     assertRefusedPromptly(overloads);
-    assertThat(overloads).allMatch(overload -> overload.goodput() > 0.75 * 100);
+    assertThat(overloads).allMatch(overload -> overload.goodput() > share * 100);
     assertThat(meanGoodput(overloads)).isGreaterThan(0.9 * 100);
   }
 
   @Test
+  @KnownBug(id = "B1110", cause = "On one graph, goodput is just under nine tenths of the link's.")
+  void aTenfoldOverloadOfTheNetworkWastesLittleWorkOnEveryGraph() {
+    anOverloadOfTheNetworkIsRefusedPromptlyAndWastesLittleWork(10, 0.9);
+  }
+
+  @Test
   void anOverloadOfOneSmallOriginMakesNoAdmittedQueryLate() {
-    assertFewAreMissed(INTERNET.together(LoadScenarios::smallOriginOverloaded));
+    INTERNET.each(LoadScenarios::smallOriginOverloaded).forEach(LoadTest::assertFewAreMissed);
   }
 
   @Test
@@ -223,8 +248,7 @@ class LoadTest {
   @FieldSource("BOTH_SIZES")
   void oneTokensFloodOfCostlyQueriesIsRefusedBeforeOtherTokensAre(LoadRuns runs) {
     assertThat(runs.each(on -> on.besideFlood(1))).allMatch(other -> other.shareOnTime() >= 0.95);
-    List<Outcome> ofFifty = runs.each(on -> on.besideFlood(50));
-    assertThat(runs.equals(INTERNET) ? ofFifty : List.of(Outcome.of(ofFifty)))
+    assertThat(runs.each(on -> on.besideFlood(50)))
         .allMatch(others -> others.shareOnTime() >= 0.95);
   }
 
@@ -246,7 +270,7 @@ class LoadTest {
 
   @Test
   void aFloodWithANewNameForEachQueryMakesNoAdmittedQueryLateElsewhere() {
-    assertFewAreMissed(INTERNET.together(on -> on.elsewhereBesideFlood(1_000_000)));
+    INTERNET.each(on -> on.elsewhereBesideFlood(1_000_000)).forEach(LoadTest::assertFewAreMissed);
   }
 
   @Test
@@ -261,10 +285,25 @@ class LoadTest {
         .allMatch(audit -> audit.fate == Fate.LATE);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {50, 100})
-  void ofASurgeOfHugeAuditsSomeAreAnsweredAndNoneEndsWithDeadline(int capacity) {
-    var runs = new LoadRuns(12, capacity, NEAR, 8);
+  @Test
+  void ofEachSurgeAtSlowNodesSomeAuditsAreAnsweredAndNoneEndsWithDeadline() {
+    checkSomeOfEachSurgeAreAnswered(50);
+  }
+
+  @Test
+  @KnownBug(id = "B1112", cause = "On two graphs of eight, no audit is answered.")
+  void ofEachSurgeOfHugeAuditsSomeAreAnswered() {
+    checkSomeOfEachSurgeAreAnswered(100);
+  }
+
+  private static void checkSomeOfEachSurgeAreAnswered(int capacity) {
+    assertThat(new LoadRuns(12, capacity, NEAR, 8).each(LoadScenarios::surge))
+        .allMatch(surge -> surge.count(Fate.ON_TIME) > 0 && surge.count(Fate.LATE) == 0);
+  }
+
+  @Test
+  void surgesOfHugeAuditsHaveAnAnswerOnAverageAndNoneEndsWithDeadline() {
+    var runs = new LoadRuns(12, 100, NEAR, 8);
     Outcome surges = runs.together(LoadScenarios::surge);
     assertThat(surges.count(Fate.LATE)).isZero();
     assertThat(surges.count(Fate.ON_TIME)).isGreaterThanOrEqualTo(runs.seeds());
@@ -288,8 +327,8 @@ class LoadTest {
   }
 
   private static void assertRefusedPromptly(List<Outcome> overloads) {
-    assertFewAreMissed(Outcome.of(overloads));
     for (Outcome overload : overloads) {
+      assertFewAreMissed(overload);
       assertThat(overload.slowRefusals()).isLessThan(0.01);
       assertThat(overload.refusalSeconds()).isLessThan(0.5);
     }

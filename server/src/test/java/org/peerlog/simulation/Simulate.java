@@ -5,6 +5,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import org.peerlog.simulation.ThreeCopies.LostDisks;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -68,6 +69,11 @@ final class Simulate implements Callable<Integer> {
   @Option(names = "--three-copies", description = "Give most peers a second replica.")
   boolean threeCopies;
 
+  @Option(
+      names = "--lost-disks",
+      description = "Of three copies that crash: ${COMPLETION-CANDIDATES}.")
+  LostDisks lostDisks = LostDisks.ALL_BUT_THE_LAST;
+
   @Option(names = "--help", usageHelp = true, description = "Show this.")
   boolean help;
 
@@ -115,7 +121,7 @@ final class Simulate implements Callable<Integer> {
 
   private Coverage run(long seed) {
     if (threeCopies) {
-      return Simulation.runWithThreeCopies(seed, trace);
+      return Simulation.runWithThreeCopies(seed, lostDisks, trace);
     }
     if (far) {
       return Simulation.runFarApart(seed, trace);
@@ -158,7 +164,7 @@ final class Simulate implements Callable<Integer> {
         failure,
         (paths ? " --paths" : "")
             + (walks ? " --walks" : "")
-            + (threeCopies ? " --three-copies" : "")
+            + (threeCopies ? " --three-copies --lost-disks=" + lostDisks : "")
             + (consults ? " --consults" : "")
             + (outages ? " --outages" : "")
             + (far ? " --far" : "")

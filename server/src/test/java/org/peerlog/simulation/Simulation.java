@@ -19,6 +19,7 @@ import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.language.Query;
 import org.peerlog.language.error.InvalidException;
+import org.peerlog.simulation.ThreeCopies.LostDisks;
 import org.peerlog.simulation.workload.Dice;
 import org.peerlog.simulation.workload.LongChains;
 import org.peerlog.simulation.workload.WithModes;
@@ -157,7 +158,7 @@ final class Simulation {
   }
 
   /** Most peers have a second replica, and writes skip either. Odd seeds ask pulled walks. */
-  static Coverage runWithThreeCopies(long seed, boolean tracing) {
+  static Coverage runWithThreeCopies(long seed, LostDisks lostDisks, boolean tracing) {
     Function<Dice, Workload> workloads = seed % 2 == 0 ? Workload::draw : Workload::drawForWalks;
     var run =
         new Simulation(seed, workloads, /* proving= */ false, /* learnsPaths= */ false, 3, tracing);
@@ -167,7 +168,8 @@ final class Simulation {
       if (peer.hasThreeCopies()) {
         History history = run.consortium.history(peer);
         history.three =
-            new ThreeCopies(peer, history.latest(), run.scheduler, run.network, run.dice.split());
+            new ThreeCopies(
+                peer, history.latest(), lostDisks, run.scheduler, run.network, run.dice.split());
         if (run.dice.chance(0.5)) {
           run.consortium.writeFacts(peer);
         }

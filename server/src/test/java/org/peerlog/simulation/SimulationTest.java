@@ -6,8 +6,11 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.peerlog.KnownBug;
 import org.peerlog.engine.api.Missing;
+import org.peerlog.simulation.ThreeCopies.LostDisks;
 
 class SimulationTest {
   @Test
@@ -22,13 +25,14 @@ class SimulationTest {
         .isGreaterThan(10);
   }
 
-  @Test
+  @ParameterizedTest
+  @EnumSource
   @Tag("long")
-  void noAnswerComesFromAReplicaThatWritesHaveSkipped() {
+  void noAnswerComesFromAReplicaThatWritesHaveSkipped(LostDisks lostDisks) {
     Coverage coverage =
         LongStream.range(0, 200)
             .parallel()
-            .mapToObj(seed -> Simulation.runWithThreeCopies(seed, false))
+            .mapToObj(seed -> Simulation.runWithThreeCopies(seed, lostDisks, false))
             .reduce(Coverage.NONE, Coverage::plus);
     assertThat(coverage.counts().get("complete after a failover")).isGreaterThan(50);
   }
@@ -188,18 +192,18 @@ class SimulationTest {
 
   @Test
   void aRetryAtTheLastOfThreeCopiesKeepsTheVersionOfAnUnwrittenPeer() {
-    var _ = Simulation.runWithThreeCopies(851_128, false);
+    var _ = Simulation.runWithThreeCopies(851_128, LostDisks.ALL, false);
   }
 
   @Test
   void aSavedVersionOutlivesTheCrashOfBothCopiesThatHadIt() {
-    var _ = Simulation.runWithThreeCopies(5_103_507, false);
+    var _ = Simulation.runWithThreeCopies(5_103_507, LostDisks.ALL_BUT_THE_LAST, false);
   }
 
   @Test
   @KnownBug(id = "B510", cause = "A replica that is behind dates a loss by its own old version.")
   void aRetryAtAReplicaThatHasJustCaughtUpKeepsTheVersionOfAnUnwrittenPeer() {
-    var _ = Simulation.runWithThreeCopies(850_593, false);
+    var _ = Simulation.runWithThreeCopies(850_593, LostDisks.ALL, false);
   }
 
   private static Coverage run(long from, long to) {

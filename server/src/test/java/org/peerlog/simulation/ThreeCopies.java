@@ -12,15 +12,32 @@ import org.peerlog.simulation.workload.Dice;
 final class ThreeCopies {
   private static final long LONGEST_WAIT = 2 * SECOND;
 
+  /** Which crashes also lose what the copy had saved. */
+  enum LostDisks {
+    NONE,
+    /** All, unless no other disk has the latest write. */
+    ALL_BUT_THE_LAST,
+    /** Even then, though the model goes on serving that write, as real copies could not. */
+    ALL
+  }
+
   final ReaderTrio copies;
 
   private final Peer peer;
+  private final LostDisks lostDisks;
   private final Scheduler scheduler;
   private final Network network;
   private final Dice dice;
 
-  ThreeCopies(Peer peer, long version, Scheduler scheduler, Network network, Dice dice) {
+  ThreeCopies(
+      Peer peer,
+      long version,
+      LostDisks lostDisks,
+      Scheduler scheduler,
+      Network network,
+      Dice dice) {
     this.peer = peer;
+    this.lostDisks = lostDisks;
     this.scheduler = scheduler;
     this.network = network;
     this.dice = dice;
@@ -39,10 +56,20 @@ final class ThreeCopies {
   }
 
   void restart(int index) {
-    copies.restart(index);
+    boolean losesDisk =
+        switch (lostDisks) {
+          case NONE -> false;
+          case ALL_BUT_THE_LAST -> hasLatest((index + 1) % 3) || hasLatest((index + 2) % 3);
+          case ALL -> true;
+        };
+    copies.restart(index, losesDisk);
     if (index > 0) {
       catchUpLater(index);
     }
+  }
+
+  private boolean hasLatest(int index) {
+    return copies.isServing(index) && copies.shown(index) == copies.shown(0);
   }
 
   private void catchUpLater(int replica) {
