@@ -119,14 +119,25 @@ public record Verdict(
   }
 
   /**
-   * @param findings how many of the rows are findings
+   * @param findings how many there are. One whose products fill several rows counts once.
+   * @param expiring in a form that looks ahead, how many more there will be within its period
    * @param covers the members whose products were looked through; empty for an audit of one part
    */
-  public record Judged(long findings, List<String> covers) {}
+  public record Judged(long findings, long accepted, long expiring, List<String> covers) {}
 
-  public record Work(long factsRead, long tuplesShipped) {
+  /**
+   * @param writtenSeconds when the version that it read was written, since 1970, or 0 if unknown
+   */
+  public record Work(long factsRead, long tuplesShipped, long writtenSeconds) {
+    public Work(long factsRead, long tuplesShipped) {
+      this(factsRead, tuplesShipped, 0);
+    }
+
     Work plus(Work other) {
-      return new Work(factsRead + other.factsRead, tuplesShipped + other.tuplesShipped);
+      return new Work(
+          factsRead + other.factsRead,
+          tuplesShipped + other.tuplesShipped,
+          Math.max(writtenSeconds, other.writtenSeconds));
     }
   }
 }

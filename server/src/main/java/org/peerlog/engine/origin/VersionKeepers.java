@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,8 +25,8 @@ final class VersionKeepers {
   private final TriedRoutes triedRoutes;
   private final ResultCollector results;
 
-  /** The nodes that keep this query's versions for a later attempt, until told that it is over. */
-  private final IntSet keepers = new IntLinkedOpenHashSet(0);
+  private final Readings readings;
+  private final IntSet keepers;
 
   /** Those that {@link #holdVersionsAt} has asked since they were last lost. */
   private final IntSet startingNodes = new IntArraySet(0);
@@ -37,13 +36,15 @@ final class VersionKeepers {
       long query,
       Question question,
       long deadline,
-      TriedRoutes triedRoutes,
+      Readings readings,
       ResultCollector results) {
     this.context = context;
     this.query = query;
     this.question = question;
     this.deadline = deadline;
-    this.triedRoutes = triedRoutes;
+    this.readings = readings;
+    this.triedRoutes = readings.triedRoutes;
+    this.keepers = readings.keepers;
     this.results = results;
   }
 
@@ -102,10 +103,8 @@ final class VersionKeepers {
 
   /** The query is over. */
   void release() {
-    for (int node : keepers) {
-      if (!context.health().isLost(node)) {
-        results.addFrame(context.send(node, new Message.Finish(query, /* attempt= */ 0)));
-      }
+    if (!readings.isOfSeries) {
+      readings.release(context, query, results::addFrame);
     }
   }
 

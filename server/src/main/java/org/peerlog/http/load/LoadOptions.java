@@ -16,7 +16,6 @@ import org.peerlog.http.exchange.Refusal;
  *
  * @param isForced whether it may remove what imported documents gave
  * @param id the client's name for the load, by which it finds its progress
- * @param guardsATenth whether it needs {@code allowsRemovals} to drop over a tenth of a relation
  */
 public record LoadOptions(
     OptionalLong ifVersion,
@@ -25,7 +24,7 @@ public record LoadOptions(
     boolean isForced,
     Set<Check> skipped,
     String id,
-    boolean guardsATenth) {
+    WayIn way) {
   private static final String FLAG = "true|false";
   private static final Map<String, String> FORMS =
       Map.of(
@@ -68,10 +67,10 @@ public record LoadOptions(
         Boolean.parseBoolean(parameters.get("force")),
         checks(parameters.get("skip_check")),
         parameters.getOrDefault("id", ""),
-        true);
+        WayIn.SECTIONS);
   }
 
-  private static Set<Check> checks(@Nullable String names) {
+  public static Set<Check> checks(@Nullable String names) {
     try {
       return names == null
           ? Set.of()
@@ -81,7 +80,25 @@ public record LoadOptions(
     }
   }
 
-  LoadOptions removingAnyShare() {
-    return new LoadOptions(ifVersion, isDryRun, allowsRemovals, isForced, skipped, id, false);
+  /** An import has these two in its body, and may skip checks there too. */
+  static LoadOptions ofImport(boolean isDryRun, boolean isForced, Set<Check> skipped) {
+    return new LoadOptions(
+        OptionalLong.empty(),
+        isDryRun,
+        skipped.contains(Check.REVOCATIONS),
+        isForced,
+        skipped,
+        "",
+        WayIn.IMPORT);
+  }
+
+  /** For a request that may have its condition in its body. */
+  LoadOptions by(WayIn other, OptionalLong inBody) {
+    OptionalLong version = inBody.isPresent() ? inBody : ifVersion;
+    return new LoadOptions(version, isDryRun, allowsRemovals, isForced, skipped, id, other);
+  }
+
+  LoadOptions by(WayIn other) {
+    return by(other, ifVersion);
   }
 }

@@ -2,24 +2,18 @@ package org.peerlog.http.load;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
-import org.peerlog.feed.SectionOptions;
+import java.util.stream.Stream;
+import org.peerlog.feed.Identifiers;
+import org.peerlog.language.Program;
+import org.peerlog.language.StandardRelease;
 import org.peerlog.language.ast.Declaration;
 import org.peerlog.language.ast.Declaration.Column;
-import org.peerlog.language.ast.Index;
 import org.peerlog.language.ast.Relation;
-import org.peerlog.store.Page;
-import org.peerlog.store.Snapshot;
-import org.peerlog.store.load.Comparison;
-import org.peerlog.store.load.RowCursor;
-import org.peerlog.value.Value;
+import org.peerlog.store.entry.FactRows;
 
-/** The standard relations as they are stored before a load, for the checks that know them. */
+/** The standard relations, and what a peer's rules have made of them. */
 final class StandardTables {
   static final String PART = "part";
   static final String PRODUCT = "product";
@@ -29,124 +23,75 @@ final class StandardTables {
   static final String REVOKED = "revoked";
   static final String OUTSIDE = "outside";
 
-  /** No check holds more rows of one key than this. */
-  static final int MOST_ROWS_OF_A_KEY = 1_000;
+  static final String WAIVER = "waiver";
 
-  private static final Map<String, String> LEADING_COLUMNS =
+  /** The checks read these by their places. A member may rename them, or add more. */
+  private static final Map<String, List<String>> COLUMNS =
       Map.of(
-          PART, "id: text",
-          BOM, "assembly: text, part: text, supplier: text, quantity: decimal",
-          CERTIFICATE, "part: text, standard: text, expires: date, issued: date = 0001-01-01",
-          REVOKED, "part: text, standard: text, day: date",
-          OUTSIDE, "supplier: text");
+          PART,
+          List.of("id"),
+          PRODUCT,
+          List.of("id"),
+          BOM,
+          List.of("assembly", "part", "supplier", "quantity"),
+          CERTIFICATE,
+          List.of("part", "standard", "expires"),
+          SITE_CERTIFICATE,
+          List.of("holder", "standard", "number", "issuer", "issued", "expires"),
+          REVOKED,
+          List.of("part", "standard", "day"),
+          OUTSIDE,
+          List.of("supplier"),
+          WAIVER,
+          List.of("part", "maker"),
+          Coverage.CERTIFICATE_OF,
+          List.of("part", "standard", "from", "until"),
+          Coverage.VOUCHED_FOR,
+          List.of("part", "supplier", "standard", "from", "until"));
 
-  private static final Value AS9100 = Value.of("AS9100");
-  private static final List<Value> OTHER_NAMES =
-      List.of(Value.of("EN 9100"), Value.of("JIS Q 9100"));
+  private StandardTables() {}
 
-  private final Snapshot stored;
-
-  StandardTables(Snapshot stored) {
-    this.stored = stored;
-  }
-
-  /** Whether the peer declares them as the standard rules do, so that they mean the same. */
-  boolean areStandard() {
-    return LEADING_COLUMNS.entrySet().stream()
-        .allMatch(table -> columns(table.getKey()).toString().startsWith("[" + table.getValue()));
-  }
-
-  /** Under other rules, single rows are judged only if the client has asked, as the commands do. */
-  boolean areRowsChecked(LoadRequest request) {
-    return areStandard()
-        || request.sections().stream()
-            .anyMatch(section -> section.options().containsKey(SectionOptions.REPEATED));
-  }
-
-  boolean hasSiteCertificates() {
-    return columns(SITE_CERTIFICATE)
-        .toString()
-        .startsWith(
-            "[holder: text, standard: text, number: text, issuer: text, issued: date, expires:"
-                + " date");
+  /** Whether rules are built on the standard ones, however they have been edited. */
+  static boolean underlie(Program rules) {
+    return StandardRelease.underlies(rules)
+        || Stream.of(PART, BOM, CERTIFICATE, REVOKED, OUTSIDE)
+            .allMatch(name -> rules.relation(name) != null && fits(rules, name));
   }
 
   /**
-   * One name for all the standards that the rules take for the same, as {@code same_standard} does.
+   * False if the rules have that relation with fewer than its standard columns, or in another
+   * order.
    */
-  Value family(Value standard) {
-    return OTHER_NAMES.contains(standard) && stored.program().relation("same_standard") != null
-        ? AS9100
-        : standard;
+  static boolean fits(Program rules, String name) {
+    List<String> standard = COLUMNS.getOrDefault(name, List.of(""));
+    if (!(rules.relation(name) instanceof Relation relation)) {
+      return true;
+    }
+    List<String> own = columnNames(rules, name);
+    return relation.arity() >= standard.size()
+        && standard.stream()
+            .allMatch(each -> !own.contains(each) || own.indexOf(each) == standard.indexOf(each));
   }
 
-  /** None if the relation is not stored. */
-  List<Column> columns(String name) {
-    return stored.program().relation(name) instanceof Relation relation
-            && relation.declaration() instanceof Declaration declaration
-        ? declaration.columns()
+  /** Whether a standard table's column holds names, whatever the rules call it. */
+  static boolean isIdentifier(Program rules, String table, int column) {
+    List<String> standard = COLUMNS.getOrDefault(table, List.of());
+    return column < standard.size()
+        && Identifiers.isIdentifier(table, standard.get(column))
+        && underlie(rules)
+        && fits(rules, table);
+  }
+
+  /** Its place in {@code bom}; negative if there is none. */
+  static int quantityColumn(Program rules) {
+    boolean isStandard = underlie(rules) && fits(rules, BOM);
+    return (isStandard ? requireNonNull(COLUMNS.get(BOM)) : columnNames(rules, BOM))
+        .indexOf("quantity");
+  }
+
+  static List<String> columnNames(Program rules, String name) {
+    return FactRows.declaration(rules, name) instanceof Declaration declared
+        ? declared.columns().stream().map(Column::name).toList()
         : List.of();
-  }
-
-  /** Whether a row starts with these values. */
-  boolean has(String relation, Value... key) {
-    return !rows(relation, key, 1).isEmpty();
-  }
-
-  /** The first rows that start with these values. */
-  List<Value[]> rows(String relation, Value... key) {
-    return rows(relation, key, MOST_ROWS_OF_A_KEY);
-  }
-
-  /** Gives the first value of every row. */
-  void forEachKey(String relation, Consumer<Value> action) {
-    int width = columns(relation).size();
-    Index index = indexes(relation).getFirst();
-    for (Page page = stored.read(index, Value.NONE); ; page = page.rest().get()) {
-      for (int i = 0; i < page.rows(); i++) {
-        action.accept(page.cells()[i * width]);
-      }
-      if (page.rest() == null) {
-        return;
-      }
-    }
-  }
-
-  /** Whether a stored line for that part passes the test. True also if that is costly to tell. */
-  boolean mayHaveLineFor(Value part, Predicate<Value[]> test) {
-    return indexes(BOM).stream()
-        .filter(index -> index.columns().getFirst() == 1)
-        .findFirst()
-        .map(byPart -> rows(byPart, new Value[] {part}, MOST_ROWS_OF_A_KEY))
-        .map(lines -> lines.size() == MOST_ROWS_OF_A_KEY || lines.stream().anyMatch(test))
-        .orElse(true);
-  }
-
-  /** The products that a load would leave. Earlier standard rules have no such relation. */
-  RowCursor productsAfter(Comparison staged) {
-    return columns(PRODUCT).size() == 1 ? staged.after(PRODUCT) : staged.newSorter().sorted();
-  }
-
-  private List<Index> indexes(String name) {
-    return requireNonNull(requireNonNull(stored.program().relation(name)).declaration()).indexes();
-  }
-
-  private List<Value[]> rows(String name, Value[] key, int most) {
-    return columns(name).isEmpty() ? new ArrayList<>() : rows(indexes(name).getFirst(), key, most);
-  }
-
-  private List<Value[]> rows(Index index, Value[] key, int most) {
-    List<Value[]> rows = new ArrayList<>();
-    int width = columns(index.relation()).size();
-    Page page = stored.read(index, key);
-    while (true) {
-      for (int i = 0; i < page.rows() && rows.size() < most; i++) {
-        rows.add(Arrays.copyOfRange(page.cells(), i * width, (i + 1) * width));
-      }
-      if (rows.size() == most || page.rest() == null) {
-        return rows;
-      }
-      page = page.rest().get();
-    }
   }
 }

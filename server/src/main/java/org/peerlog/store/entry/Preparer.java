@@ -66,14 +66,12 @@ public final class Preparer {
     if (write.ifVersion().orElse(version) != version) {
       throw new ConflictException(write.ifVersion().getAsLong(), version);
     }
+    checkBasis(write, program, synced.version(), epochAt);
     Change change =
         switch (write) {
           case Write.Rules rules -> checkInstall(rules, program, version, synced);
           case Write.Facts facts -> checkFacts(facts, program);
-          case Write.Difference difference -> {
-            checkBasis(difference, program, synced.version(), epochAt);
-            yield Change.decode(difference.entry(), program);
-          }
+          case Write.Difference difference -> Change.decode(difference.entry(), program);
         };
     byte[] payload = change.encode();
     if (payload.length > Entry.MAX_PAYLOAD_BYTES) {
@@ -132,19 +130,40 @@ public final class Preparer {
     return write instanceof Write.Difference large ? large.readAs().keySet() : List.of();
   }
 
-  private void checkBasis(
-      Write.Difference write, Program program, long synced, LongUnaryOperator epochAt) {
-    write.readAs().forEach((name, then) -> new RowCheck(name, then).requireSameColumns(program));
-    long basis = write.basis();
+  private void checkBasis(Write write, Program program, long synced, LongUnaryOperator epochAt) {
+    Write.Basis basis =
+        switch (write) {
+          case Write.Rules rules -> rules.basis();
+          case Write.Difference load -> {
+            load.readAs()
+                .forEach((name, then) -> new RowCheck(name, then).requireSameColumns(program));
+            yield load.basis();
+          }
+          case Write.Facts facts -> {
+            if (!areSame(facts.ifRules(), program)) {
+              throw new StaleException(Set.of());
+            }
+            yield null;
+          }
+        };
+    if (basis == null) {
+      return;
+    }
+    long then = basis.version();
     boolean isWatched =
-        watchedSince <= basis
-            && basis <= synced
-            && epochAt.applyAsLong(basis) == write.basisEpoch();
-    Set<String> stale = new TreeSet<>(write.readAs().keySet());
-    stale.removeIf(name -> isWatched && lastWritten.getOrDefault(name, 0L) <= basis);
+        watchedSince <= then && then <= synced && epochAt.applyAsLong(then) == basis.epoch();
+    Set<String> stale = new TreeSet<>(basis.relationsRead());
+    if (!isWatched || !areSame(basis.rules(), program)) {
+      throw new StaleException(stale);
+    }
+    stale.removeIf(name -> lastWritten.getOrDefault(name, 0L) <= then);
     if (!stale.isEmpty()) {
       throw new StaleException(stale);
     }
+  }
+
+  private static boolean areSame(@Nullable Program required, Program rules) {
+    return required == null || required.source().equals(rules.source());
   }
 
   private static Change checkFacts(Write.Facts facts, Program program) {

@@ -3,16 +3,15 @@ package org.peerlog.store.load;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
+import org.peerlog.language.Program;
 import org.peerlog.language.ast.Declaration;
-import org.peerlog.store.KeyHashes;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.Write;
 import org.peerlog.store.entry.Change;
@@ -32,17 +31,10 @@ public final class Comparison {
 
   private final Staging staging;
   private final SortSpace space;
-  private final Snapshot before;
+  private final RecordingSnapshot before;
   private final Map<String, RelationDifference> differences = new LinkedHashMap<>();
 
-  /**
-   * @param known the differences that are the same at this version as at an earlier one
-   */
-  Comparison(
-      Staging staging,
-      Snapshot before,
-      Map<String, RelationDifference> known,
-      LongConsumer onProgress) {
+  Comparison(Staging staging, RecordingSnapshot before, LongConsumer onProgress) {
     this.staging = staging;
     this.space = staging.space();
     this.before = before;
@@ -52,27 +44,14 @@ public final class Comparison {
       staged.shape.requireSameColumns(before.program());
       long earlier = rowsDone;
       LongConsumer report = rows -> onProgress.accept(earlier + rows);
-      differences.put(
-          name,
-          known.get(name) instanceof RelationDifference same
-              ? same
-              : new RelationDifference(staged, before, space, report));
+      RelationDifference difference = staged.difference;
+      if (difference == null || !difference.before.equals(before)) {
+        difference = new RelationDifference(staged, before, space, report);
+        staged.difference = difference;
+      }
+      differences.put(name, difference);
       rowsDone += staged.rows;
     }
-  }
-
-  /**
-   * The same load against a later version. Only the relations that may differ are compared again.
-   */
-  public Comparison repeatAt(Snapshot later, LongConsumer onProgress) {
-    Map<String, RelationDifference> known = new HashMap<>(differences);
-    known.keySet().removeIf(name -> !isUnchanged(name, later));
-    return new Comparison(staging, later, known, onProgress);
-  }
-
-  private boolean isUnchanged(String relation, Snapshot later) {
-    return later.generation() == before.generation()
-        && later.isUnchanged(KeyHashes.ofRelation(relation), before.version());
   }
 
   public Snapshot before() {
@@ -81,7 +60,7 @@ public final class Comparison {
 
   /** Those that the load has a section for. */
   public Set<String> relations() {
-    return staging.relations();
+    return Collections.unmodifiableSet(differences.keySet());
   }
 
   public Counts counts(String relation) {
@@ -97,59 +76,55 @@ public final class Comparison {
 
   /** The rows that the load says are to hold, with any repeats; none if it has no such section. */
   public RowCursor given(String relation) {
-    return differences.containsKey(relation) ? staging.given(relation) : newSorter().sorted();
+    return differences.containsKey(relation) ? staging.given(relation) : RowCursor.empty();
   }
 
   /** The rows that were not stored before, each once, with its first origin. */
   public RowCursor added(String relation) {
-    return new RowCursor(addedKeys(relation), width(relation));
+    return rowsOf(relation, difference -> difference.added);
   }
 
   public RowCursor removed(String relation) {
-    return new RowCursor(removedKeys(relation), width(relation));
+    return rowsOf(relation, difference -> difference.removed);
   }
 
   /** Any stored relation, whole, as the load would leave it. Only added rows have origins. */
   public RowCursor after(String relation) {
-    int width = width(relation);
-    var stored = new StoredKeys(before, relation, space::pause);
-    SortedKeys removed = removedKeys(relation);
-    var kept =
-        new SortedKeys() {
-          @Override
-          public byte @Nullable [] peek() {
-            while (stored.peek() instanceof byte[] key && removed.skipTo(key)) {
-              stored.advance();
-            }
-            return stored.peek();
-          }
+    return snapshotAfter(before.program()).all(relation);
+  }
 
-          @Override
-          public void advance() {
-            stored.advance();
-          }
-        };
-    return new RowCursor(MergedKeys.of(List.of(kept, addedKeys(relation))), width);
+  /** The peer as it is, with the same ways to read it as {@link #snapshotAfter} has. */
+  public StagedSnapshot snapshotBefore() {
+    return new StagedSnapshot(before.program(), before, Map.of(), space);
+  }
+
+  /** The peer as the load would leave it, under these rules. */
+  public StagedSnapshot snapshotAfter(Program rules) {
+    return new StagedSnapshot(rules, before, differences, space);
+  }
+
+  /** Whether it adds or removes any row of that relation. */
+  public boolean changes(String relation) {
+    return differences.get(relation) instanceof RelationDifference difference
+        && difference.added.count() + difference.removed.count() > 0;
   }
 
   public RowSorter newSorter() {
     return staging.newSorter();
   }
 
-  private int width(String relation) {
-    return RowCheck.of(before.program(), relation).declaration().columns().size();
+  private RowCursor rowsOf(String relation, Function<RelationDifference, Run> half) {
+    return differences.get(relation) instanceof RelationDifference difference
+        ? new RowCursor(
+            half.apply(difference).read(space::pause), staging.relation(relation).width())
+        : RowCursor.empty();
   }
 
-  private SortedKeys addedKeys(String relation) {
-    return differences.get(relation) instanceof RelationDifference difference
-        ? difference.added.read(space::pause)
-        : MergedKeys.of(List.of());
-  }
-
-  private SortedKeys removedKeys(String relation) {
-    return differences.get(relation) instanceof RelationDifference difference
-        ? difference.removed.read(space::pause)
-        : MergedKeys.of(List.of());
+  /** All that has been read so far, by anyone, through {@link #before}. */
+  public Write.Basis basis() {
+    Set<String> read = new HashSet<>(before.relationsRead());
+    read.addAll(relations());
+    return new Write.Basis(before.version(), before.epoch(), before.program(), read);
   }
 
   /**
@@ -175,8 +150,7 @@ public final class Comparison {
     long heldBytes = (isLarge ? space.limits().partBytes() : parts.bytesToSave()) / 8;
     space.holdForWrite(COPIES_OF_AN_ENTRY * heldBytes);
     return new Write.Difference(
-        before.version(),
-        before.epoch(),
+        basis(),
         readAs,
         ifVersion,
         isLarge ? new Change.Parts().encode() : parts.take(Long.MAX_VALUE),
