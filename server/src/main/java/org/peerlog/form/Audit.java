@@ -3,7 +3,6 @@ package org.peerlog.form;
 import static org.peerlog.form.Evidence.BLANK;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;

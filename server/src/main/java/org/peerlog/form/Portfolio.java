@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 import static org.peerlog.form.Evidence.BLANK;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -116,8 +115,7 @@ final class Portfolio implements Findings {
       return null;
     }
     return findings(part, products).stream()
-        .filter(
-            each -> rowsOf(each, products).stream().anyMatch(given -> isNamedBy(given, row)))
+        .filter(each -> rowsOf(each, products).stream().anyMatch(given -> isNamedBy(given, row)))
         .findFirst()
         .map(each -> judgement.grounds(part, each.outcome, products.placeOf(part) < 0))
         .orElse(null);
