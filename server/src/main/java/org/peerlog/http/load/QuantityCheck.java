@@ -11,7 +11,6 @@ import java.util.Map;
 import org.peerlog.client.Check;
 import org.peerlog.store.load.Origin;
 import org.peerlog.store.load.StagedRow;
-import org.peerlog.value.Numeric;
 import org.peerlog.value.Value;
 
 /** Refuses a write that gives a line of a bill a second quantity, since both would count. */
@@ -36,21 +35,9 @@ final class QuantityCheck implements GateCheck {
     for (var added = new KeyGroups(write.staged.added(BOM), quantity); added.hasNext(); ) {
       List<StagedRow> lines = left.take(added.key());
       var _ = added.skip();
-      lines.forEach(line -> warnIfNegative(line, quantity, notes));
       if (lines.size() > 1) {
         refuseRepeats(write, lines, quantity, notes);
       }
-    }
-  }
-
-  private static void warnIfNegative(StagedRow line, int quantity, LoadNotes notes) {
-    if (line.origin() != null
-        && line.row()[quantity] instanceof Numeric number
-        && number.compareTo(Value.of(0)) < 0) {
-      notes.warning(
-          line.origin(),
-          "the quantity %s is negative, so the part and all inside it get no total"
-              .formatted(number));
     }
   }
 

@@ -20,7 +20,7 @@ import org.peerlog.store.load.Origin;
  */
 final class SlipGate {
   private static final List<GateCheck> OF_SINGLE_ROWS =
-      List.of(new IdentifierCheck(), new QuantityCheck());
+      List.of(new IdentifierCheck(), new QuantityCheck(), new NegativeQuantityCheck());
   private static final List<GateCheck> OF_AUDITS =
       List.of(
           new ShortBillCheck(),
