@@ -63,17 +63,25 @@ final class StoredPeer implements AutoCloseable {
     api.copy.outcome =
         count -> {
           Write write = api.copy.writes.get(count - 1);
-          step();
-          try {
-            return CompletableFuture.completedFuture(save(write));
-          } catch (RuntimeException e) {
-            return CompletableFuture.failedFuture(e);
-          }
+          boolean isOfALoad = isLoading();
+          // As at a real copy, this returns at once: its caller may hold a lock.
+          return CompletableFuture.supplyAsync(
+              () -> {
+                if (isOfALoad) {
+                  onStep.run();
+                }
+                return save(write);
+              },
+              task -> Thread.ofPlatform().start(task));
         };
   }
 
+  private static boolean isLoading() {
+    return Thread.currentThread().getName().startsWith("http-load");
+  }
+
   private void step() {
-    if (Thread.currentThread().getName().startsWith("http-load")) {
+    if (isLoading()) {
       onStep.run();
     }
   }
