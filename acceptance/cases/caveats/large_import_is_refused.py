@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """An import has a million lines, and its node a heap of 512 MiB. The control has 30,000."""
 
+import json
+
 import cluster
 from _caveats import main
 
@@ -10,7 +12,7 @@ def case(trigger: bool) -> str | None:
     document = {"products": [{"id": "AIRFRAME", "parts": [{"id": "AIRFRAME", "maker": "acme", "bill": bill}]}]}
     with cluster.running(["acme", "beta"], 2, "-Xmx512m") as nodes:
         try:
-            nodes.call("acme", "POST", "/import", document)
+            nodes.call("acme", "POST", "/import", json.dumps(document).encode())
         except cluster.Refused as refusal:
             return f"an import is refused for its size: {refusal}"
     return None

@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.peerlog.client.Changes;
+import org.peerlog.client.Check;
 import org.peerlog.client.Outcome;
 import org.peerlog.client.Tokens;
 import org.peerlog.keelworks.demo.Demo;
@@ -181,7 +182,7 @@ class ConsoleTroubleIT extends ConsoleFixture {
     for (String part : List.of(markup, "=cmd|'/c calc'!A1", "B-\u202E022", "a,\"b\"\nc")) {
       changes = changes.add("bom", "TRAP", part, "acme", 1).add("part", part);
     }
-    cluster.owner(Demo.ORIGIN).write(changes);
+    cluster.owner(Demo.ORIGIN).write(changes.skip(Check.NAMES));
 
     console.open(asAuditor() + "&ask=upstream&part=TRAP");
     console.awaitVerdict("Incomplete");
