@@ -2,10 +2,13 @@ package org.peerlog.copy;
 
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.peerlog.directory.Peer;
 import org.peerlog.replication.Status;
+import org.peerlog.store.ConflictException;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Write;
@@ -60,6 +63,20 @@ public interface Copy {
    *     completes on a replication thread, which must not be held up.
    */
   CompletableFuture<Long> write(Write write);
+
+  /**
+   * The newest version, once its write could be acknowledged. The primary shows a version before
+   * that, while a replica may still show the last. It fails as {@link #write} does.
+   */
+  default CompletableFuture<Long> acknowledgedVersion() {
+    return write(new Write.Facts(Map.of(), Map.of(), OptionalLong.of(-1)))
+        .exceptionallyCompose(
+            failure ->
+                (failure instanceof CompletionException ? failure.getCause() : failure)
+                        instanceof ConflictException conflict
+                    ? CompletableFuture.completedFuture(conflict.newest())
+                    : CompletableFuture.failedFuture(failure));
+  }
 
   /**
    * Has both copies give up the versions before one that they show. It completes as {@link #write}

@@ -24,6 +24,11 @@ public record GuardedCopy(Copy copy, Guard guard) implements Copy {
   }
 
   @Override
+  public CompletableFuture<Long> acknowledgedVersion() {
+    return copy.acknowledgedVersion();
+  }
+
+  @Override
   public CompletableFuture<Long> forget(long before) {
     return guard.submit(() -> copy.forget(before));
   }

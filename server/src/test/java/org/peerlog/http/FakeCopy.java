@@ -99,6 +99,13 @@ final class FakeCopy implements Copy, Snapshot {
   }
 
   @Override
+  public CompletableFuture<Long> acknowledgedVersion() {
+    return outcome
+        .apply(0)
+        .thenApply(_ -> ((Reading.Ready) open(new Pin.Latest())).snapshot().version());
+  }
+
+  @Override
   public CompletableFuture<Long> forget(long before) {
     forgottenBefore = before;
     return CompletableFuture.completedFuture(before);

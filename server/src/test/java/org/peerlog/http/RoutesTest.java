@@ -217,6 +217,7 @@ class RoutesTest {
     assertThat(api.asOwner("POST /facts", "{\"if_version\": 6}").status()).isEqualTo(409);
     api.copy.outcome = _ -> CompletableFuture.failedFuture(new UnavailableException("alone"));
     assertThat(api.asOwner("PUT /rules", "").status()).isEqualTo(503);
+    assertThat(api.asOwner("PUT /facts/e?if_version=6", "n,t\n1,x\n").status()).isEqualTo(503);
     assertThat(
             api.call("POST //v1/peers/smelt/facts/e", api.tokens.ownerOfSmelt, "n,t")
                 .header("Location"))

@@ -65,18 +65,29 @@ final class Load {
     this.ifVersion = request.options().ifVersion();
   }
 
-  static void requireVersion(OptionalLong ifVersion, Snapshot latest) {
-    if (ifVersion.orElse(latest.version()) != latest.version()) {
-      throw new ConflictException(ifVersion.getAsLong(), latest.version());
+  /**
+   * The latest snapshot, if it has that version. A client takes a conflict to mean that its earlier
+   * attempt was saved, so one names only a version that could be acknowledged.
+   */
+  static Snapshot latestIfAt(OptionalLong ifVersion, Call call) {
+    Snapshot latest = call.latest();
+    if (ifVersion.orElse(latest.version()) == latest.version()) {
+      return latest;
     }
+    long acknowledged = await(call.copy().acknowledgedVersion());
+    if (acknowledged != ifVersion.getAsLong()) {
+      throw new ConflictException(ifVersion.getAsLong(), acknowledged);
+    }
+    return call.latest(); // The store checks the version again.
   }
 
   /** Blocks until it has an outcome, and returns the reply. */
   ObjectNode run() throws InterruptedException {
     RepeatedLines.sum(request, staging);
-    boolean needsRules = call.latest().version() == 0 && request.options().way() != WayIn.RULES;
+    Snapshot latest = latestIfAt(ifVersion, call);
+    boolean needsRules = latest.version() == 0 && request.options().way() != WayIn.RULES;
     if (request.isDryRun()) {
-      return judge(needsRules ? new EmptyPeer(staging.program()) : call.latest())
+      return judge(needsRules ? new EmptyPeer(staging.program()) : latest)
           .report()
           .put("dry_run", true);
     }
@@ -109,8 +120,10 @@ final class Load {
   private ObjectNode save() throws InterruptedException {
     Set<String> contended = new HashSet<>();
     for (int left = SPARE_ATTEMPTS; left > 0; ) {
+      Snapshot named = ifVersion.isPresent() ? latestIfAt(ifVersion, call) : null;
       try (WriteHold hold = contended.isEmpty() ? null : call.copy().holdWrites(contended)) {
-        return attempt(hold == null ? call.copy()::write : hold::write);
+        return attempt(
+            named == null ? call.latest() : named, hold == null ? call.copy()::write : hold::write);
       } catch (StaleException e) {
         left -= contended.addAll(e.relations()) ? 0 : 1;
       }
@@ -118,8 +131,8 @@ final class Load {
     throw Refusal.unavailable("the copies keep losing touch, and nothing was saved; send it again");
   }
 
-  private ObjectNode attempt(Function<Write, CompletableFuture<Long>> writer) {
-    Judged judged = judge(call.latest());
+  private ObjectNode attempt(Snapshot stored, Function<Write, CompletableFuture<Long>> writer) {
+    Judged judged = judge(stored);
     Comparison staged = judged.staged();
     ObjectNode report = judged.report();
     progress.begin(Phase.SAVING, report.path("added").asLong() + report.path("removed").asLong());
@@ -136,7 +149,6 @@ final class Load {
   private record Judged(Comparison staged, ObjectNode report) {}
 
   private Judged judge(Snapshot stored) {
-    requireVersion(ifVersion, stored);
     return Fuel.paidBy(turn, () -> mergeAndCheck(Staging.recording(stored)));
   }
 

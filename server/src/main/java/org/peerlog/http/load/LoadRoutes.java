@@ -170,7 +170,7 @@ public final class LoadRoutes {
 
   /** What is bound to be refused is refused before the rows are sent. */
   private static Staging stage(Call call, LoadOptions options, Program rules, LoadTurn turn) {
-    Load.requireVersion(options.ifVersion(), call.latest());
+    var _ = Load.latestIfAt(options.ifVersion(), call);
     return stage(call, rules, turn);
   }
 
