@@ -14,7 +14,7 @@ After writes were given up, the next write took the first of their numbers. So `
 | Skip with the first write | Not built. That write's `if_version` would name a version that is no longer the last, and a replica of 0.2.0 refuses entries of another epoch. |
 | **Empty entries, before the epoch opens, marked by the last bits of their epoch** | Chosen. Every release has made only odd epochs. Catch-ups, checkpoints and backups carry them unchanged. |
 
-The primary skips past the highest number in any node's note, in a conflict, or in a former copy's answer. If the owner signs and no note says how far the peer had got, as on two new machines, it skips a million.
+The primary skips past the highest number in any node's note, in a conflict, or in a former copy's answer. If the owner signs and no note says how far the peer had got, as on two new machines, it skips a million. So it does past a note from a witness, which has not seen every write ([B1171](bugs/B1171-numbers-above-a-witness-are-used-again.md)).
 
 ## What was wrong at first
 

@@ -23,12 +23,12 @@ If both of a peer's machines go back to snapshots, their notes go back too ([B60
 | the primary's node | stop every copy |
 | a replica's node | stop that replica, and keep a primary that has restarted waiting, which it could do by its silence anyway |
 
-So a replica that is read also asks its primary to leave a note.
+So a copy that is read asks the others to leave a note too. At first only a replica did ([B1170](bugs/B1170-witness-meets-only-the-replica.md)).
 
 ## What it costs
 
-- One frame of about 70 bytes for each version that a node reads of a peer, or three if it reads a replica. Reading the same version again costs none. Each new connection has one frame each way.
-- One small file at the witness for each copy that it has read, written with no sync.
+- Three frames of about 70 bytes for each version that a node reads of a peer, or five with three copies. Reading the same version again costs none. Each new connection has one frame each way.
+- One small file at the witness for each copy of a peer that it has read, written with no sync.
 - If no copy of a peer is serving, a restarted one waits 2 s, and up to 5 s while some node neither answers nor refuses. A copy whose partner is whole does not wait.
 - Wire version 18. A node of 0.2.0 is no witness, and leaves no note.
 
@@ -37,4 +37,4 @@ So a replica that is read also asks its primary to leave a note.
 - A write that no other node has read.
 - While every witness is off or cut off, the peer serves the past, and may use numbers again. It stops when one connects. To wait for them would let one member stop another.
 - A note that was sealed under a key that the node no longer has.
-- If only a replica was read, while its primary was down, and the witness returns after the pair has met, only that replica stops, and with it the writes.
+- A copy that was down during the read has left no note. If that is the primary, and the witness returns after the pair has met, only the replica stops, and with it the writes. If it is a replica, it stops only once its primary tells it.

@@ -18,6 +18,7 @@ import org.peerlog.process.Failures;
 import org.peerlog.release.Release;
 import org.peerlog.replication.Position;
 import org.peerlog.replication.Reached;
+import org.peerlog.replication.Status;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Snapshot;
@@ -25,9 +26,9 @@ import org.peerlog.transport.Links;
 import org.peerlog.value.Text;
 
 /**
- * Lets a node find out that its whole machine has gone back in time. When a query reads a copy, the
- * copy's node leaves a sealed note of what it has {@link Reached} with the query's origin. That
- * <em>witness</em> hands the note back whenever the two connect.
+ * Lets a node find out that its whole machine has gone back in time. When a query reads a peer,
+ * each copy's node leaves a sealed note of what it has {@link Reached} with the query's origin.
+ * That <em>witness</em> hands the note back whenever the two connect.
  *
  * <p>Invariant: a node believes only its own seal. So a witness can show a loss but can't invent
  * one, and by its silence it can delay a start by {@link #PATIENCE_MILLIS} at most.
@@ -130,6 +131,10 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
   private void noteRead(Peer peer, long version, int node) {
     if (!peer.livesOn(node) && witness(node).versionsRead.getOrDefault(peer.name(), 0L) < version) {
       owe(node, peer.name(), version);
+      // Each copy believes only its own seal, and may be the only one that the witness meets.
+      for (int other : peer.othersThan(self.node())) {
+        var _ = send(other, new WitnessFrame.ReadBy(peer.name(), node));
+      }
     }
   }
 
@@ -151,15 +156,14 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
     if (!(copies.hosted(peer) instanceof HostedCopy copy)) {
       return true;
     }
-    long placed = copy.status().filledUnderMillis();
-    if (!(copy.open(new Pin.Latest()) instanceof Reading.Ready(Snapshot latest))) {
+    // A replica has secured a version before its primary serves it, but shows it only afterwards.
+    Status status = copy.status();
+    if (!status.serving()
+        || !(copy.open(new Pin.Served(status.safeVersion()))
+            instanceof Reading.Ready(Snapshot safe))) {
       return false;
     }
-    if (copy.peer().primary() != self.node()) {
-      // A primary that serves stops on no word but its own.
-      var _ = send(copy.peer().primary(), new WitnessFrame.ReadBy(peer, node));
-    }
-    var note = seal(peer, latest.version(), latest.epoch(), placed);
+    var note = seal(peer, safe.version(), safe.epoch(), status.filledUnderMillis());
     return send(node, new WitnessFrame.Deposit(note));
   }
 
@@ -219,8 +223,9 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
       case WitnessFrame.ReadBy(Text name, int reader) -> {
         if (holds(node, name)
             && directory.get().node(reader) != null
-            && copies.hosted(name) instanceof HostedCopy copy) {
-          noteRead(copy.peer(), copy.status().version(), reader);
+            && copies.hosted(name) instanceof HostedCopy copy
+            && !copy.peer().livesOn(reader)) {
+          owe(reader, name, /* version= */ 0); // It has read none here.
         }
       }
     }

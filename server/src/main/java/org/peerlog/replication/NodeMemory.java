@@ -109,7 +109,7 @@ final class NodeMemory {
           remember(reached.withSpent(note.place().version())); // The directory forgets signatures.
         }
       } else if (!hasLostWrite() || note.place().version() > reached.place().version()) {
-        remember(keepingTheRest(note));
+        remember(keepingTheRest(note.asRecalled()));
         hasChanged = true;
       }
     }

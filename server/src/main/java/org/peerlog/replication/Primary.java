@@ -461,10 +461,9 @@ final class Primary extends Replicator {
   /** The last number that may have been given to a write. Others' word counts only so far. */
   private long spentVersion() {
     Reached own = memory.reached();
-    long claimed = Math.max(own.spentVersion(), own.rival().version());
+    long claimed = Math.max(own.spentVersion(), own.lastNumber(store, limits.unknownVersions()));
     for (Reconciliation each : reconciliations(_ -> true)) {
-      Reached theirs = each.partnerReached;
-      claimed = Math.max(claimed, Math.max(theirs.place().version(), theirs.rival().version()));
+      claimed = Math.max(claimed, each.partnerReached.lastNumber(store, limits.unknownVersions()));
     }
     if (stamping.isOnOwnersWord()
         && !knowsHowFarThePeerGot()

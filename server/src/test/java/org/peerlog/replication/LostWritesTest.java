@@ -121,6 +121,34 @@ class LostWritesTest {
     assertThat(latest(pair.replica)).containsExactly("kept");
   }
 
+  @ParameterizedTest(name = "at the primary: {0}; both went back: {1}")
+  @CsvSource({"true, true", "false, true", "true, false", "false, false"})
+  void aWitnessDoesNotKnowHowManyWritesWereLost(boolean atPrimary, boolean haveBothGoneBack) {
+    SimulatedNode noter = atPrimary ? pair.primary : pair.replica;
+    pair.save("kept");
+    Image old = noter.disk();
+    Reached oldNote = noter.reached;
+    pair.save("seen");
+    Reached witnessed = noter.reached;
+    pair.save("unseen 1", "unseen 2");
+    for (SimulatedNode node :
+        haveBothGoneBack ? List.of(pair.primary, pair.replica) : List.of(noter)) {
+      node.replaceDisk(old);
+      node.reached = oldNote;
+    }
+    noter.returnedNotes.add(witnessed);
+    pair.restartBoth(pair.primary.disk(), pair.replica.disk());
+    pair.settle();
+    if (haveBothGoneBack) {
+      pair.signToGoOn();
+    }
+    pair.restartBoth(pair.primary.disk(), pair.replica.disk());
+    pair.settle();
+    assertNoLoss();
+    assertThat(pair.replica.status().version())
+        .isEqualTo(haveBothGoneBack ? 3 + Pair.LIMITS.unknownVersions() : 4);
+  }
+
   @Test
   void aReplicasNoteDoesNotStopAServingPrimary() {
     pair.save("kept");

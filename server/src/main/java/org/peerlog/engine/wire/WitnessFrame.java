@@ -20,9 +20,9 @@ public sealed interface WitnessFrame {
   int MOST_NOTES = 0xFFFF;
 
   /**
-   * A place in a peer's log that was served.
+   * A place in a peer's log that is on two disks.
    *
-   * @param mac only the node that served it can make or check this
+   * @param mac only the node that noted it can make or check this
    */
   record Note(Text peer, long version, long epoch, long placedAtMillis, long mac) {
     public ByteWriter writeTo(ByteWriter out) {
@@ -45,7 +45,7 @@ public sealed interface WitnessFrame {
   /** All that the sender keeps for the receiver. It is sent on each new connection. */
   record Return(List<Note> notes) implements WitnessFrame {}
 
-  /** A replica asks its primary to leave a note with that node too. */
+  /** A copy that was read asks another to leave a note with that node too. */
   record ReadBy(Text peer, int node) implements WitnessFrame {}
 
   default byte[] encode() {
