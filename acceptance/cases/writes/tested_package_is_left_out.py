@@ -15,6 +15,7 @@ def case(acme: Member, trigger: bool) -> bool:
         "packages": [
             {"SPDXID": "SPDXRef-DOOR", "name": "DOOR"},
             {"SPDXID": "SPDXRef-PIN", "name": "PIN", "supplier": "Organization: rivet-co"},
+            {"SPDXID": "SPDXRef-LATCH", "name": "LATCH", "supplier": "Organization: rivet-co"},
         ],
         "files": [{"SPDXID": f"SPDXRef-{name}", "fileName": name} for name in ("LIB", "TEST")],
         "relationships": [
