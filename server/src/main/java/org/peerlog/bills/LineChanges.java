@@ -1,6 +1,7 @@
 package org.peerlog.bills;
 
 import static java.util.stream.Collectors.toCollection;
+import static org.peerlog.bills.Provenance.DESCRIBED;
 import static org.peerlog.bills.Provenance.FILES;
 
 import java.util.ArrayDeque;
@@ -86,10 +87,13 @@ final class LineChanges {
         && !given.gives(id)
         && stored.hasBill(id)
         && !stored.lists("product", id)
-        && stored
-            .billOf(id)
-            .map(provenance::sourcesOf)
-            .noneMatch(sources -> sources.contains(FILES) || sources.contains(id));
+        && !hasItsOwnDocument(id)
+        && stored.billOf(id).map(provenance::sourcesOf).noneMatch(all -> all.contains(FILES));
+  }
+
+  private boolean hasItsOwnDocument(String id) {
+    return provenance.importedLinesOf(id).anyMatch(Entry::isOwnDocument)
+        || provenance.whoSays(id, DESCRIBED).findAny().isPresent();
   }
 
   /** Of a stored line. */
@@ -129,7 +133,7 @@ final class LineChanges {
     if (!given.products().contains(id)) {
       return given.replacedLinesOf(id).filter(line -> !given.isOnlyOurs(line));
     }
-    return provenance.importedLinesOf(id).anyMatch(Entry::isOwnDocument)
+    return hasItsOwnDocument(id)
         ? given
             .replacedLinesOf(id)
             .filter(line -> !given.isOnlyOurs(line) && !provenance.sourcesOf(line).contains(id))
@@ -168,6 +172,9 @@ final class LineChanges {
     boolean hadBill = stored.hasBill(id);
     // Force settles a bill on which the sources disagreed, and takes no other from the files.
     boolean takesOver = hadBill && overruledIn(id).findAny().isPresent();
+    if (takesOver && !given.products().contains(id) && hasItsOwnDocument(id)) {
+      provenance.set(id, DESCRIBED, id, true);
+    }
     given
         .billAfter(id)
         .forEach(

@@ -7,7 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.bills.Import.Part;
 import org.peerlog.bills.Import.Product;
 import org.peerlog.client.Check;
@@ -35,6 +37,7 @@ final class NewNumbers {
   private final Set<String> renamedComponents = new ChargedNames();
   private final Set<String> bought = new ChargedNames();
   private String lastAssembly = "";
+  private @Nullable NumbersInDocuments documents;
 
   NewNumbers(Import request, NewBills given, StoredFacts stored, Remarks remarks) {
     this.request = request;
@@ -57,10 +60,11 @@ final class NewNumbers {
   }
 
   void check() {
-    if (!stored.isEmpty(request.tables().links()) || !stored.isEmpty(request.tables().parts())) {
-      compareWithStoredNames();
+    if (request.products().size() > 1
+        || !stored.isEmpty(request.tables().links())
+        || !stored.isEmpty(request.tables().parts())) {
+      compareWithKnownNames();
     }
-    compareWithOtherDocuments();
     remarks.object(
         Check.ASSEMBLIES,
         "These would be new products, and an audit by the stored number would still be of the old"
@@ -79,7 +83,7 @@ final class NewNumbers {
   }
 
   /** It takes one pass over the peer's bills and parts, and none if no number is new. */
-  private void compareWithStoredNames() {
+  private void compareWithKnownNames() {
     for (Product product : request.products()) {
       if (!stored.hasBill(product.id()) && !given.isListed(product.id())) {
         revisions.add(product.id(), product.name());
@@ -93,8 +97,15 @@ final class NewNumbers {
         .filter(id -> assumed.contains(id) || isNew(id))
         .forEach(id -> revisions.add(id, id));
     if (!revisions.isEmpty()) {
-      stored.rows(request.tables().links()).map(stored::line).forEach(this::compareWith);
+      stored
+          .rows(request.tables().links())
+          .map(stored::line)
+          .forEach(line -> compareWith(line, remarks::quote));
       stored.rows(request.tables().parts()).forEach(row -> compareWithListed(row[0].toString()));
+      if (request.products().size() > 1) {
+        // As if the other documents had come first.
+        given.lines().forEach(line -> compareWith(line, UnaryOperator.identity()));
+      }
     }
   }
 
@@ -104,30 +115,31 @@ final class NewNumbers {
         && (given.own().contains(id) || stored.usesOf(id).findAny().isEmpty());
   }
 
-  private void compareWith(Line line) {
+  private void compareWith(Line line, UnaryOperator<String> quote) {
     if (!line.assembly().equals(lastAssembly)) {
       lastAssembly = line.assembly();
-      compareWithAssembly(lastAssembly);
+      compareWithAssembly(lastAssembly, quote);
     }
     if (!assumed.isEmpty() && !given.isOwn(line)) {
       revisions
           .ofOnePart(line.part())
           .filter(assumed::contains)
+          .filter(id -> !documents().allBuy(id, line))
           .forEach(
               id ->
                   bought.add(
                       "%s beside %s"
-                          .formatted(id, remarks.quote(line.part() + " from " + line.supplier()))));
+                          .formatted(id, quote.apply(line.part() + " from " + line.supplier()))));
     }
   }
 
-  private void compareWithAssembly(String known) {
+  private void compareWithAssembly(String known, UnaryOperator<String> quote) {
     if (!products.isEmpty() && !given.gives(known) && !given.own().contains(known)) {
       Stream.concat(revisions.ofOneProduct(known), oneSlipFrom(known))
           .filter(given.products()::contains)
           .forEach(id -> renamedProducts.add(beside(id, known)));
     }
-    leavesLike(known).forEach(id -> renamedComponents.add(beside(id, known)));
+    leavesLike(known).forEach(id -> renamedComponents.add(id + " beside " + quote.apply(known)));
   }
 
   private Stream<String> oneSlipFrom(String known) {
@@ -150,34 +162,15 @@ final class NewNumbers {
     return revisions
         .ofOnePart(known)
         .filter(id -> !id.equals(known) && !given.products().contains(id))
-        .filter(id -> given.billAfter(id).findAny().isEmpty() && isNew(id));
+        .filter(id -> given.billAfter(id).findAny().isEmpty() && isNew(id))
+        .filter(id -> !documents().allHave(id, known));
   }
 
-  /** As if they had been imported first. Within one document, two components are two parts. */
-  private void compareWithOtherDocuments() {
-    Map<String, String> suppliers = new HashMap<>();
-    request
-        .products()
-        .forEach(
-            product ->
-                purchases(product).forEach(line -> suppliers.put(line.part(), line.supplier())));
-    for (Product product : request.products()) {
-      Set<String> boughtHere = purchases(product).map(Line::part).collect(toSet());
-      for (Part part : product.parts()) {
-        if (part.isMakerAssumed()
-            && !boughtHere.contains(part.id())
-            && suppliers.get(part.id()) instanceof String supplier) {
-          bought.add("%1$s beside %1$s from %2$s".formatted(part.id(), supplier));
-        }
-      }
+  private NumbersInDocuments documents() {
+    if (documents == null) {
+      documents = new NumbersInDocuments(request);
     }
-  }
-
-  private Stream<Line> purchases(Product product) {
-    return product.parts().stream()
-        .flatMap(part -> Stream.ofNullable(part.bill()))
-        .flatMap(bill -> bill.stream())
-        .filter(line -> !given.isOwn(line) && assumed.contains(line.part()));
+    return documents;
   }
 
   private String beside(String id, String known) {

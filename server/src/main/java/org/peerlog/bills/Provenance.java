@@ -33,7 +33,7 @@ public final class Provenance {
   /** The statement that a part of the peer's contains nothing. */
   public static final String EMPTY = "is empty";
 
-  /** The statement of a document that gives its product no line. */
+  /** The statement of a document that gives its product no line, or whose lines force replaced. */
   public static final String DESCRIBED = "is described";
 
   /** One row. Its line has no part if it is not about a line. */

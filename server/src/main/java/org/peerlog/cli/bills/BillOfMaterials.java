@@ -65,7 +65,10 @@ final class BillOfMaterials {
         graph.items(completeness.doubted()).stream().map(Item::key).collect(toSet());
     Set<Item> statedEmpty = graph.items(document.statedEmpty());
     Set<PartKey> describedElsewhere =
-        graph.items(completeness.describedElsewhere()).stream().map(Item::key).collect(toSet());
+        Stream.concat(graph.kept().stream(), graph.leftOut().stream())
+            .filter(Item::hasItsOwnDocument)
+            .map(Item::key)
+            .collect(toSet());
     statedEmpty.removeIf(
         item -> doubtedParts.contains(item.key()) || describedElsewhere.contains(item.key()));
     Set<Item> complete = graph.items(completeness.complete());

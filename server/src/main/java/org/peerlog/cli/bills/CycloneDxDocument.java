@@ -75,7 +75,6 @@ final class CycloneDxDocument {
   private final Set<String> nonParts = new HashSet<>();
   private final Set<String> onlyInsideExcluded = new HashSet<>();
   private final List<Component> excluded = new ArrayList<>();
-  private final Set<String> describedElsewhere = new HashSet<>();
   private final List<Entry> entries;
   private final List<Composition> compositions;
 
@@ -178,7 +177,6 @@ final class CycloneDxDocument {
             .flatMap(doubt -> doubt.subjects().stream())
             .filter(reference -> !nonParts.contains(reference))
             .collect(toSet()),
-        describedElsewhere,
         compositions.stream()
             .anyMatch(
                 each -> each.isDoubt() && each.subjects().isEmpty() && !each.hasVulnerabilities()),
@@ -219,6 +217,7 @@ final class CycloneDxDocument {
                 null,
                 null,
                 /* isCompanyUnknown= */ false,
+                /* hasItsOwnDocument= */ false,
                 null,
                 "",
                 List.of()));
@@ -244,10 +243,6 @@ final class CycloneDxDocument {
       throw Failure.badInput(
           "%s: two components have the bom-ref '%s'; give each its own".formatted(name, reference));
     }
-    if (reference != null
-        && list(node, "externalReferences").anyMatch(link -> "bom".equals(text(link, "type")))) {
-      describedElsewhere.add(reference);
-    }
     String company = manufacturer != null ? manufacturer : company(node, "supplier");
     return new Component(
         tidy(text(node, "name")),
@@ -258,6 +253,7 @@ final class CycloneDxDocument {
         company,
         publisher(node),
         company == null && (node.hasNonNull("manufacturer") || node.hasNonNull("supplier")),
+        list(node, "externalReferences").anyMatch(link -> "bom".equals(text(link, "type"))),
         quantity(node),
         unit(node),
         partsIn(node));

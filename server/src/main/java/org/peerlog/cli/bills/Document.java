@@ -32,6 +32,7 @@ record Document(
    * @param company its manufacturer, or else its supplier
    * @param publisher its publisher, or else its authors
    * @param isCompanyUnknown whether the document has a field for the company, and no name in it
+   * @param hasItsOwnDocument whether it links to one
    * @param quantity as it is written
    * @param unit of the quantity, or empty
    */
@@ -44,6 +45,7 @@ record Document(
       @Nullable String company,
       @Nullable String publisher,
       boolean isCompanyUnknown,
+      boolean hasItsOwnDocument,
       @Nullable String quantity,
       String unit,
       List<Component> components) {
@@ -61,6 +63,7 @@ record Document(
           company,
           null,
           isCompanyUnknown,
+          hasItsOwnDocument,
           quantity,
           unit,
           components);
@@ -71,16 +74,11 @@ record Document(
 
   /**
    * @param doubted components whose contents are called incomplete or unknown
-   * @param describedElsewhere components that link to a document of their own
    * @param hasGeneralDoubt whether it calls something incomplete without saying what
    * @param mayBeAnExcerpt as a report of vulnerabilities may be, which looks just like a bill
    */
   record Completeness(
-      Set<String> complete,
-      Set<String> doubted,
-      Set<String> describedElsewhere,
-      boolean hasGeneralDoubt,
-      boolean mayBeAnExcerpt) {}
+      Set<String> complete, Set<String> doubted, boolean hasGeneralDoubt, boolean mayBeAnExcerpt) {}
 
   /**
    * A name without the white space that a formatter or an editor has put around or into it, and

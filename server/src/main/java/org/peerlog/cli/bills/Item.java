@@ -59,6 +59,10 @@ final class Item {
     return component.isCompanyUnknown() && !namesItsMaker();
   }
 
+  boolean hasItsOwnDocument() {
+    return component.hasItsOwnDocument();
+  }
+
   PartKey key() {
     return new PartKey(id, maker);
   }

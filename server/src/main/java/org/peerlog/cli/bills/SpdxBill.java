@@ -145,7 +145,7 @@ final class SpdxBill {
         dependencies,
         packages.values().stream().filter(each -> notShipped.contains(each.reference())).toList(),
         statedEmpty,
-        new Completeness(Set.of(), doubted, Set.of(), false, false));
+        new Completeness(Set.of(), doubted, false, false));
   }
 
   /** SPDX allows them, but the library can't hold them. */
@@ -248,7 +248,7 @@ final class SpdxBill {
           DEV_TOOL_OF,
           TEST_TOOL_OF,
           TEST_OF ->
-          links.addTool(link.from);
+          links.addTool(link.from, link.to);
       default -> {} // It says nothing of what is in a part.
     }
   }
@@ -279,6 +279,7 @@ final class SpdxBill {
         maker,
         null,
         maker == null && (part.getOriginator().isPresent() || part.getSupplier().isPresent()),
+        /* hasItsOwnDocument= */ false,
         null,
         "",
         List.of());

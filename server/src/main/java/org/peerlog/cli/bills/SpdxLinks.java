@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,8 +22,10 @@ final class SpdxLinks {
   static final String UNKNOWN = "NOASSERTION";
 
   private final Set<String> packages;
-  private final Set<String> tools = new HashSet<>();
   private final Map<String, List<String>> contents = new LinkedHashMap<>();
+
+  /** By tool or test, what it builds or tests. */
+  private final Map<String, List<String>> tools = new HashMap<>();
 
   /** By file, the elements that contain it. */
   private final Map<String, List<String>> holders = new HashMap<>();
@@ -53,8 +54,8 @@ final class SpdxLinks {
     }
   }
 
-  void addTool(String element) {
-    tools.add(element);
+  void addTool(String tool, String subject) {
+    add(tools, tool, subject);
   }
 
   /**
@@ -63,13 +64,21 @@ final class SpdxLinks {
    * @return what only builds or tests the product, with all that only those lead to
    */
   Set<String> finish(String product) {
+    // That a test uses one file of a package does not make the package a tool.
+    Set<String> notShipped = reach(tools.keySet(), contents, _ -> true);
     usedFiles.forEach(
         (user, files) ->
             reach(files, holders, _ -> true).stream()
                 .filter(packages::contains)
                 .filter(holder -> !holder.equals(user) && !holder.equals(product))
                 .forEach(holder -> add(contents, user, holder)));
-    Set<String> notShipped = reach(tools, contents, _ -> true);
+    tools.forEach(
+        (tool, subjects) -> {
+          Set<String> used = new LinkedHashSet<>(contents.getOrDefault(tool, List.of()));
+          subjects.stream()
+              .filter(subject -> used.contains(subject) && !tools.containsKey(subject))
+              .forEach(notShipped::remove);
+        });
     Set<String> others = new LinkedHashSet<>(contents.keySet());
     others.removeAll(notShipped);
     others.add(product);

@@ -58,6 +58,7 @@ final class ImportedListings {
         forget(RAW, numberAt(removed));
       }
     }
+    removeRawPartsUsedAgain();
     if (List.of(BOM, PART, RAW).stream().anyMatch(name -> request.firstSectionOf(name) != null)) {
       mergeRaw(rows.soFar());
     }
@@ -68,6 +69,30 @@ final class ImportedListings {
     for (RowCursor given = upload.given(list); recorded.hasNext() && given.next(); ) {
       if (recorded.has(given.sortKey(1)) && !provenance.isFromFiles(list, numberAt(given))) {
         provenance.setFromFiles(list, numberAt(given), true);
+      }
+    }
+  }
+
+  /** A part that its documents have dropped stays raw only while nothing has it. */
+  private void removeRawPartsUsedAgain() {
+    RowSorter numbers = merged.newSorter();
+    for (RowCursor lines = upload.added(BOM); lines.next(); ) {
+      if (!request.isAnotherMember(lines.row()[2])) {
+        numbers.add(new Value[] {lines.row()[1]}, null);
+      }
+    }
+    for (RowCursor products = upload.added(PRODUCT); products.next(); ) {
+      numbers.add(new Value[] {products.row()[0]}, null);
+    }
+    var recorded = new KeyGroups(upload.snapshotBefore().all(Provenance.RELATION));
+    var rawByUpload = new KeyGroups(upload.given(RAW));
+    for (RowCursor used = numbers.sorted(); recorded.hasNext() && used.next(); ) {
+      if (recorded.has(used.sortKey(1))
+          && !rawByUpload.has(used.sortKey(1))
+          && !provenance.isFromFiles(RAW, numberAt(used))
+          && provenance.whoSays(numberAt(used), EMPTY).findAny().isEmpty()) {
+        rows.edits.remove(RAW, used.row());
+        provenance.retract(numberAt(used), RAW);
       }
     }
   }

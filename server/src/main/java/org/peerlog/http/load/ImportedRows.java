@@ -128,6 +128,11 @@ final class ImportedRows {
         }
         continue;
       }
+      if (inFiles.has(removed.sortKey(1))
+          && provenance.entriesOf(line).anyMatch(Entry::isOwnDocument)) {
+        // To change a product's lines is not to retire it.
+        provenance.set(assembly, Provenance.DESCRIBED, assembly, true);
+      }
       forget(line);
       if (document != null && !isNamed) {
         needForce(

@@ -107,6 +107,14 @@ class ImportedAuditTest extends ImportFixture {
   }
 
   @Test
+  void aLinkToAnotherDocumentCountsWithoutAReference() throws IOException {
+    Json frame = part("FRAME", pin());
+    frame.node.putArray("externalReferences").addObject().put("type", "bom");
+    frame.node.remove("bom-ref");
+    assertThat(refuses(door(frame))).contains("FRAME", "--skip-check incomplete");
+  }
+
+  @Test
   void aMemberInAnotherSpellingIsNotTakenForANonMember() throws IOException {
     assertThat(refuses(door(part("PIN").from("RivetCo")))).contains("--skip-check outside");
   }

@@ -89,6 +89,21 @@ class NewNumbersTest extends ImportFixture {
         .contains("LATCH beside LATCH from rivet-co");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"Cam-Shaft", "CAMSHAFT rev B", "Latch"})
+  void aLookAlikeInAnotherDocumentOfTheImportCountsToo(String name) throws IOException {
+    Json flap = product("FLAP", part("CAMSHAFT", latch()));
+    assertThat(refuses(flap, product("WING", part(name)).dependency(name)))
+        .contains(name + " beside");
+  }
+
+  @Test
+  void aRevisionMayAddALookAlikeBesideAPartThatItKeeps() throws IOException {
+    Json react = part("react", part("lodash").from("Forge"));
+    imports(product("APP", react));
+    imports(product("APP", react, part("@types/react"), part("@types/lodash")));
+  }
+
   @Test
   void anAccentThatFollowsItsLetterNamesTheSamePart() throws IOException {
     add("part B\u00dcGEL", "bom B\u00dcGEL PIN rivet-co 1");

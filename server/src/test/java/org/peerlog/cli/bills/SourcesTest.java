@@ -100,6 +100,36 @@ class SourcesTest extends ImportFixture {
   }
 
   @Test
+  void aProductKeepsItsDocumentThoughAForcedSyncChangesAllItsLines() throws IOException {
+    add("product DOOR");
+    Json wing = product("WING", part("LATCH").from("rivet-co"));
+    imports(wing);
+    acme.load(sync("product DOOR", "part WING", "bom WING PIN rivet-co 1").force(true));
+    assertThat(rows("product")).containsOnly("DOOR", "WING");
+    assertThat(refuses(wing)).contains("came from elsewhere");
+  }
+
+  @Test
+  void aProductKeepsItsDocumentThoughAForcedImportChangesAllItsLines() throws IOException {
+    imports(product("HINGE", pin()));
+    imports(product("DOOR", part("HINGE", pin().times(2))), "--force");
+    imports(product("DOOR", part("PIPE")));
+    acme.load(sync("product DOOR"));
+    assertThat(rows("bom")).contains("HINGE PIN rivet-co 2");
+    assertThat(rows("product")).containsOnly("DOOR", "HINGE");
+  }
+
+  @Test
+  void aDroppedPartLeavesRawWhenALoadedLineUsesIt() throws IOException {
+    imports(withEmptyGearbox());
+    imports(product("DOOR", pin()));
+    add("part WING", "bom WING PIN rivet-co 1");
+    assertThat(rows("raw")).containsOnly("GEARBOX");
+    add("bom WING GEARBOX acme 1");
+    assertThat(rows("raw")).isEmpty();
+  }
+
+  @Test
   void aForcedImportTakesOverNoBillThatItsRefusalDidNotList() throws IOException {
     add("part HINGE", "part GEAR", "bom HINGE PIN rivet-co 1", "bom GEAR LATCH rivet-co 1");
     imports(product("DOOR", part("HINGE", pin()), part("GEAR", part("CAM"))), "--force");

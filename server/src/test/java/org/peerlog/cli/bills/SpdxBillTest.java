@@ -104,6 +104,13 @@ class SpdxBillTest {
     assertThat(bill.lines()).containsOnly("DOOR HINGE acme 1", "HINGE PIN acme 1");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"PIN STATIC_LINK FILE", "PIN DEPENDS_ON HINGE"})
+  void aPackageIsNotLeftOutBecauseItsTestUsesIt(String link) {
+    read("", DESCRIBES, "PIN TEST_OF HINGE", link);
+    assertThat(bill.lines()).containsOnly("DOOR HINGE acme 1");
+  }
+
   @Test
   void aLinkToAFileLeadsToItsPackage() {
     read("", DESCRIBES, "PIN STATIC_LINK FILE");
