@@ -17,7 +17,7 @@ None of the rejected options was built or measured.
 
 The rest is four things: that the files do not give a row, that a document calls a part empty, that a product has a document with no lines, and whose bill is left when an import drops its last purchase. We first guessed that last one, and two older tests showed the guess wrong in both directions. Each is a row of `imported` with no part.
 No rule and no format changes, and a document of a82eeb51 keeps its lines, parts, product and suppliers with no migration. Its word that a part is empty was never recorded.
-We thought of adopting such rows at the first sync, but they can't be told from rows that the files have just dropped. So they count as the files', which errs towards a finding until the document is imported again.
+We thought of adopting such rows at the first sync, but they can't be told from rows that the files have just dropped. So they count as the files', and a sync of `raw` removes them. Without one they outlive their document's word, which is B1216.
 
 ## Where order still matters
 

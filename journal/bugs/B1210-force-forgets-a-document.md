@@ -1,10 +1,8 @@
 # B1210: `--force` for a product's last imported line takes it out of the portfolio
 
-- Status: open
+- Status: mended
 - Promises: P175, P177
-- Tests: writes/force_forgets_a_document.py
-- Kind: false-pass
-- Symptom: A forced sync or import that replaces every line of an imported product also takes it out of `product`, and the portfolio passes.
+- Tests: SourcesTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ WING is imported with one expired PIN. The files give that line another quantity
 ## Cause
 
 Only its lines recorded that a product has a document.
+
+## Fix
+
+Whatever replaces a product's own lines by force records that it `is described`. That row keeps its bill from being dropped, and makes its next document a later one.

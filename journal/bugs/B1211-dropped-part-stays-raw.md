@@ -1,10 +1,8 @@
 # B1211: a dropped part stays raw when a loaded line uses it
 
-- Status: open
+- Status: mended
 - Promises: P174
-- Tests: writes/dropped_part_stays_raw.py
-- Kind: false-pass
-- Symptom: A part that only an old revision called empty passes as raw in a bill that is loaded later.
+- Tests: SourcesTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ DOOR's first document calls GEARBOX empty, and its second lacks it. A load puts 
 ## Cause
 
 A dropped part stays raw while nothing has it. Only an import decided afresh.
+
+## Fix
+
+An upload that gives such a part a use takes it out of `raw`.

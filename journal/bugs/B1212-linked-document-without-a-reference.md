@@ -1,10 +1,8 @@
 # B1212: a link to another document is ignored without a `bom-ref`
 
-- Status: open
+- Status: mended
 - Promises: P178
-- Tests: writes/linked_document_without_a_reference.py
-- Kind: false-pass
-- Symptom: A component with a document of its own passes on a few nested lines, if it has no `bom-ref`.
+- Tests: ImportedAuditTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ It is B1026, with the optional `bom-ref` left out.
 ## Cause
 
 Such components were remembered by their references.
+
+## Fix
+
+The component itself says that it has a document.

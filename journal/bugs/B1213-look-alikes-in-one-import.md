@@ -1,10 +1,8 @@
 # B1213: documents that are imported together are not compared
 
-- Status: open
+- Status: mended
 - Promises: P178
-- Tests: writes/look_alikes_in_one_import.py
-- Kind: false-pass
-- Symptom: A respelt assembly, or a bought part with no maker, passes if the other spelling comes in the same import.
+- Tests: NewNumbersTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ WING's GEARBOX holds an expired PIN, and DOOR has an empty `Gear-Box`. In turn, 
 ## Cause
 
 New numbers were compared with stored lines, and with other documents only for the maker of the exact number.
+
+## Fix
+
+The other documents' lines pass through the same comparison as the stored ones.

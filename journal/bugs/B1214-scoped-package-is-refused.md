@@ -1,10 +1,8 @@
 # B1214: a revision that adds `@types/react` beside `react` is refused
 
-- Status: open
+- Status: mended
 - Promises: P173
-- Tests: writes/scoped_package_is_refused.py
-- Kind: operations
-- Symptom: A document that adds a scoped package beside its namesake needs `--skip-check`.
+- Tests: NewNumbersTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ a82eeb51 took it. `@types/lodash` with no author, beside a `lodash` that has one
 ## Cause
 
 The comparison with stored names ignored that the document itself lists both.
+
+## Fix
+
+There is no objection if every document that has the new number has the known part too, since their audits reach it. A document with only the new one is still refused.

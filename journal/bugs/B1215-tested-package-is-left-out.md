@@ -1,10 +1,8 @@
 # B1215: an SPDX package is left out because its own test links it
 
-- Status: open
+- Status: mended
 - Promises: P173
-- Tests: writes/tested_package_is_left_out.py
-- Kind: false-pass
-- Symptom: In an SPDX list of packages, one that its test links or depends on is dropped in silence.
+- Tests: SpdxBillTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A test is `TEST_OF` the expired PIN, and links one of its files. PIN is left out
 ## Cause
 
 All that only tests and tools lead to was left out, even what they test.
+
+## Fix
+
+What a tool both serves and uses is not left out for that, and neither is a package of which it only uses a file.

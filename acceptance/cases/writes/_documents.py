@@ -28,5 +28,3 @@ def imports(member: Member, *documents: Json) -> bool:
     return member.command("import", *member.files(texts))
 
 
-PIN = part("PIN", "rivet-co")
-LATCH = part("LATCH", "rivet-co")
