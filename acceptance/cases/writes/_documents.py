@@ -26,5 +26,3 @@ def product(name: str, *parts: Json, empty: str | None = None) -> Json:
 def imports(member: Member, *documents: Json) -> bool:
     texts = {f"{number}.json": json.dumps(each) for number, each in enumerate(documents)}
     return member.command("import", *member.files(texts))
-
-
