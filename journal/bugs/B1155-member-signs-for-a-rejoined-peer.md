@@ -1,0 +1,17 @@
+# B1155: a member can sign records as a peer that has rejoined
+
+- Status: open
+- Promises: P111, P85
+- Tests: access/member_signs_for_a_rejoined_peer.py
+- Kind: security
+- Symptom: A node that names a removed peer in its renewal can sign as that peer after it rejoins.
+
+## How it showed
+
+An independent test of the fixes of rights found it at d8cb371a.
+
+Acme is removed. A rival renews its node with `--peers rival,acme`, and acme rejoins on other nodes. An invented audit of acme, signed with the rival's key, passes `verify --offline`.
+
+## Cause
+
+A removed peer got no standby's mark, and a rejoining one no `unplaced-key` line.
