@@ -1,5 +1,6 @@
 // What has changed between two audits.
 
+import { recordedFindings } from "../portfolio/findings.js";
 import { Answer } from "../answer/answer.js";
 import { Table } from "../answer/table.js";
 import { missingList } from "../answer/verdict.js";
@@ -121,8 +122,7 @@ function describe(record, isLive) {
 
 /** Never green: anyone can write a record, and only the peers can confirm that it is a pass. */
 function completeNotice({ form, columns, rows }, facts) {
-  const result = columns.indexOf("Result");
-  const findings = form ? rows.filter((row) => row[result] === "finding").length : 0;
+  const findings = form ? recordedFindings({ columns, rows }) : 0;
   return findings
     ? notice("alert", `Complete, with ${count(findings, "finding")}.`, facts)
     : notice("plain", "Complete.", facts);
@@ -132,7 +132,13 @@ function question({ peer, query, form = "", parameters }) {
   return line([peer, query, form, ...byName(parameters)]);
 }
 
-function comparison(earlier, later) {
+function comparison(earlier, whole) {
+  // A form's record of an earlier release lacks the last columns.
+  const cut = (cells) => cells.slice(0, earlier.columns.length);
+  const later =
+    earlier.form && earlier.form === whole.form && earlier.columns.length
+      ? { ...whole, columns: cut(whole.columns), rows: whole.rows.map(cut) }
+      : whole;
   if (JSON.stringify(earlier.columns) !== JSON.stringify(later.columns)) {
     return notice(
       "bad",

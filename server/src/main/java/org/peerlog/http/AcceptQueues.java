@@ -7,9 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -39,14 +37,6 @@ final class AcceptQueues extends ChannelInboundHandlerAdapter {
    */
   AcceptQueues(ServerBootstrap server) {
     this.server = server;
-  }
-
-  /** Sockets that share a port would also share it, silently, with another node of this user. */
-  static void requireUnused(String host, int port) throws IOException {
-    try (var trial = new Socket()) {
-      trial.setReuseAddress(true);
-      trial.bind(new InetSocketAddress(host, port));
-    }
   }
 
   @Override

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -73,7 +72,7 @@ class LoadRoutesTest {
   }
 
   @Test
-  void aDryRunCountsAndShowsWhatALoadThenChanges() throws IOException {
+  void aDryRunCountsAndShowsWhatALoadThenChanges() throws Exception {
     Load load =
         Load.of(
             out -> {
@@ -81,8 +80,12 @@ class LoadRoutesTest {
               out.row(2, 2L, "two");
               out.row(3, 2L, "two");
             });
-    var changes =
-        new LoadReport.Relation(2, 1, 1, List.of(List.of(2L, "two")), List.of(List.of(1L, "one")));
+    var changes = new LoadReport.Relation(2, 1, 1, List.of(List.of(2L, "two")), List.of());
+    assertThat(
+            api.asOwner("PUT /facts/e?dry_run=true", "n,t\n2,two")
+                .json()
+                .at("/relations/e/sample_removed"))
+        .hasToString("[[1,\"one\"]]");
     LoadReport dry = client.load(load.dryRun(true));
     assertThat(List.of(dry.dryRun(), dry.version())).containsExactly(true, 7L);
     assertThat(dry.relations()).containsEntry("e", changes);

@@ -74,7 +74,9 @@ class ConsolePortfolioIT extends ConsoleFixture {
       var _ = console.export("audit record", downloads.resolve("later"));
       assertThat(console.find(".changes li")).hasCount(0);
     } finally {
-      cluster.owner("northforge").write(new Changes().remove("revoked", revocation));
+      cluster
+          .owner("northforge")
+          .write(new Changes().remove("revoked", revocation).allowRemovals());
     }
     console.page().reload();
     assertThat(console.find(".changes li")).hasText(Pattern.compile("^resolved TI-FLASH"));
