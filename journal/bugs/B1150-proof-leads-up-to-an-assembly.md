@@ -1,10 +1,8 @@
 # B1150: a proof shows which assembly a part goes into
 
-- Status: open
+- Status: mended
 - Promises: P78, P80, P104
-- Tests: access/proof_leads_up_to_an_assembly.py
-- Kind: security
-- Symptom: Under a member's own rules, a proof can show a private assembly or supplier.
+- Tests: ExposureTest, access/proof_leads_up_to_an_assembly.py
 
 ## How it showed
 
@@ -15,3 +13,7 @@ Acme exports `flies(P) :- bom(A, P, _, _), certified(A).` A rival asks why a par
 ## Cause
 
 `Exposure` called a variable harmless if it stood in any column that some rule exports. The standard rules export every column of `bom` and `outside`, though only to a caller that names the assembly.
+
+## Fix
+
+A variable of a private atom is harmless only if a readable rule gives that very row (`Subsumption`), under a mode that the proof's head already fills, and no other private fact has picked the value out. The standard rules' proofs are unchanged.

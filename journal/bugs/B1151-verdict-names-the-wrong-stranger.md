@@ -1,10 +1,8 @@
 # B1151: a verdict quotes a private name, and withholds a public one
 
-- Status: open
+- Status: mended
 - Promises: P78, P138
-- Tests: access/verdict_names_the_wrong_stranger.py
-- Kind: security
-- Symptom: Under a member's own rules, `unknown_peer` can quote a private value, or name the member in place of a mistyped supplier.
+- Tests: ExposureTest, access/verdict_names_the_wrong_stranger.py
 
 ## How it showed
 
@@ -15,3 +13,7 @@ With `vetted(P) :- contract(P, S), check(S, P).` and an exported `check(S, P) :-
 ## Cause
 
 `Exposure` took a name in an exported head for the caller's own, and kept its result by the called relation alone.
+
+## Fix
+
+`Exposure` follows a secret into the local relations that it is passed to, and judges only the rules under the calling relation. A name that a rule hands to another member is that member's to show.

@@ -1,10 +1,8 @@
 # B1152: an audit of a true bill is taken for a sweep
 
-- Status: open
+- Status: mended
 - Promises: P70
-- Tests: access/honest_audit_is_taken_for_a_sweep.py
-- Kind: operations
-- Symptom: A maker whose own rules certify parts from its own table denies an auditor for a day, after 5,000 of them.
+- Tests: SweepTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A maker adds `certified(P) :- stock(P).` A buyer of 12,000 such parts asks which
 ## Cause
 
 `PartNumbers` looked only in the standard tables.
+
+## Fix
+
+It follows the rules of `certified`, `certificate_of`, `makes` and `component` to the tables from which they take the number. Such a table counts if an index begins with that column.

@@ -2,9 +2,9 @@
 
 - Status: open
 - Promises: P28
-- Tests: access/read_facts_are_not_counted.py
+- Tests: NoninterferenceTest
 - Kind: answer
-- Symptom: `facts_read` is too low, down to 0, if a lookup uses only the column after its key.
+- Symptom: `facts_read` leaves out a lookup of a part's suppliers in `bom`, since its count would tell which parts a member buys.
 
 ## How it showed
 
@@ -15,3 +15,7 @@ An independent test of the fixes of rights found it at d8cb371a.
 ## Cause
 
 The fix of B622 counted every skip scan as no facts, and not only the two in the standard rules.
+
+## Fix
+
+In part. Only the skip scan of `bom` for a part's suppliers is left out, which is all that B622 needs. There P28 and P104 can't both hold: a true count tells a rival which parts a member buys, and the secret was put first.

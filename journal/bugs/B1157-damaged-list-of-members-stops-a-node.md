@@ -1,10 +1,8 @@
 # B1157: one bad byte in `members.txt` stops a node
 
-- Status: open
+- Status: mended
 - Promises: P38
-- Tests: access/damaged_list_of_members_stops_a_node.py
-- Kind: crash
-- Symptom: A node does not start if a bit of `members.txt` has flipped.
+- Tests: KnownMembersTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ One bit is flipped in the file, which the node writes itself. The node exits wit
 ## Cause
 
 `KnownMembers` allowed for a damaged line, but read the file strictly.
+
+## Fix
+
+A bad byte spoils only its line. If the line's digest is still that of the placement, the key is written again from it.

@@ -19,6 +19,6 @@ A rival asks `status@acme` of a third party's fastener. `facts_read` is 1 if acm
 
 ## Fix
 
-In part. A skip scan, which wants only an index's keys, counts as no facts. That is how those two rules look, so the count no longer shows what a member buys or how often it uses a part.
+In part. A skip scan of `bom` for a part's suppliers counts as no facts. That is how those two rules look, so the count no longer shows what a member buys or how often it uses a part.
 
 Other reads of private facts still count, since the interface defines `facts_read` as all peers' stored facts fetched. Rounding would not help: a query can add known reads until the count tips over.

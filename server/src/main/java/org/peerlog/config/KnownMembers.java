@@ -2,6 +2,8 @@ package org.peerlog.config;
 
 import static java.util.stream.Collectors.joining;
 
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -35,7 +37,7 @@ final class KnownMembers {
   /** Learns of new members, and returns those for whom another key has signed, or none. */
   static Set<String> withUnknownOwners(Path nodeFolder, Register register) {
     Path file = nodeFolder.resolve(FILE);
-    String saved = Files.exists(file) ? TextFiles.read(file) : "";
+    String saved = Files.exists(file) ? read(file) : "";
     Map<String, Known> known = new TreeMap<>();
     for (String line : saved.lines().filter(line -> !line.isBlank()).toList()) {
       String[] words = (line.strip() + "  ").split(" ", -1); // A damaged line matches no key.
@@ -72,14 +74,20 @@ final class KnownMembers {
     return unknown;
   }
 
+  /** A damaged byte spoils only its own line. */
+  private static String read(Path file) {
+    try {
+      return new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+    } catch (IOException e) {
+      throw new ConfigException("cannot read " + file + ": " + e.getMessage(), e);
+    }
+  }
+
   private static void learn(Placement placement, Map<String, Known> known) {
     Known before = known.get(placement.peer());
     String digest = KnownOwners.digestOf(placement);
-    if (before != null && before.digest.equals(digest)) {
-      return;
-    }
     String owner = Keys.fingerprint(placement.owner());
-    if (before != null) {
+    if (before != null && !before.digest.equals(digest)) {
       placement.checkSignature();
       if (!before.owner.equals(owner)) {
         throw new TrustException("its owner's key is now " + owner);

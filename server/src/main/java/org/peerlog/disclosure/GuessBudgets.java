@@ -58,6 +58,16 @@ public final class GuessBudgets implements Guesses {
         });
   }
 
+  @Override
+  public void forgive(Peer asker, Peer maker, int numberHash) {
+    budgets.computeIfPresent(
+        new Pair(asker.name(), maker.name()),
+        (_, budget) -> {
+          budget.misses.remove(numberHash);
+          return budget;
+        });
+  }
+
   /** The members whose guesses this maker's copy is refusing. */
   public List<Text> sweepersAt(Peer maker) {
     return budgets.keySet().stream()

@@ -3,6 +3,7 @@ package org.peerlog.language;
 import static java.util.stream.Collectors.toCollection;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,6 +14,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Expression;
 import org.peerlog.language.ast.Literal;
 import org.peerlog.language.ast.Literal.Aggregate;
@@ -27,15 +29,19 @@ import org.peerlog.memory.Fuel;
  * Which values in a program's rules a proof or a verdict may show to one reader. It is a taint
  * analysis. A column is <i>exposed</i> if the reader may call its relation, or if a rule copies it
  * into an exposed column, as {@code source} does with the parts of a private bill. Any other column
- * is secret, and so is what a rule joins to it.
+ * is secret, and so is what a rule joins to it. A proof shows how values are related, so it is held
+ * to more: the reader must be able to get that very row, from what the proof has told it.
  */
 public final class Exposure {
   private final Program program;
   private final Predicate<String> isReadable;
   private final Map<String, BitSet> exposed = new HashMap<>();
 
-  /** The relations that some rule calls at a peer whose name is secret. */
-  private final Set<String> calledBySecretName = new HashSet<>();
+  /** The columns in which one of the program's own rules may pass a secret to a relation. */
+  private final Map<String, BitSet> givenSecrets = new HashMap<>();
+
+  /** The readable relations' rules, by the first private relation that each reads. */
+  private final Map<String, List<Rule>> exporters = new HashMap<>();
 
   /**
    * @param isReadable whether the reader may call one of the program's relations
@@ -57,22 +63,48 @@ public final class Exposure {
         }
       }
     }
-    program.relations().forEach(relation -> relation.rules().forEach(this::findSecretCallees));
+    changed.addAll(program.relations());
+    while (changed.poll() instanceof Relation relation) {
+      relation.rules().forEach(rule -> changed.addAll(passSecrets(rule)));
+    }
+    program.relations().stream()
+        .filter(relation -> isReadable.test(relation.name()))
+        .forEach(relation -> relation.rules().forEach(this::noteExporter));
   }
 
-  /** Whether the name after the {@code @} is exposed in every call of that relation. */
-  public boolean showsCalleeOf(String relation) {
-    return !calledBySecretName.contains(relation);
+  /**
+   * Whether the name after the {@code @} is exposed wherever those relations, or the local ones
+   * under them, call that one. A caller that the program lacks stands for any.
+   */
+  public boolean showsCalleeOf(List<String> callers, String relation) {
+    var waiting = new ArrayDeque<Relation>();
+    for (String name : callers) {
+      waiting.addAll(
+          program.relation(name) instanceof Relation known ? List.of(known) : program.relations());
+    }
+    Set<String> seen = new HashSet<>();
+    while (waiting.poll() instanceof Relation caller) {
+      for (Rule rule : seen.add(caller.name()) ? caller.rules() : List.<Rule>of()) {
+        for (Atom atom : atomsOf(rule)) {
+          if (localRelation(atom) instanceof Relation local) {
+            waiting.add(local);
+          } else if (atom.peer() instanceof Term.Variable name
+              && FormRelations.writtenName(atom.relation()).equals(relation)
+              && !exposedVariables(rule).contains(name.name())) {
+            return false;
+          }
+        }
+      }
+    }
+    return true;
   }
 
   /** The places in the body of the literals that would show a secret which the head does not. */
   public BitSet revealingLiterals(Rule rule) {
     Set<String> harmless = withEquals(rule, variables(rule.head()));
+    harmless.addAll(exportedBeside(rule, harmless));
     Set<String> secret = new HashSet<>();
     for (Literal literal : rule.body()) {
-      if (literal instanceof Atom atom && isPrivate(atom)) {
-        variables(atom, column -> isExposed(atom, column)).forEach(harmless::add);
-      }
       if (literal.atoms().anyMatch(this::isPrivate)) {
         variables(literal).forEach(secret::add);
       }
@@ -86,20 +118,86 @@ public final class Exposure {
     return revealing;
   }
 
-  private void findSecretCallees(Rule rule) {
-    Set<String> shown = shownByHead(rule);
+  private void noteExporter(Rule rule) {
+    atomsOf(rule).stream()
+        .filter(this::isPrivate)
+        .findFirst()
+        .ifPresent(
+            first -> exporters.computeIfAbsent(first.relation(), _ -> new ArrayList<>()).add(rule));
+  }
+
+  /**
+   * The variables whose values a readable rule gives to one who has the known ones, and that no
+   * other private fact has picked out.
+   */
+  private Set<String> exportedBeside(Rule rule, Set<String> known) {
+    Set<String> given = new HashSet<>();
+    for (String name : atomsOf(rule).stream().map(Atom::relation).distinct().toList()) {
+      for (Rule exporter : exporters.getOrDefault(name, List.of())) {
+        if (Subsumption.of(exporter, rule.body()) instanceof Subsumption(var head, var matched)
+            && localRelation(exporter.head()) instanceof Relation relation
+            && relation.modes().accept(i -> names(head.get(i)).allMatch(known::contains))) {
+          Set<String> more =
+              head.stream().flatMap(Exposure::names).collect(toCollection(HashSet::new));
+          rule.body().stream()
+              .filter(
+                  each -> !matched.contains(each) && positiveAtoms(each).anyMatch(this::isPrivate))
+              .flatMap(Exposure::variables)
+              .forEach(more::remove);
+          given.addAll(more);
+        }
+      }
+    }
+    return given;
+  }
+
+  private Set<String> exposedVariables(Rule rule) {
     Set<String> secret = new HashSet<>();
     Set<String> readable = new HashSet<>();
+    BitSet inputs = givenSecrets.getOrDefault(rule.head().relation(), new BitSet());
+    Set<String> passed = variables(rule.head(), inputs::get).collect(toCollection(HashSet::new));
     for (Atom atom : rule.body().stream().flatMap(Exposure::positiveAtoms).toList()) {
       variables(atom, column -> isExposed(atom, column)).forEach(readable::add);
       variables(atom, column -> !isExposed(atom, column)).forEach(secret::add);
-    }
-    shown.addAll(withEquals(rule, readable.stream().filter(name -> !secret.contains(name))));
-    for (Atom atom : rule.body().stream().flatMap(Literal::atoms).toList()) {
-      if (atom.peer() instanceof Term.Variable name && !shown.contains(name.name())) {
-        calledBySecretName.add(FormRelations.writtenName(atom.relation()));
+      if (localRelation(atom) instanceof Relation table && table.rules().isEmpty()) {
+        variables(atom, column -> isExposed(atom, column)).forEach(passed::remove);
       }
     }
+    readable.removeAll(secret);
+    variables(rule.head(), column -> isExposed(rule.head(), column)).forEach(readable::add);
+    return withEquals(rule, readable.stream().filter(name -> !passed.contains(name)));
+  }
+
+  /** Returns the relations for which that is news. */
+  private List<Relation> passSecrets(Rule rule) {
+    Set<String> shown = exposedVariables(rule);
+    List<Relation> told = new ArrayList<>();
+    for (Atom atom : atomsOf(rule)) {
+      if (localRelation(atom) instanceof Relation callee) {
+        BitSet columns = givenSecrets.computeIfAbsent(callee.name(), _ -> new BitSet());
+        int before = columns.cardinality();
+        for (int i = 0; i < atom.arguments().size(); i++) {
+          if (atom.arguments().get(i) instanceof Term.Variable each
+              && !each.isAnonymous()
+              && !shown.contains(each.name())) {
+            columns.set(i);
+          }
+        }
+        if (columns.cardinality() > before) {
+          told.add(callee);
+        }
+      }
+    }
+    return told;
+  }
+
+  private @Nullable Relation localRelation(Atom atom) {
+    return atom.peer() == null ? program.relation(atom.relation()) : null;
+  }
+
+  private static List<Atom> atomsOf(Rule rule) {
+    Fuel.spend(rule.body().size(), 0);
+    return rule.body().stream().flatMap(Literal::atoms).toList();
   }
 
   /** Returns whether that is news. */

@@ -44,6 +44,17 @@ class KnownMembersTest {
   }
 
   @Test
+  void aDamagedKeyIsRepairedFromThePlacementThatWasLastAccepted() throws IOException {
+    Path file = node.resolve(KnownMembers.FILE);
+    byte[] whole = Files.readAllBytes(file);
+    byte[] damaged = whole.clone();
+    damaged[20] = (byte) 0xff;
+    Files.write(file, damaged);
+    assertThat(KnownMembers.withUnknownOwners(node, first)).isEmpty();
+    assertThat(file).hasBinaryContent(whole);
+  }
+
+  @Test
   void theKnownKeyMustHaveSignedThePlacementThatNamesIt() {
     var forged =
         new Placement(

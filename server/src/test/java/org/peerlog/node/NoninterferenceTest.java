@@ -140,6 +140,22 @@ class NoninterferenceTest {
   }
 
   @Test
+  void theLinesOfABillCountAsFactsRead() throws Exception {
+    assertThat(askOwner("?- bom($p, P, _, _).", "HIDDEN-JET")).contains("\"facts_read\":4,");
+  }
+
+  @Test
+  @KnownBug(id = "B1156", cause = "the count would tell a rival which parts a member buys")
+  void theSuppliersOfAPartCountAsFactsRead() throws Exception {
+    assertThat(askOwner("?- bom(_, $p, S, _).", "BOLT")).contains("\"facts_read\":1,");
+  }
+
+  private static String askOwner(String query, String part) throws Exception {
+    String request = "{\"query\": \"%s\", \"parameters\": {\"p\": \"%s\"}}".formatted(query, part);
+    return one.send("acme", one.cluster.peer("acme").ownerToken(), "POST /query", request);
+  }
+
+  @Test
   void aLoadersDryRunIsLogged() throws Exception {
     String loader =
         one.cluster

@@ -29,12 +29,30 @@ class SweepTest {
       """;
   private static final String AUDIT = "?- source(\"TOP\", P, M), status@M(P, S).";
 
+  private static final String UNCERTIFIED =
+      "?- source@%s(\"TOP\", P, M), status@M(P, S), S != certified.";
+
   private static LocalConsortium consortium;
 
   @BeforeAll
   @Timeout(120)
   static void found(@TempDir Path folder) throws Exception {
-    consortium = new LocalConsortium(folder, "acme", "a", "b", "c", "d", "patient", "buyer", "sly");
+    consortium =
+        new LocalConsortium(
+            folder,
+            "acme",
+            "a",
+            "b",
+            "c",
+            "d",
+            "patient",
+            "buyer",
+            "sly",
+            "careless",
+            "customer",
+            "sloppy",
+            "stockist",
+            "fitter");
     var bills = new Changes().add("outside", "Stickwell");
     for (int i = 0; i < 500; i++) {
       bills.add("part", number(197 * i)).add("bom", number(197 * i), "SECRET-" + i, "Stickwell", 1);
@@ -96,6 +114,47 @@ class SweepTest {
     List<List<Object>> rows = withBillOf("sly", 20_000).ask(AUDIT).rows();
     assertThat(rows.stream().filter(row -> row.toString().contains("SECRET")).count())
         .isLessThan(50);
+  }
+
+  @Test
+  void numbersThatAMakersOwnRulesCertifyAreNotWrong() throws Exception {
+    var stock = new Changes().add("bom", "KIT", number(0), "stockist", 1);
+    var bill = new Changes();
+    for (int i = 0; i < 6000; i++) {
+      stock.add("stock", number(i));
+      bill.add("bom", "TOP", number(i), "stockist", 1);
+    }
+    PeerClient maker = consortium.cluster.owner("stockist");
+    maker.installRules(StandardRules.text() + ".decl stock(part: text). certified(P) :- stock(P).");
+    maker.write(stock);
+    PeerClient fitter = consortium.cluster.owner("fitter");
+    fitter.installRules(StandardRules.text());
+    fitter.write(bill);
+    assertThat(fitter.ask(UNCERTIFIED.formatted("fitter")).outcome())
+        .isInstanceOf(Outcome.Complete.class);
+  }
+
+  @Test
+  void anotherMembersWrongBillIsNotChargedToAQueryThatIsNoWalk() throws Exception {
+    var _ = withBillOf("careless", 4000);
+    PeerClient customer = consortium.cluster.auditor("customer");
+    for (int round = 1; round <= 4; round++) {
+      assertThat(customer.ask(UNCERTIFIED.formatted("careless")).outcome())
+          .isInstanceOf(Outcome.Complete.class);
+      var next = new Changes();
+      for (int i = 4000 * round; i < 4000 * (round + 1); i++) {
+        next.remove("bom", "TOP", number(i - 4000), "acme", 1)
+            .add("bom", "TOP", number(i), "acme", 1);
+      }
+      consortium.cluster.owner("careless").write(next);
+    }
+  }
+
+  @Test
+  @KnownBug(id = "B1153", cause = "a maker cannot tell the origin's rules from its query")
+  void theOriginsOwnWrongBillIsNotChargedToAQueryThatIsNoWalk() throws Exception {
+    assertThat(withBillOf("sloppy", 6000).ask(UNCERTIFIED.formatted("sloppy")).outcome())
+        .isInstanceOf(Outcome.Complete.class);
   }
 
   private static void assertAuditsAreComplete() throws Exception {

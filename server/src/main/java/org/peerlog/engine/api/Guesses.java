@@ -15,4 +15,7 @@ public interface Guesses {
    * @param numberHash the same for the same number, which is counted once
    */
   default void countMiss(Peer asker, Peer maker, int numberHash) {}
+
+  /** Takes back a miss, if it was counted, whose number has turned out to be in a bill. */
+  default void forgive(Peer asker, Peer maker, int numberHash) {}
 }

@@ -154,7 +154,9 @@ public final class Exports {
             || peer.isAskedByOwner()
             || peer.secrets()
                 .toOrigin(relation -> isExportedTo(peer, relation, peer.query.origin))
-                .showsCalleeOf(FormRelations.writtenName(goal.relation()))
+                .showsCalleeOf(
+                    FormRelations.writtenNames(caller.goal().relation()),
+                    FormRelations.writtenName(goal.relation()))
         ? new Missing(
             name,
             Missing.Reason.UNKNOWN_PEER,

@@ -271,7 +271,7 @@ class Interpreter {
   private Page counted(Branch branch, Page page, boolean isFirst, Output out) {
     var lookup = (Step.Lookup) branch.step();
     usage.fuel += LOOKUP_FUEL;
-    usage.read(page, branch.distinct());
+    usage.read(page, Usage.isUncounted(lookup.index(), branch.distinct()));
     usage.noteOwnRead(out.plan, lookup.index().relation(), isFirst ? 1 : 0, page.rows());
     return page;
   }

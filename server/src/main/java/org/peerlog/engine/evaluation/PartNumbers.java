@@ -1,22 +1,38 @@
 package org.peerlog.engine.evaluation;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.peerlog.language.FormRelations;
+import org.peerlog.language.Program;
 import org.peerlog.language.ast.Declaration;
 import org.peerlog.language.ast.Index;
+import org.peerlog.language.ast.Literal;
 import org.peerlog.language.ast.Modes;
 import org.peerlog.language.ast.Relation;
+import org.peerlog.language.ast.Rule;
+import org.peerlog.language.ast.Term;
 import org.peerlog.plan.Goal;
 import org.peerlog.store.Page;
 import org.peerlog.value.Value;
 
-/** The part numbers that a peer answers for, by its standard tables. */
+/** The part numbers that a peer answers for. */
 public final class PartNumbers {
   private static final Set<String> ASKED_BY_NUMBER =
       Set.of("source", "component", "status", "certified", "certificate_of", "evidence", "makes");
   private static final List<String> LED_BY_NUMBER = List.of("part", "bom", "raw", "certificate");
   private static final int SUPPLIER_IN_BOM = 2;
+
+  /** Their rules may take numbers from a member's own tables. */
+  private static final List<String> CLAIM_A_NUMBER =
+      List.of("certified", "certificate_of", "makes", "component");
+
+  private record Column(String relation, int place) {}
+
+  /** The indexes that begin with a number of the peer's own. */
+  private record OwnNumbers(List<Index> indexes) {}
 
   private PartNumbers() {}
 
@@ -35,21 +51,63 @@ public final class PartNumbers {
   /** Those relations tell as much. In particular, it is false for a part bought from a member. */
   public static boolean has(PeerContext peer, Value number) {
     Value[] key = {number};
-    for (String table : LED_BY_NUMBER) {
-      for (Index index : indexes(peer, table)) {
-        if (index.columns().getFirst() == 0
-            && peer.read(index, key, /* distinct= */ false).rows() > 0) {
-          return true;
+    var own = peer.snapshot.program().attachment(OwnNumbers.class, PartNumbers::findOwnNumbers);
+    return own.indexes.stream()
+            .anyMatch(index -> peer.read(index, key, /* distinct= */ false).rows() > 0)
+        || isBoughtOutside(peer, key);
+  }
+
+  /** Whether it is the index of the bills by part, and then by supplier. */
+  static boolean leadsToSuppliers(Index index) {
+    return index.columns().getFirst() == 1
+        && index.columns().indexOf(SUPPLIER_IN_BOM) == 1
+        && index.relation().equals("bom");
+  }
+
+  private static OwnNumbers findOwnNumbers(Program program) {
+    var waiting = new ArrayDeque<Column>();
+    LED_BY_NUMBER.forEach(name -> waiting.add(new Column(name, 0)));
+    CLAIM_A_NUMBER.forEach(name -> waiting.add(new Column(name, 0)));
+    Set<Column> seen = new LinkedHashSet<>(Set.of(new Column("bom", 1))); // What it buys.
+    List<Index> indexes = new ArrayList<>();
+    while (waiting.poll() instanceof Column column) {
+      if (seen.add(column)
+          && program.relation(column.relation) instanceof Relation relation
+          && column.place < relation.arity()) {
+        relation.rules().forEach(rule -> waiting.addAll(sourcesOf(rule, column.place)));
+        if (relation.declaration() instanceof Declaration stored) {
+          stored.indexes().stream()
+              .filter(index -> index.columns().getFirst() == column.place)
+              .findFirst()
+              .ifPresent(indexes::add);
         }
       }
     }
-    return isBoughtOutside(peer, key);
+    return new OwnNumbers(indexes);
+  }
+
+  /** The columns from which a rule fills one of its head's. */
+  private static List<Column> sourcesOf(Rule rule, int place) {
+    List<Column> sources = new ArrayList<>();
+    for (Literal literal : rule.body()) {
+      if (rule.head().arguments().get(place) instanceof Term.Variable number
+          && literal instanceof Literal.Atom atom
+          && atom.peer() == null) {
+        for (int i = 0; i < atom.arguments().size(); i++) {
+          if (atom.arguments().get(i) instanceof Term.Variable each
+              && each.name().equals(number.name())) {
+            sources.add(new Column(atom.relation(), i));
+          }
+        }
+      }
+    }
+    return sources;
   }
 
   private static boolean isBoughtOutside(PeerContext peer, Value[] part) {
     for (Index byPart : indexes(peer, "bom")) {
       List<Integer> columns = byPart.columns();
-      if (columns.getFirst() == 1 && columns.indexOf(SUPPLIER_IN_BOM) == 1) {
+      if (leadsToSuppliers(byPart)) {
         Page lines = peer.read(byPart, part, /* distinct= */ true);
         for (int line = 0; line < lines.rows(); line++) {
           Value[] supplier = {lines.cells()[line * columns.size() + SUPPLIER_IN_BOM]};

@@ -148,7 +148,7 @@ final class Solver extends Interpreter {
       leadHash = KeyHashes.ofValue(key);
     }
     usage.dependOn(lookup.keyHash | KeyHashes.valuePart(leadHash));
-    Page page = counted(peer.read(lookup.index, whole, lookup.isDistinct), lookup.isDistinct);
+    Page page = counted(peer.read(lookup.index, whole, lookup.isDistinct), lookup.isUncounted);
     reads[bucket] = new Read(lookup.ordinal, key, lookup.isDistinct, page);
     return page;
   }
@@ -156,18 +156,18 @@ final class Solver extends Interpreter {
   Page read(Instruction.Lookup lookup, Value[] key, Output out) {
     var _ = out.admits(key, key.length); // An instruction's output throws if not.
     usage.dependOn(lookup.index, key);
-    return counted(peer.read(lookup.index, key, lookup.isDistinct), lookup.isDistinct);
+    return counted(peer.read(lookup.index, key, lookup.isDistinct), lookup.isUncounted);
   }
 
   Page nextPage(Page page) {
     checkFuel();
-    return counted(peer.nextPage(page), /* isSkipScan= */ false);
+    return counted(peer.nextPage(page), /* isUncounted= */ false);
   }
 
-  private Page counted(Page page, boolean isSkipScan) {
+  private Page counted(Page page, boolean isUncounted) {
     usage.fuel += LOOKUP_FUEL;
     if (page.rows() > 0) {
-      usage.read(page, isSkipScan);
+      usage.read(page, isUncounted);
     }
     return page;
   }

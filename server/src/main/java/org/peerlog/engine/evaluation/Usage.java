@@ -87,14 +87,14 @@ final class Usage {
     }
   }
 
-  /**
-   * Charges for a page of facts, any of which the expansion may keep.
-   *
-   * @param isSkipScan whether only an index's keys were wanted. Those count as no facts, or the
-   *     count would tell any asker which parts a peer buys.
-   */
-  void read(Page page, boolean isSkipScan) {
-    factsRead += isSkipScan ? 0 : page.rows();
+  /** A count of the skip scan for a part's suppliers would tell anyone which parts a peer buys. */
+  static boolean isUncounted(Index index, boolean isSkipScan) {
+    return isSkipScan && PartNumbers.leadsToSuppliers(index);
+  }
+
+  /** Charges for a page of facts, any of which the expansion may keep. */
+  void read(Page page, boolean isUncounted) {
+    factsRead += isUncounted ? 0 : page.rows();
     int textBytes = SizeLimits.textBytes(page.cells(), page.cells().length);
     fuel += textBytes / READ_BYTES_PER_FUEL;
     hold(textBytes);

@@ -92,7 +92,7 @@ final class CallRouter implements Router {
     subqueries = new Subqueries(tables, query, peers, route.originNode());
     consults = new Consults(parts, peers, tables);
     visits = new Visits(new Visits.Context(parts, query, peers, tables, consults, local));
-    sweeps = new SweepGuard(query.origin(), peers, visits, guesses);
+    sweeps = new SweepGuard(query.origin(), peers, visits, guesses, tables.memory());
   }
 
   Visits visits() {

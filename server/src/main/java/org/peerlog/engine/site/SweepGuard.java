@@ -2,6 +2,8 @@ package org.peerlog.engine.site;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Guesses;
@@ -9,41 +11,71 @@ import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.evaluation.PartNumbers;
 import org.peerlog.engine.evaluation.PeerContext;
 import org.peerlog.engine.wire.CallHeader;
+import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.Row;
 
 /**
  * Stops a <i>sweep</i>: a member that tries part numbers in bulk, to find the bills behind them.
  *
- * <p>Invariant: a number that an audit's walk has reached is neither counted nor refused. It came
- * from a bill, so no wrong bill, however large, uses an auditor's budget up.
+ * <p>Invariant: a number that an audit's walk has reached, or that another member's rule has asked
+ * about in this query, is neither counted nor refused from then on. It came from a bill.
  */
-record SweepGuard(Peer origin, LocalPeers peers, Visits visits, Guesses guesses) {
+final class SweepGuard {
+  private static final int BILLED_BYTES = 32;
+
+  private final Peer origin;
+  private final LocalPeers peers;
+  private final Visits visits;
+  private final Guesses guesses;
+  private final MemoryAccount memory;
+
+  /** The wrong numbers that others have asked about: the maker's id, and the number's hash. */
+  private final LongSet billed = new LongOpenHashSet(0);
+
+  SweepGuard(Peer origin, LocalPeers peers, Visits visits, Guesses guesses, MemoryAccount memory) {
+    this.origin = origin;
+    this.peers = peers;
+    this.visits = visits;
+    this.guesses = guesses;
+    this.memory = memory;
+  }
+
   /** Null if the call may go on. */
   @Nullable Missing refusal(CallHeader header, Peer caller, int callee, Row row) {
-    if (caller.id() != origin.id()
+    boolean isOrigins = caller.id() == origin.id();
+    boolean isOffer = header.kind() == CallHeader.Kind.OFFER;
+    if ((isOffer && !isOrigins)
         || header.kind() == CallHeader.Kind.OFFER_AND_FORWARD
         || !(peers.open(callee, header.level()) instanceof PeerTables at)
         || !PartNumbers.guards(at.peer(), header.goal())) {
       return null;
     }
     Row binding =
-        header.kind() == CallHeader.Kind.OFFER
+        isOffer
             ? requireNonNull(header.address().continuation()).binding().apply(row, new Row())
             : row;
     Row number = binding.columns(0, 1);
-    if (visits.hasReached(callee, number)) {
+    long key = (long) callee << Integer.SIZE | Integer.toUnsignedLong(number.hashCode());
+    if (visits.hasReached(callee, number) || billed.contains(key)) {
       return null;
     }
     PeerContext maker = at.peer();
-    if (guesses.isSweeping(origin, maker.peer())) {
+    if (isOrigins && guesses.isSweeping(origin, maker.peer())) {
       return maker.missing(
           Missing.Reason.DENIED,
           origin.name()
               + " has asked it for too many part numbers that it does not have. For a day, it"
               + " answers only for the parts that an audit reaches through bills");
     }
-    if (!PartNumbers.has(maker, number.reader().getValue())) {
+    if (PartNumbers.has(maker, number.reader().getValue())) {
+      return null;
+    }
+    if (isOrigins) {
       guesses.countMiss(origin, maker.peer(), number.hashCode());
+    } else {
+      memory.reserve(BILLED_BYTES);
+      billed.add(key);
+      guesses.forgive(origin, maker.peer(), number.hashCode());
     }
     return null;
   }
