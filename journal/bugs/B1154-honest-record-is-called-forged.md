@@ -1,10 +1,8 @@
 # B1154: an honest record is called forged
 
-- Status: open
+- Status: mended
 - Promises: P111, P98
 - Tests: access/honest_record_is_called_forged.py
-- Kind: answer
-- Symptom: `verify` exits with 5 for a true record, if its node was admitted before it was placed, and runs 0.2.0 or has a new owner's key.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A replica moves to a node that holds another peer, by the manual. After the owne
 ## Cause
 
 A certificate with a standby's mark counted only with a placement inside the signature, by the key that the mark names.
+
+## Fix
+
+`ca.pem` lists each key that stood by for a peer and was then placed, and the peer's present placement counts online. So such a record needs a `ca.pem` from after the move. That also covers those made already.

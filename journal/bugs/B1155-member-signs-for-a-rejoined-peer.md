@@ -1,10 +1,8 @@
 # B1155: a member can sign records as a peer that has rejoined
 
-- Status: open
+- Status: mended
 - Promises: P111, P85
-- Tests: access/member_signs_for_a_rejoined_peer.py
-- Kind: security
-- Symptom: A node that names a removed peer in its renewal can sign as that peer after it rejoins.
+- Tests: RecordTrustTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ Acme is removed. A rival renews its node with `--peers rival,acme`, and acme rej
 ## Cause
 
 A removed peer got no standby's mark, and a rejoining one no `unplaced-key` line.
+
+## Fix
+
+A certificate marks a removed peer too, by its last placement.

@@ -116,7 +116,7 @@ public final class AuthorityFolder {
           for (JoinRequest request : requests) {
             issued.replace(
                 request.claims().node(),
-                authority.issue(request, Standby.of(request, register), Instant.now(), lifetime));
+                authority.issue(request, standby(request, register), Instant.now(), lifetime));
           }
           return register;
         });
@@ -212,8 +212,7 @@ public final class AuthorityFolder {
       X509Certificate last = issued(node.address().name());
       var same = new JoinRequest(Claims.of(last), Endpoint.of(node.address()), last.getPublicKey());
       Duration left = Duration.between(now, last.getNotAfter().toInstant());
-      issued.replace(
-          node.address().name(), next.issue(same, Standby.of(same, register), now, left));
+      issued.replace(node.address().name(), next.issue(same, standby(same, register), now, left));
     }
   }
 
@@ -386,23 +385,42 @@ public final class AuthorityFolder {
     Instant now = Instant.now();
     return issued.trustFile(trusted(chain), register, now)
         + chain.retiredKeys(now)
-        + unplacedKeys(register);
+        + standbyKeys(register);
+  }
+
+  private Standby standby(JoinRequest request, Register register) {
+    return Standby.of(
+        request,
+        peer ->
+            Optional.ofNullable(register.placements().get(peer))
+                .or(() -> removed.lastPlacement(peer)));
   }
 
   /**
    * A certificate that named a peer before it joined has no {@link Standby} for it. So if the peer
-   * joins on other nodes, {@code ca.pem} says so until its owner signs for that key.
+   * joins on other nodes, {@code ca.pem} says so until its owner signs for that key. It also lists
+   * the standbys that were placed, since not all their records can show that.
    */
-  private String unplacedKeys(Register next) {
+  private String standbyKeys(Register next) {
     Set<String> lines = new TreeSet<>();
-    TextFiles.read(certificateFile()).lines().filter(Standby::isUnplacedLine).forEach(lines::add);
+    TextFiles.read(certificateFile())
+        .lines()
+        .filter(Standby::isPlacedOrUnplacedLine)
+        .forEach(lines::add);
     Register last = directory().register();
     for (X509Certificate certificate : issued.all()) {
+      String key = Keys.fingerprint(certificate.getPublicKey());
+      Standby standby = Standby.of(certificate);
       for (String peer : Claims.of(certificate).peers()) {
+        if (standby.includes(peer)
+            && next.placements().get(peer) instanceof Placement placed
+            && placed.names(key)) {
+          lines.add(Standby.placedLine(key, peer));
+        }
         if (next.placements().containsKey(peer)
             && !last.placements().containsKey(peer)
             && removed.lastPlacement(peer).isEmpty()) {
-          lines.add(Standby.unplacedLine(Keys.fingerprint(certificate.getPublicKey()), peer));
+          lines.add(Standby.unplacedLine(key, peer));
         }
       }
     }

@@ -36,9 +36,14 @@ import org.peerlog.trust.TrustException;
  *
  * @param asker the name of the token or the person that asked
  * @param authorities the text of the {@link AuthorityChain} at the time
+ * @param showsPlacement false if the signer stood by, and nothing here shows that it held the peer
  */
 public record RecordSignature(
-    X509Certificate certificate, String peer, String asker, String authorities) {
+    X509Certificate certificate,
+    String peer,
+    String asker,
+    String authorities,
+    boolean showsPlacement) {
   private static final JOSEObjectType TYPE = new JOSEObjectType("peerlog-record+jws");
 
   /**
@@ -95,15 +100,15 @@ public record RecordSignature(
       if (!head.contentHash(hashes).equals(claims.get("content"))) {
         throw new TrustException("it has been changed since it was signed");
       }
-      if (!Claims.of(chain.getFirst()).peers().contains(head.peer())
-          || !wasPlaced(head.peer(), chain.getFirst(), claims.get("placement"))) {
+      if (!Claims.of(chain.getFirst()).peers().contains(head.peer())) {
         throw new TrustException("it is signed by a node that does not speak for " + head.peer());
       }
       return new RecordSignature(
           chain.getFirst(),
           head.peer(),
           String.valueOf(claims.get("sub")),
-          String.valueOf(claims.get("authorities")));
+          String.valueOf(claims.get("authorities")),
+          wasPlaced(head.peer(), chain.getFirst(), claims.get("placement")));
     } catch (ParseException | JOSEException e) {
       throw new TrustException("its signature is damaged or forged", e);
     }

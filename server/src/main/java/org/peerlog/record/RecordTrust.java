@@ -75,6 +75,11 @@ public final class RecordTrust {
     if (file.lines().anyMatch(Standby.unplacedLine(key, signature.peer())::equals)) {
       throw new TrustException("it is signed by a node that has never held " + signature.peer());
     }
+    if (!signature.showsPlacement()
+        && file.lines().noneMatch(Standby.placedLine(key, signature.peer())::equals)) {
+      throw new TrustException(
+          "by this ca.pem, it is signed by a node that does not speak for " + signature.peer());
+    }
     REVOKED
         .matcher(file)
         .results()

@@ -4,7 +4,9 @@ import static java.util.stream.Collectors.joining;
 
 import java.security.cert.X509Certificate;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /**
  * The members that a certificate names although their owners had not placed them on its node. A
@@ -18,14 +20,19 @@ public record Standby(Map<String, String> owners) {
 
   private static final String SCHEME = "peerlog-standby:";
   private static final String UNPLACED = "unplaced-key ";
+  private static final String PLACED = "placed-key ";
   private static final int KEY_DIGITS = 32;
 
-  /** For a request whose node is in the register. */
-  public static Standby of(JoinRequest request, Register register) {
+  /**
+   * @param lastPlacement by peer, also for one that has been removed
+   */
+  public static Standby of(
+      JoinRequest request, Function<String, Optional<Placement>> lastPlacement) {
     String key = Keys.fingerprint(request.key());
     var owners = new TreeMap<String, String>();
     for (String peer : request.claims().peers()) {
-      if (register.placements().get(peer) instanceof Placement placed && !placed.names(key)) {
+      if (lastPlacement.apply(peer).orElse(null) instanceof Placement placed
+          && !placed.names(key)) {
         owners.put(peer, ownerOf(placed));
       }
     }
@@ -49,8 +56,13 @@ public record Standby(Map<String, String> owners) {
     return UNPLACED + key + " " + peer;
   }
 
-  public static boolean isUnplacedLine(String line) {
-    return line.startsWith(UNPLACED);
+  /** How {@code ca.pem} says that a key which stood by for a peer has since held it. */
+  public static String placedLine(String key, String peer) {
+    return PLACED + key + " " + peer;
+  }
+
+  public static boolean isPlacedOrUnplacedLine(String line) {
+    return line.startsWith(PLACED) || line.startsWith(UNPLACED);
   }
 
   public boolean includes(String peer) {

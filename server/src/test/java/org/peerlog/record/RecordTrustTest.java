@@ -156,13 +156,13 @@ class RecordTrustTest {
     consortium.rotateKey();
 
     for (Placement shown : List.of(first, place(Keys.generate(), own.getFirst(), rival))) {
-      assertThatThrownBy(() -> signedBy(signer(consortium, keys, Map.of("acme", shown))))
+      assertThatThrownBy(() -> verified(consortium, keys, Map.of("acme", shown)))
           .hasMessageContaining("does not speak for acme");
     }
-    assertThatThrownBy(() -> signedBy(signer(consortium, keys, Map.of())))
+    assertThatThrownBy(() -> verified(consortium, keys, Map.of()))
         .hasMessageContaining("does not speak for acme");
     var placed = Map.of("acme", place(owner, own.getFirst(), rival));
-    assertThat(signedBy(signer(consortium, keys, placed)).node()).isEqualTo("n2");
+    assertThat(verified(consortium, keys, placed).node()).isEqualTo("n2");
   }
 
   @Test
@@ -179,6 +179,29 @@ class RecordTrustTest {
     assertThatThrownBy(() -> latest.check(signedBy(signer(consortium, keys, Map.of())), now))
         .hasMessageContaining("never held acme");
     assertThat(TextFiles.read(consortium.certificateFile())).containsOnlyOnce("unplaced-key");
+  }
+
+  @Test
+  void aNodeThatNamedARemovedPeerDoesNotSignForIt(@TempDir Path folder) {
+    AuthorityFolder consortium = AuthorityFolder.create(folder);
+    List<JoinRequest> own = List.of(request(0, Keys.generate()), request(1, Keys.generate()));
+    Placement first = place(Keys.generate(), own.getFirst(), own.getLast());
+    consortium.admit(own, List.of(first), Set.of(), Duration.ofDays(9));
+    consortium.removePeer("acme");
+    KeyPair keys = Keys.generate();
+    consortium.admit(List.of(request(2, keys)), List.of(), Set.of(), Duration.ofDays(9));
+
+    assertThatThrownBy(() -> verified(consortium, keys, Map.of()))
+        .hasMessageContaining("does not speak for acme");
+  }
+
+  private RecordSignature verified(
+      AuthorityFolder consortium, KeyPair keys, Map<String, Placement> placements) {
+    RecordSignature signature = signedBy(signer(consortium, keys, placements));
+    assertThat(
+            TextFiles.parse(consortium.certificateFile(), RecordTrust::new).check(signature, now))
+        .isEmpty();
+    return signature;
   }
 
   private static JoinRequest request(int node, KeyPair keys) {

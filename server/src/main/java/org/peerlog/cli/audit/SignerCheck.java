@@ -32,6 +32,10 @@ record SignerCheck(boolean isPeersOwn, String warnings) {
       return new SignerCheck(true, "");
     }
     if (authorityFile.isEmpty()) {
+      if (!signature.showsPlacement()) {
+        throw new TrustException(
+            "nothing shows that its signer ever held the peer; give the latest ca.pem, with --ca");
+      }
       return new SignerCheck(
           false,
           "\nWARNING: its signer does not hold the peer now, and may be anyone. Give --ca to check"
