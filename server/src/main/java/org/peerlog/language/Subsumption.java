@@ -85,7 +85,7 @@ record Subsumption(List<Term> head, List<Literal> matched) {
         wanted instanceof Term.Variable each
             ? renaming.computeIfAbsent(each.name(), _ -> found)
             : wanted;
-    return meant instanceof Term.Variable one && found instanceof Term.Variable other
+    return (meant instanceof Term.Variable one && found instanceof Term.Variable other)
         ? one.name().equals(other.name())
         : meant.equals(found);
   }
