@@ -57,13 +57,6 @@ public final class PartNumbers {
         || isBoughtOutside(peer, key);
   }
 
-  /** Whether it is the index of the bills by part, and then by supplier. */
-  static boolean leadsToSuppliers(Index index) {
-    return index.columns().getFirst() == 1
-        && index.columns().indexOf(SUPPLIER_IN_BOM) == 1
-        && index.relation().equals("bom");
-  }
-
   private static OwnNumbers findOwnNumbers(Program program) {
     var waiting = new ArrayDeque<Column>();
     LED_BY_NUMBER.forEach(name -> waiting.add(new Column(name, 0)));
@@ -107,7 +100,7 @@ public final class PartNumbers {
   private static boolean isBoughtOutside(PeerContext peer, Value[] part) {
     for (Index byPart : indexes(peer, "bom")) {
       List<Integer> columns = byPart.columns();
-      if (leadsToSuppliers(byPart)) {
+      if (byPart.leadsToSuppliers()) {
         Page lines = peer.read(byPart, part, /* distinct= */ true);
         for (int line = 0; line < lines.rows(); line++) {
           Value[] supplier = {lines.cells()[line * columns.size() + SUPPLIER_IN_BOM]};

@@ -89,7 +89,7 @@ final class Usage {
 
   /** A count of the skip scan for a part's suppliers would tell anyone which parts a peer buys. */
   static boolean isUncounted(Index index, boolean isSkipScan) {
-    return isSkipScan && PartNumbers.leadsToSuppliers(index);
+    return isSkipScan && index.leadsToSuppliers();
   }
 
   /** Charges for a page of facts, any of which the expansion may keep. */
