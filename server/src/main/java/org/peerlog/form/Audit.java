@@ -3,7 +3,6 @@ package org.peerlog.form;
 import static org.peerlog.form.Evidence.BLANK;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -137,7 +136,7 @@ final class Audit implements Findings {
 
   @Override
   public @Nullable String grounds(Value[] row, List<Missing> missing) {
-    if (rows(missing).noneMatch(each -> Arrays.equals(each, row))) {
+    if (rows(missing).noneMatch(each -> isNamedBy(each, row))) {
       return null;
     }
     int part = parts.find(row[0], row[1]);
