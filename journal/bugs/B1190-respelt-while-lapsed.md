@@ -1,10 +1,8 @@
 # B1190: a name that is respelt while its certificate has lapsed escapes a revocation
 
-- Status: open
+- Status: mended
 - Promises: P140, P160
 - Tests: writes/respelt_while_lapsed.py
-- Kind: false-pass
-- Symptom: If a revoked part or its standard is respelt while the site certificate has lapsed, the renewal is taken, and the part passes.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ LEAF is revoked under `AS9100`, and the site certificate lapses. One sync respel
 ## Cause
 
 `EscapedRevocations` lets an expired certificate escape, and excuses an escape that was there before the write. So the expired one, which nobody had consented to, excused its renewal.
+
+## Fix
+
+Only an escape by a certificate that lasts excuses another. The renewal is refused, and the reply names both spellings.

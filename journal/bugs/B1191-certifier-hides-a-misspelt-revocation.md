@@ -1,10 +1,8 @@
 # B1191: with a certifier, a revocation is taken whatever its standard
 
-- Status: open
+- Status: mended
 - Promises: P160
 - Tests: writes/certifier_hides_a_misspelt_revocation.py
-- Kind: false-pass
-- Symptom: If a rule asks a certifier, a revocation with a misspelt standard is taken in silence, and the part passes.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A rule for `certificate` asks a certifier. LATCH is certified to `AS9100`, and i
 ## Cause
 
 `RevocationCheck` took every revocation to end something if the rules ask another peer about its part.
+
+## Fix
+
+An unseen certificate is taken to be to an accepted standard. A revocation to another is judged by the stored certificates, and is refused if its standard looks like an accepted one.

@@ -1,10 +1,8 @@
 # B1192: a sync lifts the revocation of a certifier's certificate by changing it
 
-- Status: open
+- Status: mended
 - Promises: P158
 - Tests: writes/stand_in_lifts_a_certifiers_revocation.py
-- Kind: false-pass
-- Symptom: A sync that gives a revocation an earlier day, or respells its standard, lifts it from a certifier's certificate with no flag.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ LATCH has a certifier's certificate of 2024, and was revoked in 2025. Tonight's 
 ## Cause
 
 For a certificate that it could not see, `LiftedRevocationCheck` let any earlier revocation to a similar standard stand in for the removed one.
+
+## Fix
+
+Where the rules ask another peer, a stand-in must have the same standard, and a later day that has come. Correcting such a revocation to an earlier day therefore needs `--allow-removals`.

@@ -1,10 +1,8 @@
 # B1193: a sync drops a revocation as it respells the part or the standard
 
-- Status: open
+- Status: mended
 - Promises: P158
 - Tests: writes/respelt_as_its_revocation_is_dropped.py
-- Kind: false-pass
-- Symptom: A sync that respells a revoked part, or its standard, may also drop the revocation with no flag.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ An independent test of [the gate](../one-gate.md) found it at f859535e.
 ## Cause
 
 `LiftedRevocationCheck` asks only about the old spelling, and `EscapedRevocations` only about the revocations that stay.
+
+## Fix
+
+A removed revocation is also tried against each spelling of its part and standard that the write certifies anew.

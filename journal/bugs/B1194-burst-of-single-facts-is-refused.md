@@ -1,10 +1,8 @@
 # B1194: a burst of single facts fills the memory for requests
 
-- Status: open
+- Status: mended
 - Promises: P54
 - Tests: writes/burst_of_single_facts_is_refused.py
-- Kind: overload
-- Symptom: With 200 concurrent `POST /facts` to the standard tables, a node with a heap of 512 MiB refuses most with 429.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ An independent test of [the gate](../one-gate.md) found it at f859535e.
 ## Cause
 
 Each write took a thread and sorting space, of about 1.5 MiB, before it waited for the writers ahead of it.
+
+## Fix
+
+`WriteQueue` lets eight of a peer's small writes be judged at once. The others wait with only their bodies in memory. While eight wait for a large load's hold, so does a ninth to another standard table.

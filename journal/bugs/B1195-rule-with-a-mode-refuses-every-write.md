@@ -1,10 +1,8 @@
 # B1195: rules that give `outside` or `revoked` a mode are refused
 
-- Status: open
+- Status: mended
 - Promises: P160
 - Tests: writes/rule_with_a_mode_refuses_every_write.py
-- Kind: operations
-- Symptom: Rules with a `.mode` for `outside` or `revoked` are refused, as failing or too costly.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A member adds `.mode outside(+).` or `.mode revoked(+, ?, ?).`, with a rule. The
 ## Cause
 
 `PeerState.forEach` asked for the whole relation, which fits no mode.
+
+## Fix
+
+A relation that can't be listed is read from its stored rows, and asked about each part or supplier that the write concerns. A derived revocation of a part that the write does not name is then not compared with its look-alikes.

@@ -258,7 +258,9 @@ class RoutesTest {
     assertThat(api.asOwner("PUT /rules", "").status()).isEqualTo(200);
     assertThat(api.asOwner("PUT /rules?afresh=true", "").status()).isEqualTo(200);
     assertThat(api.asOwner("PUT /rules?afresh=true&if_version=7", "").status()).isEqualTo(400);
-    assertThat(api.copy.writes).extracting("afresh").containsExactly(false, true);
+    assertThat(api.copy.writes)
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("basis")
+        .containsExactly(new Write.Rules(""), Write.Rules.afresh(""));
   }
 
   @Test

@@ -51,12 +51,8 @@ public final class LocalQueries implements AutoCloseable {
    */
   public @Nullable Answers ask(
       Snapshot facts, Relation relation, int column, @Nullable Value given) {
-    var pattern = new byte[relation.arity()];
-    for (int i = 0, wanted = 0; i < pattern.length; i++) {
-      pattern[i] = given != null && i == column ? Adornment.BOUND : (byte) wanted++;
-    }
     Planner planner = Planner.of(facts.program());
-    Plan plan = planner.plan(new Goal(relation.name(), new Adornment(pattern), Evidence.NONE));
+    Plan plan = plan(planner, relation, given == null ? -1 : column);
     Value[] binding = given == null ? Value.NONE : new Value[] {given};
     var told = new ByteWriter(0);
     for (int calls = 0; plan != null && calls < MOST_REMOTE_CALLS; calls++) {
@@ -77,6 +73,19 @@ public final class LocalQueries implements AutoCloseable {
       }
     }
     return null;
+  }
+
+  /** False if each of the relation's modes needs a value. */
+  public static boolean canList(Snapshot facts, Relation relation) {
+    return plan(Planner.of(facts.program()), relation, -1) != null;
+  }
+
+  private static @Nullable Plan plan(Planner planner, Relation relation, int boundColumn) {
+    var pattern = new byte[relation.arity()];
+    for (int i = 0, wanted = 0; i < pattern.length; i++) {
+      pattern[i] = i == boundColumn ? Adornment.BOUND : (byte) wanted++;
+    }
+    return planner.plan(new Goal(relation.name(), new Adornment(pattern), Evidence.NONE));
   }
 
   private static List<Value[]> rowsOf(Page page, int width, int column, @Nullable Value given) {

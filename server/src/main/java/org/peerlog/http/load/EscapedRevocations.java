@@ -67,7 +67,7 @@ record EscapedRevocations(Proposal write, LoadNotes notes) {
     }
   }
 
-  private static boolean isSlip(
+  private boolean isSlip(
       Coverage.Revocation revocation, Coverage.Certificate held, Pair was, Pair now) {
     List<Coverage.Revocation> earlier =
         was.revoked.revocations.stream()
@@ -81,6 +81,7 @@ record EscapedRevocations(Proposal write, LoadNotes notes) {
     boolean hadEscaped =
         earlier.stream()
             .flatMap(each -> was.escaping(each).stream())
+            .filter(old -> old.lastsTo(write.today)) // An expired one was never judged.
             .anyMatch(
                 old ->
                     old.holder().equals(held.holder()) && old.standard().equals(held.standard()));

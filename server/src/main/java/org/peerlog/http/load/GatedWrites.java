@@ -28,6 +28,7 @@ import org.peerlog.value.Value;
 /** Takes the writes that arrive whole, of single facts or of rules, through a {@link Load}. */
 public final class GatedWrites {
   private final Supplier<Directory> directory;
+  private final WriteQueue queue = new WriteQueue();
 
   public GatedWrites(Supplier<Directory> directory) {
     this.directory = directory;
@@ -118,6 +119,11 @@ public final class GatedWrites {
   }
 
   private Future<ObjectNode> run(
+      Call call, LoadOptions options, Merge merge, Consumer<Staging> addRows) {
+    return queue.inTurn(call, () -> start(call, options, merge, addRows));
+  }
+
+  private Future<ObjectNode> start(
       Call call, LoadOptions options, Merge merge, Consumer<Staging> addRows) {
     return call.exchange()
         .onOwnThread(

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 import org.peerlog.client.Check;
 import org.peerlog.feed.Spelling;
 import org.peerlog.store.Snapshot;
-import org.peerlog.store.load.RowCursor;
+import org.peerlog.store.load.RowSorter;
 import org.peerlog.value.Date;
 import org.peerlog.value.Value;
 
@@ -42,9 +42,13 @@ final class LiftedRevocationCheck implements GateCheck {
       return;
     }
     try {
-      RowCursor pairs = touched.besideRevoked(write.before, touched.isEveryPart()).sorted();
-      for (var parts = new KeyGroups(pairs); parts.hasNext(); ) {
+      RowSorter pairs = touched.besideRevoked(write.before, touched.isEveryPart());
+      for (var parts = new KeyGroups(pairs.sorted()); parts.hasNext(); ) {
         checkPart(write, parts.takeFirst().row()[0], notes);
+      }
+      for (var each = new KeyGroups(pairs.sorted(), 2); each.hasNext(); ) {
+        Value[] pair = each.takeFirst().row();
+        checkSpelling(write, pair[0], pair[1], notes);
       }
     } catch (PeerState.UnansweredException e) {
       notes.needs(consent(write));
@@ -68,18 +72,45 @@ final class LiftedRevocationCheck implements GateCheck {
       if (isKept
           ? isIgnored(write, revocation, was, now)
           : stillCounts(write, revocation, was, now)) {
-        notes.needs(consent(write));
-        notes.problem(
-            write.request.firstSectionOf(REVOKED),
-            ("this would %s the revocation of %s to %s on %s, so that a certificate could hold"
-                    + " again; keep a revocation while any certificate could cover its part")
-                .formatted(
-                    isKept ? "lift" : "remove",
-                    write.quote(part),
-                    write.quote(revocation.standard()),
-                    write.quote(revocation.day())));
+        refuse(write, isKept ? "lift" : "remove", revocation, notes);
       }
     }
+  }
+
+  /** A part or a certificate that comes back in another spelling has not gone. */
+  private static void checkSpelling(Proposal write, Value part, Value spelling, LoadNotes notes) {
+    var was = new Coverage(write.before, part);
+    var now = new Coverage(write.after, part);
+    for (Coverage.Revocation gone : Coverage.without(was.revocations, now.revocations)) {
+      Set<Coverage.Certificate> old = new Coverage(write.before, spelling).granted();
+      var spelt = new Coverage(write.after, spelling);
+      List<Coverage.Revocation> respelt =
+          spelt.held.stream()
+              .filter(held -> held.mayBeTo(gone.standard()))
+              .map(Coverage.Certificate::standard)
+              .filter(standard -> old.stream().noneMatch(each -> each.standard().equals(standard)))
+              .map(standard -> new Coverage.Revocation(spelling, standard, gone.day()))
+              .toList();
+      if (spelt.wouldEnd(write.after.facts(), respelt).stream()
+              .anyMatch(held -> held.lastsTo(write.today))
+          && !stillCounts(write, gone, was, now)) {
+        refuse(write, "remove", gone, notes);
+      }
+    }
+  }
+
+  private static void refuse(
+      Proposal write, String verb, Coverage.Revocation revocation, LoadNotes notes) {
+    notes.needs(consent(write));
+    notes.problem(
+        write.request.firstSectionOf(REVOKED),
+        ("this would %s the revocation of %s to %s on %s, so that a certificate could hold"
+                + " again; keep a revocation while any certificate could cover its part")
+            .formatted(
+                verb,
+                write.quote(revocation.part()),
+                write.quote(revocation.standard()),
+                write.quote(revocation.day())));
   }
 
   private static boolean isIgnored(
@@ -105,11 +136,18 @@ final class LiftedRevocationCheck implements GateCheck {
                     kept.day().compareTo(gone.day()) <= 0 || kept.day().compareTo(write.today) <= 0)
             .anyMatch(
                 kept ->
-                    Spelling.mayBeOneStandard(
-                        kept.standard().toString(), gone.standard().toString()));
+                    now.asksOthers()
+                        ? endsAsMany(kept, gone)
+                        : Spelling.mayBeOneStandard(
+                            kept.standard().toString(), gone.standard().toString()));
     boolean isOfAnUnseenCertificate =
         now.asksOthers() || was.granted().stream().noneMatch(each -> each.mayBeTo(gone.standard()));
     return wouldEndOne || (!isReplaced && isOfAnUnseenCertificate && now.isKnown());
+  }
+
+  /** Whatever a certifier has issued: a revocation ends only what was issued by its day. */
+  private static boolean endsAsMany(Coverage.Revocation kept, Coverage.Revocation gone) {
+    return kept.standard().equals(gone.standard()) && kept.day().compareTo(gone.day()) >= 0;
   }
 
   /** As if no site certificate of the part's makers had lapsed, or were removed by this write. */

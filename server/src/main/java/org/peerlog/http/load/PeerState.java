@@ -1,5 +1,6 @@
 package org.peerlog.http.load;
 
+import static java.util.Objects.requireNonNull;
 import static org.peerlog.http.load.StandardTables.BOM;
 import static org.peerlog.http.load.StandardTables.PRODUCT;
 
@@ -70,14 +71,22 @@ final class PeerState {
             });
   }
 
-  /** Gives every row of a relation, whether it is stored or derived. */
-  void forEach(String relation, Consumer<Value[]> action) {
-    if (hasRules(relation)) {
+  /**
+   * Gives every row of a relation, whether it is stored or derived. A row may come many times.
+   *
+   * @param firsts gives the first values to ask about, if the relation's modes need one
+   */
+  void forEach(String relation, Consumer<Consumer<Value>> firsts, Consumer<Value[]> action) {
+    if (hasRules(relation)
+        && LocalQueries.canList(facts, requireNonNull(rules().relation(relation)))) {
       ask(facts, relation, 0, null).rows().forEach(action);
       return;
     }
     for (RowCursor rows = all(relation); rows.next(); ) {
       action.accept(rows.row());
+    }
+    if (hasRules(relation)) {
+      firsts.accept(first -> ask(facts, relation, 0, first).rows().forEach(action));
     }
   }
 

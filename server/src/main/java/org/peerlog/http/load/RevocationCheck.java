@@ -156,8 +156,17 @@ final class RevocationCheck implements GateCheck {
       }
     }
 
-    private static boolean endsAny(Coverage coverage, Revocation revocation) {
-      return coverage.asksOthers() || !coverage.endedBy(revocation).isEmpty();
+    /** A certifier's certificates are unseen, and are taken to be to the accepted standards. */
+    private boolean endsAny(Coverage coverage, Revocation revocation) {
+      return (coverage.asksOthers() && write.after.has(Coverage.ACCEPTED, revocation.standard()))
+          || !coverage.endedBy(revocation).isEmpty();
+    }
+
+    private boolean isLikeAnAccepted(Value standard) {
+      Set<String> accepted = new HashSet<>();
+      write.after.forEach(Coverage.ACCEPTED, _ -> {}, row -> accepted.add(row[0].toString()));
+      return accepted.stream()
+          .anyMatch(each -> Spelling.mayBeOneStandard(each, standard.toString()));
     }
 
     private boolean isImplausible(Value day) {
@@ -196,9 +205,18 @@ final class RevocationCheck implements GateCheck {
                     + " the certificate does")
                 .formatted(
                     start, write.quote(revocation.standard(), origin), write.quote(standards)));
-      } else if (lasting.stream().anyMatch(ofItsStandard::contains)) {
+      } else if (now.asksOthers() && isLikeAnAccepted(revocation.standard())) {
+        notes.problem(
+            origin,
+            "%s: its standard is \"%s\", which you do not accept; write the standard as the certifier does"
+                .formatted(start, write.quote(revocation.standard(), origin)));
+      } else if (!lasting.isEmpty()) {
         String message =
-            start + ", since no certificate of that part holds on that day; check the day";
+            start
+                + ", since no certificate of that part holds on that day"
+                + (lasting.stream().anyMatch(ofItsStandard::contains)
+                    ? "; check the day"
+                    : " to that standard; check the standard");
         if (was.granted().isEmpty() && revocation.day().compareTo(write.today) <= 0) {
           notes.warning(origin, message); // A part may come with its history.
         } else {

@@ -1,8 +1,10 @@
 package org.peerlog.http.load;
 
+import static org.peerlog.http.load.StandardTables.BOM;
 import static org.peerlog.http.load.StandardTables.OUTSIDE;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.peerlog.client.Check;
 import org.peerlog.store.load.Origin;
 import org.peerlog.store.load.RowCursor;
@@ -24,11 +26,23 @@ final class SupplierCheck implements GateCheck {
   public void check(Proposal write, LoadNotes notes) {
     var members = new MemberNames(write.request);
     if (write.after.hasRules(OUTSIDE) && !new TouchedParts(write).isEmpty()) {
-      write.after.forEach(OUTSIDE, row -> checkSupplier(write, row[0], members, notes));
+      write.after.forEach(
+          OUTSIDE,
+          action -> forEachNewSupplier(write, action),
+          row -> checkSupplier(write, row[0], members, notes));
       return;
     }
     for (RowCursor added = write.staged.added(OUTSIDE); added.next(); ) {
       checkSupplier(write, added.row()[0], members, notes);
+    }
+  }
+
+  private static void forEachNewSupplier(Proposal write, Consumer<Value> action) {
+    if (StandardTables.fits(write.after.rules(), BOM)) {
+      RowCursor lines = write.changesRules() ? write.after.all(BOM) : write.staged.added(BOM);
+      while (lines.next()) {
+        action.accept(lines.row()[2]);
+      }
     }
   }
 

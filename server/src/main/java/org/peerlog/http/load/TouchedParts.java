@@ -65,9 +65,10 @@ record TouchedParts(Proposal write) {
    */
   RowSorter besideRevoked(PeerState state, boolean isEveryPart) {
     var revoked = LookAlikes.bySkeleton(write.staged);
-    state.forEach(REVOKED, row -> revoked.add(row[0], null));
+    Consumer<Consumer<Value>> parts = isEveryPart ? this::forEachKnown : this::forEachNamed;
+    state.forEach(REVOKED, parts, row -> revoked.add(row[0], null));
     if (!revoked.isEmpty() && isEveryPart) {
-      state.forEach(REVOKED, row -> revoked.offer(row[0]));
+      state.forEach(REVOKED, parts, row -> revoked.offer(row[0]));
       forEachKnown(revoked::offer);
     } else if (!revoked.isEmpty()) {
       forEachNamed(revoked::offer);

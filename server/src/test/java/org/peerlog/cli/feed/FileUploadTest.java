@@ -31,7 +31,12 @@ class FileUploadTest {
   void aSlipInASingleFactIsSavedIfTheAddressSkipsItsCheck() throws Exception {
     String slip = "{\"add\": {\"bom\": [[\"HINGE \", \"PIN\", \"rivet-co\", 1]]}}";
     for (String other :
-        List.of("names", "assemblies", "outside", "nothing", "names&dry_run=true")) {
+        List.of(
+            "names",
+            "assemblies",
+            "outside",
+            "names,assemblies,nothing",
+            "names,assemblies&dry_run=true")) {
       send("POST", "facts?skip_check=" + other, "application/json", slip, 400);
     }
     assertThat(acme.bill()).hasSize(3);
