@@ -13,6 +13,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.client.Check;
 import org.peerlog.client.StandardRules;
+import org.peerlog.feed.Spelling;
 import org.peerlog.http.load.Coverage.Certificate;
 import org.peerlog.http.load.Coverage.Revocation;
 import org.peerlog.store.load.Origin;

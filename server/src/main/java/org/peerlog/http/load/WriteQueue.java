@@ -18,27 +18,31 @@ import org.peerlog.http.exchange.Call;
 final class WriteQueue {
   private static final int MOST_AT_ONCE = 8;
 
+  private static final class Turn {
+    final CompletableFuture<Boolean> start = new CompletableFuture<>();
+  }
+
   /** By peer, in order of arrival. Guarded by this. */
-  private final Map<Integer, Set<CompletableFuture<Boolean>>> turns = new HashMap<>();
+  private final Map<Integer, Set<Turn>> turns = new HashMap<>();
 
   <T> Future<T> inTurn(Call call, Supplier<Future<T>> work) {
     int peer = call.peer().id();
-    var turn = new CompletableFuture<Boolean>();
-    call.exchange().onInterrupt(turn::completeExceptionally);
+    var turn = new Turn();
+    call.exchange().onInterrupt(turn.start::completeExceptionally);
     change(peer, queue -> queue.add(turn));
     return call.exchange()
-        .await(turn)
+        .await(turn.start)
         .compose(_ -> work.get())
         .andThen(_ -> change(peer, queue -> queue.remove(turn)));
   }
 
-  private void change(int peer, Consumer<Set<CompletableFuture<Boolean>>> change) {
-    List<CompletableFuture<Boolean>> first;
+  private void change(int peer, Consumer<Set<Turn>> change) {
+    List<Turn> first;
     synchronized (this) {
       var queue = turns.computeIfAbsent(peer, _ -> new LinkedHashSet<>());
       change.accept(queue);
       first = queue.stream().limit(MOST_AT_ONCE).toList();
     }
-    first.forEach(turn -> turn.complete(true));
+    first.forEach(turn -> turn.start.complete(true));
   }
 }
