@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +32,7 @@ import org.peerlog.access.Token;
 import org.peerlog.access.TwoCopies;
 import org.peerlog.client.Tokens;
 import org.peerlog.engine.api.Disclosures;
+import org.peerlog.install.InstallGuard;
 import org.peerlog.language.Program;
 import org.peerlog.replication.CopyState;
 import org.peerlog.replication.UnavailableException;
@@ -258,9 +260,11 @@ class RoutesTest {
     assertThat(api.asOwner("PUT /rules", "").status()).isEqualTo(200);
     assertThat(api.asOwner("PUT /rules?afresh=true", "").status()).isEqualTo(200);
     assertThat(api.asOwner("PUT /rules?afresh=true&if_version=7", "").status()).isEqualTo(400);
+    var guard = new InstallGuard(/* mayWiden= */ false, /* mayDiscardOwnRules= */ false);
     assertThat(api.copy.writes)
-        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("basis")
-        .containsExactly(new Write.Rules(""), Write.Rules.afresh(""));
+        .containsExactly(
+            new Write.Rules("", OptionalLong.empty(), /* afresh= */ false, guard),
+            new Write.Rules("", OptionalLong.empty(), /* afresh= */ true, guard));
   }
 
   @Test
