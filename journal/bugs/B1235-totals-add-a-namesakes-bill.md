@@ -1,0 +1,18 @@
+# B1235: `quantities` gives a bought part the bill of its maker's own part of that number
+
+- Status: open
+- Promises: P75
+- Tests: audits/totals_add_a_namesakes_bill.py
+- Kind: answer
+- Symptom: Totals are too high if a supplier sells a part, and buys another of that number from a non-member.
+- Workaround: The supplier lists its products in `product`.
+
+## How it showed
+
+An independent test of the mended verdicts found it at f859535e. It needs plain use, and came with the fix of B714.
+
+Rivet Co makes PIN from one ROD, and buys ten other PINs from Pinco for each HINGE. It has no `product` table. Acme's door has two of its pins and a hinge. `quantities` gives 12 rods and exits with 0. At a82eeb51 it gives 2. The control passes.
+
+## Cause
+
+`subcontracted` knows that a part is sold only from `product`, which is optional. `QuantityTotals` then adds the member's line to the non-member's.
