@@ -1,11 +1,8 @@
 # B1230: a new product resolves a finding that is out of sight
 
-- Status: open
+- Status: mended
 - Promises: P112
-- Tests: audits/monitor_resolves_under_a_new_product.py
-- Kind: false-pass
-- Symptom: A finding behind a lost bill is resolved when its product is renamed, or goes into another.
-- Workaround: Do not trust a `resolved` while a part has unknown contents.
+- Tests: MonitorTest
 
 ## How it showed
 
@@ -16,3 +13,9 @@ The waived SPRING has lost its bill, and the revoked WIRE in it is out of sight.
 ## Cause
 
 `LostBills` knows a lost bill by its present products, and the finding has those of the night on which it was seen.
+
+## Fix
+
+While a part's contents are unknown, the state keeps the products that it has left, and it hides findings in those too.
+
+Shown by `MonitorTest.aFindingStaysOutOfSightWhenItsProductGoesIntoAnother`.

@@ -1,11 +1,8 @@
 # B1231: a finding behind a lost bill is resolved when its other use ends
 
-- Status: open
+- Status: mended
 - Promises: P112
-- Tests: audits/monitor_resolves_a_part_with_two_uses.py
-- Kind: false-pass
-- Symptom: A finding behind a lost bill is resolved when its other use ends.
-- Workaround: Do not trust a `resolved` while a part has unknown contents.
+- Tests: MonitorTest
 
 ## How it showed
 
@@ -16,3 +13,9 @@ DOOR has the revoked WIRE directly, and in the waived SPRING. The spring's bill 
 ## Cause
 
 `Comparison.addAll` counts a finding as seen if any of its uses is, so the loss seems older than the sighting.
+
+## Fix
+
+A sighting does not count while a bill that was lost after an earlier one is still lost. So a part that is designed out meanwhile stays open until that bill is back, even if it was never in it.
+
+Shown by `MonitorTest.aFindingStaysOutOfSightWhenItsOtherUseEnds`.

@@ -1,11 +1,8 @@
 # B1232: a bill that is lost with a change of subcontractor resolves what was in it
 
-- Status: open
+- Status: mended
 - Promises: P112
-- Tests: audits/monitor_resolves_at_a_new_subcontractor.py
-- Kind: false-pass
-- Symptom: A finding is resolved when the part around it moves to another non-member and loses its bill.
-- Workaround: Do not trust a `resolved` while a part has unknown contents.
+- Tests: MonitorTest
 
 ## How it showed
 
@@ -16,3 +13,9 @@ PANEL, with the revoked WIRE in it, moves from Tapeco to Stickwell, and that nig
 ## Cause
 
 `Comparison.unknownSince` looks for the part's earlier row under its new supplier, and takes it for a part that never had a bill.
+
+## Fix
+
+A row with a new supplier is compared with the part's row from its earlier one.
+
+Shown by `MonitorTest.aBillIsLostEvenIfItsPartMovesToAnotherNonMember`.

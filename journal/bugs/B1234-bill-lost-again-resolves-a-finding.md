@@ -1,11 +1,8 @@
 # B1234: a bill that is lost again after an incomplete audit resolves what was in it
 
-- Status: open
+- Status: mended
 - Promises: P112
-- Tests: audits/monitor_resolves_when_a_bill_is_lost_again.py
-- Kind: false-pass
-- Symptom: A finding that an incomplete audit told is resolved when the bill around it is lost a second time.
-- Workaround: Do not trust a `resolved` while a part has unknown contents.
+- Tests: MonitorTest
 
 ## How it showed
 
@@ -16,3 +13,9 @@ The waived SPRING has no bill. It is back on a night whose audit is incomplete, 
 ## Cause
 
 An incomplete audit leaves the spring's row as it was, so the second loss has the run of the first, which is before WIRE was seen.
+
+## Fix
+
+What an incomplete audit finds counts as seen before each bill that is lost in its products.
+
+Shown by `MonitorTest.aBillThatWasBackOnlyInAnIncompleteAuditIsLostAgain`.

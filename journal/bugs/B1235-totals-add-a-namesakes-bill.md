@@ -1,11 +1,8 @@
 # B1235: `quantities` gives a bought part the bill of its maker's own part of that number
 
-- Status: open
+- Status: mended
 - Promises: P75
-- Tests: audits/totals_add_a_namesakes_bill.py
-- Kind: answer
-- Symptom: Totals are too high if a supplier sells a part, and buys another of that number from a non-member.
-- Workaround: The supplier lists its products in `product`.
+- Tests: AcceptedFindingsTest
 
 ## How it showed
 
@@ -16,3 +13,9 @@ Rivet Co makes PIN from one ROD, and buys ten other PINs from Pinco for each HIN
 ## Cause
 
 `subcontracted` knows that a part is sold only from `product`, which is optional. `QuantityTotals` then adds the member's line to the non-member's.
+
+## Fix
+
+If the product has a part both from its maker and from a non-member, nothing inside that part has a total, and the rows say why. They have one once the maker lists the part in `product`. A product that has only the bought one still counts the bill, since nothing in its answer tells it from a subcontracted part.
+
+Shown by `AcceptedFindingsTest.nothingHasATotalInsideANumberThatIsBothSoldAndBought`.

@@ -1,11 +1,8 @@
 # B1236: at a node of 0.2.0, the clients take `expiring` for clean
 
-- Status: open
+- Status: mended
 - Promises: P147, P213
 - Tests: clients/expiring_passes_at_an_earlier_node.py
-- Kind: false-pass
-- Symptom: At a node of 0.2.0, Python's `passed` is true of an `expiring` that lists a part, and the command does not flag it.
-- Workaround: Upgrade the node first.
 
 ## How it showed
 
@@ -16,3 +13,7 @@ A certificate ends in 5 days. Python's `passed` is true. The command prints the 
 ## Cause
 
 Such a node's verdict has no `expiring`, and both clients read that as 0.
+
+## Fix
+
+Where the verdict has no count, the command and Python count the rows that are no findings. In Java, `Verdict.expiring` is then null.

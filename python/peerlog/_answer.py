@@ -60,6 +60,8 @@ class IncompleteError(PeerlogError):
 
 
 def read_answer(document: dict[str, Any]) -> Answer:
+    # A node of 0.2.0 does not count what expires. Each of its rows that looks ahead is a finding, or expires.
+    looks_ahead = "findings" in document and "DaysLeft" in document["columns"]
     return Answer(
         columns=document["columns"],
         rows=[tuple(map(decode, row)) for row in document["rows"]],
@@ -69,6 +71,6 @@ def read_answer(document: dict[str, Any]) -> Answer:
         today=date.fromisoformat(document["today"]),
         versions=document["versions"],
         stats=document["stats"],
-        expiring=document.get("expiring", 0),
+        expiring=document.get("expiring", len(document["rows"]) - document["findings"] if looks_ahead else 0),
         written_at={peer: datetime.fromisoformat(time) for peer, time in document.get("written_at", {}).items()},
     )

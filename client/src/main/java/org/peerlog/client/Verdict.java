@@ -61,9 +61,12 @@ public record Verdict(
     return json.path("accepted").asLong();
   }
 
-  /** For a form that looks ahead: how many parts are good today, but not for all of its period. */
-  public long expiring() {
-    return json.path("expiring").asLong();
+  /**
+   * For a form that looks ahead: how many parts are good today, but not for all of its period. Null
+   * if the node gave no count, as one of 0.2.0 does not.
+   */
+  public @Nullable Long expiring() {
+    return json.has("expiring") ? json.path("expiring").asLong() : null;
   }
 
   /** For a form: when each member wrote the version that was read, if its node says. */

@@ -42,7 +42,8 @@ import org.peerlog.value.Value;
  * finished: it has no total, and its row says so.
  *
  * <p>A part whose lines differ in their units has no total, and nor has any part inside it. Those
- * inside have none either if the part's bill is for another unit than its lines have.
+ * inside have none either if the part's bill is for another unit than its lines have, or if it
+ * comes both from its maker and from a non-member.
  *
  * <p>Every part must be raw, or be bought only from non-members, or have a bill that leads to such
  * a part. Any other could contain anything, and so then no part has a total. So could one from a
@@ -73,6 +74,7 @@ final class QuantityTotals extends PartRows implements Summary {
 
   private final BitSet outdated = new BitSet();
   private final BitSet fromMembers = new BitSet();
+  private final BitSet fromNonMembers = new BitSet();
   private final BitSet fromUnaskedMembers = new BitSet();
 
   // Lines are numbered as they come.
@@ -101,7 +103,7 @@ final class QuantityTotals extends PartRows implements Summary {
   /** By part: two lines, for it or for a part above it, whose units differ. */
   private final Int2ObjectMap<String> unitConflicts = new Int2ObjectOpenHashMap<>();
 
-  /** By part: the conflict of units that leaves all inside it without a total. */
+  /** By part: the conflict that leaves all inside it without a total. */
   private final Int2ObjectMap<String> conflictsInside = new Int2ObjectOpenHashMap<>();
 
   private final RowSet distinctQuantities;
@@ -243,9 +245,7 @@ final class QuantityTotals extends PartRows implements Summary {
       int part = group.number(i);
       components.set(lines, part);
       linesFor.add(part);
-      if (!linesFromNonMembers.get(lines)) {
-        fromMembers.set(part);
-      }
+      (linesFromNonMembers.get(lines) ? fromNonMembers : fromMembers).set(part);
       if (linesWithNobodyToAsk.get(lines)) {
         parts.reach(part);
       }
@@ -306,8 +306,14 @@ final class QuantityTotals extends PartRows implements Summary {
     var finished = IntArrayList.toList(all().filter(part -> unfinishedLines.get(part) == 0));
     for (int next = 0; next < finished.size(); next++) {
       int assembly = finished.getInt(next);
-      if (!units.isEmpty()) {
+      if (!units.isEmpty() || !conflictsInside.isEmpty()) {
         compareUnits(assembly);
+      }
+      if (fromNonMembers.get(assembly) && hasBill(assembly) && isMadeAndBought(assembly)) {
+        conflictsInside.put(
+            assembly,
+            "%.200s is both made and bought by %.200s, and its bill may be for only one of the two"
+                .formatted(parts.nameOf(assembly), parts.makerOf(assembly)));
       }
       for (int line = linesIn.newest(assembly); line != Chains.END; line = linesIn.older(line)) {
         int part = components.get(line);
@@ -320,6 +326,15 @@ final class QuantityTotals extends PartRows implements Summary {
       }
     }
     return totals;
+  }
+
+  private boolean isMadeAndBought(int part) {
+    return IntStream.iterate(linesFor.newest(part), line -> line != Chains.END, linesFor::older)
+            .filter(line -> inside.get(assemblies.get(line)))
+            .mapToObj(linesFromNonMembers::get)
+            .distinct()
+            .count()
+        > 1;
   }
 
   /** The part's assemblies must have been compared. A line of none adds nothing in any unit. */

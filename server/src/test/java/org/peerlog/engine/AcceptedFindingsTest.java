@@ -260,6 +260,20 @@ class AcceptedFindingsTest {
   }
 
   @Test
+  void nothingHasATotalInsideANumberThatIsBothSoldAndBought() {
+    String door = assembly("door", "pin", "b") + "bom(door, hinge, b, 1).";
+    String maker =
+        assembly("pin", "rod", "b")
+            + raw("ore")
+            + "bom(rod, ore, b, 1). outside(zenith). bom(hinge, pin, zenith, 10).";
+    Forms.Result totals = new Forms(door, maker).ask("quantities", "part", "door");
+    assertThat(totals.of("hinge")).containsExactly("1");
+    assertThat(totals.of("ore").getFirst()).startsWith("no total: pin is both made and bought");
+    assertThat(new Forms(door, maker + "product(pin).").ask("quantities", "part", "door").of("ore"))
+        .containsExactly("1");
+  }
+
+  @Test
   void aPeriodCannotBeNegative() {
     assertThatThrownBy(() -> new Forms(DOOR).form("portfolio-expiring", "days", "-1"))
         .hasMessageContaining("0 or more");

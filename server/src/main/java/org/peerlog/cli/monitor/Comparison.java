@@ -4,12 +4,14 @@ import static java.util.Comparator.comparing;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.monitor.Digest.Absence;
@@ -32,6 +34,7 @@ final class Comparison {
   private final Reported before;
   private final long run;
   private final Map<List<String>, Open> open = new LinkedHashMap<>();
+  private final Map<List<String>, Open> earlierByPart = new HashMap<>();
   private final Map<List<String>, PortfolioRow> expiring;
   private final Map<String, String> reasons = new TreeMap<>();
   private final List<Change> changes = new ArrayList<>();
@@ -48,27 +51,35 @@ final class Comparison {
   Comparison(Reported before, long run) {
     this.before = before;
     this.run = run;
-    before.open().forEach(each -> open.put(each.row().key(), each));
+    for (Open each : before.open()) {
+      open.put(each.row().key(), each);
+      earlierByPart.put(List.of(each.row().part(), each.row().maker()), each);
+    }
     this.expiring = byKey(before.expiring());
   }
 
   /** Takes the settled rows of an incomplete portfolio. */
   void addSome(List<PortfolioRow> rows, List<Missing> missing) {
     missing.forEach(each -> reasons.putIfAbsent(each.peer(), each.reason()));
+    // A lost bill may be back tonight, and be lost again before a complete audit can tell.
+    var lostBills = new LostBills(before.open());
     for (PortfolioRow row : byKey(rows).values()) {
-      if (!(open.get(row.key()) instanceof Open(PortfolioRow old, long seen, long since))) {
+      long seen = lostBills.lastRunBefore(row, run);
+      if (!(open.get(row.key())
+          instanceof Open(PortfolioRow old, long seenBefore, long since, List<String> former))) {
         if (row.isFinding()) {
-          update(new Open(row, run, unknownSince(row)));
+          update(opened(row, seen));
         }
       } else if (row.isFinding() || !old.isFinding()) {
+        seen = onlyIn(row, old).isEmpty() ? seenBefore : Math.min(seen, seenBefore);
         boolean isNews =
             row.isFinding() != old.isFinding()
                 || !old.reasons().containsAll(row.reasons())
                 || (old.reasons().equals(row.reasons()) && !old.status().equals(row.status()));
         update(
             isNews
-                ? new Open(row.alsoIn(old.products()), seen, unknownSince(row))
-                : new Open(old.alsoIn(row.products()), seen, since));
+                ? opened(row.alsoIn(old.products()), seen)
+                : new Open(old.alsoIn(row.products()), seen, since, former));
       }
     }
   }
@@ -76,29 +87,29 @@ final class Comparison {
   /** Takes the rows of a complete portfolio. */
   void addAll(List<PortfolioRow> rows, Passes passes) throws IOException, InterruptedException {
     Map<List<String>, Open> now = new LinkedHashMap<>();
-    byKey(rows).forEach((key, row) -> now.put(key, new Open(row, run, unknownSince(row))));
+    byKey(rows).forEach((key, row) -> now.put(key, opened(row, run)));
     var lostBills = new LostBills(now.values());
     for (Open each : now.values()) {
       Open old = open.getOrDefault(each.row().key(), each);
       List<String> unseen =
           onlyIn(old.row(), each.row()).stream()
-              .filter(product -> lostBills.in(product, old.seen()).isPresent())
+              .filter(product -> lostBills.hiding(old, product).isPresent())
               .toList();
       update(
-          unseen.isEmpty()
+          lostBills.hiding(old).isEmpty()
               ? each
-              : new Open(each.row().alsoIn(unseen), old.seen(), each.unknownSince()));
+              : new Open(
+                  each.row().alsoIn(unseen),
+                  old.seen(),
+                  each.unknownSince(),
+                  each.formerProducts()));
     }
     for (Open old : before.open()) {
       PortfolioRow row = old.row();
       if (now.containsKey(row.key())) {
         continue;
       }
-      PortfolioRow lost =
-          row.products().stream()
-              .flatMap(product -> lostBills.in(product, old.seen()).stream())
-              .findFirst()
-              .orElse(null);
+      PortfolioRow lost = lostBills.hiding(old).orElse(null);
       if (lost == null || passes.test(row)) {
         open.remove(row.key());
         note(Kind.RESOLVED, row, null);
@@ -109,9 +120,23 @@ final class Comparison {
     }
   }
 
+  private Open opened(PortfolioRow row, long seen) {
+    // A bill is its maker's, whoever supplies the part.
+    Open old =
+        open.containsKey(row.key())
+            ? open.get(row.key())
+            : earlierByPart.get(List.of(row.part(), row.maker()));
+    long since = unknownSince(row, old);
+    var former = new TreeSet<String>();
+    if (since > 0 && old != null) {
+      former.addAll(old.formerProducts());
+      former.addAll(onlyIn(old.row(), row));
+    }
+    return new Open(row, seen, since, List.copyOf(former));
+  }
+
   /** A non-member's part needs no bill, so it hides something only if it has had one. */
-  private long unknownSince(PortfolioRow row) {
-    Open old = open.get(row.key());
+  private long unknownSince(PortfolioRow row, @Nullable Open old) {
     if (row.doubts().isEmpty()) {
       return 0;
     }

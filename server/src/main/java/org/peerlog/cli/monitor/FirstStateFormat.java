@@ -29,6 +29,7 @@ final class FirstStateFormat {
             .put("seen", state.path("made").asLong())
             .put("unknown_since", 0)
             .set("row", row);
+        open.putArray("former_products");
       }
     }
   }

@@ -9,8 +9,9 @@ record Reported(List<Open> open, List<PortfolioRow> expiring, List<Digest.Absenc
   /**
    * A finding, accepted or not. Runs are known by their digests' numbers.
    *
-   * @param seen the last run that saw it in all its products
+   * @param seen a run that saw all its uses. A bill that was lost later may hide some.
    * @param unknownSince the run in which the part's contents went out of sight, or 0
+   * @param formerProducts those that the part has left since then
    */
-  record Open(PortfolioRow row, long seen, long unknownSince) {}
+  record Open(PortfolioRow row, long seen, long unknownSince, List<String> formerProducts) {}
 }

@@ -16,6 +16,7 @@ import org.peerlog.client.Answer;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.Query;
 import org.peerlog.client.Verdict;
+import org.peerlog.form.Findings;
 
 /** One of a node's forms, with a value for each of its parameters. The node works out its rows. */
 record Form(JsonNode saved, Map<String, String> values) {
@@ -85,10 +86,9 @@ record Form(JsonNode saved, Map<String, String> values) {
       String label = flag.path("label").asText(flag.path("equals").asText("flagged"));
       words.add("FINDINGS: %s%s %s.".formatted(atLeast, Screen.count(findings, "row"), label));
     }
-    if (verdict.expiring() > 0) {
-      words.add(
-          "EXPIRING: %s%s, good today."
-              .formatted(atLeast, Screen.count(verdict.expiring(), "row")));
+    long expiring = expiring(verdict, answer, findings);
+    if (expiring > 0) {
+      words.add("EXPIRING: %s%s, good today.".formatted(atLeast, Screen.count(expiring, "row")));
     }
     if (words.length() > 0) {
       return words.toString();
@@ -96,6 +96,16 @@ record Form(JsonNode saved, Map<String, String> values) {
     return isComplete && answer.rows().isEmpty() && !answer.columns().isEmpty()
         ? "No rows: " + saved.path("empty").asText("check what you typed") + "."
         : null;
+  }
+
+  /** A node of 0.2.0 gives no count. Each of its rows that looks ahead is a finding, or expires. */
+  private static long expiring(Verdict verdict, Answer answer, long findings) {
+    if (verdict.expiring() instanceof Long counted) {
+      return counted;
+    }
+    return verdict.findings() != null && answer.columns().contains(Findings.DAYS_LEFT)
+        ? answer.rows().size() - findings
+        : 0;
   }
 
   /** For an operator's own form, whose rows the node does not judge. */

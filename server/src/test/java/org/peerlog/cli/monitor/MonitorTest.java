@@ -43,6 +43,7 @@ class MonitorTest {
   private static final Map<String, String> BILLS =
       Map.of("pump", "bom(pump, seal, seal, 1).", "seal", "raw(seal).", "wheel", "raw(wheel).");
   private static final List<String> SUPPLIERS = List.of("pump", "seal", "wheel");
+  private static final String GASKET = "bom(pump, gasket, seal, 1).";
   private static final String VALID = "2099-01-01";
   private static final byte[] SECRET = "a secret that is long enough".getBytes(UTF_8);
 
@@ -212,6 +213,54 @@ class MonitorTest {
     assertThat(monitor().expect(0).out()).contains("no change", "still open:\n  gasket");
     certify("pump", "2020-01-01");
     assertThat(monitor().expect(0).out()).contains("Resolved:\n  gasket", "In all: 0 findings");
+  }
+
+  @Test
+  void aFindingStaysOutOfSightWhenItsProductGoesIntoAnother() throws IOException {
+    certify("pump", VALID, GASKET);
+    monitor().expect(0);
+    certify("pump", VALID, "");
+    monitor().expect(0);
+    acmeHas("part(fleet). bom(fleet, jet, acme, 1).");
+    assertThat(monitor().expect(0).out()).contains("still open:\n  gasket", "gone from jet");
+    assertThatGasketIsOpenUntilThePumpHasABill();
+  }
+
+  @Test
+  void aFindingStaysOutOfSightWhenItsOtherUseEnds() throws IOException {
+    acmeHas("bom(jet, gasket, seal, 1).");
+    certify("pump", VALID, GASKET);
+    monitor().expect(0);
+    certify("pump", VALID, "");
+    monitor().expect(0);
+    acmeHas("");
+    assertThatGasketIsOpenUntilThePumpHasABill();
+  }
+
+  @Test
+  void aBillThatWasBackOnlyInAnIncompleteAuditIsLostAgain() throws IOException {
+    certify("pump", VALID, "");
+    monitor().expect(0);
+    certify("pump", VALID, GASKET);
+    breakRulesOf("wheel");
+    assertThat(monitor().expect(3).out()).contains("New findings:\n  gasket");
+    certify("pump", VALID, "");
+    certify("wheel", VALID);
+    assertThatGasketIsOpenUntilThePumpHasABill();
+  }
+
+  private void assertThatGasketIsOpenUntilThePumpHasABill() throws IOException {
+    assertThat(monitor().expect(0).out()).contains("still open:\n  gasket");
+    certify("pump", VALID);
+    assertThat(monitor().expect(0).out()).contains("Resolved:\n  gasket", "In all: 0 findings");
+  }
+
+  @Test
+  void aBillIsLostEvenIfItsPartMovesToAnotherNonMember() throws IOException {
+    acmeHas("outside(tesa). bom(jet, panel, tesa, 1). bom(panel, gasket, seal, 1).");
+    monitor().expect(0);
+    acmeHas("outside(zenith). bom(jet, panel, zenith, 1).");
+    assertThat(monitor().expect(0).out()).contains("still open:\n  gasket");
   }
 
   @Test
