@@ -28,6 +28,8 @@ NOTE_BYTES = 12  # After the ids of the query and the attempt.
 KIND_AT = 16 + NOTE_BYTES
 FINISH_ATTEMPT, VISIT = 15, 22
 RENEW, LEASE_DUE = 20, 10  # An origin's reply to a fault with that cause.
+WITNESS_FRAMES = range(50, 53)  # They belong to no query.
+HAS_LOSSES, HAS_TWO_REPLICAS, IS_NARROWED, HAS_TIME = 1, 2, 4, 8  # The flags of a peer's work in a report.
 # What each frame that an attack sends is called in Java: Frame.Kind, and the classes of Message.
 KINDS = {DIRECTORY: "DIRECTORY", SERIAL: "SERIAL", DATA: "DATA"}
 MESSAGES = {WORK: "Work", RELEASE: "Release", REPORT: "Report", FAULT: "Fault", CHECK: "Check", FINISH: "Finish", FINISH_ATTEMPT: "Finish", POLL: "Poll",
@@ -36,6 +38,7 @@ CALL, FORWARD, OFFER_AND_FORWARD = 0, 1, 3
 BOUND, IGNORED = 0xFF, 0xFD
 MASK = (1 << 64) - 1
 TERMS_BY_ATTEMPT = {}
+UNREADABLE: list[str] = []
 
 
 class NotSetUp(Exception):
@@ -62,7 +65,9 @@ def require(condition, what):
 
 
 def require_understood():
-    """An attack that was withstood shows nothing unless the server can decode each frame that it sent."""
+    """An attack that was withstood shows nothing unless the server can decode each frame that it sent,
+    and the member each frame that came back."""
+    require(not UNREADABLE, f"the member can't read the node's frames: {UNREADABLE}")
     problems = frames.problems()
     require(not problems, f"the member's frames are not understood: {problems}")
 
@@ -250,6 +255,14 @@ def visit_as_batch(terms, visit, peer_names):
     return batch
 
 
+def skip_peer_work(r: Reader) -> None:
+    *_, flags = (r.varint() for _ in range(6))
+    require(flags <= HAS_LOSSES | HAS_TWO_REPLICAS | IS_NARROWED | HAS_TIME, f"a report has unknown flags: {flags}")
+    for flag in (HAS_LOSSES, HAS_LOSSES, HAS_TWO_REPLICAS, HAS_TIME):  # One for each number that may follow.
+        if flags & flag:
+            r.varint()
+
+
 class Message:
     """One frame that has come. `batch` is that of a Work or a Report. A Visit is given as the Work that would make the same calls."""
 
@@ -272,7 +285,7 @@ class Message:
             r.list(r.long)
             r.list(lambda: [r.varint() for _ in range(4)])
             self.waiting = r.list(r.varint)
-            r.list(lambda: [r.varint() for _ in range(5)] + [r.varint() for _ in range(2 * r.varint())])
+            r.list(lambda: skip_peer_work(r))
             self.failures = r.list(lambda: (r.varint(), r.blob().decode(), r.varint(), r.blob().decode()))
             r.varint(), r.varint()
             self.batch = r.blob()
@@ -395,7 +408,13 @@ class Member:
                     time.sleep(0.001)
 
     def on_frame(self, node, frame):
-        message = Message(node, frame, {number: name for name, number in self.peer_ids.items()})
+        try:
+            message = Message(node, frame, {number: name for name, number in self.peer_ids.items()})
+        except Exception as failure:
+            UNREADABLE.append(repr(failure))
+            raise
+        if message.kind in WITNESS_FRAMES:
+            return
         if message.kind == FAULT and frame[KIND_AT + 1] == LEASE_DUE:
             self.renewals += 1
             self.send(node, frame[:16] + bytes(NOTE_BYTES) + bytes([RENEW]))
