@@ -53,11 +53,17 @@ public final class Keyring {
   private volatile @Nullable SignedTokens primarysList;
   private @Nullable SignedTokens spareList;
 
+  /** For a peer that has left this node. */
+  Keyring(TokenFile granted, TokenFile saved) throws IOException {
+    this(granted, saved, List.of());
+  }
+
   /**
    * @param granted the tokens that `cluster init` made, which outlive the data folder
    * @param saved where all are kept from now on
+   * @param lastPrimaries as for {@link SignedTokens#isLaterThan}
    */
-  Keyring(TokenFile granted, TokenFile saved) throws IOException {
+  Keyring(TokenFile granted, TokenFile saved, List<String> lastPrimaries) throws IOException {
     this.granted = granted;
     this.saved = saved;
     revoked = granted.readRevoked();
@@ -66,7 +72,8 @@ public final class Keyring {
     byHash = withRevocations(with(kept));
     unsaved = kept.isEmpty(); // It may be damaged.
     primarysList = saved.readSigned();
-    if (granted.readSignedInPlaceOf(saved, revokedHashes()) instanceof SignedTokens later) {
+    if (granted.readSignedInPlaceOf(saved, revokedHashes(), lastPrimaries)
+        instanceof SignedTokens later) {
       Map<String, Token> all = withRevocations(with(later.tokens()));
       all.values().removeIf(Token::isTombstone);
       byHash = all;

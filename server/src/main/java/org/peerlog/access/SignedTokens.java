@@ -64,11 +64,18 @@ record SignedTokens(List<Token> tokens, byte[] signer, byte[] signature) {
     }
   }
 
-  /** Whether it has every token and every revocation of that list, and more. */
-  boolean isLaterThan(SignedTokens other) {
+  /**
+   * Whether it has every token and every revocation of that list, and more or a later signer.
+   *
+   * @param lastPrimaries their keys, the latest last
+   */
+  boolean isLaterThan(SignedTokens other, List<String> lastPrimaries) {
     Set<String> own = changes();
     Set<String> others = other.changes();
-    return own.size() > others.size() && own.containsAll(others);
+    boolean hasLaterSigner =
+        lastPrimaries.indexOf(Keys.sha256(signer))
+            > lastPrimaries.indexOf(Keys.sha256(other.signer));
+    return (own.size() > others.size() || hasLaterSigner) && own.containsAll(others);
   }
 
   private Set<String> changes() {

@@ -63,7 +63,8 @@ record Terms(TokenNode node) {
     }
     TokenFile granted = TokenFile.of(node.folder(), placement.peer()).since(term.droppedAtMillis());
     TokenFile saved = TokenFile.of(node.data(), placement.peer()).since(term.droppedAtMillis());
-    Keyring keyring = kept != null ? kept : new Keyring(granted, saved);
+    List<String> lastPrimaries = List.of(node.predecessor(peer), term.primaryKey());
+    Keyring keyring = kept != null ? kept : new Keyring(granted, saved, lastPrimaries);
     boolean isNewcomer =
         node.signers().moves().apply(peer).newcomer().equals(ownKey(peer, placement));
     var exchange =

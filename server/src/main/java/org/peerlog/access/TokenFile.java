@@ -231,8 +231,8 @@ public final class TokenFile {
    *
    * @param revoked the hashes that this copy holds revoked. A damaged list may have had them all.
    */
-  @Nullable SignedTokens readSignedInPlaceOf(TokenFile other, List<String> revoked)
-      throws IOException {
+  @Nullable SignedTokens readSignedInPlaceOf(
+      TokenFile other, List<String> revoked, List<String> lastPrimaries) throws IOException {
     if (!Files.exists(other.signedPath()) || !(readSound() instanceof SignedTokens list)) {
       return null;
     }
@@ -244,7 +244,7 @@ public final class TokenFile {
           ? null
           : list;
     }
-    return list.isLaterThan(others) ? list : null;
+    return list.isLaterThan(others, lastPrimaries) ? list : null;
   }
 
   @Nullable SignedTokens readSound() throws IOException {

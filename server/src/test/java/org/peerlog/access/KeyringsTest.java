@@ -454,16 +454,20 @@ class KeyringsTest {
     assertThat(keyring(primary).tokens().contains(eli)).isEqualTo(!isOff);
   }
 
-  @Test
-  void aReplicaWhoseDataGoesBackToAnEarlierPrimaryStillHasTheLastList() throws IOException {
+  @ParameterizedTest(name = "the last primary made a token: {0}")
+  @ValueSource(booleans = {true, false})
+  void aReplicaWhoseDataGoesBackToAnEarlierPrimaryStillHasTheLastList(boolean madeAToken)
+      throws IOException {
+    assertThat(copies.at(0).add(ACME, dana.token()).join()).isTrue();
     copyTree(folder.resolve("n1/data"), folder.resolve("n1/old"));
     copies.movePrimary(3, 1, false);
     copies.restart(3, "data");
     awaitComplete(3);
-    assertThat(copies.at(3).add(ACME, dana.token()).join()).isTrue();
+    Token last = madeAToken ? Token.mint("eli", Role.AUDITOR, null).token() : dana.token();
+    assertThat(copies.at(3).add(ACME, last).join()).isTrue();
     copies.stop(3);
     loseThePrimaryAndRestartTheReplicaOn("old", 2);
-    assertThat(keyring(2).tokens()).contains(dana.token());
+    assertThat(keyring(2).tokens()).contains(dana.token(), last);
   }
 
   @ParameterizedTest(name = "the owner has seen that it had the tokens: {0}")
