@@ -18,9 +18,11 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.peerlog.KnownBug;
 import org.peerlog.cli.InProcessCluster;
 import org.peerlog.engine.ConsortiumModel.Part;
 
@@ -49,6 +51,12 @@ class VerdictsModelTest {
     return Integer.getInteger("seed") instanceof Integer seed
         ? IntStream.of(seed)
         : IntStream.range(0, Integer.getInteger("forms.seeds", 25));
+  }
+
+  @Test
+  @KnownBug(id = "B1238", cause = "The bill was outdated before it was lost.")
+  void aFindingStaysInItsProductWhenAnOutdatedBillIsEmptied() throws IOException {
+    everyFormAndClientAgreesWithTheModel(62);
   }
 
   @ParameterizedTest(name = "seed {0}")

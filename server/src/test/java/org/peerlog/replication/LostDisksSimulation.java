@@ -106,7 +106,7 @@ final class LostDisksSimulation {
     } else if (isKnownToBeShort) {
       check(inConflict, "%s", story);
     } else if (remembersALostWrite(pair.primary) || remembersALostWrite(pair.replica)) {
-      check(!serving, "%s", story);
+      check(!states.contains("serving"), "%s", story);
     } else if (primarys.containsAll(replicas) || replicas.containsAll(primarys)) {
       check(serving, "%s", story);
     } else {
