@@ -1,8 +1,10 @@
 # B644: CI excuses or skips much of the promise check
 
-- Status: mended
+- Status: open
 - Promises: P34, P35, P48, P49, P52
-- Tests: promise-check/upgrade
+- Tests: none
+- Kind: tests
+- Symptom: CI runs neither `storm` nor the hostile scenarios of the promise check, and no new seeds.
 
 ## How it showed
 
@@ -18,7 +20,7 @@ expected.py excused thirteen kinds of violation, ten of them without a cap. Read
 - An incomplete final read of a copy, which is how a lost write is looked for, had an excused name.
 - The cases that run a scenario for an open bug looked only at their own promise, and would have passed beside a lost write.
 
-## Fix
+## What was mended
 
 Nine kinds are excused, each by one open bug and up to [a cap](../excuses.md). The judge goes on after each of them, and refuses to raise one in any other way. Final reads are never excused.
 A scenario that is an open bug's case fails the build for any violation about data, answers or secrets. `restart`, `overload`, `lossy`, `hung` and `big-walks` run so.
