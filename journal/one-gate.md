@@ -37,6 +37,8 @@ What a revocation ends is found by asking with it and without it (`Coverage`), s
 | the longest small write during such a night | 42 ms | 2.0 s |
 | the same, during the first sync | 5.3 s | 13.2 s |
 
+In `acceptance/costs.txt`, a write of one fact went from 68 to 171 KiB allocated, and one of 1,000 from 2,873 to 14,878. The form, which has gained two columns, rose by 5% to 6%.
+
 This was not profiled. The likely causes are a lookup for each assembly, and a second attempt, under a hold, when a small write reaches a relation that the checks have read.
 
 ## What it does not catch

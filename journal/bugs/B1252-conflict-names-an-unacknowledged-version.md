@@ -15,3 +15,5 @@ The promise check's `network` found it once, with seed 5204. A replica went deaf
 ## Fix
 
 A conflict names only a version that the write pipeline has settled. While it can't, the reply is 503.
+
+An independent reading found two leads, which nobody has tried. `rules upgrade` says that a peer has the newest rules already from what the primary shows, so a retry after a 503 may confirm them too early. And in a narrow race, a dry run may report on another version than its `if_version`.
