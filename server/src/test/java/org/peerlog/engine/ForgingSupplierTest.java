@@ -81,7 +81,7 @@ class ForgingSupplierTest {
   void noFramesPassOrHideAnHonestMembersAssembly() {
     forEachSeed(
         users -> {
-          assertThat(users.rows()).allMatch(row -> row.getLast().equals("finding"));
+          assertThat(users.rows()).allMatch(row -> row.get(5).equals("finding"));
           if (users.missing().isEmpty()) {
             assertThat(named(users, _ -> true)).contains("spring c", "valve d", "wing a");
           }
