@@ -75,6 +75,7 @@ USUAL_CASE_CORES = 4
 CROWDED_CASE_CORES = {
     "promises/expiring_outgrows_its_memory": 6,
     "promises/failover_is_slow_in_a_crowd": 8,
+    "promises/light_queries_are_refused_in_a_move": 6,
     "promises/goodput_falls_in_an_overload": 8,
     "promises/lost_packets_taken_for_load": 7,
 }
@@ -188,7 +189,8 @@ def conformance_parts() -> Iterator[Part]:
 def promise_part(name: str, scenario: str, seed: int, python: Sequence[str] = RELEASED_PYTHON) -> Part:
     check = ["acceptance/promise-check/check.py", scenario, f"--seed={seed}", "--as-listed"]
     command = [*python, *check, f"--keep={LOGS}/promises-{name}"]
-    return Part(f"promises-{name}", 6, command, least_cores=6, after=("release",))
+    cores = 8 if scenario == "move" else 6  # On six, it is the case of B248.
+    return Part(f"promises-{name}", cores, command, least_cores=cores, after=("release",))
 
 
 def promise_parts() -> Iterator[Part]:

@@ -2,7 +2,7 @@
 
 - Status: open
 - Promises: P52
-- Tests: promise-check/move
+- Tests: promises/light_queries_are_refused_in_a_move.py
 - Kind: overload
 - Symptom: While a copy is being moved off a node, that node can refuse light queries with 429.
 - Workaround: Ask at the other copy.
@@ -19,3 +19,8 @@ Not known.
 
 With [booking](../booking.md), one run of `move` on three full cores had 59 refusals, and both final runs on six cores had none in 20 faults ([the runs](../promise-check-after-booking.md)).
 No fix was aimed at this bug, and it showed in only half of the runs before, so two passes do not close it.
+
+## Since the fixes of 0.3.0
+
+They [cost CPU](../cost-of-correctness.md), and the scenario's ten nodes fill their four cores. Seed 5205 had 54 refusals on a quiet machine, 70 in a full CI, and 112 beside other work. [The cap](../excuses.md) is 60.
+No fix was tried. That run is now this bug's case, and is expected to fail, though a lost write, wrong answer or leak in it still fails the build. CI also runs it with two more cores for the nodes, under the same caps.

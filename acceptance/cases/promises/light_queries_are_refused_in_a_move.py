@@ -1,0 +1,8 @@
+"""Light queries should not get 429 while a copy is moved.
+
+It runs one scenario of ../../promise-check, and so needs root, nftables and about six cores.
+"""
+
+from _scenario import conclude
+
+conclude("move --seed 5205", "P52/busy_elsewhere")
