@@ -24,3 +24,4 @@ No fix was aimed at this bug, and it showed in only half of the runs before, so 
 
 They [cost CPU](../cost-of-correctness.md), and the scenario's ten nodes fill their four cores. Seed 5205 had 54 refusals on a quiet machine, 70 in a full CI, and 112 beside other work. [The cap](../excuses.md) is 60.
 No fix was tried. That run is now this bug's case, and is expected to fail, though a lost write, wrong answer or leak in it still fails the build. CI also runs it with two more cores for the nodes, under the same caps.
+An independent reading judged that weaker than before: on six cores, no promise of time or service is held to its cap. The strict run should return once the nodes need less CPU.
