@@ -1,10 +1,8 @@
 # B760: adding a column to a relation with a mode closes its past to every query
 
-- Status: open
+- Status: mended
 - Promises: P20, P21, P65, P66
-- Tests: engine/added_column_closes_the_past.py
-- Kind: operations
-- Symptom: Adding a column to a relation with a mode closes its past to every query.
+- Tests: engine/added_column_closes_the_past.py, ModesTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ An independent test of the engine found it at a82eeb51. It needs plain use.
 ## Cause
 
 Program.java:157 gives `Modes.NONE` if the newest arity differs, and Planner's `fits` and `modes` apply it to the past. Fix: cut the newest modes to the old columns, and refuse only if an added column is `+`.
+
+## Fix
+
+`Program.modes` cuts the newest modes to the columns that the call has. A mode that requires an added column drops out, so the past stays closed if that was the only one.

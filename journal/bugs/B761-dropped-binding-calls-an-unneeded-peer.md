@@ -1,10 +1,8 @@
 # B761: a binding is dropped, so a query calls a peer that it does not need, and fails with it
 
-- Status: open
+- Status: mended
 - Promises: P29, P33, P34
-- Tests: engine/dropped_binding_calls_an_unneeded_peer.py
-- Kind: operations
-- Symptom: A binding is dropped, so a query calls a peer that it does not need, and fails with it.
+- Tests: engine/dropped_binding_calls_an_unneeded_peer.py, UnneededCallsTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ An independent test of the engine found it at a82eeb51. It needs plain use; an o
 ## Cause
 
 Generalization.java:74 frees a column that the recursive rule only hands on. It never looks at the other rules, which choose peers by that column. Fix: keep a column that any rule uses before a remote call or arithmetic.
+
+## Fix
+
+A right recursion frees a column only if the rules that end it call no other peer and compute nothing. Otherwise the closure is walked once for each value: that costs work, and calls nobody whom the answer does not need. The standard rules end at home, so their plans are as before.

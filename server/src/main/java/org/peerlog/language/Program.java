@@ -146,15 +146,15 @@ public final class Program {
   }
 
   /**
-   * The modes that restrict a call with so many arguments. If a relation of that name has modes and
-   * another arity, then no such call fits them.
+   * The modes that restrict a call with so many arguments. A call of an earlier version may lack
+   * columns that were added since. One with too many fits no mode.
    */
   public Modes modes(String name, int arity) {
     Relation relation = callable(name);
     if (relation == null || relation.modes().equals(Modes.ANY)) {
       return Modes.ANY;
     }
-    return relation.arity() == arity ? relation.modes() : Modes.NONE;
+    return arity <= relation.arity() ? relation.modes().ofFirstColumns(arity) : Modes.NONE;
   }
 
   /** In order of first appearance. */

@@ -133,6 +133,16 @@ class ModesTest {
     assertThat(withNewerModes().asOwner("?- best@b(P).").rows()).containsExactly("1");
   }
 
+  @Test
+  void anAddedColumnClosesThePastOnlyIfAModeRequiresIt() {
+    var peers = new Peers("", ".export lot. lot(1, 3).");
+    peers.supersede('b', ".export lot. .mode lot(+, ?, ?). lot(1, 3, 0).");
+    assertThat(peers.asOwner("?- lot@b(1, N).").rows()).containsExactly("3");
+    assertThat(peers.asOwner("?- lot@b(P, N).").missing()).containsExactly("b denied");
+    peers.supersede('b', ".export lot. .mode lot(+, ?, +). lot(1, 3, 0).");
+    assertThat(peers.asOwner("?- lot@b(1, N).").missing()).containsExactly("b denied");
+  }
+
   private static Peers withNewerModes() {
     String open = ".decl stock(id: int). .export grade, maker, best. grade(1, high). maker(1, b). ";
     String old = open + "best(P) :- grade(P, high).";

@@ -109,7 +109,7 @@ public final class Exports {
     return !(newer.callable(relation) instanceof Relation now
         && (now.export() instanceof Export.Public || now.export().equals(was.export()))
         && (now.modes().equals(Modes.ANY)
-            || (now.modes().equals(was.modes()) && now.arity() == was.arity())));
+            || newer.modes(relation, was.arity()).equals(was.modes())));
   }
 
   /** Says why {@link #planOwnCall} gave null. */

@@ -49,6 +49,14 @@ public record Modes(List<Long> alternatives) {
                 .toList());
   }
 
+  /** Those that require no later column. */
+  public Modes ofFirstColumns(int count) {
+    return new Modes(
+        alternatives.stream()
+            .filter(mode -> Long.SIZE - Long.numberOfLeadingZeros(mode) <= count)
+            .toList());
+  }
+
   /** The columns that one mode requires, in order. */
   public static IntStream required(long mode) {
     return IntStream.range(0, Long.SIZE - Long.numberOfLeadingZeros(mode))

@@ -5,6 +5,7 @@ import static org.peerlog.value.Invariants.check;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -163,6 +164,11 @@ final class BodyOrder {
   /** What should go before the first literal in written order, or else that literal. */
   private WaitingLiteral before(
       WaitingLiteral written, List<WaitingLiteral> free, List<WaitingLiteral> heldBinders) {
+    if (!written.staysAtPeer
+        && namerOfEarlierPeer(written, free).or(() -> testOfPeer(written, free)).orElse(null)
+            instanceof WaitingLiteral local) {
+      return local;
+    }
     if (!(written.literal instanceof Literal.Atom atom)) {
       return written;
     }
@@ -180,6 +186,38 @@ final class BodyOrder {
     return scope.isAsWritten() || isWholeRemoteRelation
         ? factsBefore(written, free).orElse(written)
         : written;
+  }
+
+  /** Calls keep their written order if this peer can itself name the peer of an earlier one. */
+  private Optional<WaitingLiteral> namerOfEarlierPeer(
+      WaitingLiteral call, List<WaitingLiteral> free) {
+    List<String> unnamed =
+        left.stream()
+            .takeWhile(each -> each.place < call.place)
+            .flatMap(each -> each.peers.stream().filter(each.free::contains))
+            .filter(name -> !call.free.contains(name))
+            .toList();
+    return first(free, feedersOf(unnamed, each -> each.staysAtPeer)::contains);
+  }
+
+  /**
+   * Stored facts that may rule out a call's peer go before it, even if they are scanned, unless a
+   * literal written before them would spare the scan.
+   */
+  private Optional<WaitingLiteral> testOfPeer(WaitingLiteral call, List<WaitingLiteral> free) {
+    return first(
+        free,
+        other ->
+            !Collections.disjoint(other.variables, call.peers)
+                && other.literal instanceof Literal.Atom scan
+                && scope.stored(scan) instanceof Declaration declaration
+                && !IndexChoice.exists(declaration, scan, name -> isBoundBefore(name, other)));
+  }
+
+  private boolean isBoundBefore(String variable, WaitingLiteral literal) {
+    List<WaitingLiteral> users = mentions.getOrDefault(variable, List.of());
+    Fuel.spend(1L + users.size() / 4, 0);
+    return users.stream().anyMatch(each -> each.place < literal.place && each.canBind(variable));
   }
 
   /** Stored facts that would give a call one more column go before it, even if they are scanned. */
@@ -229,19 +267,21 @@ final class BodyOrder {
    */
   private Set<WaitingLiteral> feeders(
       Collection<WaitingLiteral> fed, Predicate<WaitingLiteral> counts) {
+    return feedersOf(fed.stream().flatMap(each -> each.free.stream()).toList(), counts);
+  }
+
+  private Set<WaitingLiteral> feedersOf(List<String> variables, Predicate<WaitingLiteral> counts) {
     Set<WaitingLiteral> found = new HashSet<>();
     Set<String> wanted = new HashSet<>();
-    Deque<WaitingLiteral> unvisited = new ArrayDeque<>(fed);
-    while (unvisited.poll() instanceof WaitingLiteral next) {
-      Fuel.spend(1L + next.free.size(), 0);
-      for (String name : next.free) {
-        if (wanted.add(name)) {
-          List<WaitingLiteral> others = mentions.getOrDefault(name, List.of());
-          Fuel.spend(others.size() / 4, 0);
-          for (WaitingLiteral other : others) {
-            if (counts.test(other) && other.canBind(name) && found.add(other) && !other.isStored) {
-              unvisited.add(other);
-            }
+    Deque<String> unvisited = new ArrayDeque<>(variables);
+    while (unvisited.poll() instanceof String name) {
+      Fuel.spend(1, 0);
+      if (wanted.add(name)) {
+        List<WaitingLiteral> others = mentions.getOrDefault(name, List.of());
+        Fuel.spend(others.size() / 4, 0);
+        for (WaitingLiteral other : others) {
+          if (counts.test(other) && other.canBind(name) && found.add(other) && !other.isStored) {
+            unvisited.addAll(other.free);
           }
         }
       }

@@ -37,12 +37,13 @@ final class Generalization {
     IntStream.range(0, relation.arity())
         .filter(i -> adornment.column(i) == Adornment.BOUND)
         .forEach(freed::add);
+    boolean endsHarmlessly = adornment.given() > 1 && endsHarmlessly(scope, relation);
     boolean recursive = false;
     for (Rule rule : relation.rules()) {
       if (!freed.isEmpty()
           && rule.body().stream().anyMatch(literal -> recursion(rule, literal) != null)) {
         recursive = true;
-        freed.retainAll(useless(scope, rule, adornment));
+        freed.retainAll(useless(scope, rule, adornment, endsHarmlessly));
       }
     }
     if (!recursive || freed.size() == adornment.given()) {
@@ -56,8 +57,22 @@ final class Generalization {
     return freed;
   }
 
+  /**
+   * Whether the rules that end the recursion may be run for values that nobody asked about: they
+   * call no other peer, and compute nothing that could fail.
+   */
+  private static boolean endsHarmlessly(Scope scope, Relation relation) {
+    return relation.rules().stream()
+        .filter(rule -> rule.body().stream().allMatch(literal -> recursion(rule, literal) == null))
+        .allMatch(
+            rule ->
+                scope.staysAtPeer(rule.body())
+                    && rule.body().stream().noneMatch(WaitingLiteral::hasArithmetic));
+  }
+
   /** The columns whose values do nothing to narrow this rule's recursion. */
-  private static Set<Integer> useless(Scope scope, Rule rule, Adornment adornment) {
+  private static Set<Integer> useless(
+      Scope scope, Rule rule, Adornment adornment, boolean endsHarmlessly) {
     List<Term> head = rule.head().arguments();
     List<Integer> given =
         IntStream.range(0, head.size()).filter(adornment::isGiven).boxed().toList();
@@ -70,7 +85,9 @@ final class Generalization {
     if (recursion(rule, order.getFirst()) instanceof Literal.Atom first && Scope.isLocal(first)) {
       // Left recursion: the rule begins by asking the more general question anyway.
       given.stream().filter(i -> !passesThrough(head, first, i)).forEach(useless::add);
-    } else if (recursion(rule, order.getLast()) instanceof Literal.Atom last && order.size() > 1) {
+    } else if (endsHarmlessly
+        && recursion(rule, order.getLast()) instanceof Literal.Atom last
+        && order.size() > 1) {
       // Right recursion: the value is only handed along, and is tested at the far end.
       Map<String, Long> occurrences =
           Stream.concat(Variables.in(head), order.stream().flatMap(Variables::in))

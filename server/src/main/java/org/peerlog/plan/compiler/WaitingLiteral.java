@@ -26,6 +26,10 @@ final class WaitingLiteral {
   final List<String> variables;
   final boolean isSelfContained;
   final boolean isStored;
+  final boolean staysAtPeer;
+
+  /** The variables that name the peers which it calls. */
+  final List<String> peers;
 
   /** Whether it computes something, and so may fail where a comparison would have guarded it. */
   final boolean hasArithmetic;
@@ -51,6 +55,8 @@ final class WaitingLiteral {
     free = unbound(variables.stream(), bound);
     isSelfContained = scope.isSelfContained(literal);
     isStored = literal instanceof Literal.Atom atom && scope.stored(atom) != null;
+    staysAtPeer = isSelfContained || scope.staysAtPeer(literal);
+    peers = staysAtPeer ? List.of() : Scope.atomsIn(literal).flatMap(Variables::inPeerOf).toList();
     hasArithmetic = hasArithmetic(literal);
     needs =
         unbound(
