@@ -10,6 +10,7 @@ const KINDS = {
   absence: "checked absent",
   aggregate: "computed",
   withheld: "withheld",
+  repeated: "proved elsewhere in this proof",
 };
 const OPEN_DEPTH = 2;
 

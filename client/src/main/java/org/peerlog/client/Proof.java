@@ -9,7 +9,8 @@ import java.util.List;
 /**
  * Why a row is in an answer. The root has no relation, and nor has a withheld step.
  *
- * @param by one of query, rule, fact, absence, aggregate and withheld
+ * @param by one of query, rule, fact, absence, aggregate, withheld and repeated (a rule's step
+ *     whose premises are given where it first appears)
  * @param args {@link Values}, and {@link #ANY} where an absence holds for every value
  */
 public record Proof(String peer, String relation, List<Object> args, String by, List<Proof> from) {

@@ -23,13 +23,23 @@ public final class Proof {
     FACT,
     ABSENCE,
     AGGREGATE,
-    WITHHELD
+    WITHHELD,
+
+    /** A rule's step whose premises are given where it first appears. */
+    REPEATED,
+
+    /** A rule's step below which no step is given twice. See {@link SharedSteps}. */
+    RULE_SHARING_STEPS
   }
 
   /**
    * @param arguments empty where a negation says "for no value"
    */
-  public record Claim(By by, Value peer, String relation, List<Optional<Value>> arguments) {}
+  public record Claim(By by, Value peer, String relation, List<Optional<Value>> arguments) {
+    Claim as(By other) {
+      return new Claim(other, peer, relation, arguments);
+    }
+  }
 
   /** Hears a proof from the root down. */
   public interface Visitor {
@@ -45,6 +55,17 @@ public final class Proof {
   public static Text of(Claim claim, List<Text> premises) {
     var out =
         new ByteWriter(64 + premises.stream().mapToInt(premise -> premise.utf8().length).sum());
+    putStep(out, claim, premises.size());
+    premises.forEach(premise -> out.putRaw(premise.utf8(), 0, premise.utf8().length));
+    return new Text(out.toArray());
+  }
+
+  /** The bytes may be another member's, and are not trusted to be a proof. */
+  static boolean beginsWith(Text proof, By by) {
+    return proof.utf8().length > 0 && proof.utf8()[0] == KINDS.indexOf(by);
+  }
+
+  static void putStep(ByteWriter out, Claim claim, int premises) {
     out.putByte(KINDS.indexOf(claim.by))
         .putValue(claim.peer)
         .putString(claim.relation)
@@ -53,9 +74,7 @@ public final class Proof {
       out.putByte(argument.isPresent() ? 1 : 0);
       argument.ifPresent(out::putValue);
     }
-    out.putVarint(premises.size());
-    premises.forEach(premise -> out.putRaw(premise.utf8(), 0, premise.utf8().length));
-    return new Text(out.toArray());
+    out.putVarint(premises);
   }
 
   public static Text withheld(Value peer) {
@@ -79,7 +98,8 @@ public final class Proof {
       for (int left = in.getCount(); left > 0; left--) {
         arguments.add(in.getByte() == 0 ? Optional.empty() : Optional.of(in.getValue()));
       }
-      visitor.enter(new Claim(by, peer, relation, arguments));
+      visitor.enter(
+          new Claim(by == By.RULE_SHARING_STEPS ? By.RULE : by, peer, relation, arguments));
       premisesLeft.add(in.getCount());
       while (!premisesLeft.isEmpty() && premisesLeft.topInt() == 0) {
         premisesLeft.popInt();

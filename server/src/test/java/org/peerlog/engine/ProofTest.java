@@ -2,6 +2,9 @@ package org.peerlog.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -111,10 +114,41 @@ class ProofTest {
   }
 
   @Test
-  void aProofThatDoublesAtEveryStepEndsAsALimit() {
-    var peers = new Peers("n(0). n(Y) :- n(X), n(X), X < 60, Y = X + 1.");
-    assertThat(peers.asOwner("?- n(60).").rows()).hasSize(1);
-    assertThat(peers.finish(peers.start("?- n(60).", true, true)).missing())
+  void aProofThatWouldDoubleAtEveryStepGivesEachStepOnce() {
+    var peers = new Peers("n(0). n(1). n(Z) :- n(Y), Y < 200, X = Y - 1, n(X), Z = Y + 1.");
+    var answer = peers.finish(peers.start("?- n(200).", true, true));
+    assertThat(answer.missing()).isEmpty();
+    Set<Object> proved = new HashSet<>();
+    var path = new ArrayDeque<Proof.Claim>();
+    Proof.visit(
+        (Text) answer.cells.getFirst().getFirst(),
+        new Proof.Visitor() {
+          @Override
+          public void enter(Proof.Claim claim) {
+            if (claim.by() == Proof.By.REPEATED) {
+              assertThat(proved).contains(claim.arguments());
+            }
+            path.push(claim);
+          }
+
+          @Override
+          public void leave() {
+            if (path.pop() instanceof Proof.Claim claim && claim.by() == Proof.By.RULE) {
+              proved.add(claim.arguments());
+            }
+          }
+        });
+    assertThat(proved).hasSize(201);
+  }
+
+  @Test
+  void aProofWhoseDistinctStepsDoNotFitEndsAsALimit() {
+    var peers =
+        new Peers(
+            "n(0, \"%s\"). n(Y, T) :- n(X, T), n(X, T), X < 200, Y = X + 1. top(X) :- n(X, _)."
+                .formatted("x".repeat(8000)));
+    assertThat(peers.asOwner("?- top(200).").rows()).hasSize(1);
+    assertThat(peers.finish(peers.start("?- top(200).", true, true)).missing())
         .containsExactly("a limit");
   }
 

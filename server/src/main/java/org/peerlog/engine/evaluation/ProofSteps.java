@@ -11,6 +11,7 @@ import org.peerlog.plan.Operand;
 import org.peerlog.plan.Plan;
 import org.peerlog.plan.Step;
 import org.peerlog.proof.Proof;
+import org.peerlog.proof.SharedSteps;
 import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
@@ -52,11 +53,21 @@ final class ProofSteps {
             .map(argument -> argument.map(operand -> operand.in(frame)))
             .toList();
     var claim = new Proof.Claim(step.by(), peer, step.relation(), arguments);
-    // Shared premises are written out each time, so a proof can double in size at every step.
-    if (premises.stream().mapToLong(each -> each.utf8().length).sum() < SizeLimits.PROOF_BYTES
-        && Proof.of(claim, premises) instanceof Text proof
-        && proof.mostEncodedBytes() <= SizeLimits.PROOF_BYTES) {
-      return proof;
+    return withinLimit(claim, premises);
+  }
+
+  /** Shared premises are written out each time, for as long as that fits. */
+  private static Text withinLimit(Proof.Claim claim, List<Text> premises) {
+    long bytes = premises.stream().mapToLong(each -> each.utf8().length).sum();
+    if (bytes < SizeLimits.PROOF_BYTES
+        && premises.stream().noneMatch(SharedSteps::areIn)
+        && Proof.of(claim, premises) instanceof Text tree
+        && tree.mostEncodedBytes() <= SizeLimits.PROOF_BYTES) {
+      return tree;
+    }
+    if (SharedSteps.givenOnce(claim, premises) instanceof Text shared
+        && shared.mostEncodedBytes() <= SizeLimits.PROOF_BYTES) {
+      return shared;
     }
     throw MemoryLimitException.tooLarge();
   }
