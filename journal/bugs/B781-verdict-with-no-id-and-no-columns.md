@@ -1,10 +1,8 @@
 # B781: an `as_of` that the asked peer has forgotten gives no columns and no query id
 
-- Status: open
+- Status: mended
 - Promises: P120, P208
 - Tests: promises/verdict_with_no_id_and_no_columns.py
-- Kind: operations
-- Symptom: An `as_of` that the asked peer has forgotten gives no columns and no query id.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ An independent check of clients' requests under faults found it at a82eeb51. It 
 ## Cause
 
 `neverRan` (QueryRoutes.java:161) makes the verdict before the query has an id or is parsed. The same holds for a deadline that passes while it is read. Give out the id first, and take the columns from the text or the form.
+
+## Fix
+
+`UnreadAnswer` gives such a query an id, a line in the log, the columns of its text or form, and a form's counts. Only a text that could not be read by its deadline has no columns. A text that is no query at all gets its 400, as it does at any other version.

@@ -76,6 +76,12 @@ public record Query(
     return new QueryReader(program, owner, constants(parameters)).read(text);
   }
 
+  /** The columns that the text has under any rules. */
+  public static List<String> columnsOf(String text, Map<String, Value> parameters) {
+    var reader = new QueryReader(Program.parse(""), /* owner= */ false, constants(parameters));
+    return reader.readGoal(text).columns().stream().map(Term.Variable::name).toList();
+  }
+
   /** Reads a text that may have {@link #SUBJECT}. It can be run {@link #about} any text. */
   public static Query parseShape(
       String text, Program program, boolean owner, Map<String, Value> parameters) {

@@ -42,7 +42,8 @@ final class QueryReader {
     this.owner = owner;
   }
 
-  Query read(String text) {
+  /** It needs no rules, unlike the rest of the reading. */
+  Goal readGoal(String text) {
     Span end = StatementParser.read(text, Strictness.NEW_TEXT, this::statement);
     if (goal == null) {
       throw new InvalidException(
@@ -55,6 +56,11 @@ final class QueryReader {
           "columns in this query's answer",
           "start the names of those that you don't need with `_`");
     }
+    return goal;
+  }
+
+  Query read(String text) {
+    Goal goal = readGoal(text);
     var tests =
         new BuiltInTests(
             name -> own.containsKey(name) || program.relation(name) != null, Strictness.NEW_TEXT);

@@ -111,7 +111,9 @@ sealed interface CheckedQuery {
   /**
    * The query never ran: without its version's rules it has no meaning, or it was too long to read
    * by its deadline.
+   *
+   * @param columns none if the deadline passed before the text had been read
    */
-  record Unread(QueryRequest request, Missing.Reason reason, String detail)
+  record Unread(QueryRequest request, List<String> columns, Missing.Reason reason, String detail)
       implements CheckedQuery {}
 }

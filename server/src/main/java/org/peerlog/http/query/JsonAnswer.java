@@ -22,17 +22,14 @@ final class JsonAnswer implements AnswerFormat {
   private final boolean isDocument;
   private final AnswerLines lines;
   private final QueryRequest request;
-  private final @Nullable String queryId;
+  private final String queryId;
   private final @Nullable AnswerSeal seal;
 
-  /**
-   * @param queryId null if the query never ran
-   */
   JsonAnswer(
       Call call,
       QueryRequest request,
       List<String> columns,
-      @Nullable String queryId,
+      String queryId,
       AnswerStream.Shared shared) {
     this.isDocument =
         call.exchange().request().method().equals(HttpMethod.GET)

@@ -5,6 +5,7 @@ import io.vertx.core.Future;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -147,7 +148,11 @@ public final class QueryChecker {
         switch (reading) {
           case Reading.Ready(Snapshot snapshot) -> sound(call, request, snapshot, kept);
           case Reading.VersionGone(String detail) ->
-              new CheckedQuery.Unread(request, Missing.Reason.VERSION_GONE, detail);
+              new CheckedQuery.Unread(
+                  request,
+                  Query.columnsOf(request.query(), request.parameters()),
+                  Missing.Reason.VERSION_GONE,
+                  detail);
           case Reading.Unavailable _ -> null;
         });
   }
@@ -219,16 +224,17 @@ public final class QueryChecker {
           try {
             return attempt(call, request, shared);
           } catch (DeadlineException e) {
-            return new Attempt(request, late(request, e));
+            return new Attempt(request, late(request, List.of(), e));
           } finally {
             exchange.memory().release(copies);
           }
         });
   }
 
-  static CheckedQuery.Unread late(QueryRequest request, DeadlineException cause) {
+  static CheckedQuery.Unread late(
+      QueryRequest request, List<String> columns, DeadlineException cause) {
     return new CheckedQuery.Unread(
-        request, Missing.Reason.DEADLINE, String.valueOf(cause.getMessage()));
+        request, columns, Missing.Reason.DEADLINE, String.valueOf(cause.getMessage()));
   }
 
   private static Future<?> proceed(Call call, Attempt last, Function<CheckedQuery, Future<?>> use) {

@@ -12,7 +12,6 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Queries;
-import org.peerlog.engine.api.Verdict;
 import org.peerlog.form.Form;
 import org.peerlog.form.SlicedPortfolio;
 import org.peerlog.form.Summary;
@@ -24,7 +23,6 @@ import org.peerlog.http.exchange.Json;
 import org.peerlog.http.exchange.Refusal;
 import org.peerlog.plan.compiler.Explanation;
 import org.peerlog.record.RecordSignature;
-import org.peerlog.value.RowBlock;
 import org.peerlog.value.Value;
 
 /** Streams a query's answer, proves a row of it, or explains it. */
@@ -69,10 +67,13 @@ public final class QueryRoutes {
                           _ -> run(call, sound).mapEmpty(),
                           failure ->
                               failure instanceof DeadlineException late
-                                  ? neverRan(call, QueryChecker.late(sound.request(), late))
+                                  ? UnreadAnswer.send(
+                                          call,
+                                          QueryChecker.late(sound.request(), sound.columns(), late),
+                                          streams)
                                       .mapEmpty()
                                   : Future.failedFuture(failure));
-              case CheckedQuery.Unread unread -> neverRan(call, unread);
+              case CheckedQuery.Unread unread -> UnreadAnswer.send(call, unread, streams);
             });
   }
 
@@ -156,17 +157,6 @@ public final class QueryRoutes {
               explanation.warnings().forEach(reply.putArray("warnings")::add);
               return call.exchange().reply(reply);
             });
-  }
-
-  private Future<?> neverRan(Call call, CheckedQuery.Unread unread) {
-    Verdict verdict = OwnVerdicts.unfinished(call, unread.reason(), unread.detail());
-    if (CsvAnswer.isWanted(call)) {
-      throw CsvAnswer.refusal(verdict);
-    }
-    var answer = new JsonAnswer(call, unread.request(), List.of(), null, streams);
-    return answer
-        .lastPart(RowBlock.EMPTY, null, verdict)
-        .compose(body -> call.exchange().reply(answer.contentType(), AnswerStream.wrap(body)));
   }
 
   private static Timer answers(MeterRegistry metrics, String status) {
