@@ -176,7 +176,7 @@ class ProofTest {
               switch (claim.by()) {
                 case QUERY -> "query";
                 case WITHHELD -> "withheld";
-                case RULE -> "rule " + atom;
+                case RULE, RULE_SHARING_STEPS, REPEATED -> "rule " + atom;
                 case FACT -> "fact " + atom;
                 case ABSENCE -> "absence " + atom;
                 case AGGREGATE -> "aggregate " + atom;
