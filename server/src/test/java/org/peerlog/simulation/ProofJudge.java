@@ -86,6 +86,7 @@ final class ProofJudge implements Proof.Visitor {
     boolean fits =
         switch (claim.by()) {
           case QUERY -> explains(step, audit.question.query().body());
+          case REPEATED, RULE_SHARING_STEPS -> false; // These proofs are far too small for that.
           case RULE ->
               relationOf(claim).rules().stream().anyMatch(rule -> explains(step, rule.body()));
           case FACT ->
@@ -122,7 +123,7 @@ final class ProofJudge implements Proof.Visitor {
               && atom.relation().equals(premise.relation());
       case AGGREGATE -> literal instanceof Literal.Aggregate;
       case WITHHELD -> true;
-      case QUERY -> false;
+      case QUERY, REPEATED, RULE_SHARING_STEPS -> false;
     };
   }
 
