@@ -73,6 +73,7 @@ LIGHT_CASES = "access audits caveats clients files language membership operation
 LIGHT_CASE_CORES = 2
 USUAL_CASE_CORES = 4
 CROWDED_CASE_CORES = {
+    "promises/expiring_outgrows_its_memory": 6,
     "promises/failover_is_slow_in_a_crowd": 8,
     "promises/light_queries_are_refused_in_a_move": 6,
     "promises/goodput_falls_in_an_overload": 8,

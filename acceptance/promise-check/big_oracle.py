@@ -52,18 +52,25 @@ def judged_by_maker(papers: Papers, today: str) -> tuple[str, Rows]:
     shown = {(name, first, min(last, eve(ended))) for name, first, last, ended in covers if ended > first}
     shown |= {("AS9100", ALWAYS, last) for (last,) in papers.concessions if last >= today}
     counted = [cover[1:] for cover in covers if cover[0] in papers.accepted]
+    # A later certificate of the part itself lifts a revocation, even if it has run out since.
+    renewed = max((first for name, _, first in papers.own if name in papers.accepted and first <= today), default="")
+    revocable = [(name, first, last) for name, last, first in papers.own]
+    revocable += [(name, ALWAYS, last) for name, *_, last in papers.site]
+    standing = [
+        (last, revoked(name, max(first, renewed))) for name, first, last in revocable if name in papers.accepted
+    ]
     if papers.non_member:
         status = f"bought from non-member {papers.non_member}"
     elif not papers.is_listed:
         status = "not listed by its maker"
     elif any(name in papers.accepted and first <= today <= last for name, first, last in shown):
         status = "certified"
-    elif days := [ended for _, last, ended in counted if ended <= min(last, today)]:
+    elif days := [ended for last, ended in standing if ended <= min(last, today)]:
         status = f"revoked on {max(days)}"
     elif days := [first for first, _, _ in counted if first > today]:
         status = f"not valid before {min(days)}"
     elif counted:
-        status = f"expired on {max(last for _, last, _ in counted)}"
+        status = f"expired on {max(last for _, last, _ in counted if last < today)}"
     else:
         status = f"standard not accepted: {min(covers)[0]}" if covers else "no certificate"
     return status, frozenset(shown)

@@ -75,7 +75,8 @@ class Clients:
         rig, books, version = self.rig, self.books[peer], self.versions[peer]
         change = dict(zip(("remove", "add"), map(by_relation, books.redraw(slots)), strict=True))
         if how == "rules":
-            method, path, kind = "PUT", f"/rules?if_version={version}", "text/plain"
+            method, kind = "PUT", "text/plain"
+            path = f"/rules?if_version={version}&discard_own_rules=true&{UNCHECKED}"
             body = big_graph.rules(rig.standard_rules, books.filled[slots[0]])
         elif how == "sync":
             method, kind = "POST", "application/x-ndjson"

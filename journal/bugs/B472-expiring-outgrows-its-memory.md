@@ -2,7 +2,7 @@
 
 - Status: open
 - Promises: P74
-- Tests: none
+- Tests: promises/expiring_outgrows_its_memory.py
 - Kind: operations
 - Symptom: If many makers' own rules read `today` for more than a certificate's last day, `expiring` can end with `limit` although its answer is small. On heaps of 384 MiB, 2,000 such parts and 13 days can be too many.
 - Workaround: Ask for a shorter period, or give the asked node a larger heap.
@@ -20,5 +20,3 @@ The memory was not profiled. A maker could send only the days on which something
 ## What was mended
 
 The two kinds of rule in that run are no longer asked about each day: see [certificates by own rules](../expiring-own-certificates.md). Any other rule that reads `today`, such as a recall from next week, still is.
-
-`acceptance/promise-check/check.py big-walks --seconds 0 --seed 930012` showed it. CI does not run that while [B1253](B1253-big-walks-disagrees-on-a-reason.md) is open.

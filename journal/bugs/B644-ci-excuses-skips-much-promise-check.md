@@ -23,7 +23,7 @@ expected.py excused thirteen kinds of violation, ten of them without a cap. Read
 ## What was mended
 
 Nine kinds are excused, each by one open bug and up to [a cap](../excuses.md). The judge goes on after each of them, and refuses to raise one in any other way. Final reads are never excused.
-A scenario that is an open bug's case fails the build for any violation about data, answers or secrets. `restart`, `overload`, `lossy` and `hung` run so.
+A scenario that is an open bug's case fails the build for any violation about data, answers or secrets. `restart`, `overload`, `lossy`, `hung` and `big-walks` run so.
 `selftest.py` spoils a history of `upgrade` in the first two ways.
 
 CI still has no time for `storm`, the hostile scenarios or new seeds, and below six cores it names the promise check as not run.
