@@ -1,11 +1,8 @@
 # B1233: a bill that is lost as its assembly is outsourced resolves what was in it
 
-- Status: open
+- Status: mended
 - Promises: P112
-- Tests: audits/monitor_resolves_inside_an_outsourced_part.py
-- Kind: false-pass
-- Symptom: If an assembly that passed moves to a non-member and loses its bill between two runs, the monitor calls the findings inside it resolved.
-- Workaround: Keep the bill until the monitor has run once with the new supplier.
+- Tests: MonitorTest
 
 ## How it showed
 
@@ -15,4 +12,12 @@ Acme's own PANEL, with the revoked WIRE in it, moves to Stickwell, and that nigh
 
 ## Cause
 
-A part that passes has no row, so `Comparison.unknownSince` can't tell it from a new part that never had a bill. To count every such part as lost would keep a finding open for good whenever a non-member's part replaces it. Ask `upstream` at the versions of the last record, and see whether the part's `Basis` was `bill`.
+A part that passes has no row, so `Comparison` could not tell it from a new part that never had a bill.
+
+## Fix
+
+The monitor's state keeps the versions that the last complete audit and any later ones read. A state of 0.2.0 takes them from its last record.
+When a non-member's part with no bill first appears, `FormerBills` asks its buyer whether it had a bill at any of them. That is one query for each hundred such parts and each version, and none while no finding is open.
+
+If the buyer has forgotten the version, the bill counts as lost. If it is out of reach, the run fails and the next one asks again.
+To count every such part as lost would keep a finding open for good whenever a non-member's part replaces it. The console's comparison with a record keeps nothing, so there that is the rule.

@@ -1,11 +1,8 @@
 # B1237: the monitor of 0.2.0 calls a non-member's part resolved when it is revoked
 
-- Status: open
+- Status: mended
 - Promises: P112
-- Tests: audits/earlier_monitor_resolves_a_revoked_part.py
-- Kind: answer
-- Symptom: At a later node, the monitor of 0.2.0 tells a non-member's revoked part as both resolved and new. Its totals are right.
-- Workaround: Upgrade the monitor as soon as its nodes.
+- Tests: audits/earlier_monitor_resolves_a_revoked_part.py, MonitorTest
 
 ## How it showed
 
@@ -15,4 +12,8 @@ TAPE from Tapeco is a finding, and is then revoked. The digest says "1 new, 1 re
 
 ## Cause
 
-That monitor knows a non-member's row by its whole `Status`, which now goes on with `; revoked on …`. The further reasons would have to move to `Note`.
+That monitor knows a non-member's row by its whole `Status`, which went on with `; revoked on …`.
+
+## Fix
+
+The status of a non-member's part only names the supplier, as in 0.2.0. The further reasons begin its `Note`, which the command line, the digest and the console show.

@@ -1,10 +1,8 @@
 # B1238: a finding is told as gone from a product when an outdated bill is emptied
 
-- Status: open
+- Status: mended
 - Promises: P112
-- Tests: VerdictsModelTest
-- Kind: false-pass
-- Symptom: If a non-member's part has a bill that is already outdated, and then loses it, the monitor can tell a finding inside it as gone from that product.
+- Tests: VerdictsModelTest, MonitorTest
 
 ## How it showed
 
@@ -12,4 +10,9 @@ An independent test of the mended verdicts found it at f859535e, with one of 200
 
 ## Cause
 
-Not traced. `Judgement.storedBillFault` probably gives such a part the same reasons with and without its bill, so the monitor sees no loss.
+The monitor sees a loss by a change in a row's reasons. A non-member's part with no bill had only `unknown_contents`, which an outdated bill gives too.
+So it was for every bill that is in doubt but is still followed, as when its maker gives no evidence.
+
+## Fix
+
+Such a row also has the reason `no_bill` once it is known to have no line, unless it is raw.

@@ -54,13 +54,14 @@ export function changesPane(peer, findings, open) {
 
   /** @param {Change} change */
   function item(change) {
-    const { kind, part, maker, status, products } = change;
+    const { kind, part, maker, status, products, supplier, note } = change;
     return h(
       "li",
       {},
       h(`span.badge.${TONES[kind]}`, {}, kind),
       h("strong", {}, ` ${visible(part)}`),
       ` from ${visible(maker)}: ${kind === "resolved" || kind === "out of sight" ? `was “${visible(status)}”` : visible(status)}. `,
+      Boolean(supplier && note) && h("span.hint", {}, `${visible(note)} `),
       products.length > 0 &&
         button(`In ${count(products.length, "product")}`, () => open(change), { class: "link" }),
     );

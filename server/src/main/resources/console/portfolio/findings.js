@@ -4,7 +4,7 @@
  * `reasons` is empty or absent, and so is `supplier`, in an earlier release's record.
  *
  * @typedef {{part: string, maker: string, status: string, result: string, products: string[],
- *     supplier?: string, reasons?: string}} Finding
+ *     supplier?: string, reasons?: string, note?: string}} Finding
  * @typedef {Finding & {kind: "new" | "changed" | "out of sight" | "accepted" | "resolved"}} Change
  * @typedef {{columns: string[] | null, rows: unknown[][]}} Rows
  */
@@ -27,12 +27,12 @@ export function columnsOf({ columns, rows }, names) {
  * @returns {Finding[]}
  */
 export function findingsOf(answer) {
-  return columnsOf(answer, ["Part", "Maker", "Status", "Result", "Products", "Supplier", "Reasons"]).map(
-    ([part, maker, status, result, listed, supplier, reasons]) => {
+  return columnsOf(answer, ["Part", "Maker", "Status", "Result", "Products", "Supplier", "Reasons", "Note"]).map(
+    ([part, maker, status, result, listed, supplier, reasons, note]) => {
       const products = Array.from(listed.matchAll(PRODUCT), ([, name]) =>
         name.startsWith('"') ? JSON.parse(name) : name,
       );
-      return { part, maker, status, result, products, supplier, reasons };
+      return { part, maker, status, result, products, supplier, reasons, note };
     },
   );
 }
@@ -107,7 +107,7 @@ export function changesBetween(earlier, later) {
 }
 
 /**
- * A non-member's part needs no bill, so it hides something only if it has had one.
+ * A part that passes has no row, so even a non-member's that is new here may have had a bill.
  *
  * @param {Finding | undefined} old
  * @param {Finding} row
@@ -116,7 +116,9 @@ export function changesBetween(earlier, later) {
 function hasLostItsBill(old, row) {
   const reasons = row.reasons?.split(" ") ?? [];
   if (!reasons.includes("unknown_contents")) return false;
-  return old?.reasons ? !old.reasons.split(" ").includes("unknown_contents") : !reasons.includes("non_member");
+  if (!old?.reasons) return !old || !reasons.includes("non_member");
+  const former = old.reasons.split(" ");
+  return ["unknown_contents", "no_bill"].some((reason) => reasons.includes(reason) && !former.includes(reason));
 }
 
 /**

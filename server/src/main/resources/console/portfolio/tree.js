@@ -171,11 +171,12 @@ function branch(part, way, above) {
  * @param {Part} part
  * @returns {unknown[]}
  */
-function label({ part, maker, status, result, note, inside, hasNoLine }) {
+function label({ part, maker, status, result, note, users, inside, hasNoLine }) {
   return [
     h("strong", {}, visible(part)),
     h("span.hint", {}, ` ${visible(maker)} `),
     result === "finding" && h("strong.flag", {}, `${visible(status)} `),
+    result === "finding" && note !== "" && users.length > 0 && h("span.flag", {}, `${visible(note)} `),
     result === "accepted" && h("em", {}, `${visible(status)}; ${visible(note)} `),
     hasNoLine && h("span.hint", {}, "a source that no bill shows "),
     inside > 0 && h("span.badge.alert", {}, `${count(inside, "finding")} inside`),

@@ -144,7 +144,7 @@ final class Audit implements Findings {
   }
 
   private Value[] countedRow(int part, Outcome outcome) {
-    String note = outcome.note();
+    String note = outcome.fullNote();
     if (part == judgement.product()) {
       String warning = judgement.isComplete() ? "" : "the audit is incomplete";
       note = Outcome.sentences(List.of(contents(), warning, note));
@@ -209,7 +209,7 @@ final class Audit implements Findings {
           : BLANK,
       outcome.status(),
       outcome.result().text(),
-      Value.of(outcome.note()),
+      Value.of(outcome.fullNote()),
       outcome.reasons(),
       outcome.settled()
     };

@@ -108,15 +108,22 @@ record Outcome(
 
   /**
    * The words of the first fault. An accepted row has those of all, so that nothing is accepted
-   * unseen. So has a non-member's part, whose first only says where it comes from.
+   * unseen. That of a non-member's part only says where it comes from, since programs know the row
+   * by it from one audit to the next.
    */
   Value status() {
-    if (faults.isEmpty()) {
-      return Evidence.CERTIFIED;
-    }
-    return result == Result.ACCEPTED || has(Reason.NON_MEMBER)
+    return result == Result.ACCEPTED && !has(Reason.NON_MEMBER)
         ? Value.of(sentences(faults.stream().map(Fault::words).toList()))
         : firstWords();
+  }
+
+  /** The column {@code Note}. It begins with what else is wrong with a non-member's part. */
+  String fullNote() {
+    if (!has(Reason.NON_MEMBER)) {
+      return note;
+    }
+    Stream<String> further = faults.stream().skip(1).map(Fault::words);
+    return sentences(Stream.concat(further, Stream.of(note)).toList());
   }
 
   Value firstWords() {

@@ -256,7 +256,7 @@ final class Portfolio implements Findings {
       BLANK,
       BLANK,
       outcome.result().text(),
-      Value.of(Outcome.sentences(List.of(outcome.note()))),
+      Value.of(Outcome.sentences(List.of(outcome.fullNote()))),
       outcome.reasons(),
       outcome.settled(),
       requireNonNullElse(outcome.supplier(), BLANK)

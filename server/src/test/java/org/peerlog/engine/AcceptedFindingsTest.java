@@ -234,7 +234,8 @@ class AcceptedFindingsTest {
         DOOR + site("zenith", "AS9100", "2030-01-01") + "revoked(diode, \"AS9100\", 2026-06-01).";
     String later = "certificate(diode, \"EN 9100\", 2028-01-01, 2026-07-01).";
     assertThat(door(revoked).of("diode"))
-        .startsWith("bought from non-member zenith; revoked on 2026-06-01");
+        .startsWith("bought from non-member zenith")
+        .containsSequence("finding", "revoked on 2026-06-01");
     assertThat(door(revoked + later).of("diode"))
         .startsWith("bought from non-member zenith", "EN 9100", "2028-01-01")
         .contains("accepted");

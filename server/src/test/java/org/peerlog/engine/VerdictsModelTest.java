@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.peerlog.KnownBug;
 import org.peerlog.cli.InProcessCluster;
 import org.peerlog.engine.ConsortiumModel.Part;
 
@@ -54,7 +53,6 @@ class VerdictsModelTest {
   }
 
   @Test
-  @KnownBug(id = "B1238", cause = "The bill was outdated before it was lost.")
   void aFindingStaysInItsProductWhenAnOutdatedBillIsEmptied() throws IOException {
     everyFormAndClientAgreesWithTheModel(62);
   }

@@ -18,6 +18,7 @@ import org.peerlog.cli.monitor.Digest.Absence;
 import org.peerlog.cli.monitor.Digest.Change;
 import org.peerlog.cli.monitor.Digest.Kind;
 import org.peerlog.cli.monitor.Reported.Open;
+import org.peerlog.client.Verdict;
 import org.peerlog.client.Verdict.Missing;
 import org.peerlog.form.Reason;
 
@@ -39,6 +40,10 @@ final class Comparison {
   private final Map<String, String> reasons = new TreeMap<>();
   private final List<Change> changes = new ArrayList<>();
   private final List<Digest.Hidden> hidden = new ArrayList<>();
+  private final Map<String, List<Long>> versions;
+
+  /** The keys of the rows that are new, and bought without a bill, but whose parts have had one. */
+  private Set<List<String>> formerAssemblies = Set.of();
 
   /** Tells a part that has no row because it passes from one that the audit did not reach. */
   interface Passes {
@@ -56,10 +61,47 @@ final class Comparison {
       earlierByPart.put(List.of(each.row().part(), each.row().maker()), each);
     }
     this.expiring = byKey(before.expiring());
+    this.versions = new TreeMap<>(before.versions());
+  }
+
+  /**
+   * The rows that do not show whether a bill was lost. A part that passes has no row, so each may
+   * be a new part, or an assembly that has moved to a non-member.
+   */
+  List<PortfolioRow> newlyBought(List<PortfolioRow> rows) {
+    return before.open().isEmpty()
+        ? List.of()
+        : rows.stream()
+            .filter(row -> row.isBoughtWithoutBill() && !hasReasons(earlier(row)))
+            .toList();
+  }
+
+  /**
+   * @param rows the settled ones
+   * @param formerAssemblies the keys of those {@link #newlyBought} that have had a bill
+   */
+  void addPortfolio(
+      List<PortfolioRow> rows, Verdict verdict, Set<List<String>> formerAssemblies, Passes passes)
+      throws IOException, InterruptedException {
+    this.formerAssemblies = formerAssemblies;
+    verdict.versions().forEach(this::addVersion);
+    if (verdict.isComplete()) {
+      addAll(rows, passes);
+      versions.clear();
+      verdict.versions().forEach(this::addVersion);
+    } else {
+      addSome(rows, verdict.missing());
+    }
+  }
+
+  private void addVersion(String member, long version) {
+    var all = new TreeSet<>(versions.getOrDefault(member, List.of()));
+    all.add(version);
+    versions.put(member, List.copyOf(all));
   }
 
   /** Takes the settled rows of an incomplete portfolio. */
-  void addSome(List<PortfolioRow> rows, List<Missing> missing) {
+  private void addSome(List<PortfolioRow> rows, List<Missing> missing) {
     missing.forEach(each -> reasons.putIfAbsent(each.peer(), each.reason()));
     // A lost bill may be back tonight, and be lost again before a complete audit can tell.
     var lostBills = new LostBills(before.open());
@@ -75,7 +117,7 @@ final class Comparison {
         boolean isNews =
             row.isFinding() != old.isFinding()
                 || !old.reasons().containsAll(row.reasons())
-                || (old.reasons().equals(row.reasons()) && !old.status().equals(row.status()));
+                || (old.reasons().equals(row.reasons()) && wordsDiffer(old, row));
         update(
             isNews
                 ? opened(row.alsoIn(old.products()), seen)
@@ -85,7 +127,8 @@ final class Comparison {
   }
 
   /** Takes the rows of a complete portfolio. */
-  void addAll(List<PortfolioRow> rows, Passes passes) throws IOException, InterruptedException {
+  private void addAll(List<PortfolioRow> rows, Passes passes)
+      throws IOException, InterruptedException {
     Map<List<String>, Open> now = new LinkedHashMap<>();
     byKey(rows).forEach((key, row) -> now.put(key, opened(row, run)));
     var lostBills = new LostBills(now.values());
@@ -120,12 +163,19 @@ final class Comparison {
     }
   }
 
+  /** A bill is its maker's, whoever supplies the part. */
+  private @Nullable Open earlier(PortfolioRow row) {
+    return open.containsKey(row.key())
+        ? open.get(row.key())
+        : earlierByPart.get(List.of(row.part(), row.maker()));
+  }
+
+  private static boolean hasReasons(@Nullable Open finding) {
+    return finding != null && !finding.row().reasons().isEmpty();
+  }
+
   private Open opened(PortfolioRow row, long seen) {
-    // A bill is its maker's, whoever supplies the part.
-    Open old =
-        open.containsKey(row.key())
-            ? open.get(row.key())
-            : earlierByPart.get(List.of(row.part(), row.maker()));
+    Open old = earlier(row);
     long since = unknownSince(row, old);
     var former = new TreeSet<String>();
     if (since > 0 && old != null) {
@@ -135,13 +185,12 @@ final class Comparison {
     return new Open(row, seen, since, List.copyOf(former));
   }
 
-  /** A non-member's part needs no bill, so it hides something only if it has had one. */
   private long unknownSince(PortfolioRow row, @Nullable Open old) {
     if (row.doubts().isEmpty()) {
       return 0;
     }
-    if (old == null || old.row().reasons().isEmpty()) {
-      return row.has(Reason.NON_MEMBER) && row.doubts().size() == 1 ? 0 : run;
+    if (old == null || !hasReasons(old)) {
+      return row.isBoughtWithoutBill() && !formerAssemblies.contains(row.key()) ? 0 : run;
     }
     return old.row().doubts().equals(row.doubts()) ? old.unknownSince() : run;
   }
@@ -192,7 +241,10 @@ final class Comparison {
             absent.compute(
                 peer, (_, old) -> new Absence(peer, reason, old == null ? time : old.since())));
     return new Reported(
-        List.copyOf(open.values()), List.copyOf(expiring.values()), List.copyOf(absent.values()));
+        List.copyOf(open.values()),
+        List.copyOf(expiring.values()),
+        List.copyOf(absent.values()),
+        versions);
   }
 
   private void update(Open now) {
@@ -208,9 +260,17 @@ final class Comparison {
     }
   }
 
+  /** The note of a non-member's finding has the day of its revocation. */
+  private static boolean wordsDiffer(PortfolioRow old, PortfolioRow row) {
+    return !old.status().equals(row.status())
+        || (row.has(Reason.NON_MEMBER)
+            && row.has(Reason.REVOKED)
+            && !old.note().equals(row.note()));
+  }
+
   /** An accepted row's note says what it rests on. */
   private static boolean differ(PortfolioRow old, PortfolioRow row) {
-    return !old.status().equals(row.status())
+    return wordsDiffer(old, row)
         || !(old.reasons().isEmpty() || old.reasons().equals(row.reasons()))
         || !(row.isFinding() || old.note().equals(row.note()))
         || !new HashSet<>(old.products()).equals(new HashSet<>(row.products()));

@@ -83,12 +83,11 @@ public final class Monitor {
     Verdict reached = Verdicts.require(today.outcome());
     List<PortfolioRow> rows = PortfolioRow.settledIn(today);
     record = folder.keep(AuditRecord.of(peer.peer(), portfolio, today)).toString();
+    Set<List<String>> formerAssemblies =
+        new FormerBills(folder.reported().versions(), this::ask)
+            .among(comparison.newlyBought(rows));
     verdict = reached;
-    if (reached.isComplete()) {
-      comparison.addAll(rows, row -> passes(row, reached));
-    } else {
-      comparison.addSome(rows, reached.missing());
-    }
+    comparison.addPortfolio(rows, reached, formerAssemblies, row -> passes(row, reached));
     Answer ahead =
         ask(Query.ofForm("portfolio-expiring").with("days", withinDays).repeating(reached));
     comparison.addExpiring(

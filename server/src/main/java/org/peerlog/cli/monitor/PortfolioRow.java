@@ -113,6 +113,11 @@ record PortfolioRow(
     return Stream.of(Reason.values()).filter(each -> each.hidesContents() && has(each)).toList();
   }
 
+  /** Such a part needs no bill, so it hides something only if it has had one. */
+  boolean isBoughtWithoutBill() {
+    return has(Reason.NON_MEMBER) && doubts().equals(List.of(Reason.UNKNOWN_CONTENTS));
+  }
+
   PortfolioRow alsoIn(List<String> more) {
     if (more.isEmpty() || more.equals(products)) {
       return this;

@@ -1,10 +1,19 @@
 package org.peerlog.cli.monitor;
 
 import java.util.List;
+import java.util.Map;
 
-/** What a reader of all the digests so far believes. Each digest is a difference between two. */
-record Reported(List<Open> open, List<PortfolioRow> expiring, List<Digest.Absence> outOfReach) {
-  static final Reported NOTHING = new Reported(List.of(), List.of(), List.of());
+/**
+ * What a reader of all the digests so far believes. Each digest is a difference between two.
+ *
+ * @param versions by member, those that the last complete audit and any later ones read
+ */
+record Reported(
+    List<Open> open,
+    List<PortfolioRow> expiring,
+    List<Digest.Absence> outOfReach,
+    Map<String, List<Long>> versions) {
+  static final Reported NOTHING = new Reported(List.of(), List.of(), List.of(), Map.of());
 
   /**
    * A finding, accepted or not. Runs are known by their digests' numbers.

@@ -76,6 +76,10 @@ final class StateFolder implements Closeable {
       if (json instanceof ObjectNode object && json.path("format").asInt() == 1) {
         FirstStateFormat.migrate(object);
       }
+      if (json.path("reported") instanceof ObjectNode reported && !reported.has("versions")) {
+        FirstStateFormat.addVersions(
+            reported, numbered(root, "records", json.path("made").asLong()));
+      }
       state = MonitorJson.MAPPER.treeToValue(json, State.class);
     } catch (JsonProcessingException _) {
       state = null;

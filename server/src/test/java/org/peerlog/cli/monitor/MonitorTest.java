@@ -35,6 +35,7 @@ import org.peerlog.cli.InProcessCluster;
 import org.peerlog.cli.InProcessCluster.Result;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Verdicts;
+import org.peerlog.client.InstallFlag;
 import org.peerlog.client.StandardRules;
 
 /** Acme's jet has a pump, with a seal in it. Its cart has a wheel, and that seal too. */
@@ -44,6 +45,10 @@ class MonitorTest {
       Map.of("pump", "bom(pump, seal, seal, 1).", "seal", "raw(seal).", "wheel", "raw(wheel).");
   private static final List<String> SUPPLIERS = List.of("pump", "seal", "wheel");
   private static final String GASKET = "bom(pump, gasket, seal, 1).";
+  private static final String OWN_PANEL =
+      "part(panel). certificate(panel, \"AS9100\", 2099-01-01, 2020-01-01)."
+          + " bom(jet, panel, acme, 1). bom(panel, gasket, seal, 1).";
+  private static final String BOUGHT_PANEL = "outside(tesa). bom(jet, panel, tesa, 1).";
   private static final String VALID = "2099-01-01";
   private static final byte[] SECRET = "a secret that is long enough".getBytes(UTF_8);
 
@@ -261,6 +266,88 @@ class MonitorTest {
     monitor().expect(0);
     acmeHas("outside(zenith). bom(jet, panel, zenith, 1).");
     assertThat(monitor().expect(0).out()).contains("still open:\n  gasket");
+  }
+
+  @Test
+  void aBillIsLostEvenIfItsPartPassedUntilItMovedToANonMember() throws IOException {
+    acmeHas(OWN_PANEL);
+    assertThat(monitor().expect(0).out()).contains("gasket").doesNotContain("panel");
+    acmeHas(BOUGHT_PANEL);
+    assertThat(monitor().expect(0).out()).contains("still open:\n  gasket");
+    assertThat(monitor().expect(0).out()).contains("no change", "still open:\n  gasket");
+    acmeHas(BOUGHT_PANEL + "raw(panel).");
+    assertThat(monitor().expect(0).out()).contains("Resolved:\n  gasket");
+  }
+
+  @Test
+  void aBillThatOnlyIncompleteAuditsSawIsLostWhenItsPartIsBought() throws IOException {
+    monitor().expect(0);
+    breakRulesOf("wheel");
+    acmeHas(OWN_PANEL);
+    assertThat(monitor().expect(3).out()).contains("New findings:\n  gasket");
+    acmeHas(BOUGHT_PANEL + "waiver(panel, tesa, stock, dana, 2099-01-01).");
+    monitor().expect(3);
+    certify("wheel", VALID);
+    assertThat(monitor().expect(0).out()).contains("still open:\n  gasket");
+  }
+
+  @Test
+  void aFindingIsResolvedByANonMembersPartThatNeverHadABill() throws IOException {
+    acmeHas("bom(jet, gasket, seal, 1).");
+    monitor().expect(0);
+    acmeHas(BOUGHT_PANEL);
+    assertThat(monitor().expect(0).out()).contains("Resolved:\n  gasket");
+  }
+
+  @Test
+  void aStateWithoutVersionsTakesThemFromItsLastRecord() throws IOException {
+    acmeHas(OWN_PANEL);
+    monitor().expect(0);
+    Path file = folder.resolve("state.json");
+    JsonNode state = MonitorJson.MAPPER.readTree(file.toFile());
+    state.withObjectProperty("reported").remove("versions");
+    Files.writeString(file, state.toString());
+    acmeHas(BOUGHT_PANEL);
+    assertThat(monitor().expect(0).out()).contains("still open:\n  gasket");
+  }
+
+  @Test
+  void aBillIsLostEvenIfItsMakerGivesNoEvidence() throws IOException {
+    String silent =
+        """
+        .export source, component, evidence, accepted.
+        .decl component(a: text, p: text, m: text, q: decimal, s: text).
+        .decl evidence(p: text, s: text, b: text, n: int, c: text, f: date, u: date).
+        accepted("AS9100").
+        source(A, P, M) :- component(A, P, M, _, _).
+        """;
+    var pump = cluster.owner("pump");
+    pump.installRules(
+        silent + "component(pump, gasket, seal, 1, seal).",
+        InstallFlag.WIDEN,
+        InstallFlag.DISCARD_OWN_RULES);
+    assertThat(monitor().expect(0).out()).contains("gasket", "no evidence");
+    pump.installRules(silent, InstallFlag.DISCARD_OWN_RULES);
+    assertThat(monitor().expect(0).out()).contains("still open:\n  gasket");
+  }
+
+  @Test
+  void aBillIsLostEvenIfItWasOutdatedAlready() throws IOException {
+    String panel = BOUGHT_PANEL + "coming_line(panel, wheel, wheel, 2020-01-01).";
+    acmeHas(panel + "bom(panel, gasket, seal, 1).");
+    monitor().expect(0);
+    acmeHas(panel);
+    assertThat(monitor().expect(0).out()).contains("still open:\n  gasket");
+  }
+
+  @Test
+  void theRevocationOfANonMembersPartIsToldWithItsDay() throws IOException {
+    acmeHas(BOUGHT_PANEL);
+    monitor().expect(0);
+    for (String day : List.of("2021-01-01", "2020-01-01")) {
+      acmeHas(BOUGHT_PANEL + "revoked(panel, \"AS9100\", %s).".formatted(day));
+      assertThat(monitor().expect(0).out()).contains(": 1 changed\n", "revoked on " + day);
+    }
   }
 
   @Test
