@@ -1,11 +1,8 @@
 # B1217: a blank supplier passes if the peer lists the number
 
-- Status: open
+- Status: mended
 - Promises: P178
-- Tests: writes/blank_supplier_of_a_listed_part.py
-- Kind: false-pass
-- Symptom: A component with a blank supplier passes as the peer's own, with no option, if the peer lists its number in `part` and `raw`.
-- Workaround: Name every supplier in the document.
+- Tests: SourcesTest
 
 ## How it showed
 
@@ -16,3 +13,8 @@ The files list PIN as a raw part, and no line says who makes it. DOOR's document
 ## Cause
 
 The command takes a part that is only named for a finding (B607). Only the node knows that it is not, and the request does not tell a blank maker from one that is left out.
+
+## Fix
+
+The request has `maker_unknown`. The node refuses a new line for such a part if it would be raw or have a bill, unless the check `makers` is skipped.
+A line that is stored already needs no option. So a member may import a flat list, list its parts in `raw` as the note advises, and import it again.

@@ -4,7 +4,7 @@
 - Promises: P210, P158
 - Tests: caveats/export_cut_short.py
 - Kind: false-pass
-- Symptom: An export that was cut short by under ten lines, or under a tenth, makes a failing product pass.
+- Symptom: An export that was cut short by under ten lines, or under a tenth, makes a failing product pass, if the cut is at the end of a line or the file is not grouped by assembly.
 
 ## How it showed
 
@@ -18,4 +18,12 @@ RemovalGuard.java:13 starts at 100 rows and a tenth. I6 allows that, so the fix 
 
 ## Mended so far
 
-`ShortBillCheck` refuses a sync or `PUT` that takes ten lines or more, and over a tenth, out of bills that stay in use (`SlipGateTest`). A smaller loss looks like an ordinary night. The case now cuts only the last two lines.
+`ShortBillCheck` refuses a sync or `PUT` that takes ten lines or more, and over a tenth, out of bills that stay in use (`SlipGateTest`). It also refuses a file that ends with no line break inside a bill that would lose lines, however few (`SyncCommandTest`, `SourcesTest`).
+In an indented bill, that is every assembly above the last line. The bills that a cut takes whole are findings anyway.
+
+Some programs never end their last line. Their files are refused only on a night when that last bill gets shorter, and a line break lets them pass. To refuse them for a loss in any bill would hit every deletion.
+
+## Why the rest can't be mended
+
+A file that is cut at the end of a line has the same bytes as the whole export of a bill that has lost those lines. The case now cuts so.
+Removing a failing part is the usual way to close a finding, and I6 and P153 have `sync` take that with no option. Only the exporter can tell the two apart, by giving its file its name when it is whole.

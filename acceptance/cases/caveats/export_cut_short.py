@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Tonight's bom.csv ends inside the quantity of line 88 of 90. The control keeps 5 of 200, and so is guarded."""
+"""Tonight's bom.csv ends after line 88 of 90. In the control it ends inside that line's quantity."""
 
 from _caveats import Site, certificates, main, need
 
@@ -7,7 +7,7 @@ from _caveats import Site, certificates, main, need
 def case(trigger):
     with Site() as w:
         w.up()
-        parts = [f"P-{number}" for number in range(100, 190 if trigger else 300)]
+        parts = [f"P-{number}" for number in range(100, 190)]
         lines = ["assembly,part,supplier,quantity\n"] + [f"DOOR,{part},x,12\n" for part in parts]
         listed = "".join(f"{part}\n" for part in parts)
         rest = {
@@ -17,10 +17,10 @@ def case(trigger):
         }
         need(w.sync("x", bom="".join(lines), **rest).returncode == 0, "the first night failed")
         need(w.form("x", "upstream?part=DOOR")["findings"] == 1, "no finding")
-        night = w.sync("x", bom="".join(lines[: 89 if trigger else 6])[:-2], **rest)
+        night = w.sync("x", bom="".join(lines[:89])[: None if trigger else -2], **rest)
         print("expected: a refused sync")
         if night.returncode == 0 and w.at("x", "audit", "DOOR").returncode == 0:
-            return "nearly all of the bill went, and the product now passes"
+            return "two lines of the bill went, and the product now passes"
 
 
 main(case)

@@ -11,7 +11,7 @@ def case(acme: Member, trigger: bool) -> bool:
         line = ["DOOR", "GEARBOX", "acme", 1]
         rows = {"part": [["DOOR"], ["GEARBOX"]], "raw": [["GEARBOX"]], "bom": [line], "imported": [[*line, "DOOR"]]}
         acme.nodes.write("acme", add=rows)
-    for empty in ("GEARBOX", None):
+    for empty in (None,) if trigger else ("GEARBOX", None):
         need(imports(acme, product("DOOR", part("GEARBOX", "acme"), empty=empty)), "an import was refused")
     return not acme.passes("DOOR")
 

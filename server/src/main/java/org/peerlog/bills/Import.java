@@ -29,6 +29,7 @@ public record Import(
    * @param bill null if the document does not say what is in the part, and empty if nothing is
    * @param units of the lines that state one, in their canonical spelling
    * @param isMakerAssumed whether the document names no maker, so that the peer is taken for it
+   * @param isMakerUnknown whether the document does not just leave the maker out, but has a blank
    * @param isIncomplete whether the document says that it does not list all that is in the part
    */
   public record Part(
@@ -37,5 +38,6 @@ public record Import(
       @Nullable List<Line> bill,
       Map<Line, String> units,
       boolean isMakerAssumed,
+      boolean isMakerUnknown,
       boolean isIncomplete) {}
 }

@@ -10,7 +10,7 @@ import org.peerlog.value.Value;
 
 /**
  * The sources of a peer's rows: its files, or a product's document. The relation {@code imported}
- * records them, in four kinds of row, and no audit reads it.
+ * records them, in five kinds of row, and no audit reads it.
  *
  * <ul>
  *   <li>A line of {@code bom} and a source that gave it. A line with no such row is the files'.
@@ -20,6 +20,7 @@ import org.peerlog.value.Value;
  *   <li>{@code (number, "", statement, 0, product)}: what a document says that no line shows.
  *   <li>{@code (number, "", "was bought from S", 0, "")}: whose bill it is, after an import has
  *       dropped the line that said so.
+ *   <li>{@code (number, "", mark, 0, "")}: {@link #HAS_STATEMENTS} or {@link #RAW_IN_DOUBT}.
  * </ul>
  *
  * <p>Under rules that do not declare the relation, every row counts as the files'.
@@ -35,6 +36,12 @@ public final class Provenance {
 
   /** The statement of a document that gives its product no line, or whose lines force replaced. */
   public static final String DESCRIBED = "is described";
+
+  /** Marks a product whose document's statements are recorded. Release 0.2.0 kept only lines. */
+  public static final String HAS_STATEMENTS = "has its statements recorded";
+
+  /** Marks a row of {@code raw} that a document without that mark, or the files, may have given. */
+  public static final String RAW_IN_DOUBT = "is raw by an unknown source";
 
   /** One row. Its line has no part if it is not about a line. */
   public record Entry(Line line, String source) {

@@ -3,6 +3,9 @@ package org.peerlog.bills;
 import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
 import static org.peerlog.bills.Provenance.EMPTY;
+import static org.peerlog.bills.Provenance.FILES;
+import static org.peerlog.bills.Provenance.HAS_STATEMENTS;
+import static org.peerlog.bills.Provenance.RAW_IN_DOUBT;
 
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -31,6 +34,7 @@ final class RawParts {
   private final Set<String> entering = new ChargedNames();
   private final Set<String> leaving = new ChargedNames();
   private final List<String> contradicted = new ArrayList<>();
+  private final List<String> withoutKnownSource = new ArrayList<>();
 
   RawParts(
       NewBills given, LineChanges lines, StoredFacts stored, Provenance provenance, Edits edits) {
@@ -59,11 +63,16 @@ final class RawParts {
                     || provenance.whoSays(id, EMPTY).findAny().isPresent())
         .collect(toCollection(ChargedNames::new))
         .forEach(id -> update(id, /* isIncomplete= */ false));
+    given.products().forEach(id -> provenance.set(id, HAS_STATEMENTS, FILES, true));
 
     remarks.object(
         "The documents call the contents of these parts incomplete or unknown, but another source"
             + " calls them raw: %s. They would leave raw.",
         contradicted);
+    remarks.object(
+        "No document calls these parts empty any more, and nothing records whether your files call"
+            + " them raw: %s. If they do, load those rows again. Otherwise they would leave raw.",
+        withoutKnownSource.stream().map(id -> given.own().contains(id) ? id : remarks.quote(id)));
     remarks.note(
         "These go into raw, since the document states that they contain nothing: %s.", entering);
     remarks.note(
@@ -79,9 +88,11 @@ final class RawParts {
     boolean wasRaw = stored.lists(RAW, id);
     boolean hasBill = lines.hasBillAfter(id);
     Set<String> callers = hasBill ? Set.of() : callersAfter(id);
+    boolean mayBeFromFiles = wasRaw && provenance.isFromFiles(RAW, id);
+    boolean isInDoubt = mayBeFromFiles && mayBeFromADocument(id, callers);
     boolean isRaw =
         wasRaw
-            ? !callers.isEmpty() || provenance.isFromFiles(RAW, id) || isLeftOver(id)
+            ? !callers.isEmpty() || (mayBeFromFiles && !isInDoubt) || isLeftOver(id)
             : callers.contains(id) || (!callers.isEmpty() && !isListedByFiles(id));
     provenance.retract(id, EMPTY);
     if (isRaw && isIncomplete && !hasBill) {
@@ -89,6 +100,12 @@ final class RawParts {
       isRaw = false;
     } else {
       callers.forEach(product -> provenance.set(id, EMPTY, product, true));
+    }
+    if (isInDoubt) {
+      provenance.set(id, RAW_IN_DOUBT, FILES, isRaw);
+      if (!isRaw && !hasBill && !isIncomplete) {
+        withoutKnownSource.add(id);
+      }
     }
     if (isRaw == wasRaw) {
       return;
@@ -101,6 +118,23 @@ final class RawParts {
       leaving.add(id);
       edits.remove(RAW, Value.of(id));
     }
+  }
+
+  /** Whether a document that calls a raw part empty had it before its statements were recorded. */
+  private boolean mayBeFromADocument(String id, Set<String> callers) {
+    Set<String> unrecorded =
+        callers.stream().filter(product -> !hasMark(product, HAS_STATEMENTS)).collect(toSet());
+    return hasMark(id, RAW_IN_DOUBT)
+        || (!unrecorded.isEmpty()
+            && stored
+                .usesOf(id)
+                .filter(given::isOwn)
+                .flatMap(line -> provenance.sourcesOf(line).stream())
+                .anyMatch(unrecorded::contains));
+  }
+
+  private boolean hasMark(String number, String mark) {
+    return provenance.whoSays(number, mark).findAny().isPresent();
   }
 
   /** The products whose documents call a part empty, once the import is saved. */
@@ -134,7 +168,7 @@ final class RawParts {
         && stored.usesOf(id).noneMatch(line -> lines.stays(line) && given.leadsToBillHere(line));
   }
 
-  private boolean isRawAfter(String id) {
+  boolean isRawAfter(String id) {
     return entering.contains(id) || (!leaving.contains(id) && stored.lists(RAW, id));
   }
 

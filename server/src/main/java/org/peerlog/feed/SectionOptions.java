@@ -15,5 +15,11 @@ public final class SectionOptions {
   /** The unit of the quantities in a section of a bill. Without it, they count pieces. */
   public static final String UNIT = "unit";
 
+  /**
+   * An assembly in whose bill the file ends with no line break, as one that was cut short does. Its
+   * section has no rows, and follows the file's others.
+   */
+  public static final String ENDS_INSIDE = "ends_inside";
+
   private SectionOptions() {}
 }

@@ -99,8 +99,9 @@ final class BillOfMaterials {
               bill,
               unitsOf(graph, item, bill),
               isOwn && isComponent && !item.namesItsMaker(),
+              isOwn && isComponent && graph.isMakerInDoubt(item),
               isIncomplete));
-      // A part of ours that is only named is a finding, unless the peer knows it already.
+      // Only the node knows whether a part of ours that is only named could pass.
       if (isComponent && graph.isMakerInDoubt(item) && !(isOwn && bill == null)) {
         unattributed.add(item);
       }

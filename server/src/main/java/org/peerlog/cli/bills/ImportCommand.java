@@ -215,6 +215,9 @@ public final class ImportCommand implements Callable<Integer> {
     if (part.isMakerAssumed()) {
       json.put("maker_assumed", true);
     }
+    if (part.isMakerUnknown()) {
+      json.put("maker_unknown", true);
+    }
     if (part.isIncomplete()) {
       json.put("incomplete", true);
     }

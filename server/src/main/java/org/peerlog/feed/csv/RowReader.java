@@ -178,6 +178,10 @@ final class RowReader {
     return comingStart;
   }
 
+  boolean lacksLineEnd() {
+    return csv.lacksLineEnd();
+  }
+
   int line() {
     return csv.line();
   }

@@ -8,7 +8,9 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.client.StandardRules;
@@ -42,6 +44,9 @@ final class SheetReader {
    * For the lines of parts that have several of the buyer's numbers, the one that the file gave.
    */
   private final Map<List<Value>, Value> aliasOfLine = new HashMap<>();
+
+  /** By depth, the assemblies whose bills the next line could continue. */
+  private final NavigableMap<Integer, Value> unfinished = new TreeMap<>();
 
   private boolean hasProductLine;
   private BigDecimal productsBase = BigDecimal.ONE;
@@ -87,6 +92,11 @@ final class SheetReader {
       bills.endFile();
     }
     sink.flush();
+    if (reader.lacksLineEnd() && sheet.relation().equals("bom")) {
+      for (Value number : unfinished.values()) {
+        sink.endInside(number);
+      }
+    }
   }
 
   private void readFlat(ComingLines coming) throws IOException {
@@ -96,7 +106,9 @@ final class SheetReader {
     }
     @Nullable Value[] row = reader.values();
     if (assembly >= 0) {
-      row[assembly] = assemblyNumber(orFallback(row, assembly));
+      Value number = assemblyNumber(orFallback(row, assembly));
+      row[assembly] = number;
+      unfinished.put(1, number);
     }
     sink.accept(reader.line(), finish(row));
   }
@@ -170,6 +182,8 @@ final class SheetReader {
     given[assembly] = bills.parent();
     Value[] row = finish(given);
     bills.add(reader.line(), row);
+    unfinished.tailMap(depth).clear();
+    unfinished.put(depth, row[assembly]);
     boolean isMembers = supplier >= 0 && tables.isAnotherMember(row[supplier]);
     boughtAt.set(depth, isMembers);
     if (!isMembers || !sheet.layout().skipsInsideMembersParts()) {

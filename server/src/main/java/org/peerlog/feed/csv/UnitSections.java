@@ -77,6 +77,13 @@ final class UnitSections implements RowSink {
     bytes = 0;
   }
 
+  /** See {@link SectionOptions#ENDS_INSIDE}. */
+  void endInside(Value assembly) throws IOException {
+    Map<String, String> all = new HashMap<>(options);
+    all.put(SectionOptions.ENDS_INSIDE, assembly.toString());
+    var _ = start(all);
+  }
+
   private RowSink start(Map<String, String> all) throws IOException {
     return output.start(sheet.relation(), sheet.input().name(), all);
   }

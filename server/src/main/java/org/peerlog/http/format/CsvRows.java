@@ -72,6 +72,11 @@ public final class CsvRows {
     return scanner.place().line();
   }
 
+  /** Whether the stream ended with no line break. Ask after the last row. */
+  public boolean lacksLineEnd() {
+    return scanner.endsInput();
+  }
+
   private void readHeader() throws IOException {
     if (!scanner.nextRow()) {
       throw wrongHeader("the file is empty");

@@ -137,12 +137,14 @@ public final class ImportRequest {
     String maker = null;
     List<Row> rows = null;
     boolean isMakerAssumed = false;
+    boolean isMakerUnknown = false;
     boolean isIncomplete = false;
     for (String field = in.nextField(); field != null; field = in.nextField()) {
       switch (field) {
         case "id" -> id = name(in);
         case "maker" -> maker = name(in);
         case "maker_assumed" -> isMakerAssumed = in.flag();
+        case "maker_unknown" -> isMakerUnknown = in.flag();
         case "incomplete" -> isIncomplete = in.flag();
         case "bill" -> rows = list(in, this::row);
         default -> throw in.unknownField();
@@ -152,7 +154,7 @@ public final class ImportRequest {
       throw in.mustBe("a part with an id and a maker");
     }
     if (rows == null) {
-      return new Part(id, maker, null, Map.of(), isMakerAssumed, isIncomplete);
+      return new Part(id, maker, null, Map.of(), isMakerAssumed, isMakerUnknown, isIncomplete);
     }
     List<Line> bill = new ArrayList<>();
     Map<Line, String> units = new HashMap<>();
@@ -164,7 +166,7 @@ public final class ImportRequest {
         units.put(bill.getLast(), row.unit);
       }
     }
-    return new Part(id, maker, bill, units, isMakerAssumed, isIncomplete);
+    return new Part(id, maker, bill, units, isMakerAssumed, isMakerUnknown, isIncomplete);
   }
 
   private Check check(JsonInput in) throws IOException {

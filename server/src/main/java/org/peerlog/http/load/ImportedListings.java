@@ -67,8 +67,8 @@ final class ImportedListings {
   private void recordGiven(String list) {
     var recorded = new KeyGroups(upload.snapshotBefore().all(Provenance.RELATION));
     for (RowCursor given = upload.given(list); recorded.hasNext() && given.next(); ) {
-      if (recorded.has(given.sortKey(1)) && !provenance.isFromFiles(list, numberAt(given))) {
-        provenance.setFromFiles(list, numberAt(given), true);
+      if (recorded.has(given.sortKey(1))) {
+        forgetSource(list, numberAt(given));
       }
     }
   }
@@ -128,8 +128,19 @@ final class ImportedListings {
             .formatted(rows.quote(number), list));
   }
 
-  private void forget(String list, String number) {
+  /** A row with no record is the files'. */
+  private void forgetSource(String list, String number) {
     provenance.retract(number, list);
+    if (list.equals(RAW)) {
+      provenance.retract(number, Provenance.RAW_IN_DOUBT);
+    }
+  }
+
+  private void forget(String list, String number) {
+    forgetSource(list, number);
+    if (list.equals(PART)) {
+      provenance.retract(number, Provenance.HAS_STATEMENTS);
+    }
     if (list.equals(RAW) || list.equals(PART)) {
       provenance.retract(number, EMPTY);
     }

@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,6 +20,7 @@ import java.util.function.Supplier;
 import org.peerlog.client.StandardRules;
 import org.peerlog.directory.Directory;
 import org.peerlog.feed.Identifiers;
+import org.peerlog.feed.SectionOptions;
 import org.peerlog.http.exchange.BodyStream;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Exchange;
@@ -120,9 +122,15 @@ public final class LoadRoutes {
         (body, staging, onProgress) -> {
           staging.begin(new Section(name, mode));
           var csv = new CsvRows(body, declaration.columns());
+          Value[] last = null;
           while (csv.nextRow() instanceof Value[] row) {
             staging.add(row, csv.line());
             onProgress.accept(staging.rows());
+            last = row;
+          }
+          if (last != null && csv.lacksLineEnd() && name.equals(StandardTables.BOM)) {
+            var options = Map.of(SectionOptions.ENDS_INSIDE, last[0].toString());
+            staging.begin(new Section(name, mode, Map.of(), "", options));
           }
         };
     return start(call, optionsOf(call).by(WayIn.CSV), () -> rules, reader);

@@ -47,6 +47,56 @@ class SourcesTest extends ImportFixture {
   }
 
   @Test
+  void aRawPartOfUnknownSourceDoesNotOutliveItsDocumentsWordInSilence() throws IOException {
+    importWithoutStatements();
+    imports(withEmptyGearbox());
+    imports(withEmptyGearbox());
+    Json revision = product("DOOR", part("GEARBOX"));
+    assertThat(refuses(revision)).contains("call them raw: GEARBOX", "--force");
+    imports(revision, "--force");
+    assertThat(rows("raw")).isEmpty();
+    imports(revision);
+  }
+
+  @Test
+  void aRawPartOfUnknownSourceIsTheFilesOnceTheyGiveIt() throws IOException {
+    importWithoutStatements();
+    imports(withEmptyGearbox());
+    add("raw GEARBOX");
+    imports(withEmptyGearbox());
+    imports(product("DOOR", part("GEARBOX")));
+    assertThat(rows("raw")).containsOnly("GEARBOX");
+  }
+
+  /** Leaves the rows that release 0.2.0 does. */
+  private void importWithoutStatements() throws IOException {
+    add(
+        "part DOOR",
+        "part GEARBOX",
+        "raw GEARBOX",
+        "bom DOOR GEARBOX acme 1",
+        "imported DOOR GEARBOX acme 1 DOOR");
+  }
+
+  @Test
+  void aBlankSupplierBorrowsNeitherARawPartNorABill() throws IOException {
+    add("part SHIM", "raw SHIM");
+    imports(product("HINGE", pin()));
+    for (String number : new String[] {"SHIM", "HINGE"}) {
+      assertThat(refuses(product("DOOR", part(number).from(""))))
+          .contains("with those numbers: " + number, "--skip-check makers");
+    }
+    imports(product("DOOR", part("SHIM").from("")), "--skip-check", "makers");
+  }
+
+  @Test
+  void aBlankSupplierNeedsNoOptionForAPartThatWasListedAsRawAfterwards() throws IOException {
+    imports(product("DOOR", part("SHIM").from("")));
+    add("raw SHIM");
+    imports(product("DOOR", part("SHIM").from("").times(2)));
+  }
+
+  @Test
   void whatIsBelowAnAssemblyThatIsOnlyNamedStaysRaw() throws IOException {
     imports(product("DOOR", part("HINGE", part("SHIM"))).dependency("SHIM"));
     imports(product("DOOR", part("HINGE")));
@@ -229,6 +279,15 @@ class SourcesTest extends ImportFixture {
           }
         };
     return Load.of(rows).allowRemovals(true);
+  }
+
+  @Test
+  void aPutThatBreaksOffInsideABillTakesNoLineOutOfIt() throws Exception {
+    add("part DOOR", "bom DOOR RIVET rivet-co 12", "bom DOOR PIN rivet-co 1");
+    String cut = "assembly,part,supplier,quantity\nDOOR,RIVET,rivet-co,1";
+    assertThat(put("bom", cut)).contains("inside the bill of DOOR");
+    assertThat(rows("bom")).hasSize(2);
+    assertThat(put("bom", cut + "\n")).contains("\"removed\":2");
   }
 
   private String put(String address, String csv) throws Exception {

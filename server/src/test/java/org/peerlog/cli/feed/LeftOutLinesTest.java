@@ -23,7 +23,7 @@ class LeftOutLinesTest {
   @ParameterizedTest
   @ValueSource(strings = {"1900-01-01", "1753-01-01 00:00:00.000", "30.12.1899", "1970-01-01"})
   void aPlaceholderForNoEndDoesNotEndALine(String day) throws IOException {
-    String bill = BILL + PIN + "," + day;
+    String bill = BILL + PIN + "," + day + "\n";
     String mapping = "bom.columns.valid_to = Extra\n";
     String advice = "blank = [\"%s\"]".formatted(day);
     assertThat(acme.file("bom.csv", bill).map(mapping).refusal("sync")).contains(":2:", advice);
@@ -35,7 +35,7 @@ class LeftOutLinesTest {
   @CsvSource({"Released,RELEASED", "0100,100", "1000,1000.0", "Released,Released\u00a0"})
   void aNearMissOfOnlyIsRefusedUntilTheMappingListsIt(String listed, String field)
       throws IOException {
-    String bill = BILL + "DOOR,LATCH,rivet-co,1," + listed + "\n" + PIN + "," + field;
+    String bill = BILL + "DOOR,LATCH,rivet-co,1," + listed + "\n" + PIN + "," + field + "\n";
     String mapping = "bom.only.Extra = \"%s\"\n".formatted(listed);
     assertThat(acme.file("bom.csv", bill).map(mapping).refusal("sync"))
         .contains("bom.csv:3: Extra is", "list this spelling too");
@@ -67,7 +67,7 @@ class LeftOutLinesTest {
 
   @Test
   void aTitleMayHoldANumber() throws IOException {
-    acme.file("bom.csv", "Plant,,,1000,\n" + BILL + PIN + ",").run("sync").expect(0);
+    acme.file("bom.csv", "Plant,,,1000,\n" + BILL + PIN + ",\n").run("sync").expect(0);
     assertThat(acme.bill()).containsExactly(PIN);
   }
 

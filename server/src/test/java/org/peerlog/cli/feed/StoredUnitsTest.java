@@ -51,9 +51,9 @@ class StoredUnitsTest {
   @Test
   void syncReplacesTheUnitsWithTheLines() throws IOException {
     acme.file("bom.csv", BOM + "DOOR,GLUE,Alder,1,g\nHINGE,GLUE,Alder,2,g").run("load").expect(0);
-    acme.file("bom.csv", BOM + "DOOR,GLUE,Alder,1,kg\nDOOR,PAD,Alder,1,EA").run("sync").expect(0);
+    acme.file("bom.csv", BOM + "DOOR,GLUE,Alder,1,kg\nDOOR,PAD,Alder,1,EA\n").run("sync").expect(0);
     assertThat(units()).containsExactly("DOOR,GLUE,Alder,kg");
-    acme.file("bom.csv", Workshop.BOM + "DOOR,GLUE,Alder,1").run("sync").expect(0);
+    acme.file("bom.csv", Workshop.BOM + "DOOR,GLUE,Alder,1\n").run("sync").expect(0);
     assertThat(units()).isEmpty();
   }
 

@@ -48,6 +48,29 @@ class SyncCommandTest {
   }
 
   @Test
+  void aFileThatBreaksOffInsideABillTakesNoLineOutOfIt() throws IOException {
+    String cut = BOM + "HINGE,00417,acme,4\nDOOR,HINGE,acme,2";
+    assertThat(acme.file("bom.csv", cut).refusal("sync"))
+        .contains("bom.csv: it ends with no line break, inside the bill of DOOR");
+    acme.file("bom.csv", cut).run("load").expect(0);
+    acme.file("bom.csv", cut).run("sync", "--dry-run", "--allow-removals").expect(0);
+    acme.file("bom.csv", cut + "\n").run("sync").expect(0);
+  }
+
+  @Test
+  void anIndentedBillBreaksOffInsideEveryAssemblyAboveItsLastLine() throws IOException {
+    acme.file(
+        "bom.csv", "level,part,supplier,quantity\n0,DOOR,acme,1\n1,HINGE,acme,2\n2,00417,acme,4");
+    assertThat(acme.map("bom.columns.level = level").refusal("sync")).contains("bill of DOOR");
+  }
+
+  @Test
+  void aFileWithNoLastLineBreakMayChangeThatLineAndShortenOtherBills() throws IOException {
+    acme.file("bom.csv", BOM + "DOOR,HINGE,acme,2\nHINGE,00417,acme,5").run("sync").expect(0);
+    assertThat(acme.bill()).hasSize(2);
+  }
+
+  @Test
   void aDryRunListsChangesAndSurprisesAndSavesNothing() throws IOException {
     long before = acme.owner("acme").status().version();
     acme.file("bom.csv", DOOR.replace("LATCH", "LATCH-2") + "DOOR,TAPE,Birch,1\n");
