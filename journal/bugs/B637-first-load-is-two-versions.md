@@ -14,4 +14,14 @@ One `sync` at a new peer ends at version 2. Version 1 has the rules and no facts
 
 ## Cause
 
-EmptyPeer.java installs the rules as a write of their own. Fix: let the large write carry them.
+`Load.installRules` saves the rules as a write of their own, since a log entry holds either rules or facts (`Change`).
+
+## Why it is open
+
+No fix was built. These were weighed:
+
+- **An entry with both.** It is the real fix. But 0.2.0 refuses an entry of an unknown kind, so it needs disk format 5, and must wait until every copy's upgrade is confirmed. The two writes would have to stay beside it.
+  A large load also sends its rows ahead of its entry, and so before the rules that declare them.
+- **The standard rules as version 0.** I2 has versions count writes, and a store of 0.2.0 that is at version 0 has no rules. One version would mean two things (P7).
+
+A first load is judged before its rules are saved, so one that is refused changes nothing. After a crash between the two writes, the peer has the standard rules and no facts. No audit passes there, and the load can be repeated.

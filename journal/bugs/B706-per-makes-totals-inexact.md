@@ -1,10 +1,8 @@
 # B706: `per` makes totals inexact
 
-- Status: open
+- Status: mended
 - Promises: P75, P167
-- Tests: audits/per_makes_totals_inexact.py
-- Kind: answer
-- Symptom: `per` makes totals inexact.
+- Tests: DivisorsTest
 
 ## How it showed
 
@@ -15,3 +13,8 @@ One sheet per 3 hinges, and 12 hinges: the total is 3.999999999999999996, with n
 ## Cause
 
 feed/csv/RowReader.java:274 rounds, though language.md says that a write is never rounded. Store the divisor, or say that it rounds.
+
+## Fix
+
+A load stores the divisor of each quantity that it rounds in `bom_divisor`, and `quantities` undoes the rounding. See [exact totals](../exact-totals.md).
+A peer needs today's standard rules and one more `sync` for that.

@@ -18,6 +18,7 @@ public final class StandardRules {
           "bom",
           "bom_unit",
           "bill_unit",
+          "bom_divisor",
           "coming_line",
           "raw",
           "certificate",

@@ -2,6 +2,8 @@ package org.peerlog.form;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -14,6 +16,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.feed.UnitNames;
 import org.peerlog.memory.MemoryAccount;
+import org.peerlog.value.Numeric;
 import org.peerlog.value.Row;
 import org.peerlog.value.Value;
 
@@ -31,6 +34,9 @@ final class LineUnits {
   /** In place of a part and a supplier: the unit is that of which the bill makes one. */
   private static final Value WHOLE_BILL = Value.of(0);
 
+  /** In place of a supplier: the row has no unit, but what the quantity was divided by. */
+  private static final Value DIVISOR = Value.of(1);
+
   private record Key(int assembly, Value part, Value supplier) implements Comparable<Key> {
     /** Suppliers choose the names, and so could make their hashes collide. */
     @Override
@@ -44,6 +50,7 @@ final class LineUnits {
   private final Parts parts;
   private final MemoryAccount memory;
   private final Map<Key, List<String>> units = new HashMap<>();
+  private final Map<Key, Divisors> divisors = new HashMap<>();
 
   /** By line, where that is not the part's maker. */
   private final Int2ObjectMap<Value> suppliers = new Int2ObjectOpenHashMap<>();
@@ -60,9 +67,23 @@ final class LineUnits {
   void add(Row unit, int assembly) {
     memory.reserve(ENTRY_BYTES + 2L * unit.length());
     Value[] cells = unit.values(COLUMNS);
-    units
-        .computeIfAbsent(new Key(assembly, cells[0], cells[1]), _ -> new ArrayList<>(1))
-        .add(UnitNames.canonical(cells[2].toString()));
+    var key = new Key(assembly, cells[0], cells[1]);
+    if (cells[1].equals(DIVISOR) && cells[2] instanceof Numeric divisor) {
+      divisors.computeIfAbsent(key, _ -> new Divisors()).add(divisor.toBigDecimal());
+    } else {
+      units
+          .computeIfAbsent(key, _ -> new ArrayList<>(1))
+          .add(UnitNames.canonical(cells[2].toString()));
+    }
+  }
+
+  /** A line's quantity as it was before a load rounded it. */
+  BigDecimal unrounded(BigDecimal quantity, int assembly, int part, MathContext digits) {
+    return !divisors.isEmpty()
+            && divisors.get(new Key(assembly, parts.nameOf(part), DIVISOR))
+                instanceof Divisors known
+        ? known.unrounded(quantity, digits)
+        : quantity;
   }
 
   void setSupplier(int line, Value supplier) {

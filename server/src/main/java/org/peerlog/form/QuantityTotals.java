@@ -317,8 +317,7 @@ final class QuantityTotals extends PartRows implements Summary {
       }
       for (int line = linesIn.newest(assembly); line != Chains.END; line = linesIn.older(line)) {
         int part = components.get(line);
-        Value each = quantities.get(quantityNumbers.get(line));
-        totals[part] = sum(totals[part], totals[assembly], each);
+        totals[part] = sum(totals[part], totals[assembly], factorOf(line));
         unfinishedLines.set(part, unfinishedLines.get(part) - 1);
         if (unfinishedLines.get(part) == 0) {
           finished.add(part);
@@ -404,14 +403,21 @@ final class QuantityTotals extends PartRows implements Summary {
     }
   }
 
-  private static @Nullable BigDecimal sum(
-      @Nullable BigDecimal soFar, @Nullable BigDecimal times, Value each) {
-    if (soFar == null || times == null || !(each instanceof Numeric quantity)) {
+  /** Null for a negative quantity too, or one supplier could cancel what another's bill needs. */
+  private @Nullable BigDecimal factorOf(int line) {
+    if (!(quantities.get(quantityNumbers.get(line)) instanceof Numeric quantity)) {
       return null;
     }
-    BigDecimal factor = quantity.toBigDecimal();
-    if (factor.signum() < 0) {
-      return null; // Or one supplier could cancel what another's bill needs.
+    BigDecimal stored = quantity.toBigDecimal();
+    return stored.signum() < 0
+        ? null
+        : units.unrounded(stored, assemblies.get(line), components.get(line), WORKING_DIGITS);
+  }
+
+  private static @Nullable BigDecimal sum(
+      @Nullable BigDecimal soFar, @Nullable BigDecimal times, @Nullable BigDecimal factor) {
+    if (soFar == null || times == null || factor == null) {
+      return null;
     }
     BigDecimal more = times.multiply(factor, WORKING_DIGITS);
     return more.signum() == 0

@@ -123,6 +123,7 @@ final class DossierRules {
               N = max { Part, Supplier, U : form__unit(P, Part, Supplier, U) }.
           form__unit(P, C, S, U) :- bom_unit(P, C, S, U), component(P, C, _, _, S).
           form__unit(P, 0, 0, U) :- bill_unit(P, U), component(P, _, _, _, _).
+          form__unit(P, C, 1, D) :- bom_divisor(P, C, D), component(P, C, _, _, _).
           form__line(P, C, M, Q, S) :- component(P, C, M, Q, S), S = M.
           form__line(P, C, M, Q, S) :- component(P, C, M, Q, S), S != M, not makes(C).
           form__line(P, C, Other, Q, S) :-
@@ -153,6 +154,7 @@ final class DossierRules {
           .decl source(a: text, p: text, m: text).
           .decl bom_unit(a: text, p: text, s: text, u: text).
           .decl bill_unit(p: text, u: text).
+          .decl bom_divisor(a: text, p: text, d: decimal).
           .decl makes(p: text).
           .decl evidence(p: text, s: text, b: text, n: int, c: text, f: date, u: date).
           .decl component(a: text, p: text, m: text, q: decimal, s: text).
@@ -215,8 +217,12 @@ final class DossierRules {
   }
 
   private static List<Rule> rulesOf(Relation derived, Program program) {
-    if (derived.name().equals(UNIT) && !StandardRelease.storesUnitsOfBills(program)) {
-      return derived.rules().subList(0, StandardRelease.storesUnits(program) ? 1 : 0);
+    if (derived.name().equals(UNIT) && !StandardRelease.storesDivisors(program)) {
+      int tables =
+          StandardRelease.storesUnitsOfBills(program)
+              ? 2
+              : StandardRelease.storesUnits(program) ? 1 : 0;
+      return derived.rules().subList(0, tables);
     }
     if (derived.name().equals(ADDED_SOURCE)
         && standard("source", program) instanceof Relation source

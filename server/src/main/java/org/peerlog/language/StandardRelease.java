@@ -11,6 +11,9 @@ public final class StandardRelease {
   /** The relation that holds the units of the lines of {@code bom}. */
   public static final String UNITS = "bom_unit";
 
+  /** The relation that says what the rounded quantities in {@code bom} were divided by. */
+  public static final String DIVISORS = "bom_divisor";
+
   private StandardRelease() {}
 
   /** A member may have a relation of that name for something else. */
@@ -20,6 +23,11 @@ public final class StandardRelease {
 
   static boolean storesUnitsOfBills(Program program) {
     return storesUnits(program) && declares(program, "bill_unit", "[part: text, unit: text]");
+  }
+
+  static boolean storesDivisors(Program program) {
+    return storesUnitsOfBills(program)
+        && declares(program, DIVISORS, "[assembly: text, part: text, divisor: decimal]");
   }
 
   private static boolean declares(Program program, String name, String columns) {

@@ -258,7 +258,9 @@ public final class Feed {
             ? indented.computeIfAbsent(sheet.relation(), _ -> new IndentedBills(mistakes))
             : null;
     var coming = new ComingLines(sheet, declared);
-    new SheetReader(sheet, reader, output, options, tables, bills, units).readAll(mistakes, coming);
+    var divisors = new DivisorRows(sheet, declared);
+    new SheetReader(sheet, reader, output, options, tables, bills, units, divisors)
+        .readAll(mistakes, coming);
     coming.sendTo(output);
     if (!reader.ignored().isEmpty()) {
       remarks.add(sheet.input().name(), 0, "ignoring the columns " + ignoredColumns(reader));

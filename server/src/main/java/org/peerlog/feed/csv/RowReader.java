@@ -57,6 +57,7 @@ final class RowReader {
   private final LeftOutLines leftOut = new LeftOutLines();
 
   private @Nullable Date comingStart;
+  private @Nullable Value divisorIfRounded;
   private int levelPlace = -1;
   private int perPlace = -1;
   private List<Integer> unitPlaces = List.of();
@@ -439,11 +440,18 @@ final class RowReader {
                     .toBigDecimal()
                     .divide(per, Numeric.MAX_PLACES, RoundingMode.HALF_EVEN))
             instanceof Numeric each) {
+      boolean isExact = quantity.equals(Numeric.exactly(each.toBigDecimal().multiply(per)));
+      divisorIfRounded = isExact ? null : Numeric.exactly(per);
       return each;
     }
     throw new BadFieldException(
         "%s is \"%s\", by which no quantity can be divided"
             .formatted(csv.nameOf(perPlace), per.toPlainString()));
+  }
+
+  /** What the last quantity was divided by, unless the result is exact. */
+  @Nullable Value divisorIfRounded() {
+    return divisorIfRounded;
   }
 
   private BigDecimal per() {

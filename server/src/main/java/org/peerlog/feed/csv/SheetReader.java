@@ -30,6 +30,7 @@ final class SheetReader {
   private final CrossReference tables;
   private final @Nullable IndentedBills bills;
   private final PartUnits units;
+  private final DivisorRows divisors;
   private final int assembly;
   private final int part;
   private final int supplier;
@@ -58,9 +59,11 @@ final class SheetReader {
       Map<String, String> options,
       CrossReference tables,
       @Nullable IndentedBills bills,
-      PartUnits units)
+      PartUnits units,
+      DivisorRows divisors)
       throws IOException {
     this.units = units;
+    this.divisors = divisors;
     this.tables = tables;
     this.sheet = sheet;
     this.reader = reader;
@@ -70,7 +73,7 @@ final class SheetReader {
     this.assembly = isKnown ? names.indexOf("assembly") : -1;
     this.part = isKnown ? firstOf(names, "part", "id") : -1;
     this.supplier = isKnown ? firstOf(names, "supplier", "maker", "holder") : -1;
-    this.sink = new UnitSections(output, sheet, options, this::unitOf);
+    this.sink = new UnitSections(output, sheet, options, this::unitOf, divisors);
   }
 
   void readAll(Notes mistakes, ComingLines coming) throws IOException {
@@ -246,6 +249,12 @@ final class SheetReader {
     }
     if (SizeLimits.textBytes(row, row.length) > SizeLimits.ROW_TEXT_BYTES) {
       throw new BadFieldException(SizeLimits.LONG_ROW + "; shorten the row");
+    }
+    if (divisors.areStored()
+        && assembly >= 0
+        && part >= 0
+        && reader.divisorIfRounded() instanceof Value divisor) {
+      divisors.accept(reader.line(), new Value[] {row[assembly], row[part], divisor});
     }
     if (reader.unit() instanceof String unit) {
       units.check(row[part], makerOf(row), unit, sheet.input().name(), reader.line());

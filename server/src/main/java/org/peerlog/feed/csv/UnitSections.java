@@ -28,6 +28,7 @@ final class UnitSections implements RowSink {
   private final Map<String, String> options;
   private final Function<Value[], String> unitOf;
   private final Map<String, List<Line>> waiting = new LinkedHashMap<>();
+  private final DivisorRows divisors;
   private long bytes;
   private long paidBytes;
   private @Nullable RowSink pieces;
@@ -36,17 +37,22 @@ final class UnitSections implements RowSink {
       Feed.Output output,
       Sheet sheet,
       Map<String, String> options,
-      Function<Value[], String> unitOf)
+      Function<Value[], String> unitOf,
+      DivisorRows divisors)
       throws IOException {
     this.output = output;
     this.sheet = sheet;
     this.options = options;
     this.unitOf = unitOf;
+    this.divisors = divisors;
     pieces = start(options); // Even an empty file has a section.
   }
 
   @Override
   public void accept(int line, Value[] row) throws IOException {
+    if (divisors.bytes() > MOST_BYTES) {
+      flush();
+    }
     String unit = unitOf.apply(row);
     if (unit.isEmpty()) {
       pieces = pieces == null ? start(options) : pieces;
@@ -71,8 +77,9 @@ final class UnitSections implements RowSink {
       for (Line line : group.getValue()) {
         section.accept(line.number, line.row);
       }
-      pieces = null;
     }
+    divisors.sendTo(output);
+    pieces = null;
     waiting.clear();
     bytes = 0;
   }
