@@ -46,7 +46,7 @@ class DivisorsTest {
     assertThat(acme.totals("DOOR").values()).filteredOn("4"::equals).hasSize(40_000);
     acme.file("bom.csv", bill.toString().replace(",1,3", ",1,4"))
         .map(mapping)
-        .run("sync")
+        .run("sync", "--allow-removals")
         .expect(0);
     assertThat(acme.rows("?- bom_divisor(A, P, D).")).isEmpty();
   }
