@@ -30,6 +30,9 @@ final class FairThread implements TokenThread {
   private final FairQueue<Task> waiting = new FairQueue<>(usage);
   private boolean isClosed;
 
+  /** When the running task began, or {@link Long#MAX_VALUE}. */
+  private volatile long busySinceMillis = Long.MAX_VALUE;
+
   FairThread(String name) {
     executor =
         Executors.newSingleThreadScheduledExecutor(
@@ -52,6 +55,16 @@ final class FairThread implements TokenThread {
     var _ = executor.scheduleWithFixedDelay(work, 0, pause.toMillis(), TimeUnit.MILLISECONDS);
   }
 
+  @Override
+  public boolean isHeldUp(Duration limit) {
+    if (busySinceMillis >= nowMillis() - limit.toMillis()) {
+      return false;
+    }
+    synchronized (this) {
+      return waiting.size() > 0;
+    }
+  }
+
   /** Returns whether a task was waiting. */
   private boolean takeTurn() {
     Task task;
@@ -65,11 +78,13 @@ final class FairThread implements TokenThread {
       return false;
     }
     long startNanos = System.nanoTime();
+    busySinceMillis = nowMillis();
     try {
       task.work.run();
     } catch (RuntimeException e) {
       LOG.error("a task on tokens failed", e);
     }
+    busySinceMillis = Long.MAX_VALUE;
     synchronized (this) {
       usage.add(task.asker, System.nanoTime() - startNanos, nowMillis());
     }

@@ -46,6 +46,9 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   private static final Duration OFFER_AGAIN = Duration.ofSeconds(1);
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
+  /** Shorter than {@link #PATIENCE}, so that a token is refused once its revocation has a reply. */
+  private static final Duration LONGEST_SAVE = Duration.ofSeconds(4);
+
   private final int node;
   private final Supplier<Directory> directory;
   private final Links links;
@@ -166,9 +169,31 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     return exchange == null ? null : exchange.keyring;
   }
 
-  /** False until the partner's tokens have been merged: this disk may lack a revocation. */
+  /**
+   * False while this copy may lack a revocation: until the partner's tokens have been merged, and
+   * while it {@link #isHeldUp}.
+   */
   public boolean isCurrent(Peer peer) {
-    return exchange(peer).isCurrent;
+    return exchange(peer).isCurrent && !isHeldUp();
+  }
+
+  /** Whether a revocation may be waiting behind a save that does not end. */
+  public boolean isHeldUp() {
+    return thread.isHeldUp(LONGEST_SAVE);
+  }
+
+  /** Completes within seconds, with whether this copy now has every token that has been made. */
+  public CompletableFuture<Boolean> refresh(Peer peer) {
+    TokenExchange exchange = exchange(peer);
+    if (exchange.term.isPrimary()) {
+      return CompletableFuture.completedFuture(exchange.heardFromPartner);
+    }
+    Runnable ask =
+        () -> {
+          exchange.refresh.asking();
+          offers.offerAfresh(exchange);
+        };
+    return exchange.refresh.await(() -> thread.later(ownWork(peer.name().toString()), ask));
   }
 
   /** Whether only the owner can say if the replica's tokens are to be taken over. */
@@ -178,6 +203,9 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
 
   /** For a copy that is in doubt or not current. It continues the words "this copy is". */
   public String describeWait(Peer peer) {
+    if (isHeldUp()) {
+      return "waiting for its disk, and may not know which tokens are revoked; ask another copy";
+    }
     if (isInDoubt(peer)) {
       return "waiting for its owner: " + Takeover.IN_DOUBT;
     }

@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
  * replica only a list that it signed itself. The one exception is a new primary's {@link Takeover}.
  *
  * <p>Of two replicas, either may have the only other copy of a change. So a primary that starts
- * sees both lists before it uses or sends its own.
+ * sees both lists before it uses or sends its own, unless its copy has found that one replica was
+ * not needed.
  */
 final class ListOffers {
   private static final Logger LOG = LoggerFactory.getLogger(Keyrings.class);
@@ -68,8 +69,10 @@ final class ListOffers {
             && !ListRecovery.isInDoubt(exchange, exchange.takeover, list)) {
           return; // It will be offered again.
         }
-        if (ListRecovery.takeBack(
-            exchange, exchange.takeover, message, () -> noteListOf(from, exchange, peer))) {
+        boolean isNews =
+            ListRecovery.takeBack(
+                exchange, exchange.takeover, message, () -> noteListOf(from, exchange, peer));
+        if ((list != null && exchange.skippedReplicas.remove(from)) || isNews) {
           offerAfresh(exchange);
         }
       } else if (list != null && !message.isReply() && !exchange.heardFromPartner) {
@@ -91,18 +94,33 @@ final class ListOffers {
       if (!message.isReply()) {
         send(exchange, true, message.offer(), other -> other == from);
       } else if (message.offer() == exchange.offer && exchange.heardFromPartner) {
-        confirmed(exchange, peer, from);
+        exchange.refresh.answered(list != null);
+        if (!exchange.skippedReplicas.contains(from)) {
+          confirmed(exchange, peer, from);
+        }
       }
     } catch (IOException e) {
       LOG.error("can't save the tokens of {}: {}", peer.name(), e.toString());
     }
   }
 
-  /** Returns whether every replica's list has been seen. */
+  /** Returns whether every list that is needed has been seen. */
   private boolean noteListOf(int replica, TokenExchange exchange, Peer peer) {
     Directory now = node.directory().get();
     exchange.seenLists.add(now.keyOf(replica));
-    return node.partnersOf(peer).stream().map(now::keyOf).allMatch(exchange.seenLists::contains);
+    List<Integer> unseen =
+        node.partnersOf(peer).stream()
+            .filter(other -> !exchange.seenLists.contains(now.keyOf(other)))
+            .toList();
+    boolean hasTakenOver = exchange.takeover != null && exchange.takeover.isFinished();
+    if (!unseen.stream()
+        .allMatch(other -> hasTakenOver && node.signers().servesWithout().test(peer, other))) {
+      return false;
+    }
+    if (!exchange.heardFromPartner) {
+      exchange.skippedReplicas.addAll(unseen);
+    }
+    return true;
   }
 
   private void confirmed(TokenExchange exchange, Peer peer, int partner) throws IOException {
@@ -200,7 +218,12 @@ final class ListOffers {
               listOf(exchange, peer),
               exchange.heardFromPartner ? List.of() : exchange.keyring.revokedBesidePrimarysList(),
               exchange.spareList());
-      partners.forEach(other -> node.links().send(other, message.encode()));
+      // A list would replace the skipped replica's before that has been seen.
+      var withoutList = new KeyringMessage(exchange.peer, isReply, true, offer, null);
+      for (int other : partners) {
+        boolean isSkipped = exchange.skippedReplicas.contains(other);
+        node.links().send(other, (isSkipped ? withoutList : message).encode());
+      }
       askFormerCopies(exchange, peer);
       node.links().flush();
     }

@@ -19,6 +19,7 @@ import org.peerlog.trust.Register;
  * @param inStepAtMillis the last placement under which this node's copy of each peer was in step
  *     with its partner after a move, or 0
  * @param recordsHolder whether that copy has yet to learn that the machine with a key has stopped
+ * @param servesWithout whether that copy serves, and is out of touch with a node
  * @param isOwnersWord whether a placement is by the owner that this node knows for the peer
  */
 public record Signers(
@@ -27,4 +28,5 @@ public record Signers(
     Function<Peer, Register.Move> moves,
     ToLongFunction<Peer> inStepAtMillis,
     BiPredicate<Peer, String> recordsHolder,
+    BiPredicate<Peer, Integer> servesWithout,
     Predicate<Placement> isOwnersWord) {}

@@ -71,6 +71,12 @@ final class TokenExchange {
   /** At the primary: the keys of the replicas whose lists it has seen in this term. */
   final Set<String> seenLists = new HashSet<>();
 
+  /** At the primary: the replicas that it has begun without, whose lists it has yet to see. */
+  final Set<Integer> skippedReplicas = new HashSet<>();
+
+  /** At a replica: those who wait for the primary's list. */
+  final ListRefresh refresh = new ListRefresh();
+
   /** This copy's last own list, which is sent again and again while its partner is down. */
   @Nullable SignedTokens signed;
 

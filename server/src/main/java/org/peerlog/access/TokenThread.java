@@ -29,6 +29,11 @@ interface TokenThread extends AutoCloseable {
     }
   }
 
+  /** Whether work waits behind a task that has run for longer than this. From any thread. */
+  default boolean isHeldUp(Duration limit) {
+    return false;
+  }
+
   void repeat(Runnable work, Duration pause);
 
   @Override

@@ -30,7 +30,7 @@ public interface Copy {
    * Asks the other copies whether this one shows every write that has been acknowledged by now. It
    * completes within seconds, on a replication thread. Never blocks.
    */
-  default CompletableFuture<Boolean> confirmLatest(boolean asksOnlyPrimary) {
+  default CompletableFuture<Boolean> confirmLatest() {
     return CompletableFuture.completedFuture(true);
   }
 

@@ -86,6 +86,7 @@ final class CopyLifecycle {
     try (reached;
         Store _ = store) {
       if (last != null) {
+        last.retire();
         last.close(reason);
       }
       copy.noteStop(reason);

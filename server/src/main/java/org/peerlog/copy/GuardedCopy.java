@@ -65,8 +65,8 @@ public record GuardedCopy(Copy copy, Guard guard) implements Copy {
   }
 
   @Override
-  public CompletableFuture<Boolean> confirmLatest(boolean asksOnlyPrimary) {
-    return copy.confirmLatest(asksOnlyPrimary);
+  public CompletableFuture<Boolean> confirmLatest() {
+    return copy.confirmLatest();
   }
 
   @Override

@@ -8,9 +8,11 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.replication.Assignment;
 import org.peerlog.replication.CopyRecord;
 import org.peerlog.replication.Reached;
+import org.peerlog.replication.ReadIndex;
 import org.peerlog.replication.Replicator;
 import org.peerlog.replication.ReplicatorHost;
 import org.peerlog.replication.SendWindow;
+import org.peerlog.replication.Spool;
 import org.peerlog.replication.Status;
 import org.peerlog.store.OpenQuery;
 import org.peerlog.store.ReaderLoss;
@@ -104,9 +106,19 @@ final class NodeReplicatorHost implements ReplicatorHost {
   }
 
   @Override
-  public void publish(Status next) {
+  public Spool openSpool() {
+    return new FileSpool(disk.scratchFolder());
+  }
+
+  @Override
+  public int wireVersion(int other) {
+    return node.links().wireVersion(other);
+  }
+
+  @Override
+  public void publish(Status next, ReadIndex.@Nullable View view) {
     shownVersion = next.version();
-    copy.publish(next);
+    copy.publish(next, view);
   }
 
   @Override

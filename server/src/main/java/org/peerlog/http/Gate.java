@@ -65,12 +65,11 @@ final class Gate {
     boolean needsTokens =
         route.needs() != ApiRoute.Needs.NOTHING || mayBeNewToken(peer, keyring, secret);
     if (needsTokens && !access.keyrings().isCurrent(peer)) {
-      throw Refusal.unavailable(
-          "this copy of %s is %s".formatted(peer.name(), access.keyrings().describeWait(peer)));
+      throw lacksTokens(peer);
     }
     Future<?> mayIdentify =
         copy.isSkippable() && mayBeNewToken(peer, keyring, secret)
-            ? reachPrimary(exchange, copy)
+            ? refreshTokens(exchange, peer)
             : Future.succeededFuture();
     Runnable tokenCheck = () -> checkStillGood(peer, keyring, secret);
     var guarded = new GuardedCopy(copy, change -> writesOf(peer).submit(tokenCheck, change));
@@ -78,7 +77,13 @@ final class Gate {
         .compose(_ -> identify(exchange, peer, keyring, secret))
         .map(
             caller -> {
-              exchange.authenticated(peer.id(), caller.alias(), tokenCheck);
+              exchange.authenticated(
+                  peer.id(),
+                  caller.alias(),
+                  () -> {
+                    tokenCheck.run();
+                    checkHearsRevocations(peer);
+                  });
               if (caller.role() == Role.LOADER) {
                 exchange.onReply(reply -> logDryRun(peer, caller, reply));
               }
@@ -128,7 +133,7 @@ final class Gate {
   /** Done here for every route, so that none can read a replica that writes have skipped. */
   private static Future<Call> confirmLatest(Call call) {
     Exchange exchange = call.exchange();
-    return awaitWithBodyHeld(exchange, call.copy().confirmLatest(/* asksOnlyPrimary= */ false))
+    return awaitWithBodyHeld(exchange, call.copy().confirmLatest())
         .map(
             isLatest ->
                 isLatest
@@ -137,8 +142,8 @@ final class Gate {
   }
 
   /** A client gives up at 401, so one of two replicas says that only if it can't have missed it. */
-  private static Future<?> reachPrimary(Exchange exchange, Copy copy) {
-    return awaitWithBodyHeld(exchange, copy.confirmLatest(/* asksOnlyPrimary= */ true))
+  private Future<?> refreshTokens(Exchange exchange, Peer peer) {
+    return awaitWithBodyHeld(exchange, access.keyrings().refresh(peer))
         .compose(
             isReached ->
                 isReached
@@ -176,6 +181,17 @@ final class Gate {
     return !OwnerProof.looksLikeOne(secret)
         && providerOf(peer, secret) == null
         && !keyring.knows(secret);
+  }
+
+  private void checkHearsRevocations(Peer peer) {
+    if (peer.primary() != services.node().id() && access.keyrings().isHeldUp()) {
+      throw lacksTokens(peer);
+    }
+  }
+
+  private Refusal lacksTokens(Peer peer) {
+    return Refusal.unavailable(
+        "this copy of %s is %s".formatted(peer.name(), access.keyrings().describeWait(peer)));
   }
 
   private void checkStillGood(Peer peer, Keyring keyring, String secret) {

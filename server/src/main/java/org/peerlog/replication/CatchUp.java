@@ -1,6 +1,7 @@
 package org.peerlog.replication;
 
 import org.peerlog.directory.Roster;
+import org.peerlog.store.Part;
 import org.peerlog.value.MalformedException;
 
 /**
@@ -74,6 +75,9 @@ final class CatchUp {
         expect(current.partnersLog);
         current.catchUpReceiver.take(entries.entries(), entries.servedTimes());
       }
+      case ReplicationMessage.NextPart(Part part)
+          when current.isReceiving() && copy.skippableInItsRole() != Roster.NO_STAMP ->
+          current.catchUpReceiver.take(part);
       case ReplicationMessage.Piece piece when current.isReceiving() -> {
         copy.endConflict();
         expect(current.partnersLog);

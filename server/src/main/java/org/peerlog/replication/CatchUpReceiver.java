@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.replication.ReplicationMessage.Confirm;
 import org.peerlog.replication.ReplicationMessage.Piece;
 import org.peerlog.store.Entry;
+import org.peerlog.store.Part;
 import org.peerlog.store.Reception;
 import org.peerlog.store.Store;
 import org.peerlog.value.MalformedException;
@@ -33,6 +34,7 @@ final class CatchUpReceiver implements AutoCloseable {
   private long pieceBytes;
   private long taken;
   private long confirmed;
+  private boolean hasTakenParts;
 
   CatchUpReceiver(Store store) {
     this.store = store;
@@ -49,6 +51,19 @@ final class CatchUpReceiver implements AutoCloseable {
     }
     unsyncedTimes.putAll(servedTimes);
     taken++;
+  }
+
+  void take(Part part) {
+    if (reception != null || !unsynced.isEmpty()) {
+      throw new MalformedException("a part of a write came out of turn");
+    }
+    store.appendPart(part);
+    hasTakenParts = true;
+    taken++;
+  }
+
+  boolean hasTakenParts() {
+    return hasTakenParts;
   }
 
   void take(Piece piece) {

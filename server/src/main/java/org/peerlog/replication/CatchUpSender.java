@@ -2,18 +2,20 @@ package org.peerlog.replication;
 
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.store.Entry;
+import org.peerlog.store.Part;
 import org.peerlog.store.Store;
 import org.peerlog.store.Transfer;
 import org.peerlog.value.MalformedException;
+import org.peerlog.value.Value;
 
 /**
  * The sending side of a catch-up: the entries that the partner lacks if the log still has them, or
- * else a checkpoint. The entries that are written meanwhile follow.
+ * else a checkpoint. The entries that are written meanwhile follow. A large write empties the log,
+ * so it waits in a {@link Spool}, after the entries before it.
  *
  * <p>Invariant: only a few frames are unconfirmed, and their bytes fit in a window that all copies
  * share, so memory is bounded at both ends and on the link.
@@ -27,7 +29,15 @@ final class CatchUpSender implements AutoCloseable {
   /** Null once it has been sent. */
   private @Nullable Transfer checkpoint;
 
+  /** It goes after the checkpoint, and before the log. */
+  private @Nullable Spool spool;
+
+  /** The place of the last large write whose parts went into the spool. */
+  private Position spooledWrite = Position.START;
+
+  /** The first that has yet to be read from the log. */
   private long nextVersion;
+
   private final SendWindow window;
 
   /** What each frame holds of the window, oldest first. */
@@ -68,8 +78,42 @@ final class CatchUpSender implements AutoCloseable {
     }
   }
 
+  /** Hears of each frame of a write that goes to the other replica. */
+  void keep(ReplicationMessage write) {
+    if (write instanceof ReplicationMessage.NextPart(Part part)) {
+      var place = new Position(part.version(), part.epoch());
+      if (part.index() == 0
+          && host.wireVersion(node) >= ReplicationMessage.FIRST_WITH_PARTS_IN_CATCH_UP) {
+        while (nextVersion <= store.lastVersion()) {
+          spoolEntries(readLog());
+        }
+        spooledWrite = place;
+      }
+      if (place.equals(spooledWrite)) {
+        spool(write);
+      }
+    } else if (write instanceof ReplicationMessage.Entries(List<Entry> entries, _)
+        && Position.endOf(store).equals(spooledWrite)) {
+      spoolEntries(entries);
+    }
+  }
+
+  private void spoolEntries(List<Entry> entries) {
+    spool(new ReplicationMessage.Entries(entries));
+    nextVersion += entries.size();
+  }
+
+  private void spool(ReplicationMessage message) {
+    if (spool == null) {
+      spool = host.openSpool();
+    }
+    spool.add(new ReplicationFrame(Value.of(""), Replicator.NO_RECONCILIATION, message).encode());
+  }
+
   private boolean isAtEnd() {
-    return checkpoint == null && nextVersion > store.lastVersion();
+    return checkpoint == null
+        && (spool == null || spool.isEmpty())
+        && nextVersion > store.lastVersion();
   }
 
   /** Whether the partner lacks only entries that are on their way. */
@@ -102,7 +146,7 @@ final class CatchUpSender implements AutoCloseable {
         return;
       }
       long held = nextBytes;
-      ReplicationMessage frame = checkpoint == null ? nextEntries(held) : nextPiece(checkpoint);
+      ReplicationMessage frame = checkpoint == null ? nextOfWrites(held) : nextPiece(checkpoint);
       if (frame == null) {
         window.release(held);
       } else {
@@ -118,23 +162,43 @@ final class CatchUpSender implements AutoCloseable {
     return (checkpoint == null ? 2L : 1L) * limits.frameBytes();
   }
 
-  /** Null if they need more room. They are read again then, so that waiting takes no memory. */
-  private @Nullable ReplicationMessage nextEntries(long room) {
+  /** Null if it needs more room. It is read again then, so that waiting takes no memory. */
+  private @Nullable ReplicationMessage nextOfWrites(long room) {
+    Spool source = spool == null || spool.isEmpty() ? null : spool;
+    ReplicationMessage next =
+        source == null
+            ? new ReplicationMessage.Entries(readLog())
+            : ReplicationFrame.decode(source.first()).message();
+    List<Entry> entries =
+        next instanceof ReplicationMessage.Entries all ? all.entries() : List.of();
+    long bytes =
+        next instanceof ReplicationMessage.NextPart(Part part)
+            ? part.payload().length
+            : entries.stream().mapToLong(entry -> entry.payload().length).sum();
+    if (bytes > room) {
+      nextBytes = bytes;
+      return null;
+    }
+    nextBytes = usualBytes();
+    if (source == null) {
+      nextVersion += entries.size();
+    } else {
+      source.removeFirst();
+    }
+    return entries.isEmpty()
+        ? next
+        : new ReplicationMessage.Entries(
+            entries, store.servedTimes(entries.getFirst().version(), entries.getLast().version()));
+  }
+
+  private List<Entry> readLog() {
     List<Entry> entries = store.readLog(nextVersion, limits.frameBytes());
     if (entries.isEmpty()) {
       // The store has dropped a damaged log. This ends the reconciliation, and the next sends a
       // checkpoint.
       throw new MalformedException("the log lost version " + nextVersion + " during a catch-up");
     }
-    long bytes = entries.stream().mapToLong(entry -> entry.payload().length).sum();
-    if (bytes > room) {
-      nextBytes = bytes;
-      return null;
-    }
-    nextBytes = usualBytes();
-    Map<Long, Long> times = store.servedTimes(nextVersion, entries.getLast().version());
-    nextVersion += entries.size();
-    return new ReplicationMessage.Entries(entries, times);
+    return entries;
   }
 
   private ReplicationMessage nextPiece(Transfer from) {
@@ -158,6 +222,9 @@ final class CatchUpSender implements AutoCloseable {
   @Override
   public void close() {
     window.close();
+    if (spool != null) {
+      spool.close();
+    }
     if (checkpoint != null) {
       checkpoint.close();
     }

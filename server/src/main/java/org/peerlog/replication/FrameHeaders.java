@@ -26,6 +26,11 @@ public final class FrameHeaders {
     return ReplicationFrame.isOfRollCall(frame);
   }
 
+  /** Whether it is for a copy's {@link ReadIndex}, and not for its {@link Replicator}. */
+  public static boolean isOfReadIndex(byte[] frame) {
+    return ReplicationFrame.isOfReadIndex(frame);
+  }
+
   /** Whether a copy that {@link Replicator#isSteady} handles this frame at once. */
   public static boolean needsNoSync(byte[] frame) {
     return ReplicationFrame.needsNoSync(frame);

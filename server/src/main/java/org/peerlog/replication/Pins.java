@@ -17,14 +17,18 @@ public final class Pins {
 
   private Pins() {}
 
-  /** Any thread may call, with the status that was last published. */
-  public static Reading open(Status status, Store store, Pin pin) {
+  /**
+   * Any thread may call, with the status that was last published.
+   *
+   * @param newestElsewhere see {@link ReadIndex#newestElsewhere}
+   */
+  public static Reading open(Status status, long newestElsewhere, Store store, Pin pin) {
     if (!status.serving()) {
       return UNAVAILABLE;
     }
     long readable = status.version();
     long stored = status.storedVersion();
-    long newest = Math.max(stored, status.newestElsewhere());
+    long newest = status.isSkippable() ? Math.max(stored, newestElsewhere) : stored;
     return switch (pin) {
       case Pin.Latest _ -> store.snapshot(readable, readable);
       case Pin.AsOf(long version) when version > newest ->
@@ -35,7 +39,7 @@ public final class Pins {
       case Pin.NotBefore(long version, long millis) -> {
         try {
           long served = Math.min(store.versionServedBy(millis), readable);
-          yield open(status, store, new Pin.AsOf(Math.max(version, served)));
+          yield open(status, newestElsewhere, store, new Pin.AsOf(Math.max(version, served)));
         } catch (StoreFailedException _) {
           yield UNAVAILABLE;
         }

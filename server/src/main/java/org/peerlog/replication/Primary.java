@@ -28,8 +28,9 @@ import org.peerlog.value.Text;
  * frame, ends that replica's reconciliation: the next one sorts it out.
  *
  * <p>Of two replicas, either may have the only other copy of a write. So a primary that is not
- * whole compares its log with both before it opens an epoch. The other replica then joins that
- * epoch once it has been sent the whole log, while writes go on.
+ * whole compares its log with both before it opens an epoch, unless one is whole. Then the epoch is
+ * opened with that one, which so learns that it may be skipped again. The other replica then joins
+ * that epoch once it has been sent the whole log, while writes go on.
  */
 final class Primary extends Replicator {
   /** How often the questions of a roll call are repeated while a write waits for it. */
@@ -147,8 +148,34 @@ final class Primary extends Replicator {
 
   private boolean hasMetEnough() {
     return isWhole()
+        || hasMetWholeReplicaOfTwo()
         || (partnersLogs().size() == partners.size()
             && (!host.awaitsWitnesses() || isAnyCopyServing()));
+  }
+
+  /** Only this node can have made it whole, and then has a note to hold its log against. */
+  private boolean hasMetWholeReplicaOfTwo() {
+    Reached noted = memory.reached();
+    return hasThreeCopies
+        && noted.isKnown()
+        && noted.placedAtMillis() == host.assignment().moves().placedAtMillis()
+        && any(each -> each.isPartnerStamped);
+  }
+
+  @Override
+  public void retire() {
+    if (hasThreeCopies && isWhole() && !hasStopped()) {
+      var retired =
+          new ReplicationMessage.Retired(
+              Position.endOf(store), readable(), store.forgotten().before());
+      reconciliations(Reconciliation::isPaired).stream()
+          .filter(
+              each -> host.wireVersion(each.partner.node) >= ReplicationMessage.FIRST_WITH_RETIRED)
+          .min(
+              Comparator.<Reconciliation, Boolean>comparing(each -> each.partner.isSuspected)
+                  .thenComparingLong(each -> -each.shown))
+          .ifPresent(chosen -> send(chosen, retired));
+    }
   }
 
   private void compareLogs(Reconciliation current) {
@@ -314,7 +341,7 @@ final class Primary extends Replicator {
   }
 
   private boolean isStampedByReplica() {
-    return !hasThreeCopies && any(each -> each.isPartnerStamped);
+    return hasThreeCopies ? hasMetWholeReplicaOfTwo() : any(each -> each.isPartnerStamped);
   }
 
   @Override
@@ -324,8 +351,17 @@ final class Primary extends Replicator {
     }
     if (hasBacklog()) {
       readers.keepReadersVersions();
-      pipeline.commitNext(epoch, this::broadcast);
+      pipeline.commitNext(epoch, this::replicate);
       pipeline.settle(acknowledged);
+    }
+  }
+
+  private void replicate(ReplicationMessage write) {
+    broadcast(write);
+    for (Partner partner : partners) {
+      if (partner.met() instanceof Reconciliation met && met.feed instanceof CatchUpSender feed) {
+        guard(partner, () -> feed.keep(write));
+      }
     }
   }
 
@@ -374,6 +410,7 @@ final class Primary extends Replicator {
     Position end = Position.endOf(store);
     if (!hasMetEnough()
         || any(each -> each.isReceiving() || each.unjudged != null)
+        || (!isWhole() && !current.partnersLog.isWhole() && any(each -> each.partnersLog.isWhole()))
         || !end.equals(current.partnersEnd())
         || awaitsRollCall(current)) {
       return;

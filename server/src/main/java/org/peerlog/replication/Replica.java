@@ -72,6 +72,13 @@ final class Replica extends Replicator {
       case ReplicationMessage.Show(long version) when current.phase == Phase.OPEN ->
           show(current, version);
       case ReplicationMessage.Forget(Forgotten order) -> forget(current, order);
+      case ReplicationMessage.Retired retired when current.isPaired() -> {
+        if (retired.end().equals(Position.endOf(store))
+            && retired.shownVersion() == readable()
+            && retired.forgottenBefore() <= store.forgotten().before()) {
+          becomeWhole();
+        }
+      }
       default -> handleCommon(current, message);
     }
   }
@@ -100,6 +107,10 @@ final class Replica extends Replicator {
       if (host.awaitsWitnesses() && !theirs.isWhole() && !isServing()) {
         leave(primary, "asking the other nodes how far the peer had got"); // It knocks afterwards.
         return;
+      }
+      if (theirs.isWhole()
+          || host.wireVersion(primary.node) < ReplicationMessage.FIRST_WITH_RETIRED) {
+        allowSkipping();
       }
       Reconciliation current = convene(primary, reconciliationId, Phase.MATCHING);
       meet(current, theirs, introduction);
@@ -158,6 +169,7 @@ final class Replica extends Replicator {
     }
     current.close();
     openEpoch(current);
+    allowSkipping();
     current.waitsFor = "";
     current.phase = Phase.OPEN;
     current.partner.failedReconciliations = 0;
@@ -228,7 +240,8 @@ final class Replica extends Replicator {
 
   @Override
   boolean mayBeAmidParts() {
-    return current() instanceof Reconciliation current && current.phase == Phase.OPEN;
+    return current() instanceof Reconciliation current
+        && (current.phase == Phase.OPEN || current.catchUpReceiver.hasTakenParts());
   }
 
   @Override

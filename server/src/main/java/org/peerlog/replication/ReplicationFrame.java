@@ -31,6 +31,7 @@ import org.peerlog.replication.ReplicationMessage.Present;
 import org.peerlog.replication.ReplicationMessage.ReaderLosses;
 import org.peerlog.replication.ReplicationMessage.Readers;
 import org.peerlog.replication.ReplicationMessage.Resume;
+import org.peerlog.replication.ReplicationMessage.Retired;
 import org.peerlog.replication.ReplicationMessage.Show;
 import org.peerlog.replication.ReplicationMessage.Shown;
 import org.peerlog.replication.ReplicationMessage.Stamped;
@@ -83,6 +84,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
   private static final int LATEST = 51;
   private static final int NOT_SERVING = 52;
   private static final int RESUME = 53;
+  private static final int RETIRED = 54;
 
   // How a summary begins, if not with 0.
   private static final int WHOLE = 1;
@@ -127,6 +129,8 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
                   .putVarint(forgottenBefore);
           case NotServing _ -> out.putByte(NOT_SERVING);
           case Resume(byte[] bookmark) -> out.putByte(RESUME).putBytes(bookmark);
+          case Retired(Position end, long shown, long forgottenBefore) ->
+              put(out.putByte(RETIRED), end).putVarint(shown).putVarint(forgottenBefore);
           case Stamped _ -> out.putByte(STAMPED);
           case Waiting(String reason) -> out.putByte(WAITING).putString(reason);
           case Conflict _ -> out.putByte(CONFLICT);
@@ -174,6 +178,15 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
     return tag == CALL || tag == PRESENT;
   }
 
+  static boolean isOfReadIndex(byte[] bytes) {
+    try {
+      int tag = tagOf(bytes);
+      return tag == ASK_LATEST || tag == LATEST || tag == NOT_SERVING;
+    } catch (MalformedException _) {
+      return false; // It is reported when it is decoded.
+    }
+  }
+
   static boolean needsNoSync(byte[] bytes) {
     try {
       int tag = tagOf(bytes);
@@ -209,6 +222,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
       case LATEST -> new Latest(in.getLong(), position(in), number(in), number(in));
       case NOT_SERVING -> new NotServing();
       case RESUME -> new Resume(in.getBytes());
+      case RETIRED -> new Retired(position(in), number(in), number(in));
       case STAMPED -> new Stamped();
       case WAITING -> new Waiting(in.getString());
       case CONFLICT -> new Conflict();

@@ -42,6 +42,10 @@ import org.peerlog.store.ReaderLoss;
  * node that once held the peer.
  */
 sealed interface ReplicationMessage {
+  // Wire versions.
+  int FIRST_WITH_RETIRED = 18;
+  int FIRST_WITH_PARTS_IN_CATCH_UP = 18;
+
   record Knock() implements ReplicationMessage {}
 
   /**
@@ -100,7 +104,7 @@ sealed interface ReplicationMessage {
   record Install(long pieces) implements ReplicationMessage {}
 
   /**
-   * @param taken how many entries, piece and install messages this reconciliation has brought
+   * @param taken how many entries, part, piece and install messages this reconciliation has brought
    * @param end synced at the sender
    */
   record Confirm(long taken, Position end) implements ReplicationMessage {}
@@ -168,6 +172,13 @@ sealed interface ReplicationMessage {
 
   /** From any other. */
   record NotServing() implements ReplicationMessage {}
+
+  /**
+   * The last word of a primary's process, to just one of its two replicas. If that has all this, it
+   * is whole: no primary can open an epoch without it.
+   */
+  record Retired(Position end, long shownVersion, long forgottenBefore)
+      implements ReplicationMessage {}
 
   /** Ends the reconciliation. */
   record Leave(boolean stopped, String reason) implements ReplicationMessage {}

@@ -52,8 +52,18 @@ public interface ReplicatorHost {
   /** For a catch-up that is about to begin. */
   SendWindow openWindow(int node);
 
-  /** Queries must see this status before this call returns. */
-  void publish(Status status);
+  /** For the large writes that are made during a catch-up. */
+  Spool openSpool();
+
+  /** The newest in which a frame may be sent to that node. */
+  int wireVersion(int node);
+
+  /**
+   * Queries, and the copy's {@link ReadIndex}, must see these before this call returns.
+   *
+   * @param view null unless the copy serves
+   */
+  void publish(Status status, ReadIndex.@Nullable View view);
 
   /** The queries that have read this copy's latest version, and are not over. */
   List<OpenQuery> readers();

@@ -1,6 +1,7 @@
 package org.peerlog.replication;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -15,10 +16,12 @@ import org.peerlog.value.Text;
 
 /**
  * One copy's way to the stamp of one placement: it holds the {@link RollCall} that is due, and
- * answers its partner's. A serving copy holds one at once. Otherwise the primary does, while the
- * two logs are being matched.
+ * answers its partner's. A whole copy holds one at once. Otherwise the primary does, while the logs
+ * are being matched. A skippable copy holds none, and passes on what it knows of dismissed keys.
  */
 final class Stamping {
+  private record Question(int node, long number) {}
+
   private final Text peer;
   private final Store store;
   private final Epochs epochs;
@@ -29,6 +32,9 @@ final class Stamping {
   private final List<String> ownKeys = new ArrayList<>();
 
   private @Nullable RollCall call;
+
+  /** The last question that this copy answered while it was skippable. */
+  private @Nullable Question relayed;
 
   private long process;
   private int quietTicks;
@@ -109,9 +115,7 @@ final class Stamping {
     Assignment now = host.assignment();
     String partnerKey = now.others().getFirst().key();
     if (now.others().size() > 1 || !roll.keys().equals(List.of(partnerKey))) {
-      for (String key : call.due()) {
-        ask(now, key, call.question());
-      }
+      ask(now, call);
     } else if (!partners.isEmpty()) {
       // The two meet only under the same placement, and the meeting compares their logs.
       call.take(
@@ -120,32 +124,61 @@ final class Stamping {
     }
   }
 
-  /** A key that the directory does not list can't be asked, and answers with its farewell. */
-  private void ask(Assignment now, String key, long question) {
-    int node = now.nodeOf(key);
-    byte[] frame = new ReplicationFrame(peer, question, new Call(present())).encode();
-    if (node != now.node()) {
-      outbox.accept(() -> host.send(node, frame));
+  /** A dismissed key can't be asked. It answers with its farewell, here or at another copy. */
+  private void ask(Assignment now, RollCall open) {
+    var nodes = new LinkedHashSet<Integer>();
+    for (String key : open.due()) {
+      if (now.nodeOf(key) != now.node()) {
+        nodes.add(now.nodeOf(key));
+      } else if (open.roll.rosters().stream().anyMatch(roster -> roster.keys().size() > 2)) {
+        now.others().forEach(other -> nodes.add(other.node()));
+      }
     }
+    nodes.forEach(node -> send(new Question(node, open.question()), new Call(present())));
   }
 
   /** Another copy asks. */
-  void answer(int node, long question, Call asked, boolean isServing) {
-    if (asked.placement() == present()) {
-      if (process == 0) {
-        process = host.random() | 1;
-      }
-      var present = new Present(host.key(), epochs.answer(process, isServing));
-      outbox.accept(() -> host.send(node, new ReplicationFrame(peer, question, present).encode()));
+  void answer(int node, long number, Call asked, boolean isServing, boolean isWhole) {
+    if (asked.placement() != present()) {
+      return;
+    }
+    if (process == 0) {
+      process = host.random() | 1;
+    }
+    var question = new Question(node, number);
+    RollAnswer answer = epochs.answer(process, isServing);
+    send(question, new Present(host.key(), answer));
+    relayed = isServing && !isWhole ? question : null;
+    ownKeys.stream().filter(key -> !key.equals(host.key())).forEach(key -> relay(key, answer));
+  }
+
+  private void relay(String dismissedKey, RollAnswer answer) {
+    if (relayed != null) {
+      send(relayed, new Present(dismissedKey, answer));
     }
   }
 
-  /** A node may only speak for itself. */
+  private void send(Question question, ReplicationMessage message) {
+    byte[] frame = new ReplicationFrame(peer, question.number, message).encode();
+    outbox.accept(() -> host.send(question.node, frame));
+  }
+
+  /**
+   * A node speaks for itself. Another copy may also say that a dismissed key has stopped, but can't
+   * vouch for its log. A machine that left with the peer can, and is dialled directly.
+   */
   void take(int node, long question, Present present) {
-    if (call != null
-        && question == call.question()
-        && node == host.assignment().nodeOf(present.key())) {
-      call.take(present.key(), present.answer());
+    if (call == null || question != call.question()) {
+      return;
+    }
+    Assignment now = host.assignment();
+    String key = present.key();
+    if (now.nodeOf(key) == node) {
+      call.take(key, present.answer());
+    } else if (now.nodeOf(key) == now.node()
+        && now.isOtherCopy(node)
+        && !moves().removedKeys().contains(key)) {
+      call.take(key, present.answer().doubted());
     }
   }
 
@@ -153,6 +186,8 @@ final class Stamping {
   void takeFarewell(String key, RollAnswer answer) {
     if (call != null) {
       call.take(key, moves().removedKeys().contains(key) ? answer : answer.doubted());
+    } else if (!isStamped()) {
+      relay(key, answer);
     }
   }
 

@@ -15,9 +15,7 @@ import org.peerlog.directory.Roster;
  * @param filledUnderMillis the last placement under which both copies met and matched their logs,
  *     since this one was opened; 0 if there is none
  * @param stamp the last placement whose roll call this store has passed, or {@link Roster#NO_STAMP}
- * @param isSkippable whether writes may have been acknowledged without it; see {@link
- *     Replicator#confirmLatest}
- * @param newestElsewhere a version that another copy may have served, if this one is skippable
+ * @param isSkippable whether writes may have been acknowledged without it; see {@link ReadIndex}
  * @param others the replicas for the primary, and the primary for a replica
  * @param reason for people: what keeps this copy from serving or the peer from taking writes; empty
  *     if nothing does
@@ -33,7 +31,6 @@ public record Status(
     long filledUnderMillis,
     long stamp,
     boolean isSkippable,
-    long newestElsewhere,
     List<OtherCopy> others,
     String reason,
     String lostWrites) {
@@ -57,7 +54,6 @@ public record Status(
         0,
         Roster.NO_STAMP,
         false,
-        0,
         others,
         reason,
         "");

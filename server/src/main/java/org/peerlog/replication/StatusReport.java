@@ -39,7 +39,6 @@ final class StatusReport {
         copy.filledUnderMillis(),
         copy.hasStopped() ? Roster.NO_STAMP : copy.epochs.stamp(),
         copy.skippableUnder() != Roster.NO_STAMP,
-        copy.readIndex.newestElsewhere(),
         others,
         reason(deciding),
         copy.lostWrites);

@@ -136,6 +136,7 @@ final class TokenMachine implements TokenThread {
             _ -> edition().register.move("acme"),
             _ -> inStepAtMillis,
             (_, other) -> awaitsInRollCall(other),
+            (_, _) -> false,
             _ -> true);
     keyrings = new Keyrings(node, this::directory, signers, links, folder, data, this);
     keyrings.start();

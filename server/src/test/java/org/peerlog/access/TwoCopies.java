@@ -293,6 +293,7 @@ public final class TwoCopies implements AutoCloseable {
                 : new Register.Move(primarySinceMillis, newcomer, predecessor),
         _ -> inStepAtMillis,
         (_, key) -> key.equals(recordedHolder),
+        (_, _) -> false,
         _ -> isOwnersWord);
   }
 

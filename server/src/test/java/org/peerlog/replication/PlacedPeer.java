@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.LogPlace;
 import org.peerlog.directory.Moves;
@@ -61,6 +62,7 @@ final class PlacedPeer {
         owesLoss = false;
         owesRestoration = true;
         frames.clear();
+        node(from).readEvent(index -> index.lost(to));
         act(from, copy -> copy.lost(to));
       } else if (owesRestoration && isOpen) {
         owesRestoration = false;
@@ -77,7 +79,11 @@ final class PlacedPeer {
 
     private void deliver(byte[] frame) {
       SimulatedNode node = node(to);
-      if (node.isUp()) {
+      if (node.isUp() && FrameHeaders.isOfReadIndex(frame)) {
+        if (node.assignment.isOtherCopy(from)) {
+          node.readEvent(index -> index.received(from, frame));
+        }
+      } else if (node.isUp()) {
         act(to, copy -> copy.received(from, frame));
       } else if (RollAnswer.of(processes[to], node.store(), closedServing[to])
               .replyTo(frame, rosters.get(editions[to]).stamp(), node.key)
@@ -176,6 +182,12 @@ final class PlacedPeer {
     }
   }
 
+  /** As a signal stops it. */
+  void stop(int id) {
+    node(id).stop();
+    kill(id);
+  }
+
   void start(int id) {
     if (!isRunning(id)) {
       kill(id);
@@ -192,6 +204,7 @@ final class PlacedPeer {
     if (!holders.contains(id)) {
       if (node.isUp()) {
         closedServing[id] = node.status().serving();
+        node.event(Replicator::retire);
         node.event(copy -> copy.close("the copy has left its node"));
         closedServing[id] &= node.isUp();
         node.crash();
@@ -207,7 +220,11 @@ final class PlacedPeer {
                 .toList(),
             new Moves(editions[id] + 1L, 0, List.of())
                 .withHistory(rosters.subList(0, editions[id] + 1)),
-            key -> Integer.parseInt(key.substring("key".length())),
+            key ->
+                IntStream.range(0, NODES)
+                    .filter(other -> node(other).key.equals(key))
+                    .findAny()
+                    .orElse(id),
             other -> "n" + other);
     CopyRole role = holders.getFirst() == id ? CopyRole.PRIMARY : CopyRole.REPLICA;
     if (node.isUp()) {
@@ -246,10 +263,15 @@ final class PlacedPeer {
     }
   }
 
+  void tick(int id) {
+    node(id).readEvent(ReadIndex::tick);
+    act(id, Replicator::tick);
+  }
+
   void pass(int ticks) {
     for (int tick = 0; tick < ticks; tick++) {
       for (int id = 0; id < NODES; id++) {
-        act(id, Replicator::tick);
+        tick(id);
       }
       deliverAll();
     }
@@ -336,7 +358,7 @@ final class PlacedPeer {
     Consumer<Boolean> read =
         mayRead -> outcome.complete(mayRead && judgeRead(node(id), atLeast, goneBefore, seen));
     if (node(id).status().isSkippable()) {
-      act(id, copy -> copy.confirmLatest(/* asksOnlyPrimary= */ false, read));
+      node(id).readEvent(index -> index.add(read));
     } else {
       read.accept(true);
     }

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Moves;
+import org.peerlog.release.Release;
 import org.peerlog.replication.SimulatedStore.Image;
 import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Pin;
@@ -22,7 +23,7 @@ import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
 /** One copy's process, disk and end of the link, driven by hand. */
-final class SimulatedNode implements ReplicatorHost {
+final class SimulatedNode implements ReplicatorHost, ReadIndex.Host {
   static final Text PEER = Value.of("acme");
 
   /** Kills the process wherever it is thrown. */
@@ -72,6 +73,8 @@ final class SimulatedNode implements ReplicatorHost {
 
   boolean owedRestoration;
   boolean probed;
+  int wireVersion = Release.CURRENT.wire().newest();
+  int checkpoints;
 
   private final RandomGenerator random;
   private final ReplicationLimits limits;
@@ -80,6 +83,8 @@ final class SimulatedNode implements ReplicatorHost {
   private SimulatedStore store;
   private @Nullable Replicator replicator;
   private Status status;
+  private ReadIndex.@Nullable View view;
+  private ReadIndex readIndex = new ReadIndex(PEER, this);
 
   SimulatedNode(CopyRole role, ReplicationLimits limits, int logEntries, RandomGenerator random) {
     this(role, role == CopyRole.PRIMARY ? 0 : 1, limits, logEntries, random);
@@ -132,6 +137,8 @@ final class SimulatedNode implements ReplicatorHost {
 
   void crash() {
     replicator = null;
+    view = null;
+    readIndex = new ReadIndex(PEER, this);
     status = new Status(role, CopyState.STOPPED, 0, 0, false, List.of(), "not running");
     owedLoss = false;
     owedRestoration = false;
@@ -140,6 +147,7 @@ final class SimulatedNode implements ReplicatorHost {
 
   /** As a signal stops it. */
   void stop() {
+    event(Replicator::retire);
     event(copy -> copy.close("its node is shutting down"));
     crash();
   }
@@ -188,6 +196,12 @@ final class SimulatedNode implements ReplicatorHost {
     }
   }
 
+  /** It needs no turn of the replicator. */
+  void readEvent(Consumer<ReadIndex> event) {
+    event.accept(readIndex);
+    readIndex.flush();
+  }
+
   int partnerNode() {
     return assignment.others().getFirst().node();
   }
@@ -209,7 +223,7 @@ final class SimulatedNode implements ReplicatorHost {
   }
 
   Reading open(Pin pin) {
-    return Pins.open(status, store, pin);
+    return Pins.open(status, readIndex.newestElsewhere(), store, pin);
   }
 
   @Override
@@ -331,12 +345,55 @@ final class SimulatedNode implements ReplicatorHost {
   }
 
   @Override
-  public void publish(Status next) {
+  public Spool openSpool() {
+    return new Spool() {
+      private final Deque<byte[]> frames = new ArrayDeque<>();
+
+      @Override
+      public void add(byte[] frame) {
+        frames.add(frame);
+      }
+
+      @Override
+      public boolean isEmpty() {
+        return frames.isEmpty();
+      }
+
+      @Override
+      public byte[] first() {
+        return frames.getFirst();
+      }
+
+      @Override
+      public void removeFirst() {
+        frames.removeFirst();
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  @Override
+  public int wireVersion(int node) {
+    return wireVersion;
+  }
+
+  @Override
+  public ReadIndex.@Nullable View view() {
+    return view;
+  }
+
+  @Override
+  public void publish(Status next, ReadIndex.@Nullable View nextView) {
     status = next;
+    view = nextView;
+    readIndex.flush();
   }
 
   @Override
   public Transfer checkpoint(byte[] bookmark) {
+    checkpoints++;
     return store.transfer(bookmark);
   }
 

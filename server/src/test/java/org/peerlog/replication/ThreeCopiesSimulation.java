@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.replication.SimulatedStore.Image;
 
 /**
- * Storms of crashes, cuts and stalls at a {@link PlacedPeer}, each followed by a calm and by one
- * fault that must cost nothing. One disk at a time may be emptied, damaged, put back or copied from
- * another node, and the peer may move, and gain or lose its second replica.
+ * Storms of crashes, stops, cuts and stalls at a {@link PlacedPeer}, each followed by a calm and by
+ * one fault that must cost nothing. One disk at a time may be emptied, damaged, put back or copied
+ * from another node, and the peer may move, and gain or lose its second replica.
  */
 final class ThreeCopiesSimulation {
   private static final int STORMS = 4;
@@ -122,7 +122,7 @@ final class ThreeCopiesSimulation {
       case 2, 3 -> {
         var _ = peer.read(id);
       }
-      case 4, 5 -> peer.act(id, Replicator::tick);
+      case 4, 5 -> peer.tick(id);
       case 6 -> peer.start(id);
       case 7 -> {
         peer.install(id);
@@ -154,7 +154,13 @@ final class ThreeCopiesSimulation {
     int id = anyNode();
     int other = anyNode();
     switch (random.nextInt(harmsDisks ? 9 : 6)) {
-      case 0 -> peer.kill(id);
+      case 0 -> {
+        if (other == primary()) {
+          peer.stop(id);
+        } else {
+          peer.kill(id);
+        }
+      }
       case 1 -> peer.link(id, other).drop();
       case 2 -> peer.link(id, other).isStalled = true;
       case 3 -> peer.link(id, other).isCut = peer.link(other, id).isCut = true;

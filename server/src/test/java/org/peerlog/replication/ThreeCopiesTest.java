@@ -220,6 +220,112 @@ class ThreeCopiesTest {
     assertThat(peer.node(0).disk().content()).containsExactly("w1", "w3");
   }
 
+  @Test
+  void aReplicaPassesOnTheFarewellOfAReplacedPrimary() {
+    RollAnswer farewell = RollAnswer.of(1, peer.node(0).store(), true);
+    peer.kill(0);
+    peer.node(0).key = "another";
+    peer.place(List.of(3, 1, 2), false);
+    assertThat(peer.heal()).isFalse();
+
+    for (int round = 0; round < 2; round++) {
+      peer.act(2, copy -> copy.departed("key0", farewell));
+      peer.pass(5);
+    }
+
+    write();
+  }
+
+  @ParameterizedTest(name = "it has restarted: {0}")
+  @ValueSource(booleans = {false, true})
+  void aReplicaAnswersForItsOldKeyOnlyIfItServedWithIt(boolean hasRestarted) {
+    if (hasRestarted) {
+      peer.kill(1);
+    }
+    peer.node(1).key = "new";
+    peer.place(List.of(0, 1, 2), false);
+
+    assertThat(peer.heal()).isEqualTo(!hasRestarted);
+  }
+
+  @Test
+  void aReplicaCannotAnswerForAFormerCopyThatIsStillListed() {
+    peer.place(List.of(0, 1), false);
+    peer.install(0);
+    peer.install(1);
+
+    for (int round = 0; round < 4; round++) {
+      peer.pass(5);
+      peer.act(1, copy -> copy.departed("key2", RollAnswer.ofNoStore(1)));
+    }
+
+    assertThat(peer.node(0).status().reason()).contains("the former copy, on node n2");
+  }
+
+  @ParameterizedTest(name = "node {0} is down")
+  @ValueSource(ints = {1, 2})
+  void aPrimaryThatWasStoppedGoesOnWithOneReplicaEvenOnAnOldMachine(int down) {
+    Image old = peer.node(0).disk();
+    Reached oldNote = peer.node(0).reached;
+    peer.kill(down);
+    write();
+    peer.stop(0);
+    peer.deliverAll();
+    assertThat(answers(3 - down)).isTrue();
+
+    peer.node(0).reached = oldNote;
+    restartOn(0, old);
+    peer.pass(10);
+
+    write();
+    assertThat(peer.node(0).disk().content()).containsExactly("w1", "w2", "w3");
+  }
+
+  @Test
+  void aPrimaryThatWasStoppedDoesNotGoOnWithTheReplicaThatItDidNotChoose() {
+    peer.stop(0);
+    peer.deliverAll();
+    cut(0, 1);
+    peer.start(0);
+    peer.pass(100);
+
+    assertThat(answers(0)).isFalse();
+  }
+
+  @Test
+  void aReplicaThatWasMadeWholeAnswersNothingAloneOnceThePrimaryIsBack() {
+    peer.stop(0);
+    assertThat(peer.heal()).isTrue();
+    cut(0, 1);
+    cut(1, 2);
+    write();
+
+    assertThat(answers(1)).isFalse();
+  }
+
+  @Test
+  void aReplicaThatIsCatchingUpIsSentLargeWritesWithoutAnotherCheckpoint() {
+    peer.kill(2);
+    var _ = peer.write(0, 3);
+    peer.deliverAll();
+    peer.start(2);
+    while (peer.node(0).checkpoints == 0) {
+      peer.links.forEach(PlacedPeer.Link::step);
+    }
+    peer.linksOf(2).forEach(link -> link.isStalled = true);
+
+    for (int count = 0; count < 3; count++) {
+      write();
+      var large = peer.write(0, 3);
+      peer.deliverAll();
+      assertThat(large).isCompleted();
+    }
+
+    assertThat(peer.heal()).isTrue();
+    assertThat(peer.node(0).checkpoints).isEqualTo(1);
+    assertThat(peer.node(2).disk().content()).isEqualTo(peer.node(0).disk().content());
+  }
+
   private static void search(long first, long seeds) {
     List<Outcome> outcomes =
         LongStream.range(first, first + seeds).parallel().mapToObj(ThreeCopiesTest::run).toList();

@@ -184,6 +184,8 @@ public final class Exchange {
       tokenCheck.run();
     } catch (UnauthenticatedException e) {
       loop.runOnContext(_ -> interrupt(Refusal.of(e)));
+    } catch (Refusal doubt) {
+      loop.runOnContext(_ -> interrupt(doubt));
     }
   }
 
