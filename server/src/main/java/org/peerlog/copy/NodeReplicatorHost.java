@@ -150,9 +150,19 @@ final class NodeReplicatorHost implements ReplicatorHost {
 
   @Override
   public void heardReaderLosses(
-      List<ReaderLoss> losses, boolean isServing, long ownVersion, long partnersVersion) {
-    readers.losses().hear(losses, isServing, ownVersion, partnersVersion);
+      List<ReaderLoss> losses, boolean hasMissedNoWrite, long ownVersion, long partnersVersion) {
+    readers.losses().hear(losses, hasMissedNoWrite, ownVersion, partnersVersion);
     saveReaderLosses();
+  }
+
+  @Override
+  public Map<Long, Long> versionAges() {
+    return copy.versionAges().latest();
+  }
+
+  @Override
+  public void heardVersionAges(Map<Long, Long> ages) {
+    copy.versionAges().hear(ages);
   }
 
   private void saveReaderLosses() {

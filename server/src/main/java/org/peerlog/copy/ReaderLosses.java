@@ -117,12 +117,12 @@ public final class ReaderLosses {
    * @param partnersVersion the same for the partner
    */
   public synchronized void hear(
-      List<ReaderLoss> news, boolean isServing, long ownVersion, long partnersVersion) {
+      List<ReaderLoss> news, boolean hasMissedNoWrite, long ownVersion, long partnersVersion) {
     long now = clockMillis.getAsLong();
     for (ReaderLoss told : news) {
       ReaderLoss loss = told.withMillis(now - told.millis());
-      if (!isServing || !loss.isOwn()) {
-        boolean isKnown = !isServing && loss.version() != ReaderLoss.UNKNOWN_VERSION;
+      if (!hasMissedNoWrite || !loss.isOwn()) {
+        boolean isKnown = !hasMissedNoWrite && loss.version() != ReaderLoss.UNKNOWN_VERSION;
         var _ = add(isKnown ? loss : loss.withVersion(partnersVersion));
       }
     }

@@ -2,7 +2,12 @@ package org.peerlog.copy;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import org.peerlog.replication.ReplicationLimits;
 
 /**
  * Since when one copy has served each of its recent versions. Any thread may call.
@@ -17,6 +22,9 @@ public final class VersionAges {
   private final LongSupplier clockMillis;
   private final LongArrayList versions = new LongArrayList();
   private final LongArrayList servedAtMillis = new LongArrayList();
+
+  /** When other copies began to serve versions, which this one may have got much later. */
+  private final NavigableMap<Long, Long> elsewhereAtMillis = new TreeMap<>();
 
   public VersionAges(LongSupplier clockMillis) {
     this.clockMillis = clockMillis;
@@ -34,6 +42,7 @@ public final class VersionAges {
       }
       if (version < versions.topLong() || !keepsEarlier) {
         dropOldest(versions.size());
+        elsewhereAtMillis.clear();
       } else if (versions.size() == MOST_VERSIONS) {
         dropOldest(MOST_VERSIONS / 2);
       }
@@ -47,10 +56,33 @@ public final class VersionAges {
     servedAtMillis.removeElements(0, count);
   }
 
-  /** For how long the copy is known to have served this version or later ones. */
+  /** For how long the peer is known to have served this version or later ones. */
   public synchronized long millisOf(long version) {
     int found = Arrays.binarySearch(versions.elements(), 0, versions.size(), version);
     int index = found >= 0 ? found : -found - 1;
-    return index == versions.size() ? 0 : clockMillis.getAsLong() - servedAtMillis.getLong(index);
+    long now = clockMillis.getAsLong();
+    long since = index == versions.size() ? now : servedAtMillis.getLong(index);
+    Map.Entry<Long, Long> elsewhere = elsewhereAtMillis.ceilingEntry(version);
+    return now - (elsewhere == null ? since : Math.min(since, elsewhere.getValue()));
+  }
+
+  /** By version, the {@link #millisOf} the latest ones, for another copy. */
+  public synchronized Map<Long, Long> latest() {
+    var known = new TreeSet<>(elsewhereAtMillis.keySet());
+    known.addAll(versions);
+    var ages = new TreeMap<Long, Long>();
+    known.descendingSet().stream()
+        .limit(ReplicationLimits.MOST_VERSION_AGES)
+        .forEach(version -> ages.put(version, millisOf(version)));
+    return ages;
+  }
+
+  /** Takes the {@link #latest} of a copy with the same log. Their delay only makes them younger. */
+  public synchronized void hear(Map<Long, Long> ages) {
+    long now = clockMillis.getAsLong();
+    ages.forEach((version, age) -> elsewhereAtMillis.merge(version, now - age, Math::min));
+    while (elsewhereAtMillis.size() > ReplicationLimits.MOST_VERSION_AGES) {
+      elsewhereAtMillis.pollFirstEntry();
+    }
   }
 }

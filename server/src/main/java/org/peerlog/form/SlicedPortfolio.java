@@ -47,7 +47,7 @@ public final class SlicedPortfolio implements Queries.Admitted {
     Summary summary(MemoryAccount memory);
 
     /** The query, with that summary's rows in place of its own. */
-    Queries.Admitted summed(Summary summary, Queries.Admitted query);
+    Queries.Admitted summed(Summary summary, Supplier<Summary> newSummary, Queries.Admitted query);
   }
 
   private final Queries.Admitted whole;
@@ -148,7 +148,6 @@ public final class SlicedPortfolio implements Queries.Admitted {
     private final ProductRange range = planner.range();
     private final boolean isIndivisible = planner.isIndivisible();
     private final MemoryAccount room = memory.openAnother();
-    private final Portfolio portfolio;
     private final Queries.Admitted query;
 
     /** Whether it is being summed up, or has been given up. Only one of the two may happen. */
@@ -163,8 +162,12 @@ public final class SlicedPortfolio implements Queries.Admitted {
       room.partOf(admitted.queryId());
       room.limitTo(isIndivisible ? 1 : MEMORY_SHARE);
       room.onRevoked(() -> Thread.startVirtualThread(this::lostItsMemory));
-      portfolio = (Portfolio) request.summary(room);
-      query = request.summed(new SliceSummary(portfolio, planner, this::rowsWithout), admitted);
+      query = request.summed(newSummary(), this::newSummary, admitted);
+    }
+
+    private Summary newSummary() {
+      var portfolio = (Portfolio) request.summary(room);
+      return new SliceSummary(portfolio, planner, missing -> rowsWithout(portfolio, missing));
     }
 
     Verdict withEarlier() {
@@ -176,13 +179,13 @@ public final class SlicedPortfolio implements Queries.Admitted {
       room.close();
     }
 
-    private Stream<Value[]> rowsWithout(List<Missing> missing) {
+    private Stream<Value[]> rowsWithout(Portfolio portfolio, List<Missing> missing) {
       isSummedUp =
           !isTooLarge(missing) && !has(missing, Missing.Reason.BUSY) && !isDecided.getAndSet(true);
-      return isSummedUp ? sumUp(missing) : Stream.empty();
+      return isSummedUp ? sumUp(portfolio, missing) : Stream.empty();
     }
 
-    private Stream<Value[]> sumUp(List<Missing> missing) {
+    private Stream<Value[]> sumUp(Portfolio portfolio, List<Missing> missing) {
       fullness = room.share() / MEMORY_SHARE;
       room.limitTo(1);
       if (range.equals(ProductRange.ALL)) {

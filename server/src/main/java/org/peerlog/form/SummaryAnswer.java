@@ -38,21 +38,28 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
   private static final int SMALL_BYTES = 256 << 10;
 
   private final Queries.Admitted query;
-  private final Summary summary;
+  private final Supplier<Summary> newSummary;
   private final String origin;
   private final BooleanSupplier isLate;
   private volatile Queries.@Nullable Client client;
+  private Summary summary;
   private long takenBytes;
   private long uncheckedSteps;
   private volatile boolean isDropped;
   private volatile boolean isTooLargeAlone;
 
   /**
+   * @param newSummary gives an empty one in its place, should the query discard its rows
    * @param isLate whether it is time to send the verdict, even if some rows have not been sent
    */
   public SummaryAnswer(
-      Queries.Admitted query, Summary summary, Text origin, BooleanSupplier isLate) {
+      Queries.Admitted query,
+      Summary summary,
+      Supplier<Summary> newSummary,
+      Text origin,
+      BooleanSupplier isLate) {
     this.query = query;
+    this.newSummary = newSummary;
     this.summary = summary;
     this.origin = origin.toString();
     this.isLate = isLate;
@@ -99,6 +106,15 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
   @Override
   public void block(RowBlock rows) {
     rows(rows.toList());
+  }
+
+  @Override
+  public boolean discardRows() {
+    if (isDropped) {
+      return false;
+    }
+    summary = newSummary.get();
+    return true;
   }
 
   private void drop(MemoryLimitException lack) {

@@ -544,7 +544,7 @@ final class Primary extends Replicator {
   private void follow(Reconciliation current) {
     current.phase = Phase.OPENING;
     following.add(current);
-    readers.sendKeptVersions(to(current));
+    readers.sendKeptVersions(current);
     send(current, new ReplicationMessage.Open(Position.endOf(store)));
   }
 

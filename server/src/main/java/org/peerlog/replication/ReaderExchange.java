@@ -50,7 +50,12 @@ final class ReaderExchange {
   }
 
   /** Goes once the logs match, and before the partner can begin to serve. */
-  void sendKeptVersions(Consumer<ReplicationMessage> partner) {
+  void sendKeptVersions(Reconciliation current) {
+    Consumer<ReplicationMessage> partner = copy.to(current);
+    if (copy.hasThreeCopies
+        && host.wireVersion(current.partner.node) >= ReplicationMessage.FIRST_WITH_AGES) {
+      partner.accept(new ReplicationMessage.Ages(host.versionAges()));
+    }
     sendLosses(partner, /* isMeeting= */ true);
     sendReaders(partner);
     Map<OpenQuery, Long> versions = host.keptVersions();
@@ -91,14 +96,20 @@ final class ReaderExchange {
     }
   }
 
+  void take(ReplicationMessage.Ages theirs) {
+    var ages = new LinkedHashMap<>(theirs.millis());
+    ages.keySet().removeIf(version -> copy.isWhole() || version > copy.store.lastVersion());
+    host.heardVersionAges(ages);
+  }
+
   private boolean hasMissedNoWrite(Reconciliation from) {
     return copy.isWhole() || (copy.isServing() && from.isPaired());
   }
 
   void take(Reconciliation from, ReplicationMessage.ReaderLosses theirs) {
-    if (copy.isServing()) {
+    if (hasMissedNoWrite(from)) {
       long version = copy.readable();
-      host.heardReaderLosses(theirs.losses(), /* isServing= */ true, version, version);
+      host.heardReaderLosses(theirs.losses(), /* hasMissedNoWrite= */ true, version, version);
       return;
     }
     LogSummary partner = from.partnersLog;
@@ -111,7 +122,7 @@ final class ReaderExchange {
                 partner.isWhole() ? theirs.version() : partner.known().version());
     host.heardReaderLosses(
         theirs.losses(),
-        /* isServing= */ false,
+        /* hasMissedNoWrite= */ false,
         Math.max(served, readersVersion()),
         Math.max(served, Math.min(theirs.version(), copy.store.lastVersion())));
   }

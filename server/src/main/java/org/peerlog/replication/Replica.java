@@ -175,7 +175,7 @@ final class Replica extends Replicator {
     current.partner.failedReconciliations = 0;
     current.reached(open.end());
     secure(open.end().version());
-    readers.sendKeptVersions(to(current));
+    readers.sendKeptVersions(current);
     send(current, new ReplicationMessage.Opened());
   }
 

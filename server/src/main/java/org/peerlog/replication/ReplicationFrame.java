@@ -7,6 +7,7 @@ import java.util.Map;
 import org.peerlog.directory.Roster;
 import org.peerlog.replication.ReplicationMessage.Adopt;
 import org.peerlog.replication.ReplicationMessage.Adopted;
+import org.peerlog.replication.ReplicationMessage.Ages;
 import org.peerlog.replication.ReplicationMessage.AskLatest;
 import org.peerlog.replication.ReplicationMessage.Call;
 import org.peerlog.replication.ReplicationMessage.Confirm;
@@ -85,6 +86,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
   private static final int NOT_SERVING = 52;
   private static final int RESUME = 53;
   private static final int RETIRED = 54;
+  private static final int AGES = 55;
 
   // How a summary begins, if not with 0.
   private static final int WHOLE = 1;
@@ -131,6 +133,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
           case Resume(byte[] bookmark) -> out.putByte(RESUME).putBytes(bookmark);
           case Retired(Position end, long shown, long forgottenBefore) ->
               put(out.putByte(RETIRED), end).putVarint(shown).putVarint(forgottenBefore);
+          case Ages(Map<Long, Long> millis) -> putAges(out.putByte(AGES), millis);
           case Stamped _ -> out.putByte(STAMPED);
           case Waiting(String reason) -> out.putByte(WAITING).putString(reason);
           case Conflict _ -> out.putByte(CONFLICT);
@@ -223,6 +226,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
       case NOT_SERVING -> new NotServing();
       case RESUME -> new Resume(in.getBytes());
       case RETIRED -> new Retired(position(in), number(in), number(in));
+      case AGES -> new Ages(ages(in));
       case STAMPED -> new Stamped();
       case WAITING -> new Waiting(in.getString());
       case CONFLICT -> new Conflict();
@@ -404,6 +408,20 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
       losses.add(new ReaderLoss(flag(in), in.getInt() - 1, number(in), number(in) - 1));
     }
     return losses;
+  }
+
+  private static ByteWriter putAges(ByteWriter out, Map<Long, Long> ages) {
+    out.putVarint(ages.size());
+    ages.forEach((version, millis) -> out.putVarint(version).putVarint(millis));
+    return out;
+  }
+
+  private static Map<Long, Long> ages(ByteReader in) {
+    var ages = new LinkedHashMap<Long, Long>();
+    for (int left = in.getInt(ReplicationLimits.MOST_VERSION_AGES); left > 0; left--) {
+      ages.put(number(in), number(in));
+    }
+    return ages;
   }
 
   private static boolean flag(ByteReader in) {

@@ -35,6 +35,9 @@ public record ReplicationLimits(
   /** How many times at which readers were forgotten a copy remembers, and tells its partner. */
   public static final int MOST_READER_LOSSES = 1024;
 
+  /** Of how many versions one of three copies tells its partner the age. */
+  public static final int MOST_VERSION_AGES = 2048;
+
   public static final ReplicationLimits DEFAULTS =
       new ReplicationLimits(1 << 20, 8, 16 << 20, 10_000, 5, 300, 1_000_000);
 }

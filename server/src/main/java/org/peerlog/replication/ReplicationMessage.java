@@ -44,6 +44,7 @@ import org.peerlog.store.ReaderLoss;
 sealed interface ReplicationMessage {
   // Wire versions.
   int FIRST_WITH_RETIRED = 18;
+  int FIRST_WITH_AGES = 18;
   int FIRST_WITH_PARTS_IN_CATCH_UP = 18;
 
   record Knock() implements ReplicationMessage {}
@@ -143,6 +144,9 @@ sealed interface ReplicationMessage {
    * @param version the one that the sender serves, or else where its log ended when it started
    */
   record ReaderLosses(long version, List<ReaderLoss> losses) implements ReplicationMessage {}
+
+  /** By version, for how many milliseconds a peer with three copies has served it. */
+  record Ages(Map<Long, Long> millis) implements ReplicationMessage {}
 
   /** Asks a machine to answer the roll call, if the placement with this stamp is its latest. */
   record Call(long placement) implements ReplicationMessage {}

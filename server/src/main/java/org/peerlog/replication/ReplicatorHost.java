@@ -94,7 +94,13 @@ public interface ReplicatorHost {
    * @param partnersVersion the same for the partner
    */
   void heardReaderLosses(
-      List<ReaderLoss> losses, boolean isServing, long ownVersion, long partnersVersion);
+      List<ReaderLoss> losses, boolean hasMissedNoWrite, long ownVersion, long partnersVersion);
+
+  /** By version, for how many milliseconds the peer is known to have served its latest ones. */
+  Map<Long, Long> versionAges();
+
+  /** The partner's {@link #versionAges}. */
+  void heardVersionAges(Map<Long, Long> ages);
 
   /** The store has just been opened or replaced. Only the versions that it has saved count. */
   void recallKeptVersions();

@@ -24,6 +24,11 @@ public interface Links {
    */
   void probe(int node);
 
+  /** Whether the node has lately answered most probes, but far later than its distance explains. */
+  default boolean isLagging(int node) {
+    return false;
+  }
+
   /** Whether so much is queued for this node that the sender should hold back. */
   boolean isCongested(int node);
 

@@ -116,18 +116,19 @@ public final class ReaderTrio {
   }
 
   private void introduce(int from, int to) {
+    boolean hasMissedNoWrite = to == 0 && isServing[0];
     copies[to]
         .losses()
         .hear(
             copies[from].losses().takeNews(true),
-            isServing[to],
+            hasMissedNoWrite,
             shown[to],
-            shown[isServing[to] ? to : from]);
-    boolean hasMissedNoWrite = to == 0 && isServing[0];
+            shown[hasMissedNoWrite ? to : from]);
     if (isServing[from]) {
       sendReaders(from, hasMissedNoWrite ? List.of(to) : List.of());
     }
     if (!hasMissedNoWrite) {
+      ages[to].hear(ages[from].latest());
       var _ = copies[to].adopt(copies[from].versions());
     }
   }

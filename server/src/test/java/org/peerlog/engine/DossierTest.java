@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.peerlog.KnownBug;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.engine.wire.FaultCause;
@@ -260,14 +259,14 @@ class DossierTest {
   }
 
   @Test
-  @KnownBug(id = "B473", cause = "The retry gets full dossiers, and so lacks the sparse ones.")
   void anExportThatIsWidenedDuringAFormCostsItNoAnswer() {
     assertThat(missingAfterRetries("upstream", DossierTest::narrowed)).isEmpty();
   }
 
-  @Test
-  void aVerdictNamesTheMakerWhoseExportsChangedBetweenAttempts() {
-    assertThat(missingAfterRetries("upstream", DossierTest::narrowed)).containsOnly("b denied");
+  @ParameterizedTest
+  @ValueSource(strings = {"quantities", "expiring"})
+  void anExportThatIsWidenedCostsNoOtherFormItsAnswer(String form) {
+    assertThat(missingAfterRetries(form, DossierTest::narrowed)).isEmpty();
   }
 
   private static String narrowed(String rules) {

@@ -50,7 +50,8 @@ final class FormServer implements AutoCloseable {
           now.fill(now.form(request.path("form").asText(), parameters.toArray(String[]::new)));
       var ends =
           new BothEnds(new AnswerLines(filled.summary().columns()), new CompletableFuture<>());
-      var summed = new SummaryAnswer(ends, filled.summary(), Value.of("a"), () -> false);
+      var summed =
+          new SummaryAnswer(ends, filled.summary(), filled::summary, Value.of("a"), () -> false);
       summed.start(ends);
       summed.verdict(filled.answer().verdict());
       ByteBuffer body = ends.lines.finish(ends.end.join(), Dates.TODAY, null, false, null);

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -121,10 +122,17 @@ final class Forms {
   Filled fill(Form form) {
     Peers.Answer answer = peers.start(form.queryFor(originsRules), false, false);
     var memory = new MemoryBudget(1 << 28).open(new Asker(0, "auditor"));
-    Summary summary = requireNonNull(form.summary(Value.of("a"), Dates.TODAY, memory));
-    answer.needsEveryOwnRow = summary.keyedRows() == null;
-    answer.keyedRows = summary.keyedRows();
+    List<Summary> summaries = new ArrayList<>();
+    Runnable begin =
+        () -> {
+          summaries.add(requireNonNull(form.summary(Value.of("a"), Dates.TODAY, memory)));
+          answer.keyedRows = summaries.getLast().keyedRows();
+          answer.needsEveryOwnRow = answer.keyedRows == null;
+        };
+    begin.run();
+    answer.onDiscard = begin;
     peers.finish(answer);
+    Summary summary = summaries.getLast();
     answer.cells.forEach(row -> summary.add(Row.of(row.toArray(Value[]::new))));
     return new Filled(summary, answer);
   }

@@ -7,7 +7,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.peerlog.KnownBug;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.FormerCopy;
 import org.peerlog.directory.Moves;
@@ -43,7 +42,6 @@ class MovedCopyTest {
   }
 
   @Test
-  @KnownBug(id = "B570", cause = "The origin looks its own name up in a directory that lacks it.")
   void aQueryAtANodeThatHasJustBeenDismissedNamesItsOwnPeer() {
     peers.useDirectoryAt(
         _ -> true, old -> new Directory(2, old.nodes(), List.of(old.peers().getLast())));

@@ -95,6 +95,7 @@ final class Peers {
   private BiPredicate<Integer, Integer> isCut = (_, _) -> false;
   private final List<Delivery> held = new ArrayList<>();
   private final List<Disclosures.Disclosure> disclosed = new ArrayList<>();
+  IntPredicate isLagging = _ -> false;
   private IntPredicate isCongested = _ -> false;
   private IntPredicate lacksOrigin = _ -> false;
   private Map<Integer, CompletableFuture<Boolean>> confirmations = Map.of();
@@ -113,6 +114,7 @@ final class Peers {
     boolean hasBegun;
     boolean needsEveryOwnRow = true;
     @Nullable KeyedRows keyedRows;
+    @Nullable Runnable onDiscard;
     final List<List<Value>> cells = new ArrayList<>();
 
     /** Each notice as "peer reason", joined by commas. */
@@ -140,6 +142,15 @@ final class Peers {
     @Override
     public @Nullable KeyedRows keyedRows() {
       return keyedRows;
+    }
+
+    @Override
+    public boolean discardRows() {
+      if (onDiscard != null) {
+        cells.clear();
+        onDiscard.run();
+      }
+      return onDiscard != null;
     }
 
     @Override
@@ -757,6 +768,11 @@ final class Peers {
     @Override
     public boolean isCongested(int other) {
       return isCongested.test(other);
+    }
+
+    @Override
+    public boolean isLagging(int other) {
+      return isLagging.test(other);
     }
 
     @Override

@@ -60,7 +60,9 @@ class ReplicaReadsTest {
     List.of(at3, at4).forEach(outcome -> outcome.complete(true));
     peers.hold((from, to) -> from == 4 || to == 2);
     peers.origin().lost(2);
+    peers.origin().lost(3);
     Peers.Answer answer = ask();
+    peers.origin().restored(3);
     peers.write();
     peers.origin().lost(4);
 
@@ -94,6 +96,20 @@ class ReplicaReadsTest {
 
     assertThat(peers.finish(answer).missing()).isEmpty();
     assertThat(answer.verdict().stats().attempts()).isEqualTo(2);
+    assertThat(answer.verdict().versions()).containsEntry("b", 1L);
+  }
+
+  @Test
+  void theOtherReplicaKeepsTheVersionForARetryIfThePrimaryIsOutOfReach() {
+    List.of(at3, at4).forEach(outcome -> outcome.complete(true));
+    peers.hold((from, to) -> from == 4 || to == 2);
+    peers.origin().lost(2);
+    Peers.Answer answer = ask();
+    peers.write();
+
+    peers.origin().lost(4);
+
+    assertThat(peers.finish(answer).missing()).isEmpty();
     assertThat(answer.verdict().versions()).containsEntry("b", 1L);
   }
 

@@ -164,8 +164,9 @@ class SlicedPortfolioTest {
     }
 
     @Override
-    public Queries.Admitted summed(Summary summary, Queries.Admitted query) {
-      return new SummaryAnswer(query, summary, Value.of("a"), () -> false);
+    public Queries.Admitted summed(
+        Summary summary, Supplier<Summary> newSummary, Queries.Admitted query) {
+      return new SummaryAnswer(query, summary, newSummary, Value.of("a"), () -> false);
     }
 
     @Override

@@ -166,7 +166,7 @@ class JudgementTest {
     final SummaryAnswer form;
 
     Recorder(Summary summary, BooleanSupplier isLate) {
-      form = new SummaryAnswer(this, summary, Value.of("a"), isLate);
+      form = new SummaryAnswer(this, summary, () -> summary, Value.of("a"), isLate);
       form.start(this);
     }
 

@@ -110,7 +110,7 @@ class SortedRowsTest {
     Query query = Query.parse("?- n@b(N, Digit) order by N.", Program.EMPTY);
     try (MemoryAccount roomy = new MemoryBudget(64 << 20).open(new Asker(0, "a"))) {
       var rows = new SortedRows(List.of("N", "Digit"), requireNonNull(query.ordering()), roomy);
-      var answer = new SummaryAnswer(new Running(), rows, Value.of("a"), () -> false);
+      var answer = new SummaryAnswer(new Running(), rows, () -> rows, Value.of("a"), () -> false);
       answer.start(client);
       giveRows(answer, 100_000);
       var isVirtual = new CompletableFuture<Boolean>();
@@ -123,7 +123,7 @@ class SortedRowsTest {
   private SummaryAnswer ask(String ending) {
     Query query = Query.parse("?- n@b(N, Digit) " + ending + ".", Program.EMPTY);
     var rows = new SortedRows(List.of("N", "Digit"), requireNonNull(query.ordering()), account);
-    var answer = new SummaryAnswer(new Running(), rows, Value.of("a"), () -> false);
+    var answer = new SummaryAnswer(new Running(), rows, () -> rows, Value.of("a"), () -> false);
     answer.start(client);
     return answer;
   }

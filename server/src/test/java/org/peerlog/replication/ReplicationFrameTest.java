@@ -62,6 +62,8 @@ class ReplicationFrameTest {
                   new Forgotten(3, -3),
                   true)),
           new ReplicationMessage.Stamped(),
+          new ReplicationMessage.Retired(END, 299, 2),
+          new ReplicationMessage.Ages(Map.of(300L, 5000L)),
           new ReplicationMessage.Waiting("a former copy"),
           new ReplicationMessage.Conflict(),
           new ReplicationMessage.Fetch(END),

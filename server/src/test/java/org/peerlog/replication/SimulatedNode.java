@@ -66,6 +66,7 @@ final class SimulatedNode implements ReplicatorHost, ReadIndex.Host {
   List<Long> lostReadersVersions = List.of();
 
   final Map<OpenQuery, Long> keptVersions = new HashMap<>();
+  final Map<Long, Long> versionAges = new HashMap<>();
   long windowBytes = Long.MAX_VALUE / 2;
 
   /** A frame of this process was lost, and it has yet to hear so. */
@@ -307,6 +308,16 @@ final class SimulatedNode implements ReplicatorHost, ReadIndex.Host {
   public void heardReaderLosses(
       List<ReaderLoss> losses, boolean isServing, long ownVersion, long partnersVersion) {
     lostReadersVersions = List.of(ownVersion, partnersVersion);
+  }
+
+  @Override
+  public Map<Long, Long> versionAges() {
+    return versionAges;
+  }
+
+  @Override
+  public void heardVersionAges(Map<Long, Long> ages) {
+    versionAges.putAll(ages);
   }
 
   @Override

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.directory.Roster;
 import org.peerlog.replication.SimulatedStore.Image;
 import org.peerlog.replication.ThreeCopiesSimulation.Outcome;
+import org.peerlog.store.ReaderLoss;
 
 /** Node 0 is the primary. {@code -Dfirst=N -Dseeds=M} chooses the seeds of the long search. */
 class ThreeCopiesTest {
@@ -324,6 +325,20 @@ class ThreeCopiesTest {
     assertThat(peer.heal()).isTrue();
     assertThat(peer.node(0).checkpoints).isEqualTo(1);
     assertThat(peer.node(2).disk().content()).isEqualTo(peer.node(0).disk().content());
+  }
+
+  @Test
+  void aReplicaThatHasMissedWritesLearnsTheirAgesAndWhatThePrimarysLostReadersRead() {
+    cut(0, 2);
+    write();
+    peer.node(0).versionAges.put(2L, 5000L);
+    peer.node(0).readerLosses =
+        List.of(new ReaderLoss(false, ReaderLoss.ANY_ORIGIN, 1, ReaderLoss.UNKNOWN_VERSION));
+
+    assertThat(peer.heal()).isTrue();
+
+    assertThat(peer.node(2).versionAges).containsEntry(2L, 5000L);
+    assertThat(peer.node(2).lostReadersVersions).containsExactly(1L, 2L);
   }
 
   private static void search(long first, long seeds) {

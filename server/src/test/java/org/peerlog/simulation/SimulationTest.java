@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.peerlog.KnownBug;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.simulation.ThreeCopies.LostDisks;
 
@@ -201,7 +200,6 @@ class SimulationTest {
   }
 
   @Test
-  @KnownBug(id = "B510", cause = "A replica that is behind dates a loss by its own old version.")
   void aRetryAtAReplicaThatHasJustCaughtUpKeepsTheVersionOfAnUnwrittenPeer() {
     var _ = Simulation.runWithThreeCopies(850_593, LostDisks.ALL, false);
   }

@@ -36,9 +36,20 @@ public interface AnswerListener {
     return true;
   }
 
-  /** Null if all rows are to come to {@link #rows}. It must not change once work has begun. */
+  /**
+   * Null if all rows are to come to {@link #rows}. Once work has begun, only {@link #discardRows}
+   * changes it.
+   */
   default @Nullable KeyedRows keyedRows() {
     return null;
+  }
+
+  /**
+   * Asks a listener that has passed nothing on to forget every row and key, which then come afresh.
+   * Returns whether it has.
+   */
+  default boolean discardRows() {
+    return false;
   }
 
   /** The peers that the query now waits for, in place of any earlier list. It may be empty. */

@@ -115,6 +115,12 @@ final class AttemptFactory {
     return false;
   }
 
+  /** The listener has discarded its rows. */
+  void beginWalkAfresh() {
+    dropWalk();
+    replaceWalk(subgoals == null ? null : new WalkSubgoals(shared.memory()));
+  }
+
   private void replaceWalk(@Nullable WalkSubgoals next) {
     concludeWalk();
     subgoals = next;

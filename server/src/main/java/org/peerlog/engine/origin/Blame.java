@@ -34,6 +34,7 @@ final class Blame {
 
   private final CoordinatorContext context;
   private final long query;
+  private final Peer origin;
   private final int originPeer;
   private final RoutePlanner routePlanner;
 
@@ -45,12 +46,13 @@ final class Blame {
   /** What earlier attempts were told that waiting will not change, such as a denial. */
   private MissingPeers refusals = new MissingPeers();
 
-  Blame(CoordinatorContext context, long query, int originPeer, RoutePlanner routePlanner) {
+  Blame(CoordinatorContext context, long query, Peer origin, RoutePlanner routePlanner) {
     this.routePlanner = routePlanner;
     this.context = context;
     this.query = query;
     firstDirectory = context.directory();
-    this.originPeer = originPeer;
+    this.origin = origin;
+    originPeer = origin.id();
   }
 
   /** Keeps what an attempt has found out, since the deadline may pass before another finds it. */
@@ -205,6 +207,9 @@ final class Blame {
   }
 
   String nameOf(int peer) {
+    if (peer == originPeer) {
+      return origin.name().toString(); // A dismissed node's directory lacks it.
+    }
     Peer known =
         context.directory().peer(peer) instanceof Peer listed ? listed : firstDirectory.peer(peer);
     return known != null ? known.name().toString() : "#" + peer;

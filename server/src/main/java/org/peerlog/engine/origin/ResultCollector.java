@@ -33,8 +33,8 @@ final class ResultCollector {
   private static final int USUAL_PEERS = 96;
 
   private final MemoryAccount memory;
-  private final DistinctRows rows;
-  private final DistinctKeyedRows keyedRows;
+  private DistinctRows rows;
+  private DistinctKeyedRows keyedRows;
   private final Doubts doubts;
 
   /**
@@ -221,6 +221,13 @@ final class ResultCollector {
   void addFrame(int frameBytes) {
     messages += frameBytes > 0 ? 1 : 0;
     bytes += frameBytes;
+  }
+
+  /** The listener has done the same. The versions stay. */
+  void discardRows() {
+    rows = new DistinctRows(memory);
+    keyedRows = new DistinctKeyedRows(memory);
+    rowsDelivered = 0;
   }
 
   void startAttempt() {

@@ -68,6 +68,10 @@ final class StallProbes {
     return longest;
   }
 
+  Iterable<Ledger.Outstanding> outstanding() {
+    return ledger.sample();
+  }
+
   long stalledMillis(long now) {
     return now - movedAt;
   }

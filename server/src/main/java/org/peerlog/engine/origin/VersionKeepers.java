@@ -53,21 +53,23 @@ final class VersionKeepers {
   }
 
   /**
-   * At the primary of each peer that this route reads at one of two replicas. Writes go on the
+   * At the other copies of each peer that this route reads at one of two replicas. Writes go on the
    * moment that replica dies, so a later word would come too late.
    */
   void holdVersionsBehindReplicas(Route route, Directory directory) {
-    Int2ObjectMap<List<Integer>> byPrimary = new Int2ObjectArrayMap<>(0);
+    Int2ObjectMap<List<Integer>> byPartner = new Int2ObjectArrayMap<>(0);
     for (Peer peer : directory.peers()) {
       int node = peer.hasThreeCopies() ? route.nodeOf(peer) : Route.NOWHERE;
       if (node != Route.NOWHERE
           && node != context.node()
           && peer.maySkip(node)
           && isUnpinned(peer)) {
-        byPrimary.computeIfAbsent(peer.primary(), _ -> new ArrayList<>()).add(peer.id());
+        for (int other : peer.othersThan(node)) {
+          byPartner.computeIfAbsent(other, _ -> new ArrayList<>()).add(peer.id());
+        }
       }
     }
-    hold(byPrimary);
+    hold(byPartner);
   }
 
   /** At the partners of a node that is lost. */

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
@@ -83,17 +84,18 @@ sealed interface CheckedQuery {
 
     /** Puts the query's {@code order by} and {@code limit}, if it has any, before the client. */
     Queries.Admitted sorted(Call call, Query asked, Queries.Admitted admitted) {
-      return asked.ordering() instanceof Ordering ordering
-          ? summed(call, new SortedRows(columns(), ordering, call.exchange().memory()), admitted)
-          : admitted;
+      if (!(asked.ordering() instanceof Ordering ordering)) {
+        return admitted;
+      }
+      Supplier<Summary> rows = () -> new SortedRows(columns(), ordering, call.exchange().memory());
+      return summed(call, rows.get(), rows, admitted);
     }
 
-    Queries.Admitted summed(Call call, @Nullable Summary summary, Queries.Admitted admitted) {
+    Queries.Admitted summed(
+        Call call, Summary summary, Supplier<Summary> newSummary, Queries.Admitted admitted) {
       Duration lastRowBy = request.deadline().plus(AnswerStream.GRACE.dividedBy(2));
       BooleanSupplier isLate = () -> call.exchange().sinceArrival().compareTo(lastRowBy) > 0;
-      return summary == null
-          ? admitted
-          : new SummaryAnswer(admitted, summary, call.peer().name(), isLate);
+      return new SummaryAnswer(admitted, summary, newSummary, call.peer().name(), isLate);
     }
 
     /** Null unless it is a form whose rows are worked out from its query's. */

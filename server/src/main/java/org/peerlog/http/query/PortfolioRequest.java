@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Supplier;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Question;
 import org.peerlog.form.Form;
@@ -51,7 +52,8 @@ record PortfolioRequest(Queries.Series series, Call call, CheckedQuery.Sound che
   }
 
   @Override
-  public Queries.Admitted summed(Summary summary, Queries.Admitted query) {
-    return checked.summed(call, summary, query);
+  public Queries.Admitted summed(
+      Summary summary, Supplier<Summary> newSummary, Queries.Admitted query) {
+    return checked.summed(call, summary, newSummary, query);
   }
 }

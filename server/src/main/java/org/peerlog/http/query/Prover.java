@@ -81,24 +81,42 @@ final class Prover {
 
   /** Works out the form again, and proves that the row's part is reached and has that evidence. */
   private Future<Value> proveJudged(Question question, Summary summary, Value[] row) {
-    if (!(summary instanceof Findings judgement)) {
+    if (!(summary instanceof Findings first)) {
       throw Refusal.invalid(
           "a total has no proof; add `.query` to the form's name to prove a line");
     }
+    var evidence = new Judge(first);
     return findThen(
         question,
         Until.VERDICT,
-        found -> {
-          judgement.add(Row.of(found));
-          return true;
-        },
+        evidence,
         (pinned, found) ->
             call.exchange()
-                .compute(checked.request().deadline(), () -> grounds(judgement, row, found))
+                .compute(
+                    checked.request().deadline(), () -> grounds(evidence.judgement, row, found))
                 .compose(
                     grounds ->
                         proveTrue(
                             pinned.about(grounds, pinned.asOf(), false), Arrays.copyOf(row, 2))));
+  }
+
+  /** Takes every row of a form's query. */
+  private final class Judge implements Predicate<Value[]> {
+    Findings judgement;
+
+    Judge(Findings judgement) {
+      this.judgement = judgement;
+    }
+
+    @Override
+    public boolean test(Value[] row) {
+      judgement.add(Row.of(row));
+      return true;
+    }
+
+    void discardRows() {
+      judgement = (Findings) requireNonNull(checked.summary(call));
+    }
   }
 
   private Query grounds(Findings judgement, Value[] row, Found found) {
@@ -266,6 +284,15 @@ final class Prover {
                           && result.complete(new Found(first, null))) {
                         query.cancel();
                       }
+                    }
+
+                    @Override
+                    public boolean discardRows() {
+                      if (isWanted instanceof Judge judge) {
+                        judge.discardRows();
+                        return true;
+                      }
+                      return false;
                     }
 
                     @Override

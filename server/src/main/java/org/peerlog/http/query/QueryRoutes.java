@@ -1,5 +1,7 @@
 package org.peerlog.http.query;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -115,7 +117,9 @@ public final class QueryRoutes {
       return new SlicedPortfolio(
           query, request, call.peer().name().toString(), call.exchange().memory());
     }
-    return checked.summed(call, summary, query);
+    return summary == null
+        ? query
+        : checked.summed(call, summary, () -> requireNonNull(checked.summary(call)), query);
   }
 
   private Future<?> prove(Call call, CheckedQuery.Sound checked) {

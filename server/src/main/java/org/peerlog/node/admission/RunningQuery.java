@@ -154,6 +154,11 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
   }
 
   @Override
+  public boolean discardRows() {
+    return requireNonNull(client).discardRows();
+  }
+
+  @Override
   public boolean expectsLoad() {
     return admissions.hasLatelySeenLoad();
   }

@@ -387,6 +387,11 @@ final class Link implements Dialler, Connection.Owner, IoThread.Watched {
     return session instanceof Session current ? current.wireVersion() : unconnected;
   }
 
+  /** From any thread. */
+  boolean isLagging() {
+    return session instanceof Session current && current.isLagging();
+  }
+
   boolean isUp() {
     return session != null;
   }

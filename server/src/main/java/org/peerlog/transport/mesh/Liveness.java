@@ -26,6 +26,12 @@ final class Liveness {
   /** A link that is probed without pause is pinged once in so many suspicions. */
   private static final int BUSY_PING_GAP = 4;
 
+  /** A pong is late if it takes two round trips, and this fraction of a suspicion. */
+  private static final int LATE_DIVISOR = 25;
+
+  /** Of the last eight. A pause or a lost packet makes only one late. */
+  private static final int MOST_LATE_PONGS = 4;
+
   private final long suspicion;
   private final long patience;
   private State state = State.RESTING;
@@ -39,6 +45,9 @@ final class Liveness {
   private long roundTrip;
 
   private boolean hasPonged;
+
+  /** A bit for each of the last eight. */
+  private volatile int latePongs;
 
   /** Unlike the least pong, it is known before the first ping, and follows a change of route. */
   private long kernelRoundTrip;
@@ -88,7 +97,16 @@ final class Liveness {
       isUnheard = false;
       roundTrip = Math.min(hasPonged ? roundTrip : suspicion, now - stateSince);
       hasPonged = true;
+      long distance = kernelRoundTrip > 0 ? Math.min(kernelRoundTrip, roundTrip) : roundTrip;
+      int earlier = latePongs << 1 & 0xFF;
+      latePongs =
+          now - stateSince > 2 * distance + suspicion / LATE_DIVISOR ? earlier | 1 : earlier;
     }
+  }
+
+  /** From any thread. */
+  boolean isLagging() {
+    return Integer.bitCount(latePongs) > MOST_LATE_PONGS;
   }
 
   /** The other end suspects us. The cut may be one-way, so until a pong its bytes allay nothing. */

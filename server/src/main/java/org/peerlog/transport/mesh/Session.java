@@ -70,6 +70,10 @@ final class Session implements Connection.Owner, IoThread.Watched {
     return wireVersion;
   }
 
+  boolean isLagging() {
+    return liveness.isLagging();
+  }
+
   Connection connection() {
     return connection;
   }

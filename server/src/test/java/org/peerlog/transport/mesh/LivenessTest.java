@@ -33,6 +33,22 @@ class LivenessTest {
   }
 
   @Test
+  void aNodeLagsOnlyWhileMostOfItsPongsAreFarLaterThanItsDistance() {
+    liveness.kernelMeasured(40);
+    assertThat(lagsAfter(45, 900, 60, 80, 900, 45, 60, 80)).isFalse();
+    assertThat(lagsAfter(150, 45, 150, 150, 150, 150)).isTrue();
+    assertThat(lagsAfter(45, 45, 45)).isFalse();
+  }
+
+  private boolean lagsAfter(long... roundTrips) {
+    for (long roundTrip : roundTrips) {
+      ping(5000);
+      liveness.ponged(5000 + roundTrip);
+    }
+    return liveness.isLagging();
+  }
+
+  @Test
   void distanceIsAllowedFor() {
     ping(1000);
     liveness.ponged(1200);
