@@ -71,7 +71,9 @@ public final class Keyring {
     List<Token> kept = saved.read();
     byHash = withRevocations(with(kept));
     unsaved = kept.isEmpty(); // It may be damaged.
-    primarysList = saved.readSigned();
+    // A primary gives up its list in both folders, so one in the data folder alone is left over.
+    boolean wasLastThePrimary = granted.readTakeover() > 0 && !granted.hasSigned();
+    primarysList = wasLastThePrimary ? null : saved.readSigned();
     if (granted.readSignedInPlaceOf(saved, revokedHashes(), lastPrimaries)
         instanceof SignedTokens later) {
       Map<String, Token> all = withRevocations(with(later.tokens()));

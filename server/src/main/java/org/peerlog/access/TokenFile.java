@@ -182,6 +182,10 @@ public final class TokenFile {
     return path.resolveSibling(path.getFileName() + ".revoked");
   }
 
+  boolean hasSigned() {
+    return Files.exists(signedPath());
+  }
+
   void deleteSigned() throws IOException {
     Files.deleteIfExists(signedPath());
   }

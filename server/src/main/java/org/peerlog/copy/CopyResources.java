@@ -1,5 +1,6 @@
 package org.peerlog.copy;
 
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
@@ -10,6 +11,7 @@ import org.peerlog.process.WatchedReads;
 import org.peerlog.replication.ReplicationLimits;
 import org.peerlog.store.Stores;
 import org.peerlog.transport.Links;
+import org.peerlog.value.Text;
 
 /** What the copies on one node share. */
 record CopyResources(
@@ -27,4 +29,5 @@ record CopyResources(
     ReplicationLimits limits,
     WatchedReads reads,
     BooleanSupplier isStuck,
-    ReturnedNotes returnedNotes) {}
+    ReturnedNotes returnedNotes,
+    Map<Text, String> lastServingKeys) {}

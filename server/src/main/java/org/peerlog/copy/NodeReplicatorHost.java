@@ -56,6 +56,11 @@ final class NodeReplicatorHost implements ReplicatorHost {
   }
 
   @Override
+  public @Nullable String lastServingKey() {
+    return node.lastServingKeys().get(copy.peer().name());
+  }
+
+  @Override
   public Assignment assignment() {
     return copy.assignment();
   }

@@ -1,5 +1,7 @@
 package org.peerlog.disclosure;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -7,10 +9,12 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -41,11 +45,14 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
 
   /**
    * This file exists only between an orderly stop and the next start. It marks the stop and not the
-   * run, because a full disk can keep a file from being made, but not from being removed.
+   * run, because a full disk can keep a file from being made, but not from being removed. It names
+   * the run, and so does a file outside the data folder, which does not go back with an old disk.
    */
   private static final String STOPPED = ".stopped";
 
   private final Path folder;
+  private final Path lastRunFile;
+  private final byte[] run = (UUID.randomUUID() + "\n").getBytes(UTF_8);
   private final long budgetBytes;
   private final InstantSource clock;
   private final Counter lost;
@@ -61,10 +68,13 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
   private boolean hasRunBefore;
 
   /**
+   * @param lastRunFile outside the data folder
    * @param budgetBytes of disk, for each peer
    */
-  public DisclosureLog(Path folder, long budgetBytes, InstantSource clock, MeterRegistry metrics) {
+  public DisclosureLog(
+      Path folder, Path lastRunFile, long budgetBytes, InstantSource clock, MeterRegistry metrics) {
     this.folder = folder;
+    this.lastRunFile = lastRunFile;
     this.budgetBytes = budgetBytes;
     this.clock = clock;
     this.guesses = new GuessBudgets(clock);
@@ -95,14 +105,11 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
     hasBegun = true;
     Set<Text> peers = new LinkedHashSet<>(hosted);
     try {
-      if (!Files.exists(folder)) {
-        Durable.createFolder(folder);
-        if (!hasRunBefore) {
-          return;
-        }
-      }
-      if (Files.deleteIfExists(folder.resolve(STOPPED))) {
-        Durable.sync(folder);
+      boolean isNew = !Files.exists(folder) && !hasRunBefore;
+      Durable.createFolder(folder);
+      boolean hasStopped = takeMarkOfStop();
+      Durable.sync(Files.write(lastRunFile, run));
+      if (isNew || hasStopped) {
         return;
       }
       try (Stream<Path> logs = Files.list(folder)) {
@@ -117,6 +124,18 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
       book.addGap(clock.millis());
       book.flush();
     }
+  }
+
+  private boolean takeMarkOfStop() throws IOException {
+    Path mark = folder.resolve(STOPPED);
+    if (!Files.exists(mark)) {
+      return false;
+    }
+    byte[] stopped = Files.readAllBytes(mark);
+    Files.delete(mark);
+    Durable.sync(folder);
+    return Arrays.equals(
+        stopped, Files.exists(lastRunFile) ? Files.readAllBytes(lastRunFile) : new byte[0]);
   }
 
   /** For a peer that has been on other nodes, which keep what they logged. A new log says so. */
@@ -166,7 +185,7 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
       }
     }
     if (isWhole) {
-      Durable.sync(Files.write(folder.resolve(STOPPED), new byte[0]));
+      Durable.sync(Files.write(folder.resolve(STOPPED), run));
       Durable.sync(folder);
     }
   }

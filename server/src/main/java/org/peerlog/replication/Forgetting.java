@@ -17,6 +17,8 @@ import org.peerlog.store.Store;
  * primary has to believe its replica anyway.
  */
 final class Forgetting {
+  private static final long VERSION_HALF = 0xFFFF_FFFFL;
+
   private record Waiting(long before, Receipt receipt) {}
 
   private final Store store;
@@ -60,8 +62,7 @@ final class Forgetting {
       before = noted; // Its code is of a write that has been given up.
     }
     for (Forgotten theirs : orders) {
-      if (theirs.before() <= store.lastVersion()
-          && (mustBelieve || theirs.equals(signed(theirs.before())))) {
+      if (theirs.before() <= store.lastVersion() && (mustBelieve || isOwn(theirs))) {
         before = Math.max(before, theirs.before());
       }
     }
@@ -104,8 +105,25 @@ final class Forgetting {
     return order;
   }
 
-  /** The epoch ties it to one history. Inverted it is negative, so no entry has this code. */
+  /**
+   * The epoch of a write that has been given up is lost, so half of a code does without it. A store
+   * may also hold an order whose whole code is that of its place.
+   */
+  private boolean isOwn(Forgotten order) {
+    long wrongBits = order.mac() ^ signed(order.before()).mac();
+    return wrongBits == 0
+        || order.mac() == codeOfPlace(order.before())
+        || (SkippedVersions.isSkipped(order.before(), store) && (wrongBits & VERSION_HALF) == 0);
+  }
+
   private Forgotten signed(long before) {
-    return new Forgotten(before, host.mac(before, ~store.epochAt(before)));
+    long ofVersion = host.mac(before, ~Position.START.epoch());
+    return new Forgotten(
+        before, (ofVersion & VERSION_HALF) | (codeOfPlace(before) & ~VERSION_HALF));
+  }
+
+  /** The epoch ties it to one history. Inverted it is negative, so no entry has this code. */
+  private long codeOfPlace(long before) {
+    return host.mac(before, ~store.epochAt(before));
   }
 }

@@ -97,6 +97,7 @@ final class Primary extends Replicator {
     current.partner.quietTicks = 0;
     switch (message) {
       case Welcome welcome when current.phase == Phase.CALLING -> welcomed(current, welcome);
+      case ReplicationMessage.Restored _ -> current.isPartnerRestored = true;
       case ReplicationMessage.Stamped _ -> current.isPartnerStamped = true;
       case ReplicationMessage.Adopted _ when current.phase == Phase.ADOPTING -> open(current);
       case ReplicationMessage.Opened _ when current.phase == Phase.OPENING -> {
@@ -510,8 +511,24 @@ final class Primary extends Replicator {
     if (lastUnskipped < 0) {
       lastUnskipped = store.lastVersion();
     }
+    if (isRestoredBesideNotes()) {
+      claimed =
+          Math.max(
+              claimed, Math.max(lastUnskipped, own.place().version()) + limits.unknownVersions());
+    }
     long believed = lastUnskipped + MOST_CLAIMED_SKIPS * limits.unknownVersions();
     return Math.max(own.place().version(), Math.min(claimed, believed));
+  }
+
+  /**
+   * Whether only a backup is left of a peer that has served on these nodes. Their notes may be as
+   * old as that.
+   */
+  private boolean isRestoredBesideNotes() {
+    return (RestoredStore.isMarked(store) || any(each -> each.isPartnerRestored))
+        && epochs.known().equals(Position.START)
+        && !any(each -> !each.partnersLog.known().equals(Position.START))
+        && (memory.reached().isKnown() || any(each -> each.partnerReached.isKnown()));
   }
 
   /** The replica is told why, so that either copy's status can say. */

@@ -49,6 +49,9 @@ final class Reconciliation implements AutoCloseable {
   /** Whether the partner has served with the present placement's stamp. */
   boolean isPartnerStamped;
 
+  /** Whether the replica has a {@link RestoredStore}. */
+  boolean isPartnerRestored;
+
   Reached partnerReached = Reached.NOTHING;
 
   /** Whether either node remembers a placement that the directory's history has lost. */

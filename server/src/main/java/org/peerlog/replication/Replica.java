@@ -116,6 +116,10 @@ final class Replica extends Replicator {
       meet(current, theirs, introduction);
       current.takesLog = true;
       catchUp.offerToResume(current);
+      if (RestoredStore.isMarked(store)
+          && host.wireVersion(primary.node) >= ReplicationMessage.FIRST_WITH_RESTORED) {
+        send(current, new ReplicationMessage.Restored());
+      }
       send(
           current,
           new ReplicationMessage.Welcome(

@@ -31,6 +31,7 @@ import org.peerlog.replication.ReplicationMessage.Piece;
 import org.peerlog.replication.ReplicationMessage.Present;
 import org.peerlog.replication.ReplicationMessage.ReaderLosses;
 import org.peerlog.replication.ReplicationMessage.Readers;
+import org.peerlog.replication.ReplicationMessage.Restored;
 import org.peerlog.replication.ReplicationMessage.Resume;
 import org.peerlog.replication.ReplicationMessage.Retired;
 import org.peerlog.replication.ReplicationMessage.Show;
@@ -87,6 +88,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
   private static final int RESUME = 53;
   private static final int RETIRED = 54;
   private static final int AGES = 55;
+  private static final int RESTORED = 56;
 
   // How a summary begins, if not with 0.
   private static final int WHOLE = 1;
@@ -134,6 +136,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
           case Retired(Position end, long shown, long forgottenBefore) ->
               put(out.putByte(RETIRED), end).putVarint(shown).putVarint(forgottenBefore);
           case Ages(Map<Long, Long> millis) -> putAges(out.putByte(AGES), millis);
+          case Restored _ -> out.putByte(RESTORED);
           case Stamped _ -> out.putByte(STAMPED);
           case Waiting(String reason) -> out.putByte(WAITING).putString(reason);
           case Conflict _ -> out.putByte(CONFLICT);
@@ -227,6 +230,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
       case RESUME -> new Resume(in.getBytes());
       case RETIRED -> new Retired(position(in), number(in), number(in));
       case AGES -> new Ages(ages(in));
+      case RESTORED -> new Restored();
       case STAMPED -> new Stamped();
       case WAITING -> new Waiting(in.getString());
       case CONFLICT -> new Conflict();

@@ -44,6 +44,7 @@ import org.peerlog.store.ReaderLoss;
 sealed interface ReplicationMessage {
   // Wire versions.
   int FIRST_WITH_RETIRED = 18;
+  int FIRST_WITH_RESTORED = 18;
   int FIRST_WITH_AGES = 18;
   int FIRST_WITH_PARTS_IN_CATCH_UP = 18;
 
@@ -71,6 +72,9 @@ sealed interface ReplicationMessage {
       Introduction introduction,
       Forgotten forgotten)
       implements ReplicationMessage {}
+
+  /** Goes before the welcome of a {@link RestoredStore}. */
+  record Restored() implements ReplicationMessage {}
 
   record Fetch(Position end) implements ReplicationMessage {}
 

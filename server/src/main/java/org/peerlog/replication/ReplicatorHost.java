@@ -18,6 +18,9 @@ public interface ReplicatorHost {
   /** The fingerprint of the key that this node has now, whatever the directory says. */
   String key();
 
+  /** The key with which this very process served the peer under an earlier directory, if any. */
+  @Nullable String lastServingKey();
+
   /** What {@link #save} last saved, if anything. */
   @Nullable CopyRecord record();
 

@@ -23,9 +23,13 @@ public final class RestoredStore {
     }
   }
 
+  static boolean isMarked(Store store) {
+    return store.metadata().length % Long.BYTES != 0;
+  }
+
   /** True also of a new store. */
   static boolean hasNoPast(Store store) {
-    return store.metadata().length == 0 || store.metadata().length % Long.BYTES != 0;
+    return store.metadata().length == 0 || isMarked(store);
   }
 
   /** For a store with no past: the last entry that can't be given up. */

@@ -46,6 +46,9 @@ final class Stamping {
     this.host = host;
     this.outbox = outbox;
     ownKeys.add(host.key());
+    if (host.lastServingKey() instanceof String key && moves().removedKeys().contains(key)) {
+      ownKeys.add(key); // A peer that comes back has a new copy, and no successor of its last.
+    }
   }
 
   /** This process was serving under the last placement, and still is. */
@@ -130,7 +133,7 @@ final class Stamping {
     for (String key : open.due()) {
       if (now.nodeOf(key) != now.node()) {
         nodes.add(now.nodeOf(key));
-      } else if (open.roll.rosters().stream().anyMatch(roster -> roster.keys().size() > 2)) {
+      } else {
         now.others().forEach(other -> nodes.add(other.node()));
       }
     }
@@ -149,13 +152,9 @@ final class Stamping {
     RollAnswer answer = epochs.answer(process, isServing);
     send(question, new Present(host.key(), answer));
     relayed = isServing && !isWhole ? question : null;
-    ownKeys.stream().filter(key -> !key.equals(host.key())).forEach(key -> relay(key, answer));
-  }
-
-  private void relay(String dismissedKey, RollAnswer answer) {
-    if (relayed != null) {
-      send(relayed, new Present(dismissedKey, answer));
-    }
+    ownKeys.stream()
+        .filter(key -> !key.equals(host.key()))
+        .forEach(key -> send(question, new Present(key, answer)));
   }
 
   private void send(Question question, ReplicationMessage message) {
@@ -163,10 +162,7 @@ final class Stamping {
     outbox.accept(() -> host.send(question.node, frame));
   }
 
-  /**
-   * A node speaks for itself. Another copy may also say that a dismissed key has stopped, but can't
-   * vouch for its log. A machine that left with the peer can, and is dialled directly.
-   */
+  /** A node speaks for itself. Another copy may also pass on the word of a dismissed key. */
   void take(int node, long question, Present present) {
     if (call == null || question != call.question()) {
       return;
@@ -175,10 +171,8 @@ final class Stamping {
     String key = present.key();
     if (now.nodeOf(key) == node) {
       call.take(key, present.answer());
-    } else if (now.nodeOf(key) == now.node()
-        && now.isOtherCopy(node)
-        && !moves().removedKeys().contains(key)) {
-      call.take(key, present.answer().doubted());
+    } else if (now.nodeOf(key) == now.node() && now.isOtherCopy(node)) {
+      takeFarewell(key, present.answer());
     }
   }
 
@@ -186,8 +180,8 @@ final class Stamping {
   void takeFarewell(String key, RollAnswer answer) {
     if (call != null) {
       call.take(key, moves().removedKeys().contains(key) ? answer : answer.doubted());
-    } else if (!isStamped()) {
-      relay(key, answer);
+    } else if (relayed != null && !isStamped()) {
+      send(relayed, new Present(key, answer));
     }
   }
 

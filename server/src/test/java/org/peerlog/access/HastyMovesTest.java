@@ -9,7 +9,6 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.peerlog.KnownBug;
 
 /**
  * Stories that the {@link TokenSimulation} found. The peer begins on nodes 0 and 1, with three
@@ -106,7 +105,6 @@ class HastyMovesTest {
   }
 
   @Test
-  @KnownBug(id = "B464", cause = "the list from its time as a replica passes for its latest")
   void aFormerReplicaMakesGoodAPrimaryWhoseDataGoesBackToBeforeItsTerm() throws IOException {
     Map<Path, byte[]> old = TokenMachine.tokenFilesIn(peer.machine(1).data);
     peer.place(1, 0);

@@ -153,7 +153,12 @@ class DisclosureLogTest {
   void aLogThatWasLostWithItsDiskBeginsWithAGap() throws IOException {
     var clock = InstantSource.fixed(Instant.ofEpochMilli(42));
     try (var log =
-        new DisclosureLog(folder.resolve("new"), 1 << 30, clock, new SimpleMeterRegistry())) {
+        new DisclosureLog(
+            folder.resolve("new"),
+            folder.resolve("run"),
+            1 << 30,
+            clock,
+            new SimpleMeterRegistry())) {
       log.expectEarlierRun();
       log.begin(List.of(ACME.name()));
       assertThat(readAll(log, 10)).containsExactly(new Disclosed.Gap(42, 0));
@@ -176,6 +181,23 @@ class DisclosureLogTest {
   }
 
   @Test
+  void theMarkOfAnEarlierRunsStopLeavesAGap() throws IOException {
+    try (var log = open(1 << 30)) {
+      log.begin(List.of(ACME.name()));
+    }
+    byte[] oldMark = Files.readAllBytes(folder.resolve(".stopped"));
+    try (var log = open(1 << 30)) {
+      log.begin(List.of(ACME.name()));
+    }
+    Files.write(folder.resolve(".stopped"), oldMark);
+
+    try (var log = open(1 << 30)) {
+      log.begin(List.of(ACME.name()));
+      assertThat(readAll(log, 10)).containsExactly(new Disclosed.Gap(42, 0));
+    }
+  }
+
+  @Test
   void aStopThatCannotWriteItsEntriesLeavesAGap() throws IOException {
     try (var log = open(1 << 30)) {
       log.begin(List.of(ACME.name()));
@@ -191,7 +213,8 @@ class DisclosureLogTest {
 
   private DisclosureLog open(long budgetBytes) {
     var clock = InstantSource.fixed(Instant.ofEpochMilli(42));
-    return new DisclosureLog(folder, budgetBytes, clock, new SimpleMeterRegistry());
+    return new DisclosureLog(
+        folder, folder.resolve("run"), budgetBytes, clock, new SimpleMeterRegistry());
   }
 
   private static void record(DisclosureLog log, long first, int count) {

@@ -143,7 +143,12 @@ final class EdgeBenchmark {
         IntStream.range(0, 400).mapToObj(i -> new Peer(i, Value.of("maker-" + i), 0, 1)).toList();
     var recorded = new AtomicLong();
     try (var log =
-        new DisclosureLog(folder, 1 << 30, InstantSource.system(), new SimpleMeterRegistry())) {
+        new DisclosureLog(
+            folder,
+            folder.resolve("run"),
+            1 << 30,
+            InstantSource.system(),
+            new SimpleMeterRegistry())) {
       measure(
           "disclosure, on the worker",
           ROWS,

@@ -113,7 +113,9 @@ final class TestApi implements AutoCloseable {
     this.memory = memory;
     tokens = new TwoCopies(folder);
     InstantSource clock = () -> Instant.now().plusMillis(skewMillis.get());
-    disclosures = new DisclosureLog(folder.resolve("disclosures"), 1 << 20, clock, metrics);
+    disclosures =
+        new DisclosureLog(
+            folder.resolve("disclosures"), folder.resolve("run"), 1 << 20, clock, metrics);
     URI keys = Files.writeString(folder.resolve("keys"), issuer.publicKeys()).toUri();
     List<Copy> copies = List.of(copy, new FakeCopy(TwoCopies.SMELT));
     services =

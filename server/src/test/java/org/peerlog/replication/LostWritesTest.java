@@ -149,6 +149,24 @@ class LostWritesTest {
         .isEqualTo(haveBothGoneBack ? 3 + Pair.LIMITS.unknownVersions() : 4);
   }
 
+  @ParameterizedTest(name = "at the primary: {0}")
+  @ValueSource(booleans = {true, false})
+  void aRestoreBesideOldNotesUsesNoNumberAgain(boolean atPrimary) {
+    pair.save("kept");
+    Image backup = pair.primary.disk().asBackup(pair.primary.status().stamp());
+    Reached oldNote = pair.primary.reached;
+    pair.save("lost");
+    pair.primary.reached = oldNote;
+    pair.replica.reached = oldNote;
+
+    pair.restartBoth(atPrimary ? backup : Image.EMPTY, atPrimary ? Image.EMPTY : backup);
+    pair.settle();
+    pair.save("new");
+
+    assertThat(pair.replica.open(new Pin.AsOf(2))).isInstanceOf(Reading.VersionGone.class);
+    assertThat(latest(pair.replica)).containsExactly("kept", "new");
+  }
+
   @Test
   void aReplicasNoteDoesNotStopAServingPrimary() {
     pair.save("kept");
@@ -168,16 +186,19 @@ class LostWritesTest {
     assertThat(pair.replica.status().version()).isBetween(1L, 11 * Pair.LIMITS.unknownVersions());
   }
 
-  @ParameterizedTest(name = "the backup has the order''s version: {0}")
-  @ValueSource(booleans = {true, false})
-  void aBackupDoesNotBringForgottenVersionsBack(boolean isRecent) {
+  @ParameterizedTest(
+      name = "the backup has the order''s version: {0}; the primary''s note is old: {1}")
+  @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+  void aBackupDoesNotBringForgottenVersionsBack(boolean isRecent, boolean isNoteOld) {
     pair.save("secret");
+    Reached oldNote = pair.primary.reached;
     Image early = pair.primary.disk().asBackup();
     pair.save("removed");
     Image recent = pair.primary.disk().asBackup();
     pair.primary.event(copy -> copy.forget(2, Pair.receipt(new CompletableFuture<>())));
     pair.primary.flush();
     pair.settle();
+    pair.primary.reached = isNoteOld ? oldNote : pair.primary.reached;
     pair.restartBoth(isRecent ? recent : early, Image.EMPTY);
     pair.settle();
     if (!isRecent) {

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.peerlog.KnownBug;
 import org.peerlog.directory.LogPlace;
 import org.peerlog.directory.Roster;
 import org.peerlog.membership.OwnerChoices;
@@ -338,7 +337,6 @@ class MovesTest {
   }
 
   @Test
-  @KnownBug(id = "B223", cause = "a return restarts the copy, so it can't answer for its old key")
   void aMachineThatComesBackWithANewKeyAnswersForItsOldOne() {
     force(0, 1, peer.withNewKey(1), false, null, true);
     peer.changeKey(b);

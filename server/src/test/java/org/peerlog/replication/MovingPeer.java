@@ -210,6 +210,9 @@ final class MovingPeer {
     if (host.isDestroyed || edition.serial <= host.edition.serial) {
       return;
     }
+    if (host.copy.status().serving()) {
+      host.copy.lastServingKey = host.edition.keys.get(host.node);
+    }
     host.edition = edition;
     if (host.isRunning) {
       follow(host);
@@ -260,6 +263,7 @@ final class MovingPeer {
       host.isRunning = true;
       host.closedServing = false;
       host.process++;
+      host.copy.lastServingKey = null;
     }
     if (!host.copy.isUp()) {
       follow(host);

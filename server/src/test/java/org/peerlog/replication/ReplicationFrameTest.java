@@ -62,6 +62,7 @@ class ReplicationFrameTest {
                   new Forgotten(3, -3),
                   true)),
           new ReplicationMessage.Stamped(),
+          new ReplicationMessage.Restored(),
           new ReplicationMessage.Retired(END, 299, 2),
           new ReplicationMessage.Ages(Map.of(300L, 5000L)),
           new ReplicationMessage.Waiting("a former copy"),

@@ -48,6 +48,7 @@ final class SimulatedNode implements ReplicatorHost, ReadIndex.Host {
 
   Assignment assignment;
   String key;
+  @Nullable String lastServingKey;
 
   /** In the node's own folder, so it outlives the disk. */
   @Nullable CopyRecord record;
@@ -245,6 +246,11 @@ final class SimulatedNode implements ReplicatorHost, ReadIndex.Host {
   @Override
   public String key() {
     return key;
+  }
+
+  @Override
+  public @Nullable String lastServingKey() {
+    return lastServingKey;
   }
 
   @Override

@@ -93,6 +93,7 @@ class StoredFormatsTest {
     try (var log =
         new DisclosureLog(
             node.resolve("data/disclosures"),
+            node.resolve("run"),
             1 << 20,
             InstantSource.system(),
             new SimpleMeterRegistry())) {
