@@ -86,6 +86,11 @@ final class NodeReplicatorHost implements ReplicatorHost {
   }
 
   @Override
+  public boolean isNoteOriginal() {
+    return reached.isOriginal();
+  }
+
+  @Override
   public Collection<Reached> returnedNotes() {
     return node.returnedNotes().of(copy.peer().name()).values();
   }

@@ -1,5 +1,8 @@
 package org.peerlog.copy;
 
+import java.util.concurrent.TimeUnit;
+import java.util.Objects;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -18,7 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What a node has {@link Reached} of one peer, in the node's own folder: nine longs and their
- * checksum. It is overwritten in place, and seldom synced, so a power cut may set it back.
+ * checksum. It is overwritten in place, and seldom synced, so a power cut may set it back. Then comes
+ * the identity of the file itself, which a copy of it does not have.
  */
 final class ReachedFile implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReachedFile.class);
@@ -28,7 +32,7 @@ final class ReachedFile implements AutoCloseable {
   private final Path folder;
   private final Path file;
   private final OverwrittenFile writer;
-  private boolean exists;
+  private long identity;
 
   ReachedFile(Path folder, String peer) {
     this.folder = folder;
@@ -49,6 +53,22 @@ final class ReachedFile implements AutoCloseable {
       LOG.warn("{} can't be read: {}", file, e.getMessage());
     }
     return Reached.UNREADABLE;
+  }
+
+  /** Whether the node wrote this very file. One from a backup may lack any number of writes. */
+  boolean isOriginal() {
+    try {
+      var in = ByteBuffer.wrap(Files.readAllBytes(file));
+      return in.remaining() == BYTES + Long.BYTES && in.getLong(BYTES) == identityOfFile();
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private long identityOfFile() throws IOException {
+    var attributes = Files.readAttributes(file, BasicFileAttributes.class);
+    long created = attributes.creationTime().to(TimeUnit.NANOSECONDS);
+    return (created + Objects.hashCode(attributes.fileKey())) << 1 | 1;
   }
 
   /**
@@ -82,16 +102,20 @@ final class ReachedFile implements AutoCloseable {
   }
 
   void write(Reached reached, boolean isSynced) {
-    var out = ByteBuffer.allocate(BYTES);
+    var out = ByteBuffer.allocate(BYTES + Long.BYTES);
     put(put(out, reached.place()), reached.rival()).putLong(reached.placedAtMillis());
     out.putLong(reached.spentVersion()).putLong(reached.forgotten().before());
     out.putLong(0).putLong(reached.forgotten().mac()).putInt(checksum(out));
     try {
-      if (!exists && !Files.exists(file)) {
-        create(out.array());
+      if (identity == 0) {
+        boolean isNew = !Files.exists(file);
+        if (isNew) {
+          create(out.array());
+        }
+        // A copy says how far the peer has got only once it has a place that is noted here.
+        identity = isNew || isOriginal() || !read().place().equals(reached.place()) ? identityOfFile() : 0;
       }
-      exists = true;
-      writer.write(out.array());
+      writer.write(out.putLong(identity).array());
       if (isSynced) {
         writer.sync();
       }

@@ -511,7 +511,7 @@ final class Primary extends Replicator {
     if (lastUnskipped < 0) {
       lastUnskipped = store.lastVersion();
     }
-    if (isRestoredBesideNotes()) {
+    if (isRestoredBesideOldNote()) {
       claimed =
           Math.max(
               claimed, Math.max(lastUnskipped, own.place().version()) + limits.unknownVersions());
@@ -521,11 +521,11 @@ final class Primary extends Replicator {
   }
 
   /**
-   * Whether only a backup is left of a peer that has served on these nodes. Their notes may be as
-   * old as that.
+   * Whether only a backup is left of a peer that has served on these nodes, and this node's folder is from a backup too.
    */
-  private boolean isRestoredBesideNotes() {
+  private boolean isRestoredBesideOldNote() {
     return (RestoredStore.isMarked(store) || any(each -> each.isPartnerRestored))
+        && (!host.isNoteOriginal() || memory.reached().place().version() < lastUnskipped)
         && epochs.known().equals(Position.START)
         && !any(each -> !each.partnersLog.known().equals(Position.START))
         && (memory.reached().isKnown() || any(each -> each.partnerReached.isKnown()));

@@ -37,6 +37,9 @@ public interface ReplicatorHost {
   /** What {@link #noteReached} last noted, or {@link Reached#NOTHING}. */
   Reached reached();
 
+  /** False if that note may have been put back from a backup of the node's folder. */
+  boolean isNoteOriginal();
+
   /**
    * This node's own notes, as witnesses have handed them back. The copy removes those that it has
    * no more use for.

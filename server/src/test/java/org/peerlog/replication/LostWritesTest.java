@@ -158,6 +158,7 @@ class LostWritesTest {
     pair.save("lost");
     pair.primary.reached = oldNote;
     pair.replica.reached = oldNote;
+    pair.primary.isNoteCopied = true;
 
     pair.restartBoth(atPrimary ? backup : Image.EMPTY, atPrimary ? Image.EMPTY : backup);
     pair.settle();

@@ -57,6 +57,7 @@ final class SimulatedNode implements ReplicatorHost, ReadIndex.Host {
   Reached reached = Reached.NOTHING;
 
   final List<Reached> returnedNotes = new ArrayList<>();
+  boolean isNoteCopied;
   boolean awaitsWitnesses;
   CopyRole role;
   boolean congested;
@@ -273,6 +274,11 @@ final class SimulatedNode implements ReplicatorHost, ReadIndex.Host {
   @Override
   public Reached reached() {
     return reached;
+  }
+
+  @Override
+  public boolean isNoteOriginal() {
+    return !isNoteCopied;
   }
 
   @Override

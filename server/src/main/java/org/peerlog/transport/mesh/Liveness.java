@@ -52,6 +52,9 @@ final class Liveness {
   /** Unlike the least pong, it is known before the first ping, and follows a change of route. */
   private long kernelRoundTrip;
 
+  /** No slowness of the other process adds to this. It is 0 if unknown. */
+  private long kernelsLeast;
+
   Liveness(long suspicion, long patience, long now) {
     this.suspicion = suspicion;
     this.patience = patience;
@@ -91,13 +94,17 @@ final class Liveness {
     kernelRoundTrip = Math.min(roundTripNow, suspicion);
   }
 
+  void kernelMeasuredLeast(long leastRoundTrip) {
+    kernelsLeast = leastRoundTrip;
+  }
+
   void ponged(long now) {
     if (state == State.PINGED) {
       state = State.RESTING;
       isUnheard = false;
       roundTrip = Math.min(hasPonged ? roundTrip : suspicion, now - stateSince);
       hasPonged = true;
-      long distance = kernelRoundTrip > 0 ? Math.min(kernelRoundTrip, roundTrip) : roundTrip;
+      long distance = kernelsLeast > 0 ? kernelsLeast : roundTrip;
       int earlier = latePongs << 1 & 0xFF;
       latePongs =
           now - stateSince > 2 * distance + suspicion / LATE_DIVISOR ? earlier | 1 : earlier;

@@ -121,6 +121,7 @@ final class Session implements Connection.Owner, IoThread.Watched {
         // Cleared first: the ping then follows every frame sent before a probe that it answers.
         probed.set(false);
         liveness.kernelMeasured(connection.roundTripNanos());
+        liveness.kernelMeasuredLeast(connection.leastRoundTripNanos());
         lane.metrics().pings().increment();
         send(Frame.PING);
         yield true;

@@ -34,7 +34,7 @@ class LivenessTest {
 
   @Test
   void aNodeLagsOnlyWhileMostOfItsPongsAreFarLaterThanItsDistance() {
-    liveness.kernelMeasured(40);
+    liveness.kernelMeasuredLeast(40);
     assertThat(lagsAfter(45, 900, 60, 80, 900, 45, 60, 80)).isFalse();
     assertThat(lagsAfter(150, 45, 150, 150, 150, 150)).isTrue();
     assertThat(lagsAfter(45, 45, 45)).isFalse();

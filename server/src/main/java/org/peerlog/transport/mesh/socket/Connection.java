@@ -85,6 +85,10 @@ public final class Connection {
     return TcpOptions.roundTripNanos(socket.channel());
   }
 
+  public long leastRoundTripNanos() {
+    return TcpOptions.leastRoundTripNanos(socket.channel());
+  }
+
   public void allowFrames(int bytes) {
     decoder.allow(bytes);
   }

@@ -48,6 +48,9 @@ public final class TcpOptions {
   /** Of {@code tcpi_rtt} in {@code struct tcp_info}. */
   private static final int ROUND_TRIP_OFFSET = 68;
 
+  /** And {@code tcpi_min_rtt}. */
+  private static final int LEAST_ROUND_TRIP_OFFSET = 148;
+
   private static final Set<String> REFUSED = ConcurrentHashMap.newKeySet();
   private static final Logger LOG = LoggerFactory.getLogger(TcpOptions.class);
   private static final @Nullable Method DESCRIPTOR = findDescriptor();
@@ -72,10 +75,19 @@ public final class TcpOptions {
    * packets however busy or paused its process is, so this measures distance alone.
    */
   static long roundTripNanos(SocketChannel channel) {
-    var info = ByteBuffer.allocate(ROUND_TRIP_OFFSET + Integer.BYTES);
+    return nanosInInfo(channel, ROUND_TRIP_OFFSET);
+  }
+
+  /** The same, but the least of the last few minutes. */
+  static long leastRoundTripNanos(SocketChannel channel) {
+    return nanosInInfo(channel, LEAST_ROUND_TRIP_OFFSET);
+  }
+
+  private static long nanosInInfo(SocketChannel channel, int offset) {
+    var info = ByteBuffer.allocate(offset + Integer.BYTES);
     try {
       linuxSocket(channel).getRawOpt(IPPROTO_TCP, TCP_INFO, info);
-      return 1000L * info.order(ByteOrder.nativeOrder()).getInt(ROUND_TRIP_OFFSET);
+      return 1000L * info.order(ByteOrder.nativeOrder()).getInt(offset);
     } catch (IOException | ChannelException e) {
       return 0;
     }
