@@ -14,7 +14,7 @@ So any copy that a write may skip must ask someone before each read, or hold a l
 | Leases, a witness, or Raft | Rejected [with the roll call](roll-call.md): a clock, or a round trip at each of an audit's hops, and disks that may not go back. |
 | Today's pair, and a standby that takes the replica's place | Not built. Writes stop for a timeout and five round trips. The standby needs every part of a large write anyway, and the old replica still has to ask before it reads. |
 | **Send to both, and go on with the first confirmation** | Chosen. Nothing has to notice a failure, so a write never waits for one. |
-| The same, and tell the last replica that it is the only one | Not built. It could then answer alone, and the primary could restart beside it. But if that replica dies and the other returns, writes wait. It is the next step if owners find the restart rule too hard. |
+| The same, and tell the last replica that it is the only one | Not built. It could then answer alone, and the primary could restart beside it. But if that replica dies and the other returns, writes wait. A primary does so only [as it stops](retiring-a-primary.md). |
 
 Two copies run the same code, with one partner in place of two.
 

@@ -1,11 +1,8 @@
 # B1001: a replica whose syncs hang goes on answering a revoked token
 
-- Status: open
+- Status: mended
 - Promises: P81
 - Tests: storage/hung_disk_keeps_a_revoked_token.py
-- Kind: security
-- Symptom: While a replica's disk hangs, it takes in one change of tokens and no more. It answers a token that is revoked after that, though it is in touch with the primary.
-- Workaround: If a revocation keeps getting 503, stop the node whose disk hangs.
 
 ## How it showed
 
@@ -19,3 +16,7 @@ Got: the replica is `paired`, refuses the first, and gives the second its rows. 
 `Keyrings` has one thread for all of a node's peers. It reads lists, applies revocations, and syncs the files. `Keyring.become` puts a revocation in effect before it saves, but the next one waits behind that sync.
 The watchdog looks only at query workers, so the copies serve on. By the code, the same holds at a primary, and for the node's other peers.
 Put revocations in effect off that thread, or refuse tokens while a save is overdue.
+
+## Fix
+
+While work on tokens waits behind a task that has run for 4 s, the node answers 503 for all its peers, and ends the requests under way at its replicas. A revocation waits 5 s for its reply, so the token is refused by then.

@@ -1,11 +1,8 @@
 # B1003: an old disk loses disclosures, and shows no gap
 
-- Status: open
+- Status: mended
 - Promises: P92
-- Tests: storage/old_disk_hides_disclosures.py
-- Kind: security
-- Symptom: If a node's `data/` goes back to a copy that was made while it was stopped, its disclosure log loses every later entry, and shows no gap.
-- Workaround: Keep the present `data/disclosures/` when you put an old `data/` back.
+- Tests: DisclosureLogTest
 
 ## How it showed
 
@@ -18,3 +15,7 @@ It catches up. Expected: the read, or a gap. Got: an empty log. In the control t
 
 `DisclosureLog.begin` believes `.stopped`, which is in `data/` and goes back with it. The fix of B207 covers only a folder that is missing.
 Put the run's id in that file and in a note outside `data/`, and add a gap unless they agree.
+
+## Fix
+
+Each run has a random name, in `.stopped` and in the node's `disclosures-run.txt`. Unless they agree, each log gets a gap. A whole machine that goes back takes both along, and still shows none.

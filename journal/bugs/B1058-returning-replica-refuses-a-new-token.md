@@ -1,11 +1,8 @@
 # B1058: a replica of three that is back from a cut gives a live token 401
 
-- Status: open
+- Status: mended
 - Promises: P81
-- Tests: caveats/returning_replica_refuses_a_new_token.py
-- Kind: operations
-- Symptom: A token that was made while a replica was cut off can get 401 there for a moment after the cut heals.
-- Workaround: Ask again.
+- Tests: SecondReplicaTokensTest, caveats/returning_replica_refuses_a_new_token.py
 
 ## How it showed
 
@@ -16,3 +13,7 @@ A replica is cut from the primary, and a token is made. As the cut heals, the re
 ## Cause
 
 `Gate.reachPrimary` (Gate.java:93) takes an answer on the replication lane for proof that the replica has the primary's tokens, which come on another lane. Give 503 until the list itself is confirmed.
+
+## Fix
+
+Before it refuses a token that it does not know, a replica of three fetches the primary's list itself (`ListRefresh`), and gives 503 if that takes 2 s. Requests that come together share one fetch.

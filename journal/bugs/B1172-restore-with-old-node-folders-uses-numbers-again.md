@@ -1,11 +1,8 @@
 # B1172: a restore beside old node folders uses version numbers again
 
-- Status: open
+- Status: mended
 - Promises: P7, P20, P21
-- Tests: caveats/restore_with_old_node_folders_uses_numbers_again.py
-- Kind: answer
-- Symptom: If both machines are rebuilt from backups of the peer and of their node folders, and no other node had read a later write, the lost writes' numbers are used again. `as_of` then gives another complete answer.
-- Workaround: Do not ask records from after the backup again.
+- Tests: LostWritesTest, ReachedFileTest, caveats/restore_with_old_node_folders_uses_numbers_again.py
 
 ## How it showed
 
@@ -17,4 +14,13 @@ Back up the peer and both node folders, as the runbook says. Write, and read tha
 
 The old folders' notes are taken to say how far the peer had got, though `peerlog restore` has marked the store as a backup.
 
-A primary could skip a million whenever every store is restored or empty. But nothing tells this from the restore of a backup that lacks no write, whose versions would then jump too. That was not attempted.
+## Fix
+
+A note ends with the identity of its own file, which a copy lacks. If only a restored store is left, the primary skips a million, unless its note is the original and is no older than the backup. A restored replica says so at the meeting (wire version 18).
+
+| tried first | outcome |
+|---|---|
+| Skip whenever no store remembers having served | It also hit old disks, and 14 tests failed |
+| Skip after every restore | It works, but the ordinary restore, beside nodes that know how far the peer got, then pays for a million empty entries too |
+
+An image of a whole disk keeps its files' identities, and is [a machine that went back](../witnesses.md#what-cant-be-detected). A second restore from the same backups skips to the same number.

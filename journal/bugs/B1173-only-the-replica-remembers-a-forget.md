@@ -1,11 +1,8 @@
 # B1173: a restore undoes a `forget` that only the replica's node remembers
 
-- Status: open
+- Status: mended
 - Promises: P109
-- Tests: caveats/only_the_replica_remembers_a_forget.py
-- Kind: security
-- Symptom: If a backup from before a correction is restored, and the primary's node folder is as old, the versions that were forgotten can be read again.
-- Workaround: After such a restore, make the correction again, and forget again.
+- Tests: LostWritesTest
 
 ## How it showed
 
@@ -17,3 +14,8 @@ The removal is among the writes that were given up, so the latest version shows 
 ## Cause
 
 `Forgetting.match` takes a replica's order only with the primary's code, which covers the epoch of the order's version. That write has been given up, so the code can't be checked. To believe the order without it would let a replica's host erase the past.
+
+## Fix
+
+Half of an order's code covers only its version. A primary believes that half alone for a version that was skipped, and the whole code otherwise. The codes of 0.2.0 are still recognised.
+A primary of 0.2.0 does not recognise the new ones, and signs the order again at its next meeting.

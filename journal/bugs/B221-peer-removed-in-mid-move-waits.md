@@ -1,11 +1,8 @@
 # B221: a peer that was removed in the middle of a move waits for its owner when it comes back
 
-- Status: open
+- Status: mended
 - Promises: P38, P47
 - Tests: operator/peer_removed_in_mid_move_waits.py
-- Kind: operations
-- Symptom: A peer that was removed in the middle of a move serves nothing when it comes back, until its owner signs.
-- Workaround: Let a move end before you remove the peer. Otherwise stop the former node, and sign the command that the copy's status prints.
 
 ## How it showed
 
@@ -17,12 +14,5 @@ Only the keys of the last placement count as removed with their peer ([B211](B21
 
 ## Fix
 
-None was tried. The authority knows why that key left, and could list it in the removal's line. That changes the directory's format, and widens the set of keys whose farewell is believed, which is how B211 lost a write.
-
-## Test
-
-`operator/peer_removed_in_mid_move_waits.py` is expected to fail.
-
-## Cost
-
-None.
+The removal's line in the directory lists the former copies whose nodes that same step removed, as `former=KEY`. Their farewells are believed, as their answers were until then. A key is struck off once it is admitted again, since it may next leave as a stolen one.
+Release 0.2.0 reads such a word as a key that never held the peer, and so waits as before.

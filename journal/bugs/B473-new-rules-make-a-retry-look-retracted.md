@@ -1,11 +1,8 @@
 # B473: a change of exports during a form can cost its answer
 
-- Status: open
+- Status: mended
 - Promises: P34
-- Tests: DossierTest
-- Kind: operations
-- Symptom: If a maker changes the export of its bills while a form runs, the form can end incomplete and name it as `denied`, though you may still read them.
-- Workaround: Ask again.
+- Tests: DossierTest, caveats/changed_export_costs_a_form_its_answer.py
 
 ## How it showed
 
@@ -26,7 +23,9 @@ The first form of that fix leaked. Behind dated rules, a site did not notice a n
 The verdict was `evaluation_error` at the origin: "some member answered differently". Now a peer's report says whether its newest exports have made a dossier sparse. If rows are then lacking, the verdict names that peer, and says that it changed its exports.
 Only a node with a copy of the peer is believed, so a liar can name only its own. If another member retracts a row in the same query, it is this peer that is named.
 
-## What is left
+## Fix
 
-A narrower export must take effect at once, so it still turns dossiers sparse. `anExportThatIsWidenedDuringAFormCostsItNoAnswer` shows the way back.
-To mend it, the origin would have to tell later attempts which peers have given sparse dossiers, as it does with their versions. That would not help where a full dossier came by the tables, and not by the walk, before the export was narrowed.
+No row of a form leaves before its verdict. So if an attempt lacks earlier rows, and a peer has said that its exports made a dossier sparse, the form discards its rows and is worked out again at the same versions.
+That covers an export that is narrowed and one that is widened. Telling later attempts who gave sparse dossiers would have covered only the second.
+
+It does so at most eight times, and the memory of the discarded rows stays charged to the request.

@@ -1,11 +1,8 @@
 # B510: a retry at a replica that has just caught up is incomplete without need
 
-- Status: open
+- Status: mended
 - Promises: P34
-- Tests: SimulationTest
-- Kind: operations
-- Symptom: If a query loses one of a peer's three copies while another restarts or catches up, it can end with `version_gone` though nobody has written to the peer since the asking.
-- Workaround: Ask again.
+- Tests: SimulationTest, ThreeCopiesTest
 
 ## How it showed
 
@@ -18,3 +15,7 @@ A serving copy takes its own version for the one that its partner's lost readers
 Likewise, a copy counts a version's age from when it began to serve it, which after a restart or a catch-up is later than the write.
 
 Both err towards doubt. To mend them, the primary would have to give the version of each loss, and the age of its own version, when two copies meet.
+
+## Fix
+
+When copies of three meet, each tells the other the ages of its latest 2,048 versions (wire version 18). A replica that has missed writes takes the primary's word on the version of each loss, as one that has restarted does.

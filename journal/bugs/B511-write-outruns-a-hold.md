@@ -4,7 +4,7 @@
 - Promises: P34
 - Tests: ReplicaReadsTest
 - Kind: operations
-- Symptom: With three copies, a query that avoids a slow primary and then loses the replica it chose can end with `version_gone`, if the peer was written just as it began.
+- Symptom: With three copies, a query can end with `version_gone` if it loses the replica that it chose, and the peer was written before the query reached either other copy.
 - Workaround: Ask again.
 
 ## How it showed
@@ -16,3 +16,9 @@ A write was acknowledged 75 ms after the asking. The record does not show whethe
 
 The primary holds the version that it has when the `Hold` arrives. If that is younger than the attempt, the silent replica may have read the one before, and no complete answer is right in both runs.
 To mend it, the origin would have to await the primary's word before it calls the replica, though it turned to the replica because the primary was slow.
+
+## Fix
+
+In part. The other replica gets the `Hold` too, so a slow or lost primary alone costs no answer. That costs two frames for each such node.
+
+What is left needs a fault at all three copies. [B22](B22-retry-reads-a-later-version.md) proves that no complete answer is then right. To await a hold before the call would make a query wait for the very copies that it has turned from.

@@ -1,11 +1,8 @@
 # B570: a replaced node gives a verdict that names a number, where it owes 503
 
-- Status: open
+- Status: mended
 - Promises: P33, P36
 - Tests: MovedCopyTest
-- Kind: operations
-- Symptom: As a running node learns that it has been replaced, a query there can end incomplete and name a peer such as `#18`. A client then does not try the other copy.
-- Workaround: Stop a machine before you replace it, or ask again.
 
 ## How it showed
 
@@ -15,3 +12,7 @@ Twice in the promise check's `replace` with seed 949007, on ten nodes that share
 
 The query reaches its worker after the node has taken a directory that lacks the asked peer. `Blame.originStopped` then has only the peer's number.
 `AnswerStream.hasLostItsCopy` looks for the peer's name, and so does not turn the verdict into a 503. `Blame` could take the name from the question.
+
+## Fix
+
+`Blame` takes the asked peer's name from the question.

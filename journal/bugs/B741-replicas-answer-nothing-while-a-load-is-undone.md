@@ -1,10 +1,8 @@
 # B741: with three copies, a primary that dies in a large upload leaves no copy answering
 
-- Status: open
+- Status: mended
 - Promises: P48, P34, P36, P118
-- Tests: storage/replicas_answer_nothing_while_a_load_is_undone.py
-- Kind: crash
-- Symptom: With three copies, a primary that dies in a large upload leaves no copy answering.
+- Tests: TwoReplicasTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ Kill the primary late in an upload of 2 million rows. Expected: a replica answer
 ## Cause
 
 a replica's read waits in its copy's mailbox (HostedCopy.java:150), where Replicator.java:294 runs `dropParts`. That scans every touched index whole, so the outage grows with the relation. Answer the read index from the published status, or erase in slices.
+
+## Fix
+
+`ReadIndex` has a mailbox of its own, and works from what its copy last published. So no work on the store holds up a read: an undone load, an index, or a disk that hangs.

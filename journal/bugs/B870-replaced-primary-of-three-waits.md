@@ -1,10 +1,8 @@
 # B870: with three copies, replacing the primary's machine stops all writes until the owner signs again
 
-- Status: open
+- Status: mended
 - Promises: P93, P195
-- Tests: membership/replaced_primary_of_three_waits.py
-- Kind: operations
-- Symptom: With three copies, replacing the primary's machine stops all writes until the owner signs again.
+- Tests: ThreeCopiesTest, membership/moves_of_three_copies.py, membership/losses_of_three_copies.py
 
 ## How it showed
 
@@ -15,3 +13,8 @@ Replace the primary's machine as membership.md says (old name, new address, `adm
 ## Cause
 
 A dismissed machine does not know its successor's address, so its farewell reaches only the replicas. They hold no roll call (Replica.java:111), so `Stamping.takeFarewell` drops it. Have them pass it on.
+
+## Fix
+
+A skippable replica passes each farewell on, as its answer to the primary's last question. The primary takes it as it takes a direct one, so a replaced key says only that it has stopped.
+The two cases, and that of [B872](B872-new-key-at-a-replica-of-three.md), run the manual's recipes on three copies through each client.

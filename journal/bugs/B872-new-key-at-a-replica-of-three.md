@@ -1,10 +1,8 @@
 # B872: with three copies, a replica's new key stops all writes until the owner signs again
 
-- Status: open
+- Status: mended
 - Promises: P93, P114
-- Tests: membership/new_key_at_a_replica_of_three.py
-- Kind: operations
-- Symptom: With three copies, a replica's new key stops all writes until the owner signs again.
+- Tests: ThreeCopiesTest, membership/keys_of_three_copies.py
 
 ## How it showed
 
@@ -15,3 +13,7 @@ Change a replica's key as membership.md says: `--new-key`, `admit --replace`, an
 ## Cause
 
 Only the process that had the old key can vouch for it (`Stamping.ownKeys`). A replica of three holds no roll call (Replica.java:111), and its word would not count (Primary.java:298). Let its answer to the primary's call speak for its old key too.
+
+## Fix
+
+A roll call that lacks a dismissed key asks the other copies, and each also answers for the earlier keys with which its own process served. One that has restarted does not.

@@ -1,5 +1,7 @@
 #!/usr/bin/env python3
-"""One replica is down, and the primary restarts cleanly. The control does not restart it."""
+"""One replica is down, and the primary is killed and started again. The control does not restart it."""
+
+import signal
 
 from _caveats import Site, eventually, main, need
 
@@ -11,7 +13,7 @@ def case(trigger):
         w.stop("n2")
         need(eventually(lambda: w.write("n0", "a"), 10), "no write")
         if trigger:
-            w.stop("n0")
+            w.stop("n0", signal.SIGKILL)
             w.start("n0")
         version = eventually(lambda: w.write("n0", "b"), 30)
         replies = [w.query(node)[0] for node in ("n0", "n1")]

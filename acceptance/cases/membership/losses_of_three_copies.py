@@ -11,6 +11,13 @@ from world import eventually
 def case() -> None:
     with Recipes() as w:
         nodes = w.found()
+        w.stop("n1")
+        w.stop("n0")
+        w.start("n0")
+        assert w.writes("n0", "first", PATIENCE), f"the primary waits for a replica that is down: {w.status('n0')}"
+        w.start("n1")
+        w.check("a restart beside one replica", nodes)
+
         for node in ("n0", "n2"):
             w.stop(node)
             shutil.rmtree(w.dir(node) / "data/peers/x")

@@ -1,14 +1,14 @@
 package org.peerlog.copy;
 
-import java.util.concurrent.TimeUnit;
-import java.util.Objects;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32C;
 import org.peerlog.file.Durable;
 import org.peerlog.process.OverwrittenFile;
@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What a node has {@link Reached} of one peer, in the node's own folder: nine longs and their
- * checksum. It is overwritten in place, and seldom synced, so a power cut may set it back. Then comes
- * the identity of the file itself, which a copy of it does not have.
+ * checksum. It is overwritten in place, and seldom synced, so a power cut may set it back. Then
+ * comes the identity of the file itself, which a copy of it does not have.
  */
 final class ReachedFile implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReachedFile.class);
@@ -113,7 +113,8 @@ final class ReachedFile implements AutoCloseable {
           create(out.array());
         }
         // A copy says how far the peer has got only once it has a place that is noted here.
-        identity = isNew || isOriginal() || !read().place().equals(reached.place()) ? identityOfFile() : 0;
+        identity =
+            isNew || isOriginal() || !read().place().equals(reached.place()) ? identityOfFile() : 0;
       }
       writer.write(out.putLong(identity).array());
       if (isSynced) {

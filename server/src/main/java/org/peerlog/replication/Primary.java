@@ -521,7 +521,8 @@ final class Primary extends Replicator {
   }
 
   /**
-   * Whether only a backup is left of a peer that has served on these nodes, and this node's folder is from a backup too.
+   * Whether only a backup is left of a peer that has served on these nodes, and this node's folder
+   * is from a backup too.
    */
   private boolean isRestoredBesideOldNote() {
     return (RestoredStore.isMarked(store) || any(each -> each.isPartnerRestored))

@@ -71,6 +71,9 @@ public final class TwoCopies implements AutoCloseable {
   /** A key that the copies' own records have. */
   volatile String recordedHolder = Placement.NOBODY;
 
+  /** The node that the primary's copy of the facts serves without. */
+  volatile int absentReplica = -1;
+
   /** False if an administrator has made up the placement. */
   volatile boolean isOwnersWord = true;
 
@@ -293,7 +296,7 @@ public final class TwoCopies implements AutoCloseable {
                 : new Register.Move(primarySinceMillis, newcomer, predecessor),
         _ -> inStepAtMillis,
         (_, key) -> key.equals(recordedHolder),
-        (_, _) -> false,
+        (_, other) -> other == absentReplica,
         _ -> isOwnersWord);
   }
 

@@ -3,6 +3,9 @@ package org.peerlog.copy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.directory.Peer;
@@ -25,6 +28,30 @@ class TwoReplicasTest {
       for (int node : ACME.nodes()) {
         long younger = ageOf(rack, node, latest);
         assertThat(ageOf(rack, node, held)).isBetween(younger + 100, LossAges.NEVER - 1);
+      }
+    }
+  }
+
+  @Test
+  void replicasConfirmAReadWhileTheirStoresAreBusy(@TempDir Path folder) {
+    var isBusy = new AtomicBoolean();
+    var busy = new Semaphore(0);
+    try (var rack = new Rack(ACME)) {
+      rack.start(0, folder.resolve("n0"));
+      Rack.await(() -> !rack.copy(0, ACME).status().others().isEmpty());
+      rack.standIn = store -> Rack.beforeAppends(() -> busy.acquire(isBusy.get() ? 1 : 0), store);
+      List.of(1, 2).forEach(node -> rack.start(node, folder.resolve("n" + node)));
+      ACME.nodes().forEach(node -> Rack.await(() -> rack.copy(node, ACME).status().paired()));
+      isBusy.set(true);
+      try {
+        var _ = rack.copy(0, ACME).write(Rack.RULES);
+        Rack.await(() -> busy.getQueueLength() == 2);
+        rack.cutOff.add(0);
+
+        assertThat(rack.copy(1, ACME).confirmLatest().join()).isTrue();
+      } finally {
+        isBusy.set(false);
+        busy.release(2);
       }
     }
   }
