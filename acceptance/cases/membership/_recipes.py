@@ -30,7 +30,9 @@ class Recipes(Moves):
                 self.show(*nodes)
                 raise AssertionError(f"{recipe}: expected that {what}")
 
-        require("the directory spreads", lambda: all((self.dir(n) / "directory.txt").read_text() == serial for n in nodes))
+        require(
+            "the directory spreads", lambda: all((self.dir(n) / "directory.txt").read_text() == serial for n in nodes)
+        )
         time.sleep(2)  # A node takes a moment to notice its new files.
         require("the copies are in step", lambda: all(self.status(node).get("paired") for node in nodes))
         require("the primary takes a write", lambda: self.write(nodes[0], f"{recipe} by HTTP"))
