@@ -17,5 +17,7 @@ A copy that starts can't know that its disk is current. The only other witness i
 The fix for [B174](B174-returning-peer-never-serves.md) believed the old machine, and a tester lost an acknowledged write that way. We also considered asking it for a place in the survivor's log, but a thief who has the machine can name an earlier place.
 An honest machine beside a current disk says just what a thief says beside an old one. Only the owner could tell them apart, by signing that the key is in good hands, and a placement has no such word.
 
+The survivor's own note does not help, even after an orderly stop. A snapshot of that one machine has a matching note, and the peer would then answer from the past.
+
 ## Test
 `operator/replacement_beside_a_restart_waits.py` is expected to fail. The case of B172 used to demand that such a peer serves with no signature. That demand is now here, and that case has the owner sign before it tries the revoked token again. The case of B214 also signs before it tries the lost token.

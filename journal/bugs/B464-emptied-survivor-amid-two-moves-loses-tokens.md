@@ -4,7 +4,7 @@
 - Promises: P81
 - Tests: HastyMovesTest
 - Kind: operations
-- Symptom: If a peer is moved while the `data/` of the copy that stays goes back to before an earlier move, tokens can be lost though a former node has them. Rarely, so can they if that folder is lost amid moves that do not wait for each other. Revocations are kept.
+- Symptom: If the primary is moved twice without waiting, and the copy that stays loses `data/` meanwhile, tokens can be lost though a former node has them. Revocations are kept.
 - Workaround: Wait until both copies serve before each move. Otherwise run `owner token`, and make the tokens again.
 
 ## How it showed
@@ -18,4 +18,6 @@ In seed 899, an emptied former primary is two terms behind. Only the last primar
 
 ## Fix
 
-None. Each signed list needs [a stamp and a counter](../token-simulation.md), so that its age is a fact.
+In part. A primary deletes the list of its time as a replica from its own folder, and marks its takeover there. So a list in the data folder alone, beside that mark, is left over, and is ignored. Seeds 709, 715 and 952 now pass.
+
+Seed 899 does not. To mend it, each signed list needs [a stamp and a counter](../token-simulation.md), so that its age is a fact.

@@ -22,3 +22,6 @@ An entry's code covers its place in the log, and not its contents.
 In part. Another history lacks the place that the primary's node has noted, so the peer waits (B601). An emptied primary also refuses a log that goes beyond that place and does not end in its own code.
 
 A host that rewrites facts inside its store, and keeps their versions and epochs, is still believed. To catch that, each entry needs a signed hash of the facts that survives retention, new columns and new indexes. That is a new format of entries, and was not attempted.
+
+A code over each entry's payload would need no new format, and would pass the test. But it stops no host: the sender chooses between entries and a checkpoint, and a checkpoint has no entries.
+The least that works is a keyed sum of all stored facts, kept in the primary's note and checked after a rebuild. Every path that writes or sweeps facts would have to maintain it.

@@ -2,7 +2,7 @@
 
 - Status: open
 - Promises: P34, P37, P38, P114
-- Tests: ThreeCopiesTest, SecondReplicaTokensTest, caveats/two_of_three_copies_serve_nothing.py
+- Tests: caveats/two_of_three_copies_serve_nothing.py
 - Kind: operations
 - Symptom: With three copies, a primary that crashes while a replica is down serves nothing until that replica is back, and nor does the other replica.
 - Workaround: Start the replica, or drop it as docs/three-copies.md says. A primary that is stopped in order does not wait.
@@ -19,7 +19,7 @@ The primary can't know that its disk is current. Partial fix: believe Reached.ja
 
 ## Fix
 
-In part. A primary that is stopped in order [makes one replica whole](../retiring-a-primary.md), and starts again with that one alone. `membership/losses_of_three_copies.py` shows it on real nodes.
+In part. A primary that is stopped in order [makes one replica whole](../retiring-a-primary.md), and starts again with that one alone. `membership/losses_of_three_copies.py` shows it on real nodes, as `ThreeCopiesTest` does in the simulation.
 
 After a crash it still waits, and the case now kills it. Take two runs, in both of which replica B is down and replica A has lost the primary:
 

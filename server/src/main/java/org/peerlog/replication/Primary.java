@@ -417,7 +417,9 @@ final class Primary extends Replicator {
       return;
     }
     store.abandonPrepared();
-    if (!isWhole() && SkippedVersions.skipThrough(spentVersion(), store, host)) {
+    // A replica's word moves a serving primary only once the owner has given writes up.
+    boolean maySkip = !isWhole() || host.assignment().moves().present().goOnFrom() != null;
+    if (maySkip && SkippedVersions.skipThrough(spentVersion(), store, host)) {
       reconciliations(_ -> true).forEach(this::catchUpAgain);
       partners.forEach(catchUp::pour);
       return;

@@ -9,6 +9,7 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.peerlog.KnownBug;
 
 /**
  * Stories that the {@link TokenSimulation} found. The peer begins on nodes 0 and 1, with three
@@ -114,6 +115,14 @@ class HastyMovesTest {
     peer.place(2, 1);
     peer.machine(1).replaceData(old);
     assertEveryTokenIsAsConfirmed();
+  }
+
+  @Test
+  @KnownBug(id = "B464", cause = "only the last primary asks its former replicas")
+  void aFormerReplicaMakesGoodAnEmptiedPrimaryOfTwoTermsAgo(@TempDir Path folder) throws IOException {
+    var story = new TokenSimulation(899, folder);
+    story.excusesLosses = false;
+    assertThatCode(story::run).doesNotThrowAnyException();
   }
 
   private void assertEveryTokenIsAsConfirmed() {

@@ -67,6 +67,8 @@ final class TokenSimulation {
    */
   private boolean isLossExcused;
 
+  boolean excusesLosses = true;
+
   TokenSimulation(long seed, Path folder) throws IOException {
     this.random = new SplittableRandom(seed);
     this.folder = folder;
@@ -150,7 +152,7 @@ final class TokenSimulation {
 
   private void observe() {
     moves = harmed == null && isSettled() ? 0 : moves;
-    isLossExcused |= harmed != null && moves > 1;
+    isLossExcused |= excusesLosses && harmed != null && moves > 1;
     TokenMachine primary = holders().getFirst();
     if (!isLossExcused
         && primary.edition().equals(last())

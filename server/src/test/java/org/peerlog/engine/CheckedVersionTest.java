@@ -194,10 +194,22 @@ class CheckedVersionTest {
 
   @Test
   void aRetryDoesNotTakeALaterVersionFromACheckAtTheOtherOfTwoReplicas() {
+    assertThat(retryAtTheOtherReplica(/* getsHold= */ false).missing()).containsExactly("b version_gone");
+  }
+
+  @Test
+  void aCheckAtTheOtherOfTwoReplicasReadsTheVersionThatItHolds() {
+    Peers.Answer answer = retryAtTheOtherReplica(/* getsHold= */ true);
+
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.verdict().versions()).containsEntry("b", 1L);
+  }
+
+  private Peers.Answer retryAtTheOtherReplica(boolean getsHold) {
     var isUpToDate = CompletableFuture.completedFuture(true);
     peers.withSecondReplicaOfB(Map.of(3, isUpToDate, UNUSED, isUpToDate));
     peers.origin().lost(2);
-    peers.hold((from, _) -> from == 3);
+    peers.hold((from, to) -> from == 3 || (to == UNUSED && !getsHold));
     Peers.Answer answer = peers.start("r(X) :- one@y(I), q@c(I, X). ?- r(X).", true, false);
     peers.pass(100);
     assertThat(peers.readers(3).list(1)).hasSize(1);
@@ -206,7 +218,7 @@ class CheckedVersionTest {
     peers.hints(3).links().forEach(peers.hints(UNUSED)::keep);
     peers.origin().lost(3);
 
-    assertThat(peers.finish(answer).missing()).containsExactly("b version_gone");
+    return peers.finish(answer);
   }
 
   private Peers.Answer askUntilChecked(String wayBack, boolean isHeard) {

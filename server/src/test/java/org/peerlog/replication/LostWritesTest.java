@@ -179,6 +179,19 @@ class LostWritesTest {
   }
 
   @Test
+  void aServingPrimarySkipsTheNumbersThatTheOwnerGivesUp() {
+    pair.save("kept");
+    pair.replica.reached = Reached.at(new Position(5, 7), 0);
+    pair.restart(pair.replica, pair.replica.disk());
+    pair.settle();
+    pair.signToGoOn();
+    pair.save("new");
+    assertThat(pair.primary.open(new Pin.AsOf(2))).isInstanceOf(Reading.VersionGone.class);
+    assertThat(pair.replica.status().version()).isEqualTo(7);
+    assertThat(latest(pair.replica)).containsExactly("kept", "new");
+  }
+
+  @Test
   void aReplicasWordSkipsOnlySoManyVersions() {
     pair.save("kept");
     pair.replica.reached = new Reached(Position.START, new Position(1L << 60, 7), 0);
