@@ -119,7 +119,8 @@ class HastyMovesTest {
 
   @Test
   @KnownBug(id = "B464", cause = "only the last primary asks its former replicas")
-  void aFormerReplicaMakesGoodAnEmptiedPrimaryOfTwoTermsAgo(@TempDir Path folder) throws IOException {
+  void aFormerReplicaMakesGoodAnEmptiedPrimaryOfTwoTermsAgo(@TempDir Path folder)
+      throws IOException {
     var story = new TokenSimulation(899, folder);
     story.excusesLosses = false;
     assertThatCode(story::run).doesNotThrowAnyException();

@@ -194,7 +194,8 @@ class CheckedVersionTest {
 
   @Test
   void aRetryDoesNotTakeALaterVersionFromACheckAtTheOtherOfTwoReplicas() {
-    assertThat(retryAtTheOtherReplica(/* getsHold= */ false).missing()).containsExactly("b version_gone");
+    assertThat(retryAtTheOtherReplica(/* getsHold= */ false).missing())
+        .containsExactly("b version_gone");
   }
 
   @Test
