@@ -7,6 +7,7 @@ import java.util.Map;
 import org.peerlog.directory.Roster;
 import org.peerlog.replication.ReplicationMessage.Adopt;
 import org.peerlog.replication.ReplicationMessage.Adopted;
+import org.peerlog.replication.ReplicationMessage.Ages;
 import org.peerlog.replication.ReplicationMessage.AskLatest;
 import org.peerlog.replication.ReplicationMessage.Call;
 import org.peerlog.replication.ReplicationMessage.Confirm;
@@ -30,7 +31,9 @@ import org.peerlog.replication.ReplicationMessage.Piece;
 import org.peerlog.replication.ReplicationMessage.Present;
 import org.peerlog.replication.ReplicationMessage.ReaderLosses;
 import org.peerlog.replication.ReplicationMessage.Readers;
+import org.peerlog.replication.ReplicationMessage.Restored;
 import org.peerlog.replication.ReplicationMessage.Resume;
+import org.peerlog.replication.ReplicationMessage.Retired;
 import org.peerlog.replication.ReplicationMessage.Show;
 import org.peerlog.replication.ReplicationMessage.Shown;
 import org.peerlog.replication.ReplicationMessage.Stamped;
@@ -83,6 +86,9 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
   private static final int LATEST = 51;
   private static final int NOT_SERVING = 52;
   private static final int RESUME = 53;
+  private static final int RETIRED = 54;
+  private static final int AGES = 55;
+  private static final int RESTORED = 56;
 
   // How a summary begins, if not with 0.
   private static final int WHOLE = 1;
@@ -127,6 +133,10 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
                   .putVarint(forgottenBefore);
           case NotServing _ -> out.putByte(NOT_SERVING);
           case Resume(byte[] bookmark) -> out.putByte(RESUME).putBytes(bookmark);
+          case Retired(Position end, long shown, long forgottenBefore) ->
+              put(out.putByte(RETIRED), end).putVarint(shown).putVarint(forgottenBefore);
+          case Ages(Map<Long, Long> millis) -> putAges(out.putByte(AGES), millis);
+          case Restored _ -> out.putByte(RESTORED);
           case Stamped _ -> out.putByte(STAMPED);
           case Waiting(String reason) -> out.putByte(WAITING).putString(reason);
           case Conflict _ -> out.putByte(CONFLICT);
@@ -174,6 +184,15 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
     return tag == CALL || tag == PRESENT;
   }
 
+  static boolean isOfReadIndex(byte[] bytes) {
+    try {
+      int tag = tagOf(bytes);
+      return tag == ASK_LATEST || tag == LATEST || tag == NOT_SERVING;
+    } catch (MalformedException _) {
+      return false; // It is reported when it is decoded.
+    }
+  }
+
   static boolean needsNoSync(byte[] bytes) {
     try {
       int tag = tagOf(bytes);
@@ -209,6 +228,9 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
       case LATEST -> new Latest(in.getLong(), position(in), number(in), number(in));
       case NOT_SERVING -> new NotServing();
       case RESUME -> new Resume(in.getBytes());
+      case RETIRED -> new Retired(position(in), number(in), number(in));
+      case AGES -> new Ages(ages(in));
+      case RESTORED -> new Restored();
       case STAMPED -> new Stamped();
       case WAITING -> new Waiting(in.getString());
       case CONFLICT -> new Conflict();
@@ -390,6 +412,20 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
       losses.add(new ReaderLoss(flag(in), in.getInt() - 1, number(in), number(in) - 1));
     }
     return losses;
+  }
+
+  private static ByteWriter putAges(ByteWriter out, Map<Long, Long> ages) {
+    out.putVarint(ages.size());
+    ages.forEach((version, millis) -> out.putVarint(version).putVarint(millis));
+    return out;
+  }
+
+  private static Map<Long, Long> ages(ByteReader in) {
+    var ages = new LinkedHashMap<Long, Long>();
+    for (int left = in.getInt(ReplicationLimits.MOST_VERSION_AGES); left > 0; left--) {
+      ages.put(number(in), number(in));
+    }
+    return ages;
   }
 
   private static boolean flag(ByteReader in) {

@@ -42,6 +42,12 @@ import org.peerlog.store.ReaderLoss;
  * node that once held the peer.
  */
 sealed interface ReplicationMessage {
+  // Wire versions.
+  int FIRST_WITH_RETIRED = 18;
+  int FIRST_WITH_RESTORED = 18;
+  int FIRST_WITH_AGES = 18;
+  int FIRST_WITH_PARTS_IN_CATCH_UP = 18;
+
   record Knock() implements ReplicationMessage {}
 
   /**
@@ -66,6 +72,9 @@ sealed interface ReplicationMessage {
       Introduction introduction,
       Forgotten forgotten)
       implements ReplicationMessage {}
+
+  /** Goes before the welcome of a {@link RestoredStore}. */
+  record Restored() implements ReplicationMessage {}
 
   record Fetch(Position end) implements ReplicationMessage {}
 
@@ -100,7 +109,7 @@ sealed interface ReplicationMessage {
   record Install(long pieces) implements ReplicationMessage {}
 
   /**
-   * @param taken how many entries, piece and install messages this reconciliation has brought
+   * @param taken how many entries, part, piece and install messages this reconciliation has brought
    * @param end synced at the sender
    */
   record Confirm(long taken, Position end) implements ReplicationMessage {}
@@ -140,6 +149,9 @@ sealed interface ReplicationMessage {
    */
   record ReaderLosses(long version, List<ReaderLoss> losses) implements ReplicationMessage {}
 
+  /** By version, for how many milliseconds a peer with three copies has served it. */
+  record Ages(Map<Long, Long> millis) implements ReplicationMessage {}
+
   /** Asks a machine to answer the roll call, if the placement with this stamp is its latest. */
   record Call(long placement) implements ReplicationMessage {}
 
@@ -168,6 +180,13 @@ sealed interface ReplicationMessage {
 
   /** From any other. */
   record NotServing() implements ReplicationMessage {}
+
+  /**
+   * The last word of a primary's process, to just one of its two replicas. If that has all this, it
+   * is whole: no primary can open an epoch without it.
+   */
+  record Retired(Position end, long shownVersion, long forgottenBefore)
+      implements ReplicationMessage {}
 
   /** Ends the reconciliation. */
   record Leave(boolean stopped, String reason) implements ReplicationMessage {}
