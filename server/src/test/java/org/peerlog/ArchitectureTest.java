@@ -101,6 +101,16 @@ class ArchitectureTest {
         .check(PEERLOG);
   }
 
+  /** A mapped page that the disk can't give is an error in whatever code runs later. */
+  @Test
+  void noFileIsMapped() {
+    noClasses()
+        .should()
+        .callCodeUnitWhere(
+            target(fullNameMatching("java\\.nio\\.channels\\.FileChannel\\.map\\(.*")))
+        .check(PEERLOG);
+  }
+
   private static ClassesShould coreShouldNot() {
     return noClasses()
         .that()

@@ -1,7 +1,7 @@
 package org.peerlog.memory;
 
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
-import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -163,13 +163,12 @@ public final class MemoryAccount implements AutoCloseable {
   }
 
   /**
-   * Memory outside the heap, which lasts until the account is closed and is not counted in it. Null
-   * if the node has no room for it. After the close, its use may throw an {@link
-   * IllegalStateException}.
+   * Copies bytes to the disk, where they last until the account is closed, and are not counted in
+   * it. Null if the node has no room for them.
    */
-  public @Nullable MemorySegment spill(int bytes) {
+  public SpillSpace.@Nullable Extent spill(ByteBuffer bytes) {
     // With no lock, since the disk may hang, and an event loop must still be able to close this.
-    return spillArea() instanceof SpillSpace.Area area ? area.allocate(bytes) : null;
+    return spillArea() instanceof SpillSpace.Area area ? area.store(bytes) : null;
   }
 
   private synchronized SpillSpace.@Nullable Area spillArea() {

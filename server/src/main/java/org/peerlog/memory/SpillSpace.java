@@ -1,18 +1,28 @@
 package org.peerlog.memory;
 
-import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Room on disk for what a request has that is too large to keep on the heap. */
 public interface SpillSpace {
-  /** One request's part of it. All its segments become unusable when it is closed. */
+  /** One request's part of it. All its extents become unusable when it is closed. */
   interface Area extends AutoCloseable {
-    /** A segment of zeros that is backed by a file, or null if there is no room for it. */
-    @Nullable MemorySegment allocate(int bytes);
+    /** A copy of the buffer's remaining bytes, or null if the disk can't take them. */
+    @Nullable Extent store(ByteBuffer bytes);
 
-    /** Never waits, though another thread may be allocating. */
+    /** Never waits, though another thread may be storing. */
     @Override
     void close();
+  }
+
+  /**
+   * Some bytes on the disk. Its methods wait for the disk, so no event loop may call them. They
+   * throw {@link MemoryLimitException} if the disk fails or the area is closed.
+   */
+  interface Extent {
+    void read(int offset, ByteBuffer into);
+
+    void write(int offset, ByteBuffer bytes);
   }
 
   /** Has no room at all. */
@@ -20,7 +30,7 @@ public interface SpillSpace {
       () ->
           new Area() {
             @Override
-            public @Nullable MemorySegment allocate(int bytes) {
+            public @Nullable Extent store(ByteBuffer bytes) {
               return null;
             }
 

@@ -2,7 +2,9 @@ package org.peerlog.process;
 
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
 
 /**
  * For work that may keep its thread for long, by computing or by waiting for the disk. On a virtual
@@ -18,6 +20,23 @@ public final class OwnThread {
     } catch (OutOfMemoryError atLimitOfThreads) {
       Thread.startVirtualThread(task);
     }
+  }
+
+  /** Runs tasks in turn on a thread that starts now, since there may be none to be had later. */
+  public static Executor queue(String name) {
+    var tasks = new LinkedBlockingQueue<Runnable>();
+    start(
+        name,
+        () -> {
+          try {
+            while (true) {
+              Failures.guarded(tasks.take()).run();
+            }
+          } catch (InterruptedException _) {
+            // The process is ending.
+          }
+        });
+    return tasks::add;
   }
 
   /** Waits for the result, and throws what the work threw. An interruption is passed on. */

@@ -6,8 +6,8 @@ import org.peerlog.release.Release;
 /**
  * How the stores of one node use its memory and disk.
  *
- * @param memoryBytes for all of them together. Half is for mapped hash index files, a quarter for
- *     write buffers, an eighth for RocksDB's blocks, and an eighth is on the heap
+ * @param memoryBytes for all of them together. Half is for hash index files, a quarter for write
+ *     buffers, an eighth for RocksDB's blocks, and an eighth is on the heap
  * @param factCache whether to keep hash index files and to cache facts
  * @param retention how long a version stays readable after the next has replaced it
  * @param logBytes how much log each copy keeps at most, besides its last append

@@ -11,8 +11,8 @@ import static org.peerlog.http.TestApi.parse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Scanner;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,6 +40,8 @@ import org.peerlog.http.exchange.HttpLimits;
 import org.peerlog.http.format.Utf8;
 import org.peerlog.language.Program;
 import org.peerlog.memory.MemoryBudget;
+import org.peerlog.memory.MemoryLimitException;
+import org.peerlog.memory.NativeSpillSpace;
 import org.peerlog.memory.SpillSpace;
 import org.peerlog.value.Invariants;
 import org.peerlog.value.Row;
@@ -382,7 +385,7 @@ class AnswerStreamTest {
         () ->
             new SpillSpace.Area() {
               @Override
-              public @Nullable MemorySegment allocate(int bytes) {
+              public SpillSpace.@Nullable Extent store(ByteBuffer bytes) {
                 isHanging.complete(true);
                 var _ = diskReturns.join();
                 return null;
@@ -404,6 +407,38 @@ class AnswerStreamTest {
       } finally {
         diskReturns.complete(true);
       }
+    }
+  }
+
+  @Test
+  void aReadOfSpilledRowsThatHangsAndThenFailsEndsOnlyItsOwnAnswer() throws Exception {
+    var isHanging = new CompletableFuture<Boolean>();
+    var diskFails = new CompletableFuture<Boolean>();
+    var disk =
+        new NativeSpillSpace() {
+          @Override
+          protected void beforeRead() {
+            isHanging.complete(true);
+            var _ = diskFails.join();
+            throw MemoryLimitException.nodeIsFull();
+          }
+        };
+    try (var api = new TestApi(folder, ROOMY, new MemoryBudget(16 << 20, disk))) {
+      api.isOnProvisionalAdmission = true;
+      var answer = api.query(QUERY);
+      TestApi.Asked asked = api.asked();
+      produce(asked, 100_000);
+      asked.listener().verdict(COMPLETE);
+      Iterator<JsonNode> lines = answer.get();
+      var verdict = new FutureTask<>(() -> last(lines));
+      Thread.ofPlatform().daemon().start(verdict);
+      try {
+        assertThat(isHanging.get(1, TimeUnit.MINUTES)).isTrue();
+        assertThat(api.asOwner("GET /status", "").status()).isEqualTo(200);
+      } finally {
+        diskFails.complete(true);
+      }
+      assertThat(verdict.get().at("/missing/0/reason").asText()).isEqualTo("limit");
     }
   }
 

@@ -1,24 +1,34 @@
 package org.peerlog.memory;
 
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 
 /** Spills to memory outside the heap, with no limit and no disk. */
-public final class NativeSpillSpace implements SpillSpace {
+public class NativeSpillSpace implements SpillSpace {
+  /** A test may hang or fail here. */
+  protected void beforeRead() {}
+
   @Override
-  @SuppressWarnings("MustBeClosedChecker") // The area closes it.
   public Area open() {
-    Arena arena = Arena.ofShared();
     return new Area() {
       @Override
-      public MemorySegment allocate(int bytes) {
-        return arena.allocate(bytes, Long.BYTES);
+      public Extent store(ByteBuffer bytes) {
+        ByteBuffer stored = ByteBuffer.allocateDirect(bytes.remaining()).put(bytes);
+        return new Extent() {
+          @Override
+          public void read(int offset, ByteBuffer into) {
+            beforeRead();
+            into.put(stored.slice(offset, into.remaining()));
+          }
+
+          @Override
+          public void write(int offset, ByteBuffer changed) {
+            stored.slice(offset, changed.remaining()).put(changed);
+          }
+        };
       }
 
       @Override
-      public void close() {
-        arena.close();
-      }
+      public void close() {}
     };
   }
 }

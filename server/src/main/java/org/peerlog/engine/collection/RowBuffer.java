@@ -1,19 +1,16 @@
 package org.peerlog.engine.collection;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.util.Objects.requireNonNull;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.memory.MemoryLimitException;
+import org.peerlog.memory.SpillSpace;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Row;
@@ -23,8 +20,6 @@ import org.peerlog.value.RowBlock;
  * The rows of an answer, encoded, in order of arrival. They are kept in blocks: on the heap at
  * first, and on disk once the account holds much. A user either looks rows up by their locations,
  * or takes them out block by block. Not thread-safe.
- *
- * <p>Invariant: only a few of the blocks on disk are in the process's resident memory.
  */
 public final class RowBuffer {
   /** A location is a block's number, and then this many bits for the row's offset there. */
@@ -38,21 +33,34 @@ public final class RowBuffer {
   /** The room that a writer wants for a row's length. */
   private static final int LENGTH_BYTES = 10;
 
-  private static final int MOST_RESIDENT_BLOCKS = 512;
+  /** A row on the disk that is no longer than this takes one read. */
+  private static final int USUAL_ROW_BYTES = 256;
+
+  private sealed interface Block {}
+
+  private record OnHeap(RowBlock rows) implements Block {}
+
+  private record OnDisk(SpillSpace.Extent extent, int length, int count) implements Block {
+    byte[] read(int offset, int mostBytes) {
+      var bytes = new byte[Math.min(mostBytes, length - offset)];
+      extent.read(offset, ByteBuffer.wrap(bytes));
+      return bytes;
+    }
+
+    RowBlock rows() {
+      return new RowBlock(read(0, length), length, count);
+    }
+  }
 
   private final MemoryAccount memory;
 
   /** Null once taken. */
-  private final List<@Nullable MemorySegment> full = new ArrayList<>(0);
-
-  /** The number of rows in each full block. */
-  private final IntList counts = new IntArrayList(0);
+  private final List<@Nullable Block> full = new ArrayList<>(0);
 
   /** Its array is charged twice, since a reader makes a copy. It becomes the full block. */
   private ByteWriter last = new ByteWriter(0);
 
   private int lastCount;
-  private final BitSet resident = new BitSet(0);
   private int taken;
 
   public RowBuffer(MemoryAccount memory) {
@@ -123,8 +131,7 @@ public final class RowBuffer {
     if (last.size() < BLOCK_BYTES) {
       return -1;
     }
-    full.add(MemorySegment.ofArray(last.array()).asSlice(0, last.size()));
-    counts.add(lastCount);
+    full.add(new OnHeap(new RowBlock(last.array(), last.size(), lastCount)));
     memory.release(last.array().length);
     last = new ByteWriter(0);
     lastCount = 0;
@@ -134,7 +141,7 @@ public final class RowBuffer {
   /**
    * Valid until the next row is added.
    *
-   * @throws MemoryLimitException if the row was on disk, and the account has been closed
+   * @throws MemoryLimitException if the row was on disk, and can't be read
    */
   public Row get(long location) {
     int number = (int) (location >>> OFFSET_BITS);
@@ -142,18 +149,16 @@ public final class RowBuffer {
     if (number == full.size()) {
       return new ByteReader(last.array(), offset, last.size()).getRow(new Row());
     }
-    MemorySegment block = requireNonNull(full.get(number));
-    if (arrayOf(block) instanceof byte[] bytes) {
-      return new ByteReader(bytes, offset, bytes.length).getRow(new Row());
-    }
-    try {
-      makeResident(number);
-      var start = new ByteReader(copy(block, offset, Math.min(5, block.byteSize() - offset)));
-      int length = start.getInt();
-      return new Row(copy(block, offset + start.position(), length), 0, length);
-    } catch (IllegalStateException _) { // The request has just ended, on another thread.
-      throw MemoryLimitException.nodeIsFull();
-    }
+    return switch (requireNonNull(full.get(number))) {
+      case OnHeap(RowBlock rows) ->
+          new ByteReader(rows.bytes(), offset, rows.length()).getRow(new Row());
+      case OnDisk block -> {
+        byte[] bytes = block.read(offset, USUAL_ROW_BYTES);
+        var in = new ByteReader(bytes);
+        int end = in.getInt() + in.position();
+        yield new Row(end <= bytes.length ? bytes : block.read(offset, end), in.position(), end);
+      }
+    };
   }
 
   /** Gives every row in its order, if none has been taken. A row is valid only during its call. */
@@ -165,19 +170,10 @@ public final class RowBuffer {
   }
 
   private RowBlock fullBlock(int number) {
-    MemorySegment block = requireNonNull(full.get(number));
-    try {
-      byte[] bytes = arrayOf(block) instanceof byte[] own ? own : block.toArray(JAVA_BYTE);
-      unload(block);
-      return new RowBlock(bytes, (int) block.byteSize(), counts.getInt(number));
-    } catch (IllegalStateException _) {
-      throw MemoryLimitException.nodeIsFull();
-    }
-  }
-
-  /** Null if the block is on disk. */
-  private static byte @Nullable [] arrayOf(MemorySegment block) {
-    return (byte[]) block.heapBase().orElse(null);
+    return switch (requireNonNull(full.get(number))) {
+      case OnHeap(RowBlock rows) -> rows;
+      case OnDisk block -> block.rows();
+    };
   }
 
   public boolean isEmpty() {
@@ -206,24 +202,29 @@ public final class RowBuffer {
     return rows;
   }
 
-  /** Leaves a spilled segment to the system's page cache, until it is next read. */
-  public static void unload(@Nullable MemorySegment segment) {
-    if (segment != null && segment.isMapped()) {
-      segment.unload();
-    }
+  /** Whether {@link #take} would wait for the disk. */
+  public boolean isNextOnDisk() {
+    return hasFullBlock() && full.get(taken) instanceof OnDisk;
   }
 
-  /** A copy on the disk, or null if there is no need or no room for one. */
-  private @Nullable MemorySegment copyToDisk(MemorySegment block) {
-    try {
-      if (memory.shouldSpill()
-          && memory.spill((int) block.byteSize()) instanceof MemorySegment disk) {
-        unload(disk.copyFrom(block));
-        return disk;
+  /** Brings the block that is taken next back to the heap. Call it without the taker's lock. */
+  public void loadNext(Object lock) {
+    int number;
+    Block next;
+    synchronized (lock) {
+      number = taken;
+      next = hasFullBlock() ? full.get(number) : null;
+    }
+    if (next instanceof OnDisk block) {
+      memory.reserve(block.length);
+      RowBlock rows = block.rows();
+      synchronized (lock) {
+        if (number == taken) {
+          replace(number, new OnHeap(rows));
+        } else {
+          memory.release(block.length);
+        }
       }
-      return null;
-    } catch (IllegalStateException _) {
-      throw MemoryLimitException.nodeIsFull();
     }
   }
 
@@ -236,34 +237,25 @@ public final class RowBuffer {
     if (number < 0) {
       return;
     }
-    MemorySegment filled;
+    Block filled;
     synchronized (lock) {
       filled = full.get(number);
     }
-    if (filled != null && copyToDisk(filled) instanceof MemorySegment disk) {
+    if (filled instanceof OnHeap(RowBlock rows)
+        && memory.shouldSpill()
+        && memory.spill(ByteBuffer.wrap(rows.bytes(), 0, rows.length()))
+            instanceof SpillSpace.Extent extent) {
       synchronized (lock) {
         if (number >= taken) {
-          replace(number, disk);
+          replace(number, new OnDisk(extent, rows.length(), rows.count()));
         }
       }
     }
   }
 
-  private void replace(int number, @Nullable MemorySegment next) {
-    if (arrayOf(requireNonNull(full.set(number, next))) instanceof byte[] freed) {
-      memory.release(freed.length);
+  private void replace(int number, @Nullable Block next) {
+    if (full.set(number, next) instanceof OnHeap(RowBlock freed)) {
+      memory.release(freed.bytes().length);
     }
-  }
-
-  private void makeResident(int number) {
-    if (!resident.get(number) && resident.cardinality() == MOST_RESIDENT_BLOCKS) {
-      resident.stream().forEach(each -> unload(full.get(each)));
-      resident.clear();
-    }
-    resident.set(number);
-  }
-
-  private static byte[] copy(MemorySegment block, long from, long length) {
-    return block.asSlice(from, length).toArray(JAVA_BYTE);
   }
 }

@@ -1,8 +1,5 @@
 package org.peerlog.engine.collection;
 
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
@@ -23,7 +20,6 @@ public final class SpillingRowSet {
   public static final int GROUP = 32;
 
   private static final int PARTITIONS = 64;
-  private static final int FIRST_SLOTS = 16;
 
   /** A slot holds some bits of a row's hash, and then its location plus one. */
   private static final int LOCATION_BITS = 40;
@@ -35,7 +31,7 @@ public final class SpillingRowSet {
 
   private final MemoryAccount memory;
   private final RowSet onHeap;
-  private final List<Partition> partitions = new ArrayList<>(0);
+  private final List<SpilledSlots> partitions = new ArrayList<>(0);
 
   /** Each row there follows its number. */
   private final RowBuffer spilled;
@@ -47,15 +43,6 @@ public final class SpillingRowSet {
 
   /** How many of the last rows came by {@link #addDistinct}, and are not in the hash table yet. */
   private int unindexed;
-
-  private static final class Partition {
-    MemorySegment slots;
-    long size;
-
-    Partition(MemorySegment slots) {
-      this.slots = slots;
-    }
-  }
 
   public SpillingRowSet(MemoryAccount memory) {
     this.memory = memory;
@@ -144,7 +131,7 @@ public final class SpillingRowSet {
 
   private void spillIfLarge() {
     while (partitions.size() < PARTITIONS && (!partitions.isEmpty() || memory.shouldSpill())) {
-      partitions.add(new Partition(allocate(FIRST_SLOTS * Long.BYTES)));
+      partitions.add(new SpilledSlots(memory, LOCATION_BITS));
     }
   }
 
@@ -154,10 +141,9 @@ public final class SpillingRowSet {
       return ~number;
     }
     long hash = row.hash(SecretSeed.VALUE);
-    Partition partition = partitions.get((int) hash & (PARTITIONS - 1));
-    long mask = partition.slots.byteSize() / Long.BYTES - 1;
-    long at = (hash >>> LOCATION_BITS) & mask;
-    for (long slot; (slot = partition.slots.getAtIndex(JAVA_LONG, at)) != 0; at = (at + 1) & mask) {
+    SpilledSlots partition = partitions.get((int) hash & (PARTITIONS - 1));
+    int at = partition.firstPlace(hash);
+    for (long slot; (slot = partition.get(at)) != 0; at = partition.placeAfter(at)) {
       if ((slot ^ hash) >>> LOCATION_BITS == 0) {
         Row found = spilled.get((slot & ((1L << LOCATION_BITS) - 1)) - 1);
         if (withoutNumber(found).equals(row)) {
@@ -170,42 +156,11 @@ public final class SpillingRowSet {
     }
     numbered.clear();
     long location = spilled.add(numbered.putFixedInt(size).putRaw(row).asRow());
-    partition.slots.setAtIndex(
-        JAVA_LONG, at, hash >>> LOCATION_BITS << LOCATION_BITS | (location + 1));
-    if (++partition.size > mask / 4 * 3) {
-      grow(partition);
-    }
+    partition.fill(at, hash >>> LOCATION_BITS << LOCATION_BITS | (location + 1));
     return size++;
   }
 
   private static Row withoutNumber(Row stored) {
     return new Row(stored.bytes(), stored.from() + Integer.BYTES, stored.to());
-  }
-
-  private void grow(Partition partition) {
-    MemorySegment old = partition.slots;
-    MemorySegment slots = allocate(Math.toIntExact(2 * old.byteSize()));
-    long mask = slots.byteSize() / Long.BYTES - 1;
-    for (int i = 0; i < old.byteSize() / Long.BYTES; i++) {
-      long slot = old.getAtIndex(JAVA_LONG, i);
-      long at = (slot >>> LOCATION_BITS) & mask;
-      while (slot != 0 && slots.getAtIndex(JAVA_LONG, at) != 0) {
-        at = (at + 1) & mask;
-      }
-      if (slot != 0) {
-        slots.setAtIndex(JAVA_LONG, at, slot);
-      }
-    }
-    RowBuffer.unload(old);
-    partition.slots = slots;
-  }
-
-  /** When the disk has no room, the heap is used for as long as that has. */
-  private MemorySegment allocate(int bytes) {
-    if (memory.spill(bytes) instanceof MemorySegment mapped) {
-      return mapped;
-    }
-    memory.reserve(bytes);
-    return MemorySegment.ofArray(new long[Math.ceilDiv(bytes, Long.BYTES)]).asSlice(0, bytes);
   }
 }

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Refusal;
 import org.peerlog.http.format.QueryRequest;
 import org.peerlog.memory.MemoryLimitException;
+import org.peerlog.process.OwnThread;
 import org.peerlog.record.RecordSignature;
 import org.peerlog.value.Row;
 import org.peerlog.value.RowBlock;
@@ -52,6 +54,8 @@ final class AnswerStream implements Queries.Client {
 
   /** After so many parts, an answer waits for its turn on the event loop before each. */
   private static final int PARTS_AT_ONCE = 4;
+
+  private static final Executor SPILL_READER = OwnThread.queue("spill-reader");
 
   /** An answer moves down this list, and may skip any of it. */
   private enum State {
@@ -84,6 +88,7 @@ final class AnswerStream implements Queries.Client {
   private final RowBuffer unsent;
   private State state = State.HELD;
   private Wake wake = Wake.NOT_PLANNED;
+  private boolean isLoading;
   private @Nullable List<Wait> waiting;
   private @Nullable Verdict verdict;
   private Supplier<Verdict> soFar = () -> Verdict.EMPTY;
@@ -336,6 +341,10 @@ final class AnswerStream implements Queries.Client {
         reader.await(shared.patience());
         return false;
       }
+      if (unsent.isNextOnDisk()) {
+        loadNextRows();
+        return false;
+      }
       rows = unsent.take();
       hasMore = !unsent.isEmpty();
       wake = hasMore ? Wake.AT_ONCE : Wake.NOT_PLANNED;
@@ -353,6 +362,30 @@ final class AnswerStream implements Queries.Client {
     }
     write(rows, peers, last);
     return hasMore;
+  }
+
+  /** The event loop must not wait for a disk that may hang, and nor must the virtual threads. */
+  private synchronized void loadNextRows() {
+    if (!isLoading) {
+      isLoading = true;
+      SPILL_READER.execute(this::readSpill);
+    }
+  }
+
+  private void readSpill() {
+    try {
+      unsent.loadNext(this);
+      synchronized (this) {
+        isLoading = false;
+        sendSoon();
+      }
+    } catch (MemoryLimitException e) {
+      synchronized (this) {
+        if (maySend()) {
+          stopThen(() -> fellBehind(e));
+        }
+      }
+    }
   }
 
   private void write(RowBlock rows, @Nullable List<Wait> peers, @Nullable Verdict last) {

@@ -58,10 +58,10 @@ class HashIndexTest {
   private static final int KEYS_PER_WRITE = 20;
   private static final int WRITES_PER_LAP = KEYS / KEYS_PER_WRITE;
   private static final long LOADED = 2;
-  private static final long LITTLE_MAPPED = 16 << 10;
+  private static final long LITTLE_MEMORY = 16 << 10;
 
   @ParameterizedTest(name = "{0} bytes of memory")
-  @ValueSource(longs = {LITTLE_MAPPED, 32 << 20})
+  @ValueSource(longs = {LITTLE_MEMORY, 32 << 20})
   void filesAreExactWhileWritesWearThemOutAndTheyAreRebuilt(long memory, @TempDir Path folder)
       throws InterruptedException, ExecutionException {
     var done = new AtomicBoolean();
@@ -153,7 +153,7 @@ class HashIndexTest {
           return bytes;
         });
     List<Arguments> cases = new ArrayList<>();
-    for (long memory : List.of(LITTLE_MAPPED, 32L << 20)) {
+    for (long memory : List.of(LITTLE_MEMORY, 32L << 20)) {
       for (boolean whileOpen : List.of(true, false)) {
         kinds.forEach((name, kind) -> cases.add(arguments(named(name, kind), memory, whileOpen)));
       }
@@ -179,18 +179,21 @@ class HashIndexTest {
       }
       Files.write(damaged, damage.apply(Files.readAllBytes(damaged)));
 
-      checkAll(whileOpen ? store : stores.open(folder));
+      if (whileOpen) {
+        checkAll(store); // What is in memory is sound, so only the next start may notice.
+        store.close();
+      }
+      checkAll(stores.open(folder));
 
       assertThat(damaged).doesNotExist();
     }
     assertThat(folder.resolve("scratch")).doesNotExist();
   }
 
-  /** A mapped page that the disk can't give is a signal, which compiled code reports late. */
   @Test
-  void aMappedFileThatVanishesUnderBusyReadersCostsThemNothing(@TempDir Path folder)
+  void aFileThatVanishesUnderBusyReadersCostsThemNothing(@TempDir Path folder)
       throws IOException, InterruptedException, ExecutionException {
-    try (RocksStores stores = stores(32 << 20);
+    try (RocksStores stores = stores(LITTLE_MEMORY);
         var threads = Executors.newCachedThreadPool()) {
       Store store = loaded(stores.open(folder));
       Path file = awaitListedFile(store, folder);

@@ -7,6 +7,7 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -22,9 +23,12 @@ import org.peerlog.value.Value;
  * facts of a value, whatever their relation, or the news that there are none. The file never
  * changes, and outlives the process. Safe for any thread.
  *
- * <p>As much of the file as the node's budget allows is mapped into memory, and the rest is read
- * with a system call. Either way a bin is first copied, and is believed only if that copy has the
- * right checksum. See {@link HashIndexLayout}.
+ * <p>As much of the file as the node's budget allows is read into memory outside the heap, and the
+ * rest is read with a system call. Either way a bin is first copied, and is believed only if that
+ * copy has the right checksum. See {@link HashIndexLayout}.
+ *
+ * <p>The file is not mapped. The JVM reports a page that the disk can't give by an error in
+ * whatever code runs later, and a page that hangs holds up every thread at the next safepoint.
  */
 public final class HashIndex implements AutoCloseable {
   private static final ValueLayout.OfLong POSITION =
@@ -34,6 +38,7 @@ public final class HashIndex implements AutoCloseable {
   static final int MOST_BIN_BYTES = 16 << 20;
 
   private static final int CACHE_LINE_BYTES = 64;
+  private static final int PIECE_BYTES = 256 << 10;
 
   /** The facts of one leading value in all of a file's indexes. */
   public static final class KeyRecord {
@@ -75,7 +80,10 @@ public final class HashIndex implements AutoCloseable {
   private final ReadResources node;
   private final FileChannel channel;
   private final Arena arena = Arena.ofShared();
-  private final MemorySegment mapped;
+  private final long reservedBytes;
+
+  /** The start of the file, once it has been {@linkplain #load loaded}. */
+  private volatile MemorySegment loaded = MemorySegment.NULL;
 
   /** A bit for each of its indexes whose id is below 64. */
   private final long lowIndexes;
@@ -87,19 +95,13 @@ public final class HashIndex implements AutoCloseable {
             .mapToLong(id -> id < Long.SIZE ? 1L << id : 0)
             .reduce(0, (some, more) -> some | more);
     this.node = node;
-    this.channel = FileChannel.open(folder.resolve(layout.fileName()));
-    long bytes =
-        node.reserveMapping(HashIndexLayout.directoryBytes(layout.bins()), layout.fileBytes());
-    try {
-      if (channel.size() != layout.fileBytes()) {
-        throw new IOException("the file has the wrong length");
-      }
-      this.mapped = channel.map(FileChannel.MapMode.READ_ONLY, 0, bytes, arena);
-    } catch (IOException e) {
-      node.releaseMapping(bytes);
-      channel.close();
-      throw e;
+    Path file = folder.resolve(layout.fileName());
+    if (Files.size(file) != layout.fileBytes()) {
+      throw new IOException("the file has the wrong length");
     }
+    this.channel = FileChannel.open(file);
+    this.reservedBytes =
+        node.reserveForFile(HashIndexLayout.directoryBytes(layout.bins()), layout.fileBytes());
   }
 
   HashIndexLayout layout() {
@@ -124,8 +126,8 @@ public final class HashIndex implements AutoCloseable {
     byte[] bin;
     try {
       bin = readBin(HashIndexLayout.partOf(valueHash, layout.bins()));
-    } catch (IllegalStateException | InternalError e) {
-      throw new IOException("the mapped file is closed, or the disk can't give it", e);
+    } catch (IllegalStateException e) {
+      throw new IOException("the file is closed", e);
     }
     for (var in = new ByteReader(bin, 0, bin.length - Integer.BYTES); in.remaining() > 0; ) {
       int keyLength = in.getInt();
@@ -142,42 +144,69 @@ public final class HashIndex implements AutoCloseable {
 
   /** See {@link org.peerlog.store.Snapshot#prefetch}. */
   long prefetch(int valueHash, boolean isSecondStep) {
+    MemorySegment start = loaded;
+    if (start.byteSize() == 0) {
+      return 0;
+    }
     try {
-      long from = mapped.getAtIndex(POSITION, HashIndexLayout.partOf(valueHash, layout.bins()));
-      return isSecondStep && from >= 0 && from < mapped.byteSize() - 2 * CACHE_LINE_BYTES
-          ? (long) mapped.get(ValueLayout.JAVA_BYTE, from)
-              + mapped.get(ValueLayout.JAVA_BYTE, from + CACHE_LINE_BYTES)
-              + mapped.get(ValueLayout.JAVA_BYTE, from + 2 * CACHE_LINE_BYTES)
+      long from = start.getAtIndex(POSITION, HashIndexLayout.partOf(valueHash, layout.bins()));
+      return isSecondStep && from >= 0 && from < start.byteSize() - 2 * CACHE_LINE_BYTES
+          ? (long) start.get(ValueLayout.JAVA_BYTE, from)
+              + start.get(ValueLayout.JAVA_BYTE, from + CACHE_LINE_BYTES)
+              + start.get(ValueLayout.JAVA_BYTE, from + 2 * CACHE_LINE_BYTES)
           : from;
-    } catch (IllegalStateException | InternalError _) {
-      return 0; // A lookup will notice.
+    } catch (IllegalStateException _) {
+      return 0; // It has been closed.
     }
   }
 
-  /** Brings the file into the page cache, far sooner than lookups would, a page at a time. */
-  void readThrough() {
-    var piece = ByteBuffer.allocate(1 << 20);
+  /**
+   * Reads the start of the file into memory, and the rest into the page cache, far sooner than
+   * lookups would. Call it once. Lookups need not wait for it.
+   */
+  void load() throws IOException {
+    var piece = ByteBuffer.allocate(PIECE_BYTES);
     try {
-      for (long at = 0; channel.read(piece.clear(), at) > 0; ) {
-        at += piece.position();
+      MemorySegment start = arena.allocate(reservedBytes, Long.BYTES);
+      for (long at = 0; at < reservedBytes; at += PIECE_BYTES) {
+        readFully(
+            channel, piece.clear().limit((int) Math.min(PIECE_BYTES, reservedBytes - at)), at);
+        MemorySegment.copy(piece.array(), 0, start, ValueLayout.JAVA_BYTE, at, piece.limit());
       }
-    } catch (IOException _) {
-      // It has been closed, or a lookup will find the damage.
+      loaded = start;
+    } catch (IllegalStateException e) {
+      throw new IOException("the file is closed", e);
     }
+    for (long at = reservedBytes; channel.read(piece.clear(), at) > 0; ) {
+      at += piece.position();
+    }
+  }
+
+  private long startOfBin(int number) throws IOException {
+    MemorySegment start = loaded;
+    return start.byteSize() > 0
+        ? start.getAtIndex(POSITION, number)
+        : ByteBuffer.wrap(read((long) Long.BYTES * number, Long.BYTES)).getLong();
+  }
+
+  private byte[] read(long from, int length) throws IOException {
+    var bytes = new byte[length];
+    MemorySegment start = loaded;
+    if (from + length <= start.byteSize()) {
+      MemorySegment.copy(start, ValueLayout.JAVA_BYTE, from, bytes, 0, length);
+    } else {
+      readFully(channel, ByteBuffer.wrap(bytes), from);
+    }
+    return bytes;
   }
 
   private byte[] readBin(int number) throws IOException {
-    long from = mapped.getAtIndex(POSITION, number);
-    long to = mapped.getAtIndex(POSITION, number + 1L);
+    long from = startOfBin(number);
+    long to = startOfBin(number + 1);
     if (from < 0 || to < from || to - from < Integer.BYTES || to - from > MOST_BIN_BYTES) {
       throw new IOException("the directory is damaged at bin " + number);
     }
-    var bin = new byte[(int) (to - from)];
-    if (to <= mapped.byteSize()) {
-      MemorySegment.copy(mapped, ValueLayout.JAVA_BYTE, from, bin, 0, bin.length);
-    } else {
-      readFully(channel, ByteBuffer.wrap(bin), from);
-    }
+    byte[] bin = read(from, (int) (to - from));
     int end = bin.length - Integer.BYTES;
     if (ByteBuffer.wrap(bin).getInt(end)
         != HashIndexLayout.checksum(layout.id(), number, bin, 0, end)) {
@@ -200,7 +229,7 @@ public final class HashIndex implements AutoCloseable {
   @Override
   public void close() {
     arena.close();
-    node.releaseMapping(mapped.byteSize());
+    node.releaseFromFile(reservedBytes);
     try {
       channel.close();
     } catch (IOException _) {

@@ -86,7 +86,7 @@ public final class HashIndexes {
         }
       }
     }
-    files.forEach(file -> node.inBackground(file.layout().fileBytes(), file::readThrough));
+    files.forEach(file -> node.inBackground(file.layout().fileBytes(), () -> load(file)));
     try (Stream<Path> found = Files.isDirectory(folder) ? Files.list(folder) : Stream.of()) {
       found
           .filter(file -> layouts().stream().noneMatch(kept -> file.endsWith(kept.fileName())))
@@ -229,7 +229,7 @@ public final class HashIndexes {
           HashIndexWriter.write(
               database, indexes(ids, version), version, storedBytes, folder, node.directoryBytes());
       delete(old -> !Collections.disjoint(old.layout().indexes(), ids));
-      if (!open(layout)) {
+      if (!(open(layout) instanceof HashIndex file) || !load(file)) {
         return false;
       }
       byte[] listing = HashIndexLayout.encode(layouts());
@@ -249,19 +249,29 @@ public final class HashIndexes {
     return files.stream().map(HashIndex::layout).toList();
   }
 
-  /** Deletes the file if it can't be opened, or is no longer wanted. */
-  private synchronized boolean open(HashIndexLayout layout) {
+  private boolean load(HashIndex file) {
+    try {
+      file.load();
+      return true;
+    } catch (IOException e) {
+      failed(file, e);
+      return false;
+    }
+  }
+
+  /** Deletes the file, and returns null, if it can't be opened or is no longer wanted. */
+  private synchronized @Nullable HashIndex open(HashIndexLayout layout) {
     try {
       if (!closed) {
         files.add(new HashIndex(layout, folder, node));
         publish();
-        return true;
+        return files.getLast();
       }
     } catch (IOException e) {
       LOG.warn("a file in {} can't be opened, and will be built again: {}", folder, e.toString());
     }
     StoreFolder.deleteScratch(folder.resolve(layout.fileName()));
-    return false;
+    return null;
   }
 
   private synchronized boolean delete(Predicate<HashIndex> isUnwanted) {

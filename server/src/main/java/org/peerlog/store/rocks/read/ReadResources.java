@@ -23,7 +23,7 @@ public final class ReadResources implements AutoCloseable {
   private final IntSupplier openCopies;
   private final Cache<ScanCache.Key, Scan> scans;
   private final AtomicLong copyNumbers = new AtomicLong();
-  private long mappedBytes;
+  private long loadedBytes;
   private volatile long lastLoadNanos = System.nanoTime();
 
   private final ExecutorService smallBuilds =
@@ -47,7 +47,7 @@ public final class ReadResources implements AutoCloseable {
     return heapBytes() / 2 / Math.max(1, openCopies.getAsInt());
   }
 
-  /** How much of one {@link HashIndex} may be directory, which is always mapped. */
+  /** How much of one {@link HashIndex} may be directory, which is always in memory. */
   long directoryBytes() {
     return 1 + settings.memoryBytes() / 8 / Math.max(1, openCopies.getAsInt());
   }
@@ -72,18 +72,15 @@ public final class ReadResources implements AutoCloseable {
     return copyNumbers.incrementAndGet();
   }
 
-  /**
-   * Says how much of a file may be mapped. Mapped pages count as the process's resident memory, so
-   * they have a budget.
-   */
-  synchronized long reserveMapping(long leastBytes, long mostBytes) {
-    long bytes = Math.clamp(settings.memoryBytes() / 2 - mappedBytes, leastBytes, mostBytes);
-    mappedBytes += bytes;
+  /** Says how much of a file may be kept in memory. */
+  synchronized long reserveForFile(long leastBytes, long mostBytes) {
+    long bytes = Math.clamp(settings.memoryBytes() / 2 - loadedBytes, leastBytes, mostBytes);
+    loadedBytes += bytes;
     return bytes;
   }
 
-  synchronized void releaseMapping(long bytes) {
-    mappedBytes -= bytes;
+  synchronized void releaseFromFile(long bytes) {
+    loadedBytes -= bytes;
   }
 
   /**
