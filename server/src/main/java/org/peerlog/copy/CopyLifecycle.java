@@ -1,11 +1,15 @@
 package org.peerlog.copy;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.process.Failures;
+import org.peerlog.process.OpenFiles;
 import org.peerlog.replication.CopyState;
 import org.peerlog.replication.Replicator;
+import org.peerlog.store.DiskReserve;
 import org.peerlog.store.Store;
 import org.peerlog.store.StoreDamagedException;
 import org.peerlog.store.StoreFailedException;
@@ -14,18 +18,21 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Opens one copy's store and starts its {@link Replicator}, does so again after damage or a
- * shortage of files, and closes them. Confined to the copy's mailbox, but for {@link #store}.
+ * shortage of files or space, and closes them. Confined to the copy's mailbox, but for {@link
+ * #store}.
  */
 final class CopyLifecycle {
   private static final Logger LOG = LoggerFactory.getLogger(HostedCopy.class);
 
-  /** A disk that keeps losing what it has confirmed is no second copy. */
+  /** A disk that keeps losing what it has confirmed is no second copy, so further rebuilds wait. */
   private static final int MOST_REBUILDS = 10;
+
+  private static final Duration REBUILD_PAUSE = Duration.ofMinutes(10);
 
   /** A store that keeps failing may have damage that no check finds, and is rebuilt instead. */
   private static final int MOST_SALVAGES = 10;
 
-  private static final long REOPEN_SECONDS = 1;
+  private static final Duration REOPEN_PAUSE = Duration.ofSeconds(1);
 
   private final HostedCopy copy;
   private final CopyResources node;
@@ -133,6 +140,7 @@ final class CopyLifecycle {
         rebuild(folder, running.knownVersion());
       } else {
         copy.publishStop(failure.getMessage() + ", once too often; replace the disk");
+        after(REBUILD_PAUSE, _ -> rebuild(folder, running.knownVersion()));
       }
     }
   }
@@ -165,27 +173,47 @@ final class CopyLifecycle {
     }
   }
 
+  /** Whether a copy that has stopped for this reason may start again with no operator. */
+  static boolean mayPass(String reason) {
+    return OpenFiles.isShortage(reason) || DiskReserve.isExhausted(reason);
+  }
+
   /**
-   * A file that could not be opened says nothing against the disk, and no sync has failed. So the
-   * copy does what a restart of its node would: it opens its store afresh, and seeks its partner.
+   * A shortage says nothing against the disk. So the copy does what a restart of its node would: it
+   * opens its store afresh, and seeks its partner.
    */
   void reopenSoon() {
     if (isReopening || home == null) {
       return;
     }
+    boolean needsRoom = DiskReserve.isExhausted(copy.published().reason());
+    after(
+        REOPEN_PAUSE,
+        folder -> {
+          if (needsRoom && !DiskReserve.WRITE.allows(folder, 0)) {
+            reopenSoon();
+          } else {
+            open(folder, /* mayRebuild= */ true);
+          }
+        });
+    closeStore(copy.published().reason());
+  }
+
+  private void after(Duration pause, Consumer<Path> reopen) {
     isReopening = true;
-    Runnable reopen =
+    Runnable step =
         () -> {
           isReopening = false;
           if (home != null) {
-            open(home, /* mayRebuild= */ true);
+            reopen.accept(home);
           }
         };
     var _ =
         node.timer()
             .schedule(
-                Failures.guarded(() -> mailbox.post(reopen)), REOPEN_SECONDS, TimeUnit.SECONDS);
-    closeStore(copy.published().reason());
+                Failures.guarded(() -> mailbox.post(step)),
+                pause.toMillis(),
+                TimeUnit.MILLISECONDS);
   }
 
   /** Our own invariant broke, which leaves no state that can be trusted. */

@@ -7,8 +7,9 @@ import org.peerlog.store.Part;
 import org.peerlog.value.MalformedException;
 
 /**
- * A write that has {@link Part parts}, on its way to both stores. They apply its parts at the same
- * time, and only a few are unconfirmed, so memory is bounded at both ends and on the link.
+ * A write that has {@link Part parts}, or a large entry, on its way to both stores. They apply its
+ * parts at the same time, and only a few are unconfirmed, so memory is bounded at both ends. Each
+ * frame also waits for {@linkplain WriteWindows room on the link}.
  *
  * <p>Invariant: its entry is logged only once both have applied every part. Until then the end of
  * the reconciliation undoes it at both; from then on it is a write like any other.
@@ -16,14 +17,14 @@ import org.peerlog.value.MalformedException;
 final class LargeWrite {
   private final Entry entry;
   private final Iterator<byte[]> parts;
-  private final int window;
+  private final ReplicationLimits limits;
   private long sent;
   private long taken;
 
-  LargeWrite(Entry entry, Iterator<byte[]> parts, int window) {
+  LargeWrite(Entry entry, Iterator<byte[]> parts, ReplicationLimits limits) {
     this.entry = entry;
     this.parts = parts;
-    this.window = window;
+    this.limits = limits;
   }
 
   Entry entry() {
@@ -34,9 +35,14 @@ final class LargeWrite {
     return parts.hasNext();
   }
 
+  /** About the most that its next frame takes. */
+  long nextBytes() {
+    return hasMoreParts() ? 2L * limits.frameBytes() : entry.payload().length;
+  }
+
   /** Whether its next part, or else its entry, may go now. */
   boolean canGoOn() {
-    return sent - taken < (hasMoreParts() ? window : 1);
+    return sent - taken < (hasMoreParts() ? limits.catchUpFrames() : 1);
   }
 
   /**

@@ -2,15 +2,18 @@ package org.peerlog.replication;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.error.InvalidException;
 import org.peerlog.store.ConflictException;
 import org.peerlog.store.Entry;
+import org.peerlog.store.NoRoomException;
 import org.peerlog.store.Part;
 import org.peerlog.store.StaleException;
 import org.peerlog.store.Store;
@@ -25,6 +28,8 @@ import org.peerlog.store.Write;
  * goes for a refusal too: a client takes a conflict to mean that its earlier attempt was saved.
  */
 final class Pipeline {
+  private static final int LARGE_ENTRY_BYTES = 256 << 10;
+
   private record Queued(Write write, Receipt receipt) {}
 
   private record Decided(
@@ -81,9 +86,9 @@ final class Pipeline {
     return large != null;
   }
 
-  boolean canCommit() {
+  boolean canCommit(Predicate<LargeWrite> hasRoomOnLinks) {
     if (large != null) {
-      return large.canGoOn();
+      return large.canGoOn() && hasRoomOnLinks.test(large);
     }
     return isNextReady() && unconfirmedBytes < limits.unconfirmedBytes();
   }
@@ -137,7 +142,9 @@ final class Pipeline {
       try {
         Entry entry = addMac.apply(store.prepare(next.write, epoch));
         if (next.write instanceof Write.Difference difference && hasParts(difference)) {
-          large = new LargeWrite(entry, difference.parts(), limits.catchUpFrames());
+          large = new LargeWrite(entry, difference.parts(), limits);
+        } else if (entry.payload().length > LARGE_ENTRY_BYTES) {
+          large = new LargeWrite(entry, Collections.emptyIterator(), limits);
         } else {
           group.add(entry);
         }
@@ -145,7 +152,7 @@ final class Pipeline {
         unconfirmedBytes += entry.payload().length;
         boolean isRules = next.write instanceof Write.Rules;
         decided.add(new Decided(version, entry.payload().length, isRules, next.receipt, null));
-      } catch (InvalidException | ConflictException | StaleException refusal) {
+      } catch (InvalidException | ConflictException | StaleException | NoRoomException refusal) {
         decided.add(new Decided(version, 0, false, next.receipt, refusal));
       }
       queued.remove();

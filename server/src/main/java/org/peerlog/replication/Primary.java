@@ -48,6 +48,7 @@ final class Primary extends Replicator {
   private static final int MOST_CLAIMED_SKIPS = 10;
 
   private final Pipeline pipeline;
+  private final WriteWindows windows;
   private final Forgetting forgetting;
 
   /** The reconciliations that are sent every write. */
@@ -73,6 +74,7 @@ final class Primary extends Replicator {
   Primary(Text peer, Store store, ReplicatorHost host, ReplicationLimits limits) {
     super(peer, CopyRole.PRIMARY, store, host, limits);
     pipeline = new Pipeline(store, limits, this::later, this::addMac);
+    windows = new WriteWindows(host);
     forgetting = new Forgetting(store, memory, host, this::broadcast, this::later);
   }
 
@@ -107,6 +109,7 @@ final class Primary extends Replicator {
           shown(current, version);
       case ReplicationMessage.PartTaken(long index) when current.phase == Phase.OPEN -> {
         current.backlog.partTaken(index);
+        windows.partTaken(current.partner.node);
         countTakenParts();
       }
       // Of the last frames of its catch-up, which the opening did not wait for.
@@ -200,6 +203,7 @@ final class Primary extends Replicator {
     }
     current.reached(end);
     current.backlog.confirmed(end.version());
+    windows.confirmed(current.partner.node, end.version());
     showIfNew(end.version());
     if (following.size() > 1) {
       Reconciliation other = following.get(1 - following.indexOf(current));
@@ -247,6 +251,7 @@ final class Primary extends Replicator {
   }
 
   private void broadcast(ReplicationMessage message) {
+    windows.sent(message);
     for (Reconciliation each : following) {
       each.backlog.sent(message);
       send(each, message);
@@ -518,7 +523,7 @@ final class Primary extends Replicator {
 
   @Override
   boolean hasBacklog() {
-    return hasShownInEpoch && pipeline.canCommit();
+    return hasShownInEpoch && pipeline.canCommit(large -> windows.tryTake(large, following));
   }
 
   @Override
@@ -576,6 +581,7 @@ final class Primary extends Replicator {
     ended.partner.failedReconciliations++;
     isVouchedFor = false;
     following.remove(ended);
+    windows.close(ended.partner.node);
     if (isInEpoch()) {
       countTakenParts();
     } else {

@@ -73,13 +73,17 @@ class BadDiskIT {
     Path trigger = Files.createFile(Path.of(node.data() + "." + fault));
     expectRefusal(ledger, rows);
     awaitStopped(bad, reason);
-    Files.delete(trigger);
+    if (!fault.equals("full")) { // With room, the copy would start again.
+      Files.delete(trigger);
+    }
     expectRefusal(ledger, Ledger.SMALL); // A sync that works now says nothing of the one before.
     assertThat(ledger.check(copy(1 - bad))).isTrue();
     assertThat(ledger.check(copy(bad))).as("a stopped copy answers").isFalse();
 
     cluster.node(1 - bad).wipe(); // So all that was acknowledged must be on the disk that failed.
-    node.kill();
+    if (!Files.deleteIfExists(trigger)) {
+      node.kill();
+    }
     recover(ledger);
   }
 

@@ -20,6 +20,7 @@ import org.peerlog.language.error.Span;
 import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.replication.UnavailableException;
 import org.peerlog.store.ConflictException;
+import org.peerlog.store.NoRoomException;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.UnreadableException;
 import org.slf4j.Logger;
@@ -131,6 +132,7 @@ public final class Refusal extends RuntimeException {
           new Refusal(409, "conflict", e.getMessage()).with("version", e.newest());
       case UnavailableException _, UnreadableException _, StoreFailedException _ ->
           unavailable(failure.getMessage());
+      case NoRoomException e -> unavailable("the write was not saved: " + e.getMessage());
       case RejectedExecutionException _ -> stopping();
       default -> {
         LOG.error("a request failed", failure);

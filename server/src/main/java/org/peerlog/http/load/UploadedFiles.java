@@ -22,7 +22,7 @@ import org.peerlog.feed.csv.FeedFiles;
 import org.peerlog.feed.csv.Input;
 import org.peerlog.http.exchange.Refusal;
 import org.peerlog.memory.MemoryAccount;
-import org.peerlog.store.load.ScratchFile;
+import org.peerlog.store.DiskReserve;
 
 /**
  * The parts of a {@code multipart/form-data} body, each in a temporary file until this is closed.
@@ -108,7 +108,7 @@ final class UploadedFiles implements Closeable {
       return new ProxyOutputStream(Files.newOutputStream(file)) {
         @Override
         protected void beforeWrite(int bytes) {
-          ScratchFile.requireRoom(folder, bytes);
+          DiskReserve.BULK.require(folder, bytes);
         }
 
         @Override

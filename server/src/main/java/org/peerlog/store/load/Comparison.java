@@ -143,9 +143,8 @@ public final class Comparison {
           parts.add(shape, /* added= */ true, difference.added);
         });
     boolean isLarge = parts.bytesToSave() > space.limits().entryBytes();
-    if (isLarge) {
-      space.file().requireRoom(parts.indexBytes());
-    }
+    // As much again is for the log, or for undoing parts.
+    space.file().requireRoom(2 * parts.indexBytes());
     // The bytes of some rows are at most an eighth of what it takes to save them.
     long heldBytes = (isLarge ? space.limits().partBytes() : parts.bytesToSave()) / 8;
     space.holdForWrite(COPIES_OF_AN_ENTRY * heldBytes);

@@ -14,18 +14,16 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.store.DiskReserve;
 import org.peerlog.value.ByteWriter;
 
 /**
  * One load's temporary file, of blocks with checksums. One thread appends, and any may read. Every
- * failure is an {@link UncheckedIOException}. The first few blocks stay in memory, so that a small
- * write makes no file.
+ * failure of the disk is an {@link UncheckedIOException}. The first few blocks stay in memory, so
+ * that a small write makes no file.
  */
 public final class ScratchFile implements AutoCloseable {
-  /** A load gives up before it fills the disk, which would stop every store on it. */
-  private static final long LEAST_FREE_BYTES = 128 << 20;
-
-  private static final long BYTES_BETWEEN_CHECKS = 8 << 20;
+  private static final long BYTES_BETWEEN_CHECKS = 1 << 20;
 
   private static final int MOST_KEPT_BYTES = 32 << 10;
 
@@ -39,7 +37,7 @@ public final class ScratchFile implements AutoCloseable {
   private volatile @Nullable FileChannel channel;
   private long keptBytes;
   private long size;
-  private long checkedSize;
+  private long allowedSize;
 
   ScratchFile(Path folder) {
     this.folder = folder;
@@ -62,9 +60,9 @@ public final class ScratchFile implements AutoCloseable {
     }
     var block = new Block(size, bytes.size(), checksum(bytes.array(), bytes.size()), null);
     try {
-      if (size - checkedSize > BYTES_BETWEEN_CHECKS) {
-        checkedSize = size;
-        requireRoom(0);
+      if (size + bytes.size() > allowedSize) {
+        allowedSize = size + bytes.size() + BYTES_BETWEEN_CHECKS;
+        DiskReserve.BULK.require(Files.createDirectories(folder), allowedSize - size);
       }
       for (var rest = ByteBuffer.wrap(bytes.array(), 0, bytes.size()); rest.hasRemaining(); ) {
         size += open().write(rest, size);
@@ -75,19 +73,10 @@ public final class ScratchFile implements AutoCloseable {
     return block;
   }
 
+  /** For saving the load. One that has needed no file counts as a small write. */
   void requireRoom(long bytes) {
-    try {
-      var _ = open(); // It makes the folder.
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    requireRoom(folder, bytes);
-  }
-
-  /** Throws unless the folder's disk can take so many more bytes. */
-  public static void requireRoom(Path folder, long bytes) {
-    if (folder.toFile().getUsableSpace() < LEAST_FREE_BYTES + bytes) {
-      throw new UncheckedIOException(new IOException("the disk is too full for it"));
+    if (channel != null) {
+      DiskReserve.BULK.require(folder, bytes);
     }
   }
 

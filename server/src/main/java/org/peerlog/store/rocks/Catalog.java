@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Arrays;
 import java.util.List;
+import org.peerlog.language.Program;
 import org.peerlog.language.ast.Declaration;
 import org.peerlog.store.Write;
 import org.peerlog.store.entry.FactRows;
@@ -98,6 +99,31 @@ final class Catalog {
         budget.build(() -> copy(source, index, shape, next.version(), budget));
       }
     }
+  }
+
+  /** About how much disk it takes to build the indexes that these rules add, and to merge them. */
+  long bytesToBuild(Program next) {
+    long bytes = 0;
+    for (String relation :
+        newest.indexes().stream().map(StoredIndex::relation).distinct().toList()) {
+      Declaration old = requireNonNull(FactRows.declaration(newest.program(), relation));
+      if (FactRows.declaration(next, relation) instanceof Declaration shape) {
+        boolean isWidened = shape.columns().size() != old.columns().size();
+        long added =
+            shape.indexes().stream()
+                .filter(index -> isWidened || !old.indexes().contains(index))
+                .count();
+        int source = newest.indexes(relation).getFirst().id();
+        bytes +=
+            added == 0
+                ? 0
+                : 2
+                    * added
+                    * database.bytesBetween(
+                        MetadataKeys.space(source), MetadataKeys.space(source + 1));
+      }
+    }
+    return bytes;
   }
 
   private void copy(

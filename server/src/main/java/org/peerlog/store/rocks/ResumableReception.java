@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.store.DiskReserve;
 import org.peerlog.store.Forgotten;
 import org.peerlog.store.Reception;
 import org.peerlog.store.StoreFailedException;
@@ -59,6 +60,7 @@ final class ResumableReception implements Reception {
 
   @Override
   public void take(byte[] piece) {
+    DiskReserve.BULK.require(Objects.requireNonNull(folder.getParent()), piece.length);
     run(
         () -> {
           if (records == null) {

@@ -9,6 +9,7 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.peerlog.language.Program;
 import org.peerlog.language.error.InvalidException;
+import org.peerlog.store.DiskReserve;
 import org.peerlog.store.Entry;
 import org.peerlog.store.Part;
 import org.peerlog.store.Snapshot;
@@ -41,6 +42,9 @@ import org.slf4j.LoggerFactory;
  * the effects of an {@link UnfinishedWrite} go ahead of their entry.
  */
 final class StoreState {
+  /** At the least, by {@link Write#bytesToSave}. */
+  private static final int MEMORY_FOR_A_STORED_BYTE = 4;
+
   private static final Logger LOG = LoggerFactory.getLogger(StoreState.class);
 
   /** About what the log spends on an entry, besides its payload. */
@@ -66,6 +70,7 @@ final class StoreState {
   private final HashIndexes hashIndexes;
   private final ScanCache scans;
   private WrittenKeys keysOfParts = new WrittenKeys();
+  private long bytesOfParts;
   private volatile Progress progress;
   private volatile long logKeptAfter = Long.MAX_VALUE;
 
@@ -268,11 +273,13 @@ final class StoreState {
 
   /**
    * The memory that it takes to save each entry, or {@link #RULES}. It decodes them all before any
-   * is saved, so that a malformed one changes nothing, and keeps none, since each may be large.
+   * is saved, so that one that is malformed or has no room changes nothing, and keeps none, since
+   * each may be large.
    */
   private long[] weigh(List<Entry> entries) {
     var weights = new long[entries.size()];
     Program program = catalog.newest().program();
+    long diskBytes = 0;
     for (int i = 0; i < weights.length; i++) {
       Entry entry = entries.get(i);
       long version = progress.lastVersion() + i;
@@ -281,8 +288,12 @@ final class StoreState {
         case Change.Rules(var next) -> {
           program = next;
           weights[i] = RULES;
+          diskBytes += catalog.bytesToBuild(next);
         }
-        case Change.Facts facts -> weights[i] = facts.bytesToSave(program);
+        case Change.Facts facts -> {
+          weights[i] = facts.bytesToSave(program);
+          diskBytes += weights[i] / MEMORY_FOR_A_STORED_BYTE;
+        }
         case Change.Parts _ -> throw new MalformedException("an entry came without its parts");
       }
       if (weights[i] > budget.heaviestEntryBytes()) {
@@ -292,6 +303,9 @@ final class StoreState {
                     + " that much heap")
                 .formatted(entry.version(), weights[i] >> 20));
       }
+    }
+    if (!entries.isEmpty()) {
+      database.requireRoom(DiskReserve.WRITE, diskBytes);
     }
     return weights;
   }
@@ -353,7 +367,17 @@ final class StoreState {
     if (part.index() == 0) {
       dropParts();
       keysOfParts = new WrittenKeys();
+      bytesOfParts = 0;
     }
+    int indexes =
+        facts.parts().stream()
+            .mapToInt(rows -> schema.indexes(rows.relation()).size())
+            .max()
+            .orElse(0);
+    long bytes = (long) indexes * part.payload().length;
+    // Undoing parts takes up to as much room again, before it frees any.
+    database.requireRoom(DiskReserve.BULK, bytesOfParts + bytes);
+    bytesOfParts += bytes;
     var _ = addKeys(keysOfParts, facts, schema);
     hashIndexes.wroteMuch();
     budget.run(

@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.store.DiskReserve;
 import org.peerlog.store.StoreFailedException;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
@@ -195,6 +196,12 @@ public final class Database implements AutoCloseable {
       TableCheck.runOnFacts(this);
       throw itsHealth.stop(e);
     }
+  }
+
+  /** See {@link DiskReserve#require}. */
+  public void requireRoom(DiskReserve reserve, long bytes) {
+    checkOpen();
+    reserve.require(folder, bytes);
   }
 
   public boolean hasSoundManifest() {

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.process.OpenFiles;
+import org.peerlog.store.DiskReserve;
 import org.peerlog.store.StoreDamagedException;
 import org.peerlog.store.StoreFailedException;
 import org.rocksdb.RocksDBException;
@@ -91,8 +92,8 @@ public final class StoreHealth {
 
   private static String advice(Exception cause) {
     String message = String.valueOf(cause.getMessage());
-    if (message.contains("No space left") || message.contains("quota exceeded")) {
-      return "has stopped because the disk is full; free some space, and restart the node";
+    if (DiskReserve.isExhausted(message)) {
+      return "has stopped because the disk is full; free some space, and it starts again";
     }
     if (OpenFiles.isShortage(message)) {
       return "has stopped until a file can be opened again; raise the limit on open files";
