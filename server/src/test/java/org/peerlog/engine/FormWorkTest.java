@@ -1,15 +1,28 @@
 package org.peerlog.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 import static org.peerlog.engine.Forms.RULES;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.peerlog.engine.api.Verdict;
+import org.peerlog.form.BillShape;
+import org.peerlog.form.Findings;
 import org.peerlog.form.Summary;
 import org.peerlog.memory.Fuel;
+import org.peerlog.value.Value;
 
 /** The work of making a form's rows, as counted in fuel, grows only as fast as its bills. */
 class FormWorkTest {
@@ -56,6 +69,76 @@ class FormWorkTest {
             summary -> assertThat(summary.cursor(List.of()).hasNext()).isTrue(),
             "portfolio");
     assertThat(first).isLessThan(steps(rules, FormWorkTest::allRows, "portfolio") / 3);
+  }
+
+  @ParameterizedTest
+  @MethodSource("formsAndShapes")
+  void tenTimesTheBillTakesAboutTenTimesTheWorkAndMemory(
+      String form, BillShape shape, boolean isCertified) {
+    Map<String, Long> small = costs(form, shape, isCertified, 100);
+    costs(form, shape, isCertified, 1000)
+        .forEach(
+            (kind, cost) -> assertThat(cost).as(kind).isLessThanOrEqualTo(20 * small.get(kind)));
+  }
+
+  static Stream<Arguments> formsAndShapes() {
+    return Stream.of(
+            "upstream part top",
+            "where-used part leaf maker a",
+            "expiring part top days 3650",
+            "quantities part top",
+            "portfolio",
+            "portfolio-expiring days 3650")
+        .flatMap(
+            form ->
+                Stream.of(BillShape.values())
+                    .flatMap(
+                        shape ->
+                            Stream.of(
+                                arguments(form, shape, true), arguments(form, shape, false))));
+  }
+
+  private static Map<String, Long> costs(
+      String form, BillShape shape, boolean isCertified, int size) {
+    var forms = new Forms(RULES + bill(shape, size) + (isCertified ? SITE : ""));
+    String[] words = form.split(" ", -1);
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long allocated = threads.getCurrentThreadAllocatedBytes();
+    Forms.Filled filled =
+        forms.fill(forms.form(words[0], Arrays.copyOfRange(words, 1, words.length)));
+    Verdict verdict = filled.answer().verdict();
+    var fuel = new AtomicLong();
+    Fuel.runPaidBy((steps, _) -> fuel.addAndGet(steps), () -> allRows(filled.summary()));
+    assertThat(verdict.missing()).isEmpty();
+    return Map.of(
+        "tuples shipped", verdict.stats().tuplesShipped(),
+        "the summary's fuel", fuel.get(),
+        "bytes allocated", threads.getCurrentThreadAllocatedBytes() - allocated);
+  }
+
+  /** Only by spending fuel does a proof hand on its core, or end at a deadline or a hang-up. */
+  @Test
+  void theGroundsOfAPortfoliosRowAreFoundWithFuelInProportion() {
+    assertThat(stepsToGrounds(1000)).isBetween(1000L, 20 * stepsToGrounds(100));
+  }
+
+  private static long stepsToGrounds(int size) {
+    String rules = SITE + bill(BillShape.HUB, size);
+    var forms = new Forms(RULES + rules);
+    Value[] row =
+        forms.fill(forms.form("portfolio")).summary().rows(List.of()).findFirst().orElseThrow();
+    return steps(
+        rules,
+        summary -> assertThat(((Findings) summary).grounds(row, List.of())).contains("leaf"),
+        "portfolio");
+  }
+
+  private static String bill(BillShape shape, int size) {
+    var text = new StringBuilder("part(P) :- bom(P, _, _, _).");
+    shape
+        .lines(size)
+        .forEach(line -> text.append("bom(%s, %s, a, 1).".formatted(line.assembly(), line.part())));
+    return text.toString();
   }
 
   private static void assertLinear(IntFunction<String> rules, String form, String... parameters) {

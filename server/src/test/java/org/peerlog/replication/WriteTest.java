@@ -3,9 +3,12 @@ package org.peerlog.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerlog.replication.Pair.latest;
 
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.peerlog.store.ConflictException;
+import org.peerlog.store.NoRoomException;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 import org.peerlog.store.StoreFailedException;
@@ -153,6 +156,59 @@ class WriteTest {
     }
     pair.settle();
     assertThat(outcome).isCompletedWithValue(1L);
+  }
+
+  @Test
+  void aReplicaWithNoRoomRefusesALargeWriteAndTakesWritesAgainOnceItHasRoom() {
+    pair.save("a");
+    var isFull = new AtomicBoolean(true);
+    pair.replica.diskHazard =
+        () -> {
+          if (isFull.getAndSet(false)) {
+            throw new NoRoomException("the disk is too full");
+          }
+        };
+    var outcome = pair.send(SimulatedStore.largeWrite("b", 3, OptionalLong.empty()));
+    pair.runUntil(outcome::isDone);
+
+    assertThat(outcome.exceptionNow()).hasMessage("the other copy left: the disk is too full");
+    assertThat(latest(pair.replica)).containsExactly("a");
+    for (int tick = 0; tick < 100; tick++) {
+      pair.primary.tick(1);
+      pair.replica.tick(1);
+      pair.primary.flush();
+      pair.replica.flush();
+      pair.settle();
+    }
+    pair.save("c");
+    assertThat(latest(pair.replica)).containsExactly("a", "c");
+  }
+
+  @Test
+  void aPartWaitsForRoomOnTheLinkThatAllCopiesShare() {
+    pair.primary.windowBytes = 1;
+    var outcome = pair.send(SimulatedStore.largeWrite("b", 5, OptionalLong.empty()));
+    for (int turn = 0; turn < 10; turn++) {
+      pair.primary.flush();
+    }
+    assertThat(pair.primary.inFlight).hasSize(1);
+
+    pair.settle();
+    assertThat(outcome).isCompletedWithValue(1L);
+  }
+
+  @Test
+  void aLargeEntryWaitsForRoomOnTheLinkThatAllCopiesShare() {
+    pair.primary.windowBytes = 1;
+    var _ = pair.send("a".repeat(300_000));
+    var second = pair.send("b".repeat(300_000));
+    for (int turn = 0; turn < 10; turn++) {
+      pair.primary.flush();
+    }
+    assertThat(pair.primary.inFlight).hasSize(1);
+
+    pair.settle();
+    assertThat(second).isCompletedWithValue(2L);
   }
 
   @Test
