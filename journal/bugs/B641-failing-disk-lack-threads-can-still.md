@@ -1,10 +1,8 @@
 # B641: a failing disk or a lack of threads can still hang or kill a node
 
-- Status: open
+- Status: mended
 - Promises: P10, P35, P44
-- Tests: none
-- Kind: crash
-- Symptom: A failing disk or a lack of threads can still hang or kill a node.
+- Tests: AnswerStreamTest, SpillFilesTest, ArchitectureTest
 
 ## How it showed
 
@@ -15,3 +13,9 @@ Not yet shown. The HTTP loop reads spilled rows through a mapping, so a hung dis
 ## Cause
 
 Fix: read spills off the loop, with `pread`; treat `InternalError` on a worker as that query's failure; take signals on a thread that already runs.
+
+## Fix
+
+[No file is mapped](../no-mappings.md). A spill that can't be read ends its own request, with 429 or `limit`. One thread reads spilled rows back for the event loops, so a hung disk holds up only answers that have spilled, and those end at their deadline.
+
+The lost signal has another cause, and is [B1390](B1390-signal-is-lost-without-threads.md).

@@ -1,10 +1,8 @@
 # B743: an upload of under 4 MB is not checked for room, fills the disk and stops the primary
 
-- Status: open
+- Status: mended
 - Promises: P118
 - Tests: storage/upload_fills_the_disk.py
-- Kind: operations
-- Symptom: An upload of under 4 MB is not checked for room, fills the disk and stops the primary.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ The primary's disk has 10 MiB free. Upload 3.5 MB. Expected: 503, and the copy s
 ## Cause
 
 ScratchFile.java:47 first looks at the disk after 8 MiB of scratch, and Comparison.java:171 only if the write is large. Check in `toWrite` always, and count the log's copy too.
+
+## Fix
+
+See [the reserve](../disk-reserve.md). An upload that needs a temporary file is checked for room with each mebibyte of that, and again before it is saved. Every write is checked when it is prepared.

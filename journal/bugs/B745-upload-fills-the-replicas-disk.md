@@ -1,10 +1,8 @@
 # B745: an upload fills the replica's disk, and stops that copy
 
-- Status: open
+- Status: mended
 - Promises: P118
-- Tests: storage/upload_fills_the_replicas_disk.py
-- Kind: operations
-- Symptom: An upload fills the replica's disk, and stops that copy.
+- Tests: WriteTest, storage/upload_fills_the_replicas_disk.py
 
 ## How it showed
 
@@ -15,3 +13,7 @@ The replica's node has 150 MiB free. Upload 100 MB to a relation with two indexe
 ## Cause
 
 only the primary's disk is checked (Comparison.java:172). Replica.java:51 applies parts unchecked. Let a replica leave, with that reason, before a part would take its reserve. Index builds check neither disk.
+
+## Fix
+
+See [the reserve](../disk-reserve.md). Each store checks its own disk before it takes a part, an entry, a new index or a piece of a rebuild. A replica with no room leaves the epoch with that reason, and goes on serving.

@@ -1,10 +1,8 @@
 # B800: a hash index file that is cut short halts the whole node
 
-- Status: open
+- Status: mended
 - Promises: P10, P22
-- Tests: storage/cut_hash_index_file_halts_the_node.py
-- Kind: crash
-- Symptom: A hash index file that is cut short halts the whole node.
+- Tests: ArchitectureTest, HashIndexTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ Audit under the standard rules for 20 s, then halve the files in `hashed/` while
 ## Cause
 
 compiled code delivers the error late, at HashIndexes.java:115, past the catch in HashIndex.java:152. `find` relies on the same kind of catch. Catch it around the worker's whole turn, or read without a mapping.
+
+## Fix
+
+[No file is mapped](../no-mappings.md), which `ArchitectureTest` enforces. A file is read into memory, or with a system call, so a cut one gives an ordinary exception. The case passed, with 8,156 right answers of 8,156.

@@ -1,10 +1,8 @@
 # B916: one `why` for a portfolio's row stops other members' requests
 
-- Status: open
+- Status: mended
 - Promises: P35, P53, P54, P55
-- Tests: stress/why_of_a_portfolio_row_stops_other_members.py
-- Kind: crash
-- Symptom: One `why` for a portfolio's row stops other members' requests.
+- Tests: FormWorkTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ With B915's bills, an auditor asks `why` for the one row, allowing 10 s. No repl
 ## Cause
 
 Prover.java:97 runs `grounds` under `compute`, whose permit (one for four cores) is handed on only when fuel is spent. `Containment` spends none, so neither deadline nor hang-up stops it. Only small writes and queries with a kept plan go on. Spend fuel there.
+
+## Fix
+
+B915's fix removed the cause. `Containment` climbs once from all of a finding's assemblies, and spends fuel for each climb, so a proof hands on its core and ends at its deadline. `FormWorkTest` counts that fuel for a row's grounds at two sizes.

@@ -2,7 +2,6 @@
 
 import http.client
 import json
-import random
 import sys
 import time
 from urllib.parse import urlsplit
@@ -127,24 +126,3 @@ def conclude(expected, bug):
     print("expected:", expected)
     print(f"BUG: {bug}" if bug else "ok")
     sys.exit(1 if bug else 0)
-
-
-def load_tiers(cluster, peer, width, tiers=12):
-    """Twenty products over tiers of assemblies, each with four of the next tier. The last tier is made of one alloy."""
-    chance = random.Random(1)
-    products = [f"PRODUCT-{i}" for i in range(20)]
-    bom = [[products[i % 20], f"T0-{i}", peer, 1] for i in range(width)]
-    for tier in range(tiers - 1):
-        for i in range(width):
-            bom += [[f"T{tier}-{i}", f"T{tier + 1}-{k}", peer, 1] for k in {i, *chance.sample(range(width), 3)}]
-    bom += [[f"T{tiers - 1}-{i}", "ALLOY", peer, 1] for i in range(width)]
-    parts = [*products, "ALLOY", *(f"T{tier}-{i}" for tier in range(tiers) for i in range(width))]
-    load(
-        cluster,
-        peer,
-        part=([name] for name in parts),
-        product=([name] for name in products),
-        bom=bom,
-        raw=[["ALLOY"]],
-        site_certificate=[[peer, *SITE]],
-    )

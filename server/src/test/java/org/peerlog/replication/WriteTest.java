@@ -3,6 +3,7 @@ package org.peerlog.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerlog.replication.Pair.latest;
 
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -169,17 +170,10 @@ class WriteTest {
           }
         };
     var outcome = pair.send(SimulatedStore.largeWrite("b", 3, OptionalLong.empty()));
-    pair.runUntil(outcome::isDone);
+    runForAWhile();
 
     assertThat(outcome.exceptionNow()).hasMessage("the other copy left: the disk is too full");
     assertThat(latest(pair.replica)).containsExactly("a");
-    for (int tick = 0; tick < 100; tick++) {
-      pair.primary.tick(1);
-      pair.replica.tick(1);
-      pair.primary.flush();
-      pair.replica.flush();
-      pair.settle();
-    }
     pair.save("c");
     assertThat(latest(pair.replica)).containsExactly("a", "c");
   }
@@ -193,7 +187,7 @@ class WriteTest {
     }
     assertThat(pair.primary.inFlight).hasSize(1);
 
-    pair.settle();
+    runForAWhile();
     assertThat(outcome).isCompletedWithValue(1L);
   }
 
@@ -207,8 +201,18 @@ class WriteTest {
     }
     assertThat(pair.primary.inFlight).hasSize(1);
 
-    pair.settle();
+    runForAWhile();
     assertThat(second).isCompletedWithValue(2L);
+  }
+
+  private void runForAWhile() {
+    for (int tick = 0; tick < 100; tick++) {
+      for (SimulatedNode node : List.of(pair.primary, pair.replica)) {
+        node.tick(1);
+        node.flush();
+      }
+      pair.settle();
+    }
   }
 
   @Test

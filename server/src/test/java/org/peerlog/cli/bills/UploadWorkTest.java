@@ -1,28 +1,33 @@
 package org.peerlog.cli.bills;
 
-import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.groupingBy;
-import org.peerlog.form.BillShape.Line;
-import java.util.List;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.mapping;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.peerlog.form.BillShape;
+import org.peerlog.form.BillShape.Line;
 
 /** An upload's work, as counted in the bytes that the nodes allocate, grows as its bill does. */
 @Tag("long")
 class UploadWorkTest extends ImportFixture {
   /** Dry runs, so that each meets an empty peer. A body takes the lines, or else the assemblies. */
   enum Route {
-    CSV("/facts/bom?dry_run=true", "text/csv", "assembly,part,supplier,quantity\n%s\n", "%s,%s,acme,1", "\n"),
+    CSV(
+        "/facts/bom?dry_run=true",
+        "text/csv",
+        "assembly,part,supplier,quantity\n%s\n",
+        "%s,%s,acme,1",
+        "\n"),
     LOAD(
         "/load?dry_run=true",
         "application/json",
@@ -39,7 +44,12 @@ class UploadWorkTest extends ImportFixture {
             + "--b--\r\n",
         "%s,%s,acme,1,kg",
         "\n"),
-    IMPORT("/import", "application/json", "{'dry_run': true, 'products': [{'id': 'top', 'parts': [%2$s]}]}", "", "");
+    IMPORT(
+        "/import",
+        "application/json",
+        "{'dry_run': true, 'products': [{'id': 'top', 'parts': [%2$s]}]}",
+        "",
+        "");
 
     private final String path;
     private final String type;
@@ -66,15 +76,28 @@ class UploadWorkTest extends ImportFixture {
   void tenTimesTheBillTakesAboutTenTimesTheWork(Route route, BillShape shape) throws Exception {
     long small = bytesAllocated(route, shape, 1000);
     long large = bytesAllocated(route, shape, 10_000);
-    System.out.println(">> " + route + shape + " " + small + " " + large);
     assertThat(large).isBetween(small, 20 * small);
   }
 
   private long bytesAllocated(Route route, BillShape shape, int size) throws Exception {
     List<Line> bill = shape.lines(size);
-    String lines = bill.stream().map(each -> route.line.formatted(each.assembly(), each.part())).collect(joining(route.separator));
-    String parts = bill.stream().collect(groupingBy(Line::assembly, mapping(each -> "['%s', 'acme', 1]".formatted(each.part()), joining(","))))
-      .entrySet().stream().map(each -> "{'id': '%s', 'maker': 'acme', 'bill': [%s]}".formatted(each.getKey(), each.getValue())).collect(joining(","));
+    String lines =
+        bill.stream()
+            .map(each -> route.line.formatted(each.assembly(), each.part()))
+            .collect(joining(route.separator));
+    String parts =
+        bill.stream()
+            .collect(
+                groupingBy(
+                    Line::assembly,
+                    mapping(each -> "['%s', 'acme', 1]".formatted(each.part()), joining(","))))
+            .entrySet()
+            .stream()
+            .map(
+                each ->
+                    "{'id': '%s', 'maker': 'acme', 'bill': [%s]}"
+                        .formatted(each.getKey(), each.getValue()))
+            .collect(joining(","));
     String body = route.body.formatted(lines, parts).replace('\'', '"');
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long before = threads.getTotalThreadAllocatedBytes();
