@@ -26,20 +26,23 @@ with running(["acme", "beta"], 2, "-Xmx512m") as cluster:
         site_certificate=[["acme", *SITE]],
         bom=[[name, "ENGINE", "beta", 1] for (name,) in products],
     )
-    done = peerlog(
-        "monitor",
-        "--state",
-        cluster.folder / "monitor",
-        "--cluster",
-        cluster.folder,
-        "--at",
-        "acme",
-        must=False,
-        timeout=400,
-        env=os.environ | {"PEERLOG_JAVA_OPTS": "-Xmx512m"},
-    )
-    print("the monitor gave", done.returncode, repr(done.stdout[:100]), done.stderr[-200:])
+    sent = []
+    for _ in range(2):  # The second run reads the state that the first has saved.
+        done = peerlog(
+            "monitor",
+            "--state",
+            cluster.folder / "monitor",
+            "--cluster",
+            cluster.folder,
+            "--at",
+            "acme",
+            must=False,
+            timeout=400,
+            env=os.environ | {"PEERLOG_JAVA_OPTS": "-Xmx512m"},
+        )
+        print("the monitor gave", done.returncode, repr(done.stdout[:100]), done.stderr[-200:])
+        sent.append("Peerlog digest" in done.stdout)
 conclude(
     "a digest, if only one that says that the audit failed",
-    "Peerlog digest" not in done.stdout and "no digest was sent",
+    not all(sent) and "no digest was sent",
 )

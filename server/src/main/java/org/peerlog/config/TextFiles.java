@@ -1,6 +1,8 @@
 package org.peerlog.config;
 
 import java.io.IOException;
+import java.io.Writer;
+import java.nio.channels.FileChannel;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
@@ -17,6 +19,10 @@ import org.peerlog.trust.TrustException;
 
 /** Small files, read and written whole, with errors that name the file. */
 public final class TextFiles {
+  public interface Content {
+    void writeTo(Writer out) throws IOException;
+  }
+
   private TextFiles() {}
 
   public static String read(Path file) {
@@ -68,12 +74,17 @@ public final class TextFiles {
    * file stays private.
    */
   public static void replace(Path file, String text) {
+    replace(file, out -> out.write(text));
+  }
+
+  /** The same, for a text that is too large to hold. */
+  public static void replace(Path file, Content text) {
     rename(draft(file, text), file);
   }
 
   /** As {@link #replace}, and the file belongs to the owner of another when it appears. */
   public static void replaceForOwnerOf(Path model, Path file, String text) {
-    Path draft = draft(file, text);
+    Path draft = draft(file, out -> out.write(text));
     giveToOwnerOf(model, draft);
     rename(draft, file);
   }
@@ -93,7 +104,7 @@ public final class TextFiles {
     }
   }
 
-  private static Path draft(Path file, String text) {
+  private static Path draft(Path file, Content text) {
     Path draft = file.resolveSibling(file.getFileName() + "." + ProcessHandle.current().pid());
     try {
       if (isPosix(file) && Files.exists(file)) {
@@ -102,12 +113,12 @@ public final class TextFiles {
         mode.add(PosixFilePermission.OWNER_WRITE);
         Files.createFile(draft, PosixFilePermissions.asFileAttribute(mode));
       }
-      Files.writeString(
-          draft,
-          text,
-          StandardOpenOption.CREATE,
-          StandardOpenOption.TRUNCATE_EXISTING,
-          StandardOpenOption.SYNC);
+      try (Writer out = Files.newBufferedWriter(draft)) {
+        text.writeTo(out);
+      }
+      try (var written = FileChannel.open(draft, StandardOpenOption.WRITE)) {
+        written.force(/* metaData= */ true);
+      }
     } catch (IOException e) {
       throw failure("write", file, e);
     }

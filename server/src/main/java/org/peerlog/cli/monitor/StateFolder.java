@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.peerlog.cli.audit.AuditRecord;
 import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
+import org.peerlog.config.ConfigException;
 import org.peerlog.config.TextFiles;
 import org.peerlog.file.Durable;
 
@@ -72,7 +73,7 @@ final class StateFolder implements Closeable {
     }
     State state;
     try {
-      JsonNode json = MonitorJson.MAPPER.readTree(TextFiles.read(file));
+      JsonNode json = MonitorJson.readLarge(file);
       if (json instanceof ObjectNode object && json.path("format").asInt() == 1) {
         FirstStateFormat.migrate(object);
       }
@@ -83,6 +84,8 @@ final class StateFolder implements Closeable {
       state = MonitorJson.MAPPER.treeToValue(json, State.class);
     } catch (JsonProcessingException _) {
       state = null;
+    } catch (IOException e) {
+      throw new ConfigException("cannot read " + file + ": " + e, e);
     }
     if (state == null || state.format != FORMAT) {
       throw Failure.badInput(file + " is damaged, or is a later release's; " + advice);
@@ -174,7 +177,7 @@ final class StateFolder implements Closeable {
   }
 
   private void save(State next) throws IOException {
-    TextFiles.replace(root.resolve("state.json"), MonitorJson.MAPPER.writeValueAsString(next));
+    TextFiles.replace(root.resolve("state.json"), out -> MonitorJson.MAPPER.writeValue(out, next));
     state = next;
   }
 

@@ -1,7 +1,6 @@
 package org.peerlog.engine.collection;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.memory.SpillSpace;
@@ -87,10 +86,9 @@ final class SpilledSlots {
     capacity = slots.capacity() / Long.BYTES;
     extent = memory.spill(slots.duplicate());
     windowStart = 0;
+    int windowBytes = Long.BYTES * WINDOW_SLOTS;
     window =
-        extent == null
-            ? slots
-            : ByteBuffer.wrap(Arrays.copyOf(slots.array(), Long.BYTES * WINDOW_SLOTS));
+        extent == null ? slots : ByteBuffer.allocate(windowBytes).put(slots.slice(0, windowBytes));
     memory.release(slots.capacity() - window.capacity());
   }
 }

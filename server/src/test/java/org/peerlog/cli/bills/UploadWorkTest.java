@@ -37,11 +37,15 @@ class UploadWorkTest extends ImportFixture {
     FILES(
         "/files?mode=load&dry_run=true",
         "multipart/form-data; boundary=b",
-        "--b\r\n"
-            + "Content-Disposition: form-data; name=file; filename=bom.csv\r\n\r\n"
-            + "assembly,part,supplier,quantity,unit\n"
-            + "%s\n\r\n"
-            + "--b--\r\n",
+        """
+        --b\r
+        Content-Disposition: form-data; name=file; filename=bom.csv\r
+        \r
+        assembly,part,supplier,quantity,unit
+        %s
+        \r
+        --b--\r
+        """,
         "%s,%s,acme,1,kg",
         "\n"),
     IMPORT(
