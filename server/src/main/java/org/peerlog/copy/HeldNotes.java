@@ -63,7 +63,9 @@ final class HeldNotes {
   private void save(Path file) {
     byte[] bytes = unsaved.remove(file);
     try {
-      Files.createDirectories(folder);
+      if (!Files.isDirectory(folder)) {
+        Files.createDirectories(folder);
+      }
       Files.write(file, bytes, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     } catch (IOException e) {
       LOG.warn("cannot write {}: {}", file, e.getMessage());

@@ -30,6 +30,11 @@ public final class Identifiers {
 
   private static final Pattern EXPONENT_FORM = Pattern.compile("\\d([.,]\\d+)?[Ee]\\+\\d{2,3}");
 
+  private static final Pattern FORMULA_ERROR =
+      Pattern.compile("#(N/[ADB]|NV|[¡¿]?\\p{Lu}[\\p{Lu}/0]+[!?]|#+)|Err:5\\d\\d|=\".*\"");
+
+  /** Apart, since loading the languages would hold up an event loop that only normalizes. */
+  private static final class Dates {
   /** A spreadsheet writes a month in its user's language. */
   private static final String MONTH =
       Stream.of("en de fr es it pt nl sv da nb fi pl cs hu ro tr ru".split(" ", -1))
@@ -43,12 +48,11 @@ public final class Identifiers {
           .distinct()
           .collect(Collectors.joining("|", "(Mrz|", ")"));
 
-  private static final Pattern DATE_FORM =
+  private static final Pattern FORM =
       Pattern.compile(
           "\\d\\d?(-|\\. ?|/)%s\\.?([- ./]\\d\\d)?|(?=\\p{Lu}\\p{L}{2,5}\\W|\\p{L}{3,6}\\.-)%s\\.?[- ./]\\d\\d"
               .formatted(MONTH, MONTH));
-  private static final Pattern FORMULA_ERROR =
-      Pattern.compile("#(N/[ADB]|NV|[¡¿]?\\p{Lu}[\\p{Lu}/0]+[!?]|#+)|Err:5\\d\\d|=\".*\"");
+}
 
   private Identifiers() {}
 
@@ -97,7 +101,7 @@ public final class Identifiers {
       problem =
           "is a long number that a spreadsheet has rounded, so different parts may now share it;"
               + " export the file again, with that column as text";
-    } else if (DATE_FORM.matcher(name).matches()) {
+    } else if (Dates.FORM.matcher(name).matches()) {
       problem =
           "is a number that a spreadsheet has turned into a date; export the file again, with that"
               + " column as text";

@@ -6,6 +6,8 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.config.ConfigException;
 import org.peerlog.config.NodeFolder;
+import org.peerlog.copy.Copies;
+import org.peerlog.node.query.QueryWarmUp;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +25,9 @@ final class RunningNode implements AutoCloseable {
   RunningNode(Path folder, @Nullable Path data) {
     this.folder = folder;
     this.data = data;
+    if (Copies.hasRecords(folder)) { // Nobody is waiting for a new node.
+      var _ = QueryWarmUp.run();
+    }
     node = Node.start(folder, data);
   }
 
