@@ -13,6 +13,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.process.Failures;
+import org.peerlog.process.LowPriority;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,7 @@ final class Lifecycle {
 
   /** Call it before the node starts. */
   static Lifecycle takeOver() {
+    LowPriority.lowerOptimizingCompiler();
     var process = new Lifecycle();
     System.setErr(new PrintStream(process.log, true, System.err.charset()));
     Thread.setDefaultUncaughtExceptionHandler(process::uncaught);
