@@ -35,24 +35,24 @@ public final class Identifiers {
 
   /** Apart, since loading the languages would hold up an event loop that only normalizes. */
   private static final class Dates {
-  /** A spreadsheet writes a month in its user's language. */
-  private static final String MONTH =
-      Stream.of("en de fr es it pt nl sv da nb fi pl cs hu ro tr ru".split(" ", -1))
-          .map(Locale::forLanguageTag)
-          .flatMap(
-              locale ->
-                  Stream.of(Month.values())
-                      .map(month -> month.getDisplayName(TextStyle.SHORT, locale)))
-          .map(name -> name.replace(".", ""))
-          .flatMap(name -> Stream.of(name, name.substring(0, Math.min(3, name.length()))))
-          .distinct()
-          .collect(Collectors.joining("|", "(Mrz|", ")"));
+    /** A spreadsheet writes a month in its user's language. */
+    private static final String MONTH =
+        Stream.of("en de fr es it pt nl sv da nb fi pl cs hu ro tr ru".split(" ", -1))
+            .map(Locale::forLanguageTag)
+            .flatMap(
+                locale ->
+                    Stream.of(Month.values())
+                        .map(month -> month.getDisplayName(TextStyle.SHORT, locale)))
+            .map(name -> name.replace(".", ""))
+            .flatMap(name -> Stream.of(name, name.substring(0, Math.min(3, name.length()))))
+            .distinct()
+            .collect(Collectors.joining("|", "(Mrz|", ")"));
 
-  private static final Pattern FORM =
-      Pattern.compile(
-          "\\d\\d?(-|\\. ?|/)%s\\.?([- ./]\\d\\d)?|(?=\\p{Lu}\\p{L}{2,5}\\W|\\p{L}{3,6}\\.-)%s\\.?[- ./]\\d\\d"
-              .formatted(MONTH, MONTH));
-}
+    private static final Pattern FORM =
+        Pattern.compile(
+            "\\d\\d?(-|\\. ?|/)%s\\.?([- ./]\\d\\d)?|(?=\\p{Lu}\\p{L}{2,5}\\W|\\p{L}{3,6}\\.-)%s\\.?[- ./]\\d\\d"
+                .formatted(MONTH, MONTH));
+  }
 
   private Identifiers() {}
 

@@ -24,6 +24,8 @@ public final class LowPriority {
   /** Only Linux has it. */
   private static final Path THREADS = Path.of("/proc/self/task");
 
+  private static final ThreadLocal<Boolean> IS_LOWERED = ThreadLocal.withInitial(() -> false);
+
   private LowPriority() {}
 
   public static ThreadFactory threads(String name) {
@@ -41,8 +43,13 @@ public final class LowPriority {
   /** For the rest of its life. A virtual thread is left alone, since it shares its carrier. */
   public static void lowerThisThread() {
     if (!Thread.currentThread().isVirtual() && System.getProperty("os.name").equals("Linux")) {
+      IS_LOWERED.set(true);
       lower(SELF);
     }
+  }
+
+  static boolean isThisThreadLowered() {
+    return IS_LOWERED.get();
   }
 
   /**

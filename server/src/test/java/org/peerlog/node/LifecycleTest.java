@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.vertx.core.Vertx;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,6 +14,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.process.Failures;
@@ -47,6 +50,28 @@ class LifecycleTest {
     assertThat(node.inputReader().readLine()).isEqualTo("running");
     node.toHandle().destroy();
     assertThat(exitCode(node)).isEqualTo(1);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void onlyTheOptimizingCompilerGivesWayToANodesRequests() throws Exception {
+    Process node = start("hanging");
+    assertThat(node.inputReader().readLine()).isEqualTo("running");
+    assertThat(niceness(node, "C2 Compiler")).isGreaterThanOrEqualTo(5);
+    assertThat(niceness(node, "C1 Compiler")).isEqualTo(niceness(node, "java"));
+  }
+
+  /** Of the oldest thread whose name begins so. */
+  private static int niceness(Process process, String thread) throws IOException {
+    try (var threads = Files.newDirectoryStream(Path.of("/proc/" + process.pid() + "/task"))) {
+      for (Path each : threads) {
+        String stat = Files.readString(each.resolve("stat"));
+        if (stat.contains("(" + thread)) {
+          return Integer.parseInt(stat.substring(stat.lastIndexOf(')')).split(" ", -1)[17]);
+        }
+      }
+    }
+    throw new AssertionError("there is no thread " + thread);
   }
 
   private Process start(String scenario) throws IOException {

@@ -77,7 +77,9 @@ public final class QueryWarmUp {
   private final Directory directory =
       new Directory(
           1,
-          IntStream.range(0, NODES).mapToObj(id -> new NodeAddress(id, "n" + id, "", id, "")).toList(),
+          IntStream.range(0, NODES)
+              .mapToObj(id -> new NodeAddress(id, "n" + id, "", id, ""))
+              .toList(),
           List.of(ASKED, SUPPLIER));
   private final SplittableRandom random = new SplittableRandom(0);
   private final Queue<Runnable> deliveries = new ArrayDeque<>();
@@ -114,7 +116,10 @@ public final class QueryWarmUp {
         List.of(
             new Form(forms, "upstream", Map.of("part", part), warmUp.directory),
             new Form(
-                forms, "where-used", Map.of("part", part, "maker", ASKED.name()), warmUp.directory))) {
+                forms,
+                "where-used",
+                Map.of("part", part, "maker", ASKED.name()),
+                warmUp.directory))) {
       verdicts.add(warmUp.ask(form.queryFor(warmUp.rules), form));
     }
     return verdicts;
@@ -137,7 +142,9 @@ public final class QueryWarmUp {
     try (MemoryAccount account = memory.open(question.asker())) {
       Summary summary = form == null ? null : form.summary(ASKED.name(), question.today(), account);
       Queries.Admitted answer =
-          summary == null ? request : new SummaryAnswer(request, summary, ASKED.name(), () -> false);
+          summary == null
+              ? request
+              : new SummaryAnswer(request, summary, ASKED.name(), () -> false);
       answer.start(request);
       do {
         workUntil(nowMillis + PAUSE_MILLIS);

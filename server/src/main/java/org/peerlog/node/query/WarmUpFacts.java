@@ -18,7 +18,7 @@ import org.peerlog.value.Value;
 final class WarmUpFacts implements Snapshot {
   static final Date TODAY = Date.of(LocalDate.EPOCH);
 
-  private static final int PARTS = 3 * PathSettings.USUAL_DEEP;
+  static final int PARTS = 3 * PathSettings.USUAL_DEEP;
 
   private final Program rules;
   private final long generation;
