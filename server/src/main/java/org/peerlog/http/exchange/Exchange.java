@@ -30,7 +30,8 @@ import org.peerlog.fairness.Asker;
 import org.peerlog.memory.Fuel;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.process.Failures;
-import org.peerlog.process.OwnThread;
+import org.peerlog.process.Interruptible;
+import org.peerlog.process.ReusedThreads;
 
 /**
  * One request and its reply, with the memory that they hold. Confined to the connection's event
@@ -48,6 +49,8 @@ public final class Exchange {
 
   /** A thread's stack. Paying for it is what bounds the number of threads. */
   private static final int THREAD_BYTES = 1 << 20;
+
+  private static final Executor OWN_THREADS = new ReusedThreads("http-load");
 
   private static final long STRANDED_MILLIS = 500;
 
@@ -251,22 +254,18 @@ public final class Exchange {
    */
   public <T> Future<T> onOwnThread(Callable<T> work) {
     memory.reserve(THREAD_BYTES);
-    return interruptibly(task -> OwnThread.start("http-load", task), work);
+    return interruptibly(OWN_THREADS, work);
   }
 
   /** An interruption of the request interrupts the work's thread. */
   private <T> Future<T> interruptibly(Executor threads, Callable<T> work) {
-    var thread = new CompletableFuture<Thread>();
-    onInterrupt(
-        _ -> {
-          var _ = thread.thenAccept(Thread::interrupt);
-        });
+    var task = new Interruptible();
+    onInterrupt(_ -> task.interrupt());
     return startForToken(
         threads,
         () -> {
-          thread.complete(Thread.currentThread());
           try {
-            return work.call();
+            return task.call(work);
           } catch (InterruptedException _) {
             throw whyInterrupted();
           }
