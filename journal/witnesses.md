@@ -24,6 +24,7 @@ If both of a peer's machines go back to snapshots, their notes go back too ([B60
 | a replica's node | stop that replica, and keep a primary that has restarted waiting, which it could do by its silence anyway |
 
 So a copy that is read asks the others to leave a note too. At first only a replica did ([B1170](bugs/B1170-witness-meets-only-the-replica.md)).
+A copy that missed the read learns of it when it is back, from that partner or from the partner's note at the witness ([B1300](bugs/B1300-copy-that-missed-a-read-has-no-witness.md)).
 
 ## What it costs
 
@@ -37,4 +38,4 @@ So a copy that is read asks the others to leave a note too. At first only a repl
 - A write that no other node has read.
 - While every witness is off or cut off, the peer serves the past, and may use numbers again. It stops when one connects. To wait for them would let one member stop another.
 - A note that was sealed under a key that the node no longer has.
-- A copy that was down during the read has left no note. If that is the primary, and the witness returns after the pair has met, only the replica stops, and with it the writes. If it is a replica, it stops only once its primary tells it.
+- A copy that has been down ever since the read has left no note. If that is the primary, and the witness returns after the pair has met, only the replica stops, and with it the writes ([B1302](bugs/B1302-only-the-replica-has-a-witness.md)). If it is a replica, it stops only once its primary tells it.

@@ -1,10 +1,8 @@
 # B1300: a copy that was down during a read never leaves its note
 
-- Status: open
+- Status: mended
 - Promises: P1, P12, P14, P41
 - Tests: caveats/copy_that_missed_a_read_has_no_witness.py
-- Kind: answer
-- Symptom: If a member read a write while the primary was down, and both machines later go back to snapshots, the primary can answer that member without the write.
 
 ## How it showed
 
@@ -15,3 +13,9 @@ A member reads a write at the replica while the primary restarts. Later both mac
 ## Cause
 
 The request to leave a note was sent once, and only to the copies that were in reach. Nor was a note tried again if its copy was not yet serving.
+
+## Fix
+
+A witness hands a node its partners' notes as well as its own. It believes none of those, but leaves its own note once it has their version. A copy also repeats its requests when a partner is back in reach, and a note that is owed is tried until it has been left. No frame's format changes.
+
+[B1302](B1302-only-the-replica-has-a-witness.md) is what is left.

@@ -2,6 +2,7 @@ package org.peerlog.copy;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +50,9 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
     /** By peer. It is read without the lock. */
     final Map<Text, Long> versionsRead = new ConcurrentHashMap<>();
 
-    final Set<Text> owedNotes = new HashSet<>();
+    /** By peer, the version that the copy must have before it leaves its note. */
+    final Map<Text, Long> owedNotes = new HashMap<>();
+
     boolean isHeard;
     boolean isTold;
   }
@@ -105,11 +108,12 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
         .toList();
   }
 
-  /** The links give no news of a first connection. */
+  /** The links give no news of a first connection, nor the copies of beginning to serve. */
   private void tick() {
     for (NodeAddress node : directory.get().nodes()) {
       if (links.wireVersion(node.id()) >= WitnessFrame.FIRST_WIRE_VERSION) {
         returnNotes(node.id());
+        deposit(node.id(), witness(node.id()));
       } else if (links.releases().of(node.id()) instanceof Release release
           && release.wire().newest() < WitnessFrame.FIRST_WIRE_VERSION) {
         stopAwaiting(node.id());
@@ -119,7 +123,21 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
 
   private synchronized void returnNotes(int node) {
     Witness witness = witness(node);
-    witness.isTold = witness.isTold || send(node, new WitnessFrame.Return(held.from(node)));
+    witness.isTold = witness.isTold || send(node, new WitnessFrame.Return(notesFor(node)));
+  }
+
+  /** Its own, and its partners', which show it the reads that it has missed. */
+  private List<Note> notesFor(int node) {
+    Set<Integer> senders = new HashSet<>(List.of(node));
+    directory.get().peers().stream()
+        .filter(peer -> peer.livesOn(node))
+        .forEach(peer -> senders.addAll(peer.nodes()));
+    return senders.stream()
+        .flatMap(
+            sender ->
+                held.from(sender).stream()
+                    .filter(note -> sender == node || holds(node, note.peer())))
+        .toList();
   }
 
   private synchronized void stopAwaiting(int node) {
@@ -141,24 +159,25 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
   private synchronized void owe(int node, Text peer, long version) {
     Witness witness = witness(node);
     witness.versionsRead.merge(peer, version, Math::max);
-    witness.owedNotes.add(peer);
+    witness.owedNotes.put(peer, 0L);
     deposit(node, witness);
   }
 
   /** Only with a witness that has been heard, lest a note replace one that shows a loss. */
-  private void deposit(int node, Witness witness) {
+  private synchronized void deposit(int node, Witness witness) {
     if (witness.isHeard) {
-      witness.owedNotes.removeIf(peer -> deposit(node, peer));
+      witness.owedNotes.entrySet().removeIf(owed -> deposit(node, owed.getKey(), owed.getValue()));
     }
   }
 
-  private boolean deposit(int node, Text peer) {
+  private boolean deposit(int node, Text peer, long leastVersion) {
     if (!(copies.hosted(peer) instanceof HostedCopy copy)) {
       return true;
     }
     // A replica has secured a version before its primary serves it, but shows it only afterwards.
     Status status = copy.status();
     if (!status.serving()
+        || status.safeVersion() < leastVersion
         || !(copy.open(new Pin.Served(status.safeVersion()))
             instanceof Reading.Ready(Snapshot safe))) {
       return false;
@@ -177,14 +196,26 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
     if (witness.isHeard) {
       return;
     }
+    Map<Text, Long> own = new HashMap<>();
+    Map<Text, Long> partners = new HashMap<>();
     for (Note note : notes) {
-      if (directory.get().peer(note.peer()) instanceof Peer peer
-          && peer.livesOn(self.node())
-          && note.equals(seal(note.peer(), note.version(), note.epoch(), note.placedAtMillis()))) {
+      if (!holds(self.node(), note.peer())) {
+        continue;
+      }
+      if (note.equals(seal(note.peer(), note.version(), note.epoch(), note.placedAtMillis()))) {
         var place = new Position(note.version(), note.epoch());
-        copies.recall(peer.name(), node, Reached.at(place, note.placedAtMillis()));
+        copies.recall(note.peer(), node, Reached.at(place, note.placedAtMillis()));
+        own.put(note.peer(), note.version());
+      } else {
+        partners.merge(note.peer(), note.version(), Math::max);
       }
     }
+    partners.forEach(
+        (peer, version) -> {
+          if (version > own.getOrDefault(peer, 0L)) {
+            witness.owedNotes.putIfAbsent(peer, version);
+          }
+        });
     witness.isHeard = true;
     stopAwaiting(node);
     deposit(node, witness);
@@ -237,7 +268,7 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
       synchronized (this) {
         witness.isHeard = false;
         witness.isTold = false;
-        witness.owedNotes.addAll(witness.versionsRead.keySet());
+        witness.versionsRead.keySet().forEach(peer -> witness.owedNotes.put(peer, 0L));
       }
     }
     stopAwaiting(node);
@@ -247,7 +278,21 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
   @Override
   public void restored(int node) {
     returnNotes(node);
+    repeatReads(node);
     next.restored(node);
+  }
+
+  private void repeatReads(int partner) {
+    for (Peer peer : directory.get().peers()) {
+      if (peer.livesOn(self.node()) && peer.livesOn(partner)) {
+        byNode.forEach(
+            (reader, witness) -> {
+              if (witness.versionsRead.getOrDefault(peer.name(), 0L) > 0) {
+                var _ = send(partner, new WitnessFrame.ReadBy(peer.name(), reader));
+              }
+            });
+      }
+    }
   }
 
   @Override
