@@ -3,6 +3,7 @@ package org.peerlog.store;
 /**
  * One write in a copy's log. Two entries with the same version and epoch are the same entry.
  *
+ * @param epoch odd for a write, and even for an entry that only uses up a number
  * @param payload means something only to a {@link Store}; not to be changed
  * @param mac the primary's proof that it wrote this version, or 0
  */

@@ -155,13 +155,13 @@ public final class HealthRoute {
     boolean isSilent =
         latest.version() > 0
             && call.copy().open(then) instanceof Reading.Ready(Snapshot old)
-            && old.version() == latest.version();
+            && old.version() >= latest.lastWrite();
     return isSilent
         ? Optional.of(
             new Problem(
                 "feed_stopped",
                 "the feed seems to have stopped: nothing has been loaded since version %d, of %s or earlier"
-                    .formatted(latest.version(), LocalDate.ofInstant(since, ZoneOffset.UTC)),
+                    .formatted(latest.lastWrite(), LocalDate.ofInstant(since, ZoneOffset.UTC)),
                 "Check the job that runs `peerlog sync`. If you load less often, say so with"
                     + " --stale-after."))
         : Optional.empty();

@@ -71,6 +71,23 @@ final class Log {
         });
   }
 
+  /** The last version up to this one that is a write; see {@link Entry#epoch}. */
+  long lastWriteBy(long version) {
+    long last = version;
+    while (last > 0 && epochAt(last) % 2 == 0) {
+      last = startOfEpochAt(last) - 1;
+    }
+    return last;
+  }
+
+  private long startOfEpochAt(long version) {
+    return database.iterate(
+        iterator -> {
+          iterator.seekForPrev(MetadataKeys.EPOCH.at(version));
+          return isAtEpoch(iterator) ? MetadataKeys.version(iterator.key()) : 1;
+        });
+  }
+
   /** A line for each epoch: its first version, and its number. */
   void writeEpochs(Path file) throws IOException {
     try (var out = Files.newBufferedWriter(file)) {

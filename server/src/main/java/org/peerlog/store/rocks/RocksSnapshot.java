@@ -64,9 +64,18 @@ final class RocksSnapshot implements Snapshot {
   }
 
   @Override
+  public long lastWrite() {
+    try {
+      return state.log().lastWriteBy(version);
+    } catch (StoreFailedException e) {
+      throw e.asUnreadable();
+    }
+  }
+
+  @Override
   public long servedMillis() {
     try {
-      return state.servedTimes().millisOf(version);
+      return state.servedTimes().millisOf(state.log().lastWriteBy(version));
     } catch (StoreFailedException _) {
       return 0; // No row rests on it, and the next read meets the failure.
     }
