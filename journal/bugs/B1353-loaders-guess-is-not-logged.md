@@ -1,0 +1,17 @@
+# B1353: a loader's dry run confirms a guess, and is not logged
+
+- Status: open
+- Promises: P92, P107
+- Tests: access/loaders_guess_is_not_logged.py
+- Kind: security
+- Symptom: A loader's dry run leaves no entry in the disclosure log if it is refused or is an import, and counts no row that it matches with `where`.
+
+## How it showed
+
+An independent test of the operator's tools found it at cc548139.
+
+SECURITY.md says that a dry run can confirm a guess, and is logged. A line with a wrong quantity gets 400 exactly if the bill has that part, and leaves no entry. Nor does `import --dry-run`. A replacement with `where` gives the number of matching rows, and is logged with none.
+
+## Cause
+
+`Gate` read the counts out of a successful reply. A refusal is none, and an import's reply has other fields.
