@@ -1,11 +1,8 @@
 # B1002: on a full disk, a change of tokens gets 500
 
-- Status: open
+- Status: mended
 - Promises: P94
 - Tests: storage/token_change_on_a_full_disk_gets_500.py
-- Kind: operations
-- Symptom: If the primary's disk is full or fails, making or revoking a token gets 500. The reply gives no cause, and does not say whether the token is refused.
-- Workaround: Free some space, and send it again.
 
 ## How it showed
 
@@ -16,3 +13,7 @@ Fill the primary's `data/`, revoke a token, and make another. Expected: 503 with
 ## Cause
 
 `Keyrings.add` passes on the `IOException` of `TokenFile.write`, and `Refusal.of` takes that for a bug. Make it a 503 that says where the revocation holds.
+
+## Fix
+
+Both get 503, with the disk's error and what has become of the token.

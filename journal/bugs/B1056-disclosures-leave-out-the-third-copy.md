@@ -1,11 +1,8 @@
 # B1056: `peerlog disclosures` leaves a copy out in silence
 
-- Status: open
+- Status: mended
 - Promises: P92
 - Tests: membership/disclosures_leave_out_the_third_copy.py
-- Kind: answer
-- Symptom: Given two of a peer's three addresses, `peerlog disclosures` omits the third copy's reads, and does not say so.
-- Workaround: Give all three addresses.
 
 ## How it showed
 
@@ -16,3 +13,7 @@ An auditor reads at the second replica. The owner asks with the first two addres
 ## Cause
 
 DisclosuresCommand.java:57 warns only if it was given exactly one address. Compare with `/copies`, as `status` does.
+
+## Fix
+
+The command compares the number of addresses with the placement, and says on standard error that it has left a copy out.

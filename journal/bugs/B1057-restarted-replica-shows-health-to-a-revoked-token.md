@@ -1,10 +1,8 @@
 # B1057: a restarted replica tells a revoked owner's token the names of other tokens
 
-- Status: open
+- Status: mended
 - Promises: P81
 - Tests: membership/restarted_replica_shows_health_to_a_revoked_token.py
-- Kind: security
-- Symptom: Until it has met its partner, a restarted copy answers `/health` for an owner's token that was revoked while it was down, with the names and ids of the tokens that expire soon.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ The token is revoked while the replica is down, which gets 503. The replica star
 ## Cause
 
 Routes.java:109 lets `/health` in without current tokens, so that a waiting copy can be asked, and HealthRoute.java:89 adds the tokens' problems all the same. Leave them out until the list is current.
+
+## Fix
+
+`/health` leaves tokens out until the copy's list is current.

@@ -1,10 +1,8 @@
 # B1130: `authority retire` that is cut short leaves the former key on disk for good
 
-- Status: open
+- Status: mended
 - Promises: P93
 - Tests: operations/interrupted_retirement_keeps_the_key.py
-- Kind: operations
-- Symptom: `authority retire` that is cut short leaves the former key on disk for good.
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the authority's commands found it at 76f00299. The comman
 ## Cause
 
 The key was deleted only after the directory was published, and a second run stopped before that.
+
+## Fix
+
+A second run deletes the former key if it is still there, and succeeds.

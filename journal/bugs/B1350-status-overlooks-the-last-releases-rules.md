@@ -1,10 +1,8 @@
 # B1350: `peerlog status` overlooks the standard rules of 0.2.0
 
-- Status: open
+- Status: mended
 - Promises: P202, P108
 - Tests: operations/status_overlooks_the_last_releases_rules.py
-- Kind: answer
-- Symptom: `peerlog status` says that all is well with the standard rules of 0.2.0, under which an audit can miss a line whose day has come.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A peer keeps the rules of 0.2.0, as each does after an upgrade. The changelog sa
 ## Cause
 
 `StandardRelease.warning` knew only the releases before that one.
+
+## Fix
+
+Rules without `coming_line` are outdated too.

@@ -1,10 +1,8 @@
 # B1351: a proof shows what a rule has read by its peer's own name
 
-- Status: open
+- Status: mended
 - Promises: P78, P80
-- Tests: access/proof_shows_what_a_call_by_name_has_read.py
-- Kind: security
-- Symptom: A proof shows a private value if the rule reads it as `table@acme`, or through a variable that names its own peer.
+- Tests: ExposureTest, access/proof_shows_what_a_call_by_name_has_read.py
 
 ## How it showed
 
@@ -15,3 +13,7 @@ Acme exports `named(P) :- contract@acme(P, S), approved(S).` A rival's proof wit
 ## Cause
 
 `Exposure` took no atom with a peer for a private one.
+
+## Fix
+
+An atom counts as the peer's own if it names the peer. One with a variable after the `@` is private if the peer has a private relation of that name, so a proof may withhold a little more than it must.

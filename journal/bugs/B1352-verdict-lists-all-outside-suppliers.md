@@ -1,10 +1,8 @@
 # B1352: a verdict lists all of a member's non-member suppliers
 
-- Status: open
+- Status: mended
 - Promises: P78, P104
-- Tests: access/verdict_lists_all_outside_suppliers.py
-- Kind: security
-- Symptom: If an exported rule calls every supplier in `bom` or `outside`, any member's verdict names all those that are not members.
+- Tests: ExposureTest, access/verdict_lists_all_outside_suppliers.py
 
 ## How it showed
 
@@ -15,3 +13,7 @@ Acme exports `can_get(P) :- bom(_, _, S, _), makes@S(P).` A rival asks it about 
 ## Cause
 
 For a verdict, `Exposure` still called a column exposed if any rule exports it, whatever that rule's mode. [B1150](B1150-proof-leads-up-to-an-assembly.md) had mended that only for proofs.
+
+## Fix
+
+A verdict holds a name to the test that a proof does: a readable rule must give it from what the head shows. So a member's own rule that calls a supplier straight from `bom` now blames that member for an unknown one. A call through `component` still names it, as the standard rules do.

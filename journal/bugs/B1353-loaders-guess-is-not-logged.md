@@ -1,10 +1,8 @@
 # B1353: a loader's dry run confirms a guess, and is not logged
 
-- Status: open
+- Status: mended
 - Promises: P92, P107
 - Tests: access/loaders_guess_is_not_logged.py
-- Kind: security
-- Symptom: A loader's dry run leaves no entry in the disclosure log if it is refused or is an import, and counts no row that it matches with `where`.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ SECURITY.md says that a dry run can confirm a guess, and is logged. A line with 
 ## Cause
 
 `Gate` read the counts out of a successful reply. A refusal is none, and an import's reply has other fields.
+
+## Fix
+
+`Load` itself notes the matches of every attempt that is a dry run or is refused, whichever way it came in. Rows that it would remove count, and so does each problem, so the number may be too high. An import that is refused before it has rows is logged with none.

@@ -1,10 +1,8 @@
 # B1355: a part that 0.2.0 stored with a combining accent can't be revoked
 
-- Status: open
+- Status: mended
 - Promises: P136, P45
 - Tests: operations/accented_part_of_0_2_0_cannot_be_revoked.py
-- Kind: false-pass
-- Symptom: If `POST /facts` of 0.2.0 stored a part's name with a combining accent, its revocation is refused. With the `skip_check` that the refusal offers, it is saved and the part still passes.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ An independent test of the operator's tools found it at cc548139.
 ## Cause
 
 Each added row is put in NFC, though the stored rows that it is about are not.
+
+## Fix
+
+`DecomposedParts` gives a revocation each spelling, composed or decomposed, by which its part is stored after the write. It sorts the uploaded revocations once more. Other new rows stay in NFC, and a `sync` of all files converts the stored ones. A name that mixes the two forms is not matched, and its revocation is refused until then.

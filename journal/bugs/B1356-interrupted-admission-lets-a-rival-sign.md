@@ -1,10 +1,8 @@
 # B1356: an admission that is cut short lets a rival sign records as the new member
 
-- Status: open
+- Status: mended
 - Promises: P111, P85
 - Tests: operations/interrupted_admission_lets_a_rival_sign.py
-- Kind: security
-- Symptom: If `authority admit` is killed after it has saved the directory, a node whose certificate named the peer before it joined can sign records as that peer for good.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A rival's certificate names acme before acme joins. The command that admits acme
 ## Cause
 
 The line was written only by the step whose earlier directory lacked the peer. A folder that is restored from before that step loses it in the same way.
+
+## Fix
+
+Every step of the authority's judges again the certificates that name a peer which has never moved. That also covers a restored folder, and unmarked certificates of 0.2.0, for such a peer.

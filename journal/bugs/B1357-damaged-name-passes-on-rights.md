@@ -1,10 +1,8 @@
 # B1357: one bad bit in `members.txt` passes a member's rights on
 
-- Status: open
+- Status: mended
 - Promises: P79, P88
-- Tests: operations/damaged_name_passes_on_a_members_rights.py
-- Kind: security
-- Symptom: If a member's name is damaged in `members.txt`, the node believes whichever owner's key the directory then has for it.
+- Tests: KnownMembersTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ The administrator gives y another owner's key, and x rightly denies it what is e
 ## Cause
 
 A line with a damaged name passed for another member's, and y for a new one.
+
+## Fix
+
+Each line ends with a hash of its name. A member whose hash is in the file is never new, and is accepted only if its placement's digest is there too.

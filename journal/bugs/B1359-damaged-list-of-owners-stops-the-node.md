@@ -1,10 +1,8 @@
 # B1359: one bad byte in `owners.txt` stops a node
 
-- Status: open
+- Status: mended
 - Promises: P38
-- Tests: operations/damaged_list_of_owners_stops_the_node.py
-- Kind: crash
-- Symptom: A node does not start if one byte of `owners.txt` is damaged.
+- Tests: KnownMembersTest
 
 ## How it showed
 
@@ -15,3 +13,7 @@ One bit is flipped in the file, which the node writes itself. The node exits wit
 ## Cause
 
 `KnownOwners` read the file as strictly as `KnownMembers` had read its own.
+
+## Fix
+
+A line that still has the digest of a present placement is written again from it, and a damaged digest only has the signature checked again. If the placement has changed too, a bad byte still stops the node, which then can't know the owner.

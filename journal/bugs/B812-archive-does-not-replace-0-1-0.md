@@ -1,10 +1,8 @@
 # B812: the documented install of the archive leaves 0.1.0 in place
 
-- Status: open
+- Status: mended
 - Promises: P204, P199
 - Tests: operations/archive_does_not_replace_0_1_0.py
-- Kind: operations
-- Symptom: The documented install of the archive leaves 0.1.0 in place.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ Install 0.1.0 as its manual says, which makes /opt/peerlog a folder. Run install
 ## Cause
 
 docs/install.md:9. `ln -sfn` onto a real folder makes the link inside it. Use `ln -sfT`, and have the changelog say to move the old folder away.
+
+## Fix
+
+The manual says `ln -sfT`, which fails at a real folder.

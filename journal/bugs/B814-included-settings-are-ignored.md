@@ -1,10 +1,8 @@
 # B814: an `include` in node.conf is ignored in silence
 
-- Status: open
+- Status: mended
 - Promises: P100
 - Tests: operations/included_settings_are_ignored.py
-- Kind: operations
-- Symptom: An `include` in node.conf is ignored in silence.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ Node.conf, which "is HOCON", has `include "site.conf"`, and that file beside it 
 ## Cause
 
 Configuration.java:48 parses a string, so the include is looked for on the class path, and a missing one is no error. Parse the file, and require each include, or refuse them.
+
+## Fix
+
+Every kind of `include` stops the start, with a message.

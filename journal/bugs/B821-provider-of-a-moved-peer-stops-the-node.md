@@ -1,10 +1,8 @@
 # B821: a node does not start again once a peer with an identity provider has moved off it
 
-- Status: open
+- Status: mended
 - Promises: P38, P205
 - Tests: operations/provider_of_a_moved_peer_stops_the_node.py
-- Kind: crash
-- Symptom: A node does not start again once a peer with an identity provider has moved off it.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ N1 is y's primary, and holds x's replica, with x's provider in node.conf as conf
 ## Cause
 
 ClientSettings.java:60. The same test fails once x is removed, and stops an operator from setting the provider up before a move. Warn, and keep the provider unused.
+
+## Fix
+
+The node warns, and keeps the provider for when the peer comes.

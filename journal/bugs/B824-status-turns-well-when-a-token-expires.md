@@ -1,10 +1,8 @@
 # B824: `peerlog status` turns to "All is well" the moment a token expires
 
-- Status: open
+- Status: mended
 - Promises: P108, P202
-- Tests: operations/status_turns_well_when_a_token_expires.py
-- Kind: operations
-- Symptom: `peerlog status` turns to "All is well" the moment a token expires.
+- Tests: HealthChecksTest, operations/status_turns_well_when_a_token_expires.py
 
 ## How it showed
 
@@ -15,3 +13,7 @@ While the only loader's token is about to expire, `status` gives `token_expiring
 ## Cause
 
 HealthChecks.java:136 looks only at live tokens, where certificates are reported after their end too. Keep naming a token that has lately expired, until it is replaced or revoked.
+
+## Fix
+
+A token is named until 14 days after its end, unless it is replaced or revoked.

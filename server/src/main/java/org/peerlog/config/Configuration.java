@@ -2,7 +2,15 @@ package org.peerlog.config;
 
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
+import com.typesafe.config.ConfigIncludeContext;
+import com.typesafe.config.ConfigIncluder;
+import com.typesafe.config.ConfigIncluderClasspath;
+import com.typesafe.config.ConfigIncluderFile;
+import com.typesafe.config.ConfigIncluderURL;
+import com.typesafe.config.ConfigObject;
 import com.typesafe.config.ConfigParseOptions;
+import java.io.File;
+import java.net.URL;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -44,7 +52,10 @@ public final class Configuration {
     String text = TextFiles.read(file);
     Config written;
     try {
-      var options = ConfigParseOptions.defaults().setOriginDescription(file.toString());
+      var options =
+          ConfigParseOptions.defaults()
+              .setOriginDescription(file.toString())
+              .setIncluder(new NoIncludes(file));
       written = ConfigFactory.parseString(text, options).resolve();
     } catch (com.typesafe.config.ConfigException e) {
       throw new ConfigException(e.getMessage() + "\nEach line should read: name = value", e);
@@ -72,6 +83,36 @@ public final class Configuration {
         new Configuration(file, written.withFallback(ConfigFactory.parseString(defaults)));
     Settings.all().forEach(configuration::check);
     return configuration;
+  }
+
+  /** The library would pass over an include that it can't find, and the settings in it. */
+  private record NoIncludes(Path file)
+      implements ConfigIncluder, ConfigIncluderFile, ConfigIncluderURL, ConfigIncluderClasspath {
+    @Override
+    public ConfigIncluder withFallback(ConfigIncluder fallback) {
+      return this;
+    }
+
+    @Override
+    public ConfigObject include(ConfigIncludeContext context, String what) {
+      throw new ConfigException(
+          "%s can't include %s. Put those settings in the file itself.".formatted(file, what));
+    }
+
+    @Override
+    public ConfigObject includeFile(ConfigIncludeContext context, File what) {
+      return include(context, what.toString());
+    }
+
+    @Override
+    public ConfigObject includeURL(ConfigIncludeContext context, URL what) {
+      return include(context, what.toString());
+    }
+
+    @Override
+    public ConfigObject includeResources(ConfigIncludeContext context, String what) {
+      return include(context, what);
+    }
   }
 
   public <T> T get(Setting<T> setting) {

@@ -46,7 +46,7 @@ final class KnownMembers {
     Set<String> unknown = new TreeSet<>();
     for (Placement placement : register.placements().values()) {
       try {
-        learn(placement, known);
+        learn(placement, known, saved);
       } catch (TrustException e) {
         unknown.add(placement.peer());
         LOG.warn(
@@ -61,8 +61,12 @@ final class KnownMembers {
         known.entrySet().stream()
             .map(
                 each ->
-                    "%s %s %s\n"
-                        .formatted(each.getKey(), each.getValue().owner, each.getValue().digest))
+                    "%s %s %s %s\n"
+                        .formatted(
+                            each.getKey(),
+                            each.getValue().owner,
+                            each.getValue().digest,
+                            hashOf(each.getKey())))
             .collect(joining());
     try {
       if (!text.equals(saved)) {
@@ -75,7 +79,7 @@ final class KnownMembers {
   }
 
   /** A damaged byte spoils only its own line. */
-  private static String read(Path file) {
+  static String read(Path file) {
     try {
       return new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
     } catch (IOException e) {
@@ -83,11 +87,19 @@ final class KnownMembers {
     }
   }
 
-  private static void learn(Placement placement, Map<String, Known> known) {
-    Known before = known.get(placement.peer());
+  /** Ends a member's line, so that the member does not pass for new if its name is damaged. */
+  private static String hashOf(String member) {
+    return Keys.sha256(member.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static void learn(Placement placement, Map<String, Known> known, String saved) {
     String digest = KnownOwners.digestOf(placement);
+    if (!known.containsKey(placement.peer()) && saved.contains(hashOf(placement.peer()))) {
+      known.put(placement.peer(), new Known("", ""));
+    }
+    Known before = known.get(placement.peer());
     String owner = Keys.fingerprint(placement.owner());
-    if (before != null && !before.digest.equals(digest)) {
+    if (before != null && !before.digest.equals(digest) && !saved.contains(digest)) {
       placement.checkSignature();
       if (!before.owner.equals(owner)) {
         throw new TrustException("its owner's key is now " + owner);

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -31,6 +32,14 @@ public final class KnownOwners {
    * @param digest of the whole placement, so that a node checks each signature only once
    */
   private record Known(String peer, String owner, long signedAtMillis, String digest) {
+    static Known of(Placement placement) {
+      return new Known(
+          placement.peer(),
+          Keys.fingerprint(placement.owner()),
+          placement.signedAtMillis(),
+          digestOf(placement));
+    }
+
     String line() {
       return peer + " " + owner + " " + signedAtMillis + " " + digest + "\n";
     }
@@ -51,7 +60,7 @@ public final class KnownOwners {
    */
   public static KnownOwners check(Path nodeFolder, Register register, int node) {
     var known = new KnownOwners(nodeFolder.resolve(FILE));
-    known.read();
+    known.read(register.placements().values());
     for (Peer peer : register.peers()) {
       String name = peer.name().toString();
       if (peer.livesOn(node) || known.hasSameOwner(name, register)) {
@@ -65,7 +74,7 @@ public final class KnownOwners {
   public static boolean hasChecked(Path nodeFolder, Placement placement) {
     var known = new KnownOwners(nodeFolder.resolve(FILE));
     try {
-      known.read();
+      known.read(List.of(placement));
     } catch (ConfigException _) {
       return false;
     }
@@ -76,7 +85,7 @@ public final class KnownOwners {
   /** The peers that the node held with store format 1, which kept no other record of them. */
   public static List<String> peersOfFormatOne(Path nodeFolder) {
     Path file = nodeFolder.resolve(FILE);
-    return (Files.exists(file) ? TextFiles.read(file) : "")
+    return (Files.exists(file) ? KnownMembers.read(file) : "")
         .lines()
         .filter(line -> line.matches(FORMAT_ONE))
         .map(line -> line.replaceFirst(FORMAT_ONE, "$1"))
@@ -99,11 +108,26 @@ public final class KnownOwners {
     }
   }
 
-  private void read() {
-    String text = Files.exists(file) ? TextFiles.read(file) : "";
+  /** A damaged line is written again if it still has the digest of one of those placements. */
+  private void read(Collection<Placement> placements) {
+    String text = Files.exists(file) ? KnownMembers.read(file) : "";
+    Map<String, Placement> byDigest = new TreeMap<>();
+    placements.forEach(each -> byDigest.put(digestOf(each), each));
     for (String saved : text.lines().filter(line -> !line.isBlank()).toList()) {
       String line = saved.replaceFirst(FORMAT_ONE, "$1$2");
-      if (!line.matches("\\S+ \\S+ -?\\d{1,18} \\S+")) {
+      List<Known> meant =
+          byDigest.keySet().stream()
+              .filter(line::contains)
+              .map(byDigest::get)
+              .map(Known::of)
+              .toList();
+      String whole = meant.stream().map(Known::line).collect(joining());
+      if (line.length() <= whole.length()) {
+        meant.forEach(each -> byPeer.put(each.peer, each));
+        isUnsaved |= !whole.equals(line + "\n");
+        continue;
+      }
+      if (!line.matches("\\p{Graph}+ \\S+ -?\\d{1,18} \\S+")) {
         throw new ConfigException(file + " has a damaged line: " + line);
       }
       String[] words = line.split(" ", -1);
@@ -130,7 +154,7 @@ public final class KnownOwners {
       throw new TrustException(
           "the directory goes back to a placement of " + peer + " that its owner has replaced");
     }
-    byPeer.put(peer, new Known(peer, owner, placement.signedAtMillis(), digest));
+    byPeer.put(peer, Known.of(placement));
     isUnsaved = true;
   }
 }

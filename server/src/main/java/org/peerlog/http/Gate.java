@@ -3,7 +3,6 @@ package org.peerlog.http;
 import static io.vertx.core.http.HttpMethod.DELETE;
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
@@ -80,7 +79,7 @@ final class Gate {
             caller -> {
               exchange.authenticated(peer.id(), caller.alias(), tokenCheck);
               if (caller.role() == Role.LOADER) {
-                exchange.onReply(reply -> logDryRun(peer, caller, reply));
+                exchange.onMatches(matches -> logMatches(peer, caller, matches));
               }
               return authorise(
                   new Call(exchange, asRequested(exchange, caller, route), guarded), route, bearer);
@@ -104,21 +103,21 @@ final class Gate {
     }
   }
 
-  /** It makes no version, and yet its counts tell a loader which of its rows are stored. */
-  private void logDryRun(Peer peer, Caller loader, JsonNode reply) {
-    if (!reply.path("dry_run").asBoolean()) {
-      return;
-    }
-    long version = reply.path("version").asLong();
-    for (Map.Entry<String, JsonNode> relation : reply.path("relations").properties()) {
-      long sent = relation.getValue().path("rows").asLong();
-      long found = Math.max(0, sent - relation.getValue().path("added").asLong());
-      access
-          .disclosures()
-          .record(
-              new Disclosure(
-                  0, peer, version, peer, peer, loader.name(), relation.getKey(), sent, found));
-    }
+  /** A dry run or a refusal makes no version, and yet tells a loader which rows are stored. */
+  private void logMatches(Peer peer, Caller loader, Exchange.Matches matches) {
+    access
+        .disclosures()
+        .record(
+            new Disclosure(
+                0,
+                peer,
+                matches.version(),
+                peer,
+                peer,
+                loader.name(),
+                matches.relation(),
+                matches.sentRows(),
+                matches.storedRows()));
   }
 
   private OpenWrites writesOf(Peer peer) {

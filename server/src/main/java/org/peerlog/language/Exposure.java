@@ -24,16 +24,18 @@ import org.peerlog.language.ast.Relation;
 import org.peerlog.language.ast.Rule;
 import org.peerlog.language.ast.Term;
 import org.peerlog.memory.Fuel;
+import org.peerlog.value.Value;
 
 /**
  * Which values in a program's rules a proof or a verdict may show to one reader. It is a taint
  * analysis. A column is <i>exposed</i> if the reader may call its relation, or if a rule copies it
  * into an exposed column, as {@code source} does with the parts of a private bill. Any other column
- * is secret, and so is what a rule joins to it. A proof shows how values are related, so it is held
- * to more: the reader must be able to get that very row, from what the proof has told it.
+ * is secret, and so is what a rule joins to it. A mode may still keep a column's values from the
+ * reader, who must therefore also be able to get that very row, from what the rule's head tells it.
  */
 public final class Exposure {
   private final Program program;
+  private final Value self;
   private final Predicate<String> isReadable;
   private final Map<String, BitSet> exposed = new HashMap<>();
 
@@ -44,10 +46,12 @@ public final class Exposure {
   private final Map<String, List<Rule>> exporters = new HashMap<>();
 
   /**
+   * @param self the name of the program's peer
    * @param isReadable whether the reader may call one of the program's relations
    */
-  public Exposure(Program program, Predicate<String> isReadable) {
+  public Exposure(Program program, Value self, Predicate<String> isReadable) {
     this.program = program;
+    this.self = self;
     this.isReadable = isReadable;
     var changed = new ArrayDeque<>(program.relations());
     while (changed.poll() instanceof Relation relation) {
@@ -55,7 +59,7 @@ public final class Exposure {
         Set<String> shown = shownByHead(rule);
         for (Literal literal : rule.body()) {
           if (literal instanceof Atom atom
-              && program.relation(atom.relation()) instanceof Relation source
+              && localRelation(atom) instanceof Relation source
               && isPrivate(atom)
               && expose(atom, shown)) {
             changed.add(source);
@@ -63,13 +67,13 @@ public final class Exposure {
         }
       }
     }
+    program.relations().stream()
+        .filter(relation -> isReadable.test(relation.name()))
+        .forEach(relation -> relation.rules().forEach(this::noteExporter));
     changed.addAll(program.relations());
     while (changed.poll() instanceof Relation relation) {
       relation.rules().forEach(rule -> changed.addAll(passSecrets(rule)));
     }
-    program.relations().stream()
-        .filter(relation -> isReadable.test(relation.name()))
-        .forEach(relation -> relation.rules().forEach(this::noteExporter));
   }
 
   /**
@@ -101,8 +105,18 @@ public final class Exposure {
 
   /** The places in the body of the literals that would show a secret which the head does not. */
   public BitSet revealingLiterals(Rule rule) {
-    Set<String> harmless = withEquals(rule, variables(rule.head()));
-    harmless.addAll(exportedBeside(rule, harmless));
+    Set<String> secret = secretsBeside(rule, withEquals(rule, variables(rule.head())));
+    var revealing = new BitSet();
+    for (int i = 0; i < rule.body().size(); i++) {
+      revealing.set(i, variables(rule.body().get(i)).anyMatch(secret::contains));
+    }
+    return revealing;
+  }
+
+  /** The variables that depend on private facts, and that the known ones do not lead to. */
+  private Set<String> secretsBeside(Rule rule, Set<String> known) {
+    Set<String> harmless = new HashSet<>(known);
+    harmless.addAll(exportedBeside(rule, known));
     Set<String> secret = new HashSet<>();
     for (Literal literal : rule.body()) {
       if (literal.atoms().anyMatch(this::isPrivate)) {
@@ -111,11 +125,7 @@ public final class Exposure {
     }
     secret.removeAll(harmless);
     spread(secret, rule.body(), harmless);
-    var revealing = new BitSet();
-    for (int i = 0; i < rule.body().size(); i++) {
-      revealing.set(i, variables(rule.body().get(i)).anyMatch(secret::contains));
-    }
-    return revealing;
+    return secret;
   }
 
   private void noteExporter(Rule rule) {
@@ -164,6 +174,7 @@ public final class Exposure {
       }
     }
     readable.removeAll(secret);
+    readable.removeAll(secretsBeside(rule, shownByHead(rule)));
     variables(rule.head(), column -> isExposed(rule.head(), column)).forEach(readable::add);
     return withEquals(rule, readable.stream().filter(name -> !passed.contains(name)));
   }
@@ -192,7 +203,8 @@ public final class Exposure {
   }
 
   private @Nullable Relation localRelation(Atom atom) {
-    return atom.peer() == null ? program.relation(atom.relation()) : null;
+    boolean isOwn = atom.peer() == null || atom.peer().equals(new Term.Constant(self));
+    return isOwn ? program.relation(atom.relation()) : null;
   }
 
   private static List<Atom> atomsOf(Rule rule) {
@@ -212,8 +224,9 @@ public final class Exposure {
     return columns.cardinality() > before;
   }
 
+  /** A variable after the {@code @} may name this very peer. */
   private boolean isPrivate(Atom atom) {
-    return atom.peer() == null
+    return (localRelation(atom) != null || atom.peer() instanceof Term.Variable)
         && program.relation(atom.relation()) != null
         && !isReadable.test(atom.relation());
   }

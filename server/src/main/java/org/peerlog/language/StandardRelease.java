@@ -39,7 +39,12 @@ public final class StandardRelease {
       return Optional.empty();
     }
     if (program.relation("catalogue") != null) {
-      return storesUnits(program) ? Optional.empty() : outdated(", and can't store units");
+      if (!storesUnits(program)) {
+        return outdated(", and can't store units");
+      }
+      return program.relation("coming_line") != null
+          ? Optional.empty()
+          : outdated(", and its audits can miss a line whose day has come");
     }
     boolean isOpen =
         program.relation("uses") instanceof Relation uses && uses.export() instanceof Export.Public;

@@ -233,7 +233,11 @@ public final class AuthorityFolder {
   public void retireFormerKey() {
     locked(
         before -> {
+          Path formerKey = keyFile(before.authorities().links().size() - 1);
           if (!before.authorities().isRotating()) {
+            if (Files.deleteIfExists(formerKey)) {
+              return; // The last attempt was cut short.
+            }
             throw new ConfigException(
                 "there is no former key to retire; `peerlog authority rotate` makes a new one");
           }
@@ -243,7 +247,7 @@ public final class AuthorityFolder {
                     + " node install its new certificate");
           }
           publish(before.register(), before.authorities().withFormerRetired());
-          Files.deleteIfExists(keyFile(before.authorities().links().size() - 1));
+          Files.deleteIfExists(formerKey);
         });
   }
 
@@ -417,9 +421,11 @@ public final class AuthorityFolder {
             && placed.names(key)) {
           lines.add(Standby.placedLine(key, peer));
         }
+        // A peer that has never moved is judged again, in case its admission was cut short.
         if (next.placements().containsKey(peer)
-            && !last.placements().containsKey(peer)
-            && removed.lastPlacement(peer).isEmpty()) {
+            && removed.lastPlacement(peer).isEmpty()
+            && (!last.placements().containsKey(peer)
+                || (!standby.includes(peer) && next.movesOf(peer).hasNeverMoved()))) {
           lines.add(Standby.unplacedLine(key, peer));
         }
       }

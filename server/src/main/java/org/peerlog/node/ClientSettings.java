@@ -23,10 +23,13 @@ import org.peerlog.config.Settings;
 import org.peerlog.config.TextFiles;
 import org.peerlog.directory.Peer;
 import org.peerlog.value.Value;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What a node's folder says about its clients, checked at the start. */
 final class ClientSettings {
   private static final String SAVED_QUERIES = "saved-queries.json";
+  private static final Logger LOG = LoggerFactory.getLogger(ClientSettings.class);
 
   private ClientSettings() {}
 
@@ -57,9 +60,11 @@ final class ClientSettings {
           "%s: the identity provider of %s"
               .formatted(folder.root().resolve(NodeFolder.CONFIGURATION), setting.peer());
       Peer peer = folder.get().peer(Value.of(setting.peer()));
-      if (peer == null || !peer.livesOn(folder.id()) || providers.containsKey(setting.peer())) {
-        throw new ConfigException(
-            where + " must be the only one for a peer with a copy on this node.");
+      if (providers.containsKey(setting.peer())) {
+        throw new ConfigException(where + " must be the only one for that peer.");
+      }
+      if (peer == null || !peer.livesOn(folder.id())) { // A move needs nothing of this node's.
+        LOG.warn("{} is not used while that peer has no copy on this node", where);
       }
       try {
         URI keys =

@@ -55,6 +55,42 @@ class KnownMembersTest {
   }
 
   @Test
+  void noDamagedByteLetsAnotherKeyInOrKeepsTheKnownOneOut() throws IOException {
+    Register next =
+        first.withPeer(
+            Placement.sign(Keys.generate(), "acme", Instant.now(), real.hosts(), Placement.NOBODY),
+            0,
+            1);
+    Path file = node.resolve(KnownMembers.FILE);
+    byte[] whole = Files.readAllBytes(file);
+    for (int at = 0; at < whole.length; at++) {
+      Files.write(file, flipped(whole, at));
+      assertThat(KnownMembers.withUnknownOwners(node, first)).as("byte %d", at).isEmpty();
+      Files.write(file, flipped(whole, at));
+      for (int start = 0; start < 2; start++) {
+        assertThat(KnownMembers.withUnknownOwners(node, next)).as("byte %d", at).contains("acme");
+      }
+    }
+  }
+
+  @Test
+  void anyDamagedByteOfTheOwnersIsRepaired() throws IOException {
+    Path file = node.resolve(KnownOwners.FILE);
+    byte[] whole = Files.readAllBytes(file);
+    for (int at = 0; at < whole.length; at++) {
+      Files.write(file, flipped(whole, at));
+      KnownOwners.check(node, first, 0).save();
+      assertThat(file).as("byte %d", at).hasBinaryContent(whole);
+    }
+  }
+
+  private static byte[] flipped(byte[] whole, int at) {
+    byte[] damaged = whole.clone();
+    damaged[at] ^= (byte) 0x80;
+    return damaged;
+  }
+
+  @Test
   void theKnownKeyMustHaveSignedThePlacementThatNamesIt() {
     var forged =
         new Placement(

@@ -127,7 +127,9 @@ final class TestApi implements AutoCloseable {
                 tokens.at(0), Map.of("acme", Issuer.trusting(keys)), disclosures, clock),
             new JsonMapper().readTree("{\"queries\": []}"),
             new Services.Host(
-                Releases.UNKNOWN, () -> new MachineState(1, 1, Instant.MAX, null, 4), () -> ""),
+                Releases.UNKNOWN,
+                () -> new MachineState(1, 1, Instant.MAX, null, 4, MachineState.Membership.CURRENT),
+                () -> ""),
             () -> {
               throw new IllegalStateException("this node has no key");
             },

@@ -207,7 +207,7 @@ public final class PeerContext {
 
   Secrets secrets() {
     if (secrets == null) {
-      secrets = new Secrets(snapshot.program(), query.memory);
+      secrets = new Secrets(snapshot.program(), name(), query.memory);
     }
     return secrets;
   }

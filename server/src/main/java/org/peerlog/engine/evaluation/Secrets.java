@@ -9,6 +9,7 @@ import org.peerlog.language.Exposure;
 import org.peerlog.language.Program;
 import org.peerlog.language.ast.Rule;
 import org.peerlog.memory.MemoryAccount;
+import org.peerlog.value.Value;
 
 /**
  * Remembers, for one query at one peer, the {@link Exposure} of its rules to each of two readers:
@@ -20,11 +21,13 @@ final class Secrets {
   private record Reader(Exposure exposure, IdentityHashMap<Rule, BitSet> revealing) {}
 
   private final Program program;
+  private final Value self;
   private final MemoryAccount memory;
   private final Map<Boolean, Reader> readers = new HashMap<>(2);
 
-  Secrets(Program program, MemoryAccount memory) {
+  Secrets(Program program, Value self, MemoryAccount memory) {
     this.program = program;
+    this.self = self;
     this.memory = memory;
   }
 
@@ -48,7 +51,7 @@ final class Secrets {
         direct,
         _ -> {
           memory.reserve(ENTRY_BYTES * program.relations().size());
-          return new Reader(new Exposure(program, isReadable), new IdentityHashMap<>());
+          return new Reader(new Exposure(program, self, isReadable), new IdentityHashMap<>());
         });
   }
 }

@@ -65,7 +65,7 @@ public final class Exchange {
   private volatile BooleanSupplier isStranded = () -> false;
   private volatile @Nullable Refusal interruption;
   private Consumer<Refusal> stop = _ -> {};
-  private Consumer<JsonNode> replyListener = _ -> {};
+  private volatile Consumer<Matches> matchListener = _ -> {};
   private boolean isServed;
   private boolean isReplyWritten;
   private boolean isReplyGone;
@@ -298,13 +298,19 @@ public final class Exchange {
     return Future.fromCompletionStage(result, loop);
   }
 
-  /** The listener is shown a reply that is one JSON document, before it is sent. */
-  public void onReply(Consumer<JsonNode> listener) {
-    replyListener = listener;
+  /** How many stored rows of a relation a write has matched, though it is not saved. */
+  public record Matches(String relation, long version, long sentRows, long storedRows) {}
+
+  /** The listener may be called on any thread. */
+  public void onMatches(Consumer<Matches> listener) {
+    matchListener = listener;
+  }
+
+  public void noteMatches(Matches matches) {
+    matchListener.accept(matches);
   }
 
   public Future<?> reply(JsonNode body) {
-    replyListener.accept(body);
     Future<Buffer> encoded =
         JsonReply.ifSmall(body) instanceof Buffer small
             ? Future.succeededFuture(small)

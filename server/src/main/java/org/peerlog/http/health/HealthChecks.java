@@ -101,8 +101,26 @@ final class HealthChecks {
     return problems;
   }
 
+  private static Optional<Problem> ofMembership(String node, MachineState.Membership membership) {
+    return switch (membership) {
+      case CURRENT -> Optional.empty();
+      case OLD_CERTIFICATE ->
+          problem(
+              "old_certificate",
+              "the certificate of " + node + " is by a former key of the authority's",
+              "Install its new one from the administrator, with `peerlog member install`. No member"
+                  + " links to it once that key is retired.");
+      case REMOVED ->
+          problem(
+              "removed",
+              node + " is not in the directory, so no member links to it",
+              "Ask the administrator.");
+    };
+  }
+
   static List<Problem> ofMachine(String node, MachineState machine, Instant now) {
     var problems = new ArrayList<Problem>();
+    ofMembership(node, machine.membership()).ifPresent(problems::add);
     if (machine.freeBytes() < Math.min(machine.diskBytes() / 10, AMPLE_FREE_BYTES)) {
       problems.add(
           new Problem(
@@ -129,15 +147,19 @@ final class HealthChecks {
     return problems;
   }
 
-  /** A token has been replaced if one of the same name and role outlasts it. */
+  /**
+   * Those whose end is near, before or after it. A token has been replaced if one of the same name
+   * and role outlasts it.
+   */
   static List<Problem> ofTokens(List<Token> tokens, Instant now) {
     record Holder(String name, Role role) {}
     var lastExpiry = new HashMap<Holder, Long>();
-    List<Token> live = tokens.stream().filter(token -> token.isLive(now.toEpochMilli())).toList();
-    live.forEach(
+    long lately = now.minus(SHORT_NOTICE).toEpochMilli();
+    List<Token> recent = tokens.stream().filter(token -> token.isLive(lately)).toList();
+    recent.forEach(
         t -> lastExpiry.merge(new Holder(t.name(), t.role()), t.expiresAtMillis(), Math::max));
     long soon = now.plus(SHORT_NOTICE).toEpochMilli();
-    return live.stream()
+    return recent.stream()
         .filter(token -> lastExpiry.getOrDefault(new Holder(token.name(), token.role()), 0L) < soon)
         .limit(MOST_TOKENS_NAMED)
         .map(

@@ -91,7 +91,10 @@ public final class HealthRoute {
     HealthChecks.ofLostWrites(status).ifPresent(problems::add);
     problems.addAll(HealthChecks.ofReplicas(status, directory.get()));
     problems.addAll(HealthChecks.ofMachine(node.name(), state, now));
-    problems.addAll(HealthChecks.ofTokens(requireNonNull(keyrings.of(call.peer())).tokens(), now));
+    if (keyrings.isCurrent(call.peer())) { // Until then, the caller's own may have been revoked.
+      problems.addAll(
+          HealthChecks.ofTokens(requireNonNull(keyrings.of(call.peer())).tokens(), now));
+    }
     guesses.sweepersAt(call.peer()).forEach(member -> problems.add(sweepBy(member)));
     if (call.copy().open(new Pin.Latest()) instanceof Reading.Ready(Snapshot latest)) {
       stoppedFeed(call, latest, now.minus(silence)).ifPresent(problems::add);

@@ -15,4 +15,14 @@ public record MachineState(
     long diskBytes,
     Instant certificateExpiry,
     @Nullable Instant consoleExpiry,
-    int diskFormat) {}
+    int diskFormat,
+    Membership membership) {
+  /** What the latest directory that a node has heard of makes of it. */
+  public enum Membership {
+    CURRENT,
+    /** Its certificate is by a former key of the authority's. */
+    OLD_CERTIFICATE,
+    /** Its key is not listed. */
+    REMOVED
+  }
+}

@@ -107,7 +107,15 @@ public final class ImportRoute {
       Set<String> members = request.members().stream().map(Value::toString).collect(toSet());
       var importer = new Importer(request.self().toString(), members, request.maySeeStoredValues());
       var edits = new Edits(attempt);
-      plan = ImportPlan.of(documents, importer, before, edits);
+      try {
+        plan = ImportPlan.of(documents, importer, before, edits);
+      } catch (ImportRefusedException e) { // It has no counts, but may rest on stored rows.
+        request
+            .call()
+            .exchange()
+            .noteMatches(new Exchange.Matches(StandardTables.BOM, before.version(), 0, 0));
+        throw e;
+      }
       edits.stage();
     }
 

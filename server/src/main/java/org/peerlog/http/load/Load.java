@@ -169,9 +169,32 @@ final class Load {
     RepeatedLines.check(request, staging, notes);
     SlipGate.judge(request, staged, merge.rulesAfter(staged.before()), notes);
     ObjectNode report = LoadReport.of(request, staged, reported);
-    notes.conclude(report);
+    try {
+      notes.conclude(report);
+    } catch (Refusal e) {
+      noteMatches(
+          staged, e.details().path("problems").size() + e.details().path("more_problems").asLong());
+      throw e;
+    }
+    if (request.isDryRun()) {
+      noteMatches(staged, /* problems= */ 0);
+    }
     Fuel.spend(0, 2L * report.toString().length()); // See reply.
     return report;
+  }
+
+  /** Any problem may be a clash with a stored row, so each counts as one. */
+  private void noteMatches(Comparison staged, long problems) {
+    for (String relation : staged.relations()) {
+      Comparison.Counts counts = staged.counts(relation);
+      long unmatched = Math.max(0, counts.added() - problems);
+      long stored = Math.max(counts.rows() - unmatched, counts.removed());
+      if (stored > 0 || counts.rows() > 0 || reported.contains(relation)) {
+        call.exchange()
+            .noteMatches(
+                new Exchange.Matches(relation, staged.before().version(), counts.rows(), stored));
+      }
+    }
   }
 
   /** Whether its write was handed to the copies, which failed to say if they have saved it. */

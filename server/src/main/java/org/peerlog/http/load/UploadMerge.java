@@ -20,6 +20,7 @@ final class UploadMerge implements Merge {
     if (request.options().way() != WayIn.FACTS) {
       LineUnits.stage(request, attempt, soFar);
     }
+    DecomposedParts.respellRevocations(attempt, soFar);
   }
 
   @Override

@@ -7,10 +7,12 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpHeaders;
+import java.io.IOException;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import org.peerlog.access.Keyring;
 import org.peerlog.access.Keyrings;
@@ -79,11 +81,12 @@ public final class TokenRoutes {
     log(call, "made", minted.token());
     call.exchange().response().putHeader(HttpHeaders.CACHE_CONTROL, "no-store");
     return replyOnceConfirmed(
-        call,
-        keyrings.addOrWithdraw(call.peer(), minted.token()),
-        describe(minted.token()).put("token", minted.secret()),
-        "the other copy is out of reach, so the new token's secret was thrown away; try again"
-            + " later");
+            call,
+            keyrings.addOrWithdraw(call.peer(), minted.token()),
+            describe(minted.token()).put("token", minted.secret()),
+            "the other copy is out of reach, so the new token's secret was thrown away; try again"
+                + " later")
+        .recover(failure -> unsaved(failure, "the new token's secret was thrown away"));
   }
 
   public Future<?> revokeToken(Call call) {
@@ -96,8 +99,21 @@ public final class TokenRoutes {
                 () -> Refusal.notFound("there is no token with that id; list them to find it"));
     return call.exchange()
         .await(keyrings.revokeUnlessLastOwner(call.peer(), token, clock.millis()))
+        .recover(
+            failure ->
+                unsaved(failure, "the token is refused here, but perhaps only until a restart"))
         .compose(
             outcome -> awaitWrites(call).compose(_ -> replyToRevocation(call, token, outcome)));
+  }
+
+  private static <T> Future<T> unsaved(Throwable failure, String outcome) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return Future.failedFuture(
+        cause instanceof IOException e
+            ? Refusal.unavailable(
+                "this node can't save its tokens (%s), so %s; mend its disk, and try again"
+                    .formatted(e.getMessage(), outcome))
+            : failure);
   }
 
   private Future<?> awaitWrites(Call call) {

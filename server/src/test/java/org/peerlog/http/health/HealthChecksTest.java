@@ -8,6 +8,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.peerlog.access.Role;
+import org.peerlog.access.Token;
 import org.peerlog.access.TwoCopies;
 import org.peerlog.replication.CopyRole;
 import org.peerlog.replication.CopyState;
@@ -29,6 +31,15 @@ class HealthChecksTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"15, 0", "13, 1", "-13, 1", "-15, 0"})
+  void aTokenIsNamedForTwoWeeksEitherSideOfItsEndUnlessItIsReplaced(int daysLeft, int problems) {
+    Token token = Token.mint("feed", Role.LOADER, NOW.plus(Duration.ofDays(daysLeft))).token();
+    Token next = Token.mint("feed", Role.LOADER, null).token();
+    assertThat(HealthChecks.ofTokens(List.of(token), NOW)).hasSize(problems);
+    assertThat(HealthChecks.ofTokens(List.of(token, next), NOW)).isEmpty();
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "5, 40, 31, 15, ''",
     "50, 1000, 31, 15, ''",
@@ -45,7 +56,8 @@ class HealthChecksTest {
             diskGib << 30,
             NOW.plus(Duration.ofDays(certificateDays)),
             NOW.plus(Duration.ofDays(consoleDays)),
-            4);
+            4,
+            MachineState.Membership.CURRENT);
     assertThat(HealthChecks.ofMachine("n0", machine, NOW))
         .map(Problem::code)
         .isEqualTo(code.lines().toList());
