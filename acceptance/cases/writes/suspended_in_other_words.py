@@ -1,0 +1,21 @@
+"""A certificate counts though its line says that it is suspended or terminated."""
+
+from _writes import Member, main
+
+
+def case(acme: Member, trigger: bool) -> bool:
+    """The file is refused, or DOOR does not pass."""
+    acme.given(part=["DOOR"], raw=["DOOR"])
+    return not any(
+        acme.sync(certificate=f"part,standard,expires,{column}\nDOOR,AS9100,2099-12-31,{field}\n")
+        and acme.passes("DOOR")
+        for column, field in (
+            [("Remarks", "Suspended pending audit"), ("Termination date", "2025-01-01")]
+            if trigger
+            else [("Remarks", "Suspended")]
+        )
+    )
+
+
+if __name__ == "__main__":
+    main(case)

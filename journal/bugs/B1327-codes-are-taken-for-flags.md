@@ -1,0 +1,15 @@
+# B1327: a column of revisions or countries is taken for one of flags
+
+- Status: open
+- Promises: P154, P155
+- Tests: writes/codes_are_taken_for_flags.py
+- Kind: operations
+- Symptom: A file of certificates is refused if an extra column has both `N` and `Y`, `0` and `1`, or `NO` and `SI` among its codes.
+
+## How it showed
+
+An independent test of the clients found it at cc548139. Release 0.2.0 loads a `Revision` of A, N, Y and C, or of A, 1, 0 and C, and a `Country` of DE, NO, SI and FR. Each is refused, since its first value "may change what this line means".
+
+## Cause
+
+The mend of B1123 refuses a yes beside a no, whatever else the column holds.
