@@ -1,10 +1,8 @@
 # B1320: an audit of a later day misses a sub-assembly's coming revision
 
-- Status: open
+- Status: mended
 - Promises: P147, P166
-- Tests: writes/coming_revision_of_a_sub_assembly.py
-- Kind: false-pass
-- Symptom: If an indented bill lists a sub-assembly again for a later day, audits of that day pass without its new lines.
+- Tests: ComingLinesTest
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the clients found it at cc548139. An indented bill has HI
 ## Cause
 
 Only the topmost coming line is noted. `bom` has that one already, and the lines below it are left out unseen.
+
+## Fix
+
+The lines inside a coming part are noted too, each with its first day, unless the part is another member's.

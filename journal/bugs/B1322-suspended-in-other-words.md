@@ -1,10 +1,8 @@
 # B1322: a certificate counts though its line says that it is suspended or terminated
 
-- Status: open
+- Status: mended
 - Promises: P155, P157
-- Tests: writes/suspended_in_other_words.py
-- Kind: false-pass
-- Symptom: A certificate with the remark `Suspended pending audit`, or a past `Termination date`, is loaded and passes.
+- Tests: DoubtfulLinesTest
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the clients found it at cc548139. `sync` exits with 0, an
 ## Cause
 
 `StateWords` knows `suspended` only as a whole field, or before a few words. `UnreadColumns` knows fewer words in a column's name than in its values.
+
+## Fix
+
+A state may follow a word such as `temporarily` or `certificate`, and be followed by one such as `pending` or `due`. Beside a certificate, those columns' names count as ends. A state in yet other words is still only named as ignored.

@@ -1,10 +1,8 @@
 # B1323: a certificate counts before its day of issue, if that column has a longer name
 
-- Status: open
+- Status: mended
 - Promises: P136, P155, P157
-- Tests: writes/day_of_issue_under_another_name.py
-- Kind: false-pass
-- Symptom: A certificate whose `Certificate Issue Date` or `Valid since` is still to come is loaded as always valid.
+- Tests: DoubtfulLinesTest
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the clients found it at cc548139. A later day under `Cert
 ## Cause
 
 `Validity` watches only a few whole names, since it refuses any field there that is no day.
+
+## Fix
+
+Beside a certificate or a waiver, any name that ends like a start is watched, unless it speaks of a renewal or an audit. Only a later day is refused there.

@@ -1,10 +1,8 @@
 # B1324: an SPDX package is left out if its test uses it through a file or a helper
 
-- Status: open
+- Status: mended
 - Promises: P173
-- Tests: writes/tested_package_is_left_out.py
-- Kind: false-pass
-- Symptom: An SPDX package that only its own test leads to, through a file or a helper, is left out of the product.
+- Tests: SpdxBillTest
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the clients found it at cc548139. It is B1215 with one mo
 ## Cause
 
 `SpdxLinks` keeps a tool's subject only if the tool itself links that very element.
+
+## Fix
+
+A file that a tool serves stands for its packages, and those stay if the tool leads to them by any links.

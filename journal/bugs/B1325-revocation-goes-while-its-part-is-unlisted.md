@@ -1,10 +1,8 @@
 # B1325: a sync drops the revocation of a part that is still used, if part.csv lacks it that night
 
-- Status: open
+- Status: mended
 - Promises: P158
-- Tests: writes/revocation_goes_while_its_part_is_unlisted.py
-- Kind: false-pass
-- Symptom: If one night's files lack both a revocation and its row in `part`, the part passes once that row is back.
+- Tests: RevocationNightsTest
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the clients found it at cc548139. LEAF is revoked under a
 ## Cause
 
 A site certificate covers only listed parts, so `LiftedRevocationCheck` takes the part for gone.
+
+## Fix
+
+While the part is in use, the check supposes that `part` and `outside` still list it and its suppliers. A gap in outside.csv lifted a revocation in the same way.

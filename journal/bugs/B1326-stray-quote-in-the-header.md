@@ -1,10 +1,8 @@
 # B1326: a stray quote in the header swallows the rows below it
 
-- Status: open
+- Status: mended
 - Promises: P153, P157
-- Tests: writes/stray_quote_in_the_header.py
-- Kind: false-pass
-- Symptom: A stray quote before the header's last name loses every row down to the next inch mark.
+- Tests: DoubtfulLinesTest
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the clients found it at cc548139. The header ends with `"
 ## Cause
 
 Only the lines below the header are searched for swallowed rows.
+
+## Fix
+
+The header is searched like any other line.

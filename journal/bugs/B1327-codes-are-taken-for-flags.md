@@ -1,10 +1,8 @@
 # B1327: a column of revisions or countries is taken for one of flags
 
-- Status: open
+- Status: mended
 - Promises: P154, P155
-- Tests: writes/codes_are_taken_for_flags.py
-- Kind: operations
-- Symptom: A file of certificates is refused if an extra column has both `N` and `Y`, `0` and `1`, or `NO` and `SI` among its codes.
+- Tests: DoubtfulLinesTest
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the clients found it at cc548139. Release 0.2.0 loads a `
 ## Cause
 
 The mend of B1123 refuses a yes beside a no, whatever else the column holds.
+
+## Fix
+
+Marks of one or two characters are no flags beside two other codes as short. A column of remarks with one `OK` in it is still refused.

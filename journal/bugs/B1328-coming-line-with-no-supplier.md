@@ -1,10 +1,8 @@
 # B1328: a sync is refused for a later day's line that has no supplier yet
 
-- Status: open
+- Status: mended
 - Promises: P166
-- Tests: writes/coming_line_with_no_supplier.py
-- Kind: operations
-- Symptom: A sync is refused if a line or product that is not valid yet has a blank supplier.
+- Tests: ComingLinesTest
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the clients found it at cc548139. A line starts in 90 day
 ## Cause
 
 The check `names` judges the rows of `coming_line`, where a bad name can only give a finding.
+
+## Fix
+
+Only a coming line's assembly is judged.

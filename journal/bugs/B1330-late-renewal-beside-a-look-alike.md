@@ -1,10 +1,8 @@
 # B1330: the late renewal of a site certificate is refused if a revoked part has a look-alike
 
-- Status: open
+- Status: mended
 - Promises: P160, P161
-- Tests: writes/late_renewal_beside_a_look_alike.py
-- Kind: operations
-- Symptom: If two parts look alike and one is revoked, renewing a lapsed site certificate needs `--skip-check revocations`.
+- Tests: RevocationNightsTest
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the clients found it at cc548139. DOOR has both `BR-10L` 
 ## Cause
 
 Since the mend of B1190, an escape by an expired certificate excuses nothing, even between two parts that are both in use.
+
+## Fix
+
+While both parts are in use, an expired certificate is judged too, and so excuses its renewal. A second spelling is refused on the night that it comes into use. If the revocation's day falls after the lapse, the renewal is still refused.

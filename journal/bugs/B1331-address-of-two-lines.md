@@ -1,10 +1,8 @@
 # B1331: a cell of two lines with a comma in it is taken for a stray quote
 
-- Status: open
+- Status: mended
 - Promises: P154, P213
-- Tests: writes/address_of_two_lines.py
-- Kind: operations
-- Symptom: A file or DataFrame is refused if an ignored cell has a line break and a comma, as an address does.
+- Tests: DoubtfulLinesTest
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the clients found it at cc548139. outside.csv has `suppli
 ## Cause
 
 Each of the cell's lines has as many commas as a row.
+
+## Fix
+
+A cell is prose if a space follows each of its separators, and no field so far has begun with one.

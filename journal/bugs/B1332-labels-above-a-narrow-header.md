@@ -1,10 +1,8 @@
 # B1332: a title of labels above two columns is refused
 
-- Status: open
+- Status: mended
 - Promises: P154
-- Tests: writes/labels_above_a_narrow_header.py
-- Kind: operations
-- Symptom: A title such as `Report:,Item master` is refused above a header of two columns.
+- Tests: DoubtfulLinesTest
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the clients found it at cc548139. `Report:,Item master` a
 ## Cause
 
 `Title` does not know a label by its colon.
+
+## Fix
+
+A line is a title if its first key ends with a colon, and no row's does.

@@ -1,10 +1,8 @@
 # B1333: a misspelt revocation is taken if it comes a night before its certificate
 
-- Status: open
+- Status: mended
 - Promises: P160
-- Tests: writes/misspelt_revocation_before_its_certificate.py
-- Kind: false-pass
-- Symptom: A revocation with a mistyped standard ends nothing, and is not refused, if its part's certificate is loaded later.
+- Tests: RevocationNightsTest
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the clients found it at cc548139. DOOR has no certificate
 ## Cause
 
 A stored revocation is judged again when the peer gets its first certificates, but not when its part does.
+
+## Fix
+
+It is also judged when its part gets a first certificate that lasts, and that was issued by its day.

@@ -20,6 +20,8 @@ class RefusedError(PeerlogError):
         match self.details.get("needs", "").split("="):
             case ["allow_removals"]:
                 lines.append("If the data is whole, give allow_removals=True.")
+            case ["force"]:
+                lines.append("To remove what imported documents gave, give force=True.")
             case ["skip_check", names]:
                 lines.append(f"To save these rows as they are, give skip_checks={names.split(',')}.")
         return "\n".join(lines)

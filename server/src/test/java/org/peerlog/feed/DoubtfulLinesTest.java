@@ -55,6 +55,15 @@ class DoubtfulLinesTest {
           bom | skip.Type = N | with every other value | BILL,Type~A,P,acme,1,0
           bom | columns.level = level, numbers = "1.234,5" | for that many | level;part;supplier;quantity~0;A;;1.000~1;P;acme;4.000
           certificate | dates = "d.M.yyyy" | east of UTC | CERT~A,AS9100,2090-04-29T22:00:00Z
+          certificate | '' | Remarks is | CERT,Remarks~A,ROW,Temporarily suspended
+          certificate | skip.Status = Withdrawn | Status is | CERT,Status~A,ROW,Suspended pending audit
+          certificate | '' | Termination date is | CERT,Termination date~A,ROW,2025-01-01
+          certificate | '' | Expired is | CERT,Expired~A,ROW,Yes
+          certificate | '' | may not be valid today | CERT,Certificate Issue Date~A,ROW,2027-01-05
+          certificate | '' | may not be valid today | CERT,Valid since~A,ROW,2027-01-05
+          certificate | '' | Holds is | CERT,Holds~A,ROW,Y~B,ROW,N~C,ROW,NA~D,ROW,P
+          bom | '' | closed on a later one | BILL,"Name~A,P,acme,1,2"~A,Q,acme,1,q
+          product | '' | closed on a later one | id, name~A, "big~B, 2"
           """)
   void aFileWithTwoReadingsIsRefused(String relation, String keys, String cause, String text)
       throws IOException {
@@ -80,6 +89,13 @@ class DoubtfulLinesTest {
           bom | '' | 1 | Acme, Inc., all bills~BILL~DOOR,P,acme,1
           revoked | '' | 0 | Revocations, 5 January~part,standard,day
           certificate | dates = yyyy-MM-dd | 1 | CERT~A,AS9100,2090-04-29T22:00:00Z
+          certificate | '' | 1 | CERT,From,Valid since,Reissue date~A,ROW,Skycert,2027-01-04,2028-01-01
+          raw | '' | 1 | part,Name,Termination~A,Suspended ceiling clip,solder
+          raw | '' | 4 | part,Revision~A,A~B,N~C,Y~D,C
+          raw | '' | 4 | part,Country~A,DE~B,NO~C,SI~D,FR
+          outside | '' | 1 | supplier,Address~Tapeco,"1 Main St~Springfield, IL"
+          part | '' | 1 | id,"Item~name"~A,Bolt
+          part | '' | 1 | Report:,Item master~Date:,2027-01-05~id,Name~A,Bolt
           """)
   void anOrdinaryFileGivesItsRows(String relation, String keys, int count, String text)
       throws IOException {

@@ -74,10 +74,13 @@ final class SpdxLinks {
                 .forEach(holder -> add(contents, user, holder)));
     tools.forEach(
         (tool, subjects) -> {
-          Set<String> used = new LinkedHashSet<>(contents.getOrDefault(tool, List.of()));
-          subjects.stream()
-              .filter(subject -> used.contains(subject) && !tools.containsKey(subject))
-              .forEach(notShipped::remove);
+          Set<String> served = reach(subjects, holders, _ -> true);
+          served.removeIf(
+              each -> !notShipped.contains(each) || tools.containsKey(each) || isFile(each));
+          if (!served.isEmpty()) {
+            served.retainAll(reach(List.of(tool), contents, _ -> true));
+            notShipped.removeAll(served);
+          }
         });
     Set<String> others = new LinkedHashSet<>(contents.keySet());
     others.removeAll(notShipped);

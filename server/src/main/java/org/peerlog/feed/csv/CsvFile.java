@@ -60,6 +60,9 @@ final class CsvFile implements Closeable {
   private List<String> header = List.of();
   private int headerLine;
 
+  /** Whether any field so far has begun with a space. */
+  private boolean hasSpacedField;
+
   /** A row that may be the header. Lower is better, in the order of the components. */
   private record Candidate(List<String> missing, int line, List<String> names, char separator) {
     boolean isBetterThan(Candidate other) {
@@ -171,6 +174,7 @@ final class CsvFile implements Closeable {
         hasMore = scanner.nextField();
         byte[] field = Arrays.copyOf(scanner.field(), scanner.length());
         isEmpty = isEmpty && isBlank(field);
+        hasSpacedField |= field.length > 0 && field[0] == ' ';
         quoted.set(fields.size(), scanner.isQuoted());
         fields.add(field);
         bytes += FIELD_BYTES + field.length;
@@ -282,7 +286,7 @@ final class CsvFile implements Closeable {
     List<byte[]> row = fields;
     try {
       for (int place = 0; place < row.size() && !input.isFrame(); place++) {
-        if (!quoted.get(place) || !hasLineBreak(row.get(place))) {
+        if (!quoted.get(place) || !hasLineBreak(row.get(place)) || isProse(row.get(place))) {
           continue;
         }
         String[] lines = new String(row.get(place), UTF_8).split("\r\n?|\n", -1);
@@ -312,6 +316,14 @@ final class CsvFile implements Closeable {
     } finally {
       fields = row;
     }
+  }
+
+  /** Whether a space follows each of its separators, as in an address and not in the file. */
+  private boolean isProse(byte[] field) {
+    String[] pieces = new String(field, UTF_8).split(Pattern.quote(String.valueOf(separator)), -1);
+    return !hasSpacedField
+        && pieces.length > 1
+        && Stream.of(pieces).skip(1).allMatch(piece -> piece.startsWith(" "));
   }
 
   private static boolean hasLineBreak(byte[] field) {

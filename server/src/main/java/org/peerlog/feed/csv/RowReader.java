@@ -32,6 +32,10 @@ import org.peerlog.value.Value;
  * <p>Invariant: each line gives a row, is refused, or is among the {@link LeftOutLines}.
  */
 final class RowReader {
+  private static final String SWALLOWED_ROWS =
+      "a quote on this line is closed on a later one, so the rows between them would be lost;"
+          + " double the quote and put its field in quotes, or take the line breaks out of it";
+
   private final String relation;
   private final Layout layout;
   private final List<Column> columns;
@@ -70,7 +74,7 @@ final class RowReader {
     this.columns = sheet.columns();
     this.isStandard = StandardRules.RELATIONS.contains(relation);
     this.csv = csv;
-    this.validity = new Validity(csv, layout, today);
+    this.validity = new Validity(csv, sheet, today);
     this.unread = new UnreadColumns(csv, sheet);
     this.places = new int[columns.size()];
     for (int i = 0; i < places.length; i++) {
@@ -136,6 +140,9 @@ final class RowReader {
       }
       leftOut.add(csv.line(), "the title \"%.40s\"".formatted(csv.text(0)));
     }
+    if (csv.hasInnerLine(used::get, () -> isSwallowedRow(csv.namedWidth()), () -> false)) {
+      throw new BadFileException(file, csv.line(), SWALLOWED_ROWS);
+    }
   }
 
   private boolean isTitle(Likeness likeness, int keyPlace) throws IOException {
@@ -176,6 +183,13 @@ final class RowReader {
   /** The first day of a row that {@link #isLeftOut} because that is still to come. */
   @Nullable Date comingStart() {
     return comingStart;
+  }
+
+  /** For a row inside a part that comes on that day: its own first day, or null if it has none. */
+  @Nullable Date firstDayFrom(Date day) {
+    return filters.stream().anyMatch(filter -> filter.leavesOut(csv.value(filter.place)))
+        ? null
+        : validity.firstDayFrom(day);
   }
 
   int line() {
@@ -234,9 +248,7 @@ final class RowReader {
         place -> !isStandard && used.get(place),
         () -> isSwallowedRow(fullWidth),
         () -> layout.isRagged() || isSkipped())) {
-      throw new BadFieldException(
-          "a quote on this line is closed on a later one, so the rows between them would be lost;"
-              + " double the quote and put its field in quotes, or take the line breaks out of it");
+      throw new BadFieldException(SWALLOWED_ROWS);
     }
   }
 

@@ -2,6 +2,7 @@ package org.peerlog.feed.csv;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.BitSet;
@@ -42,6 +43,11 @@ final class SheetReader {
    * For the lines of parts that have several of the buyer's numbers, the one that the file gave.
    */
   private final Map<List<Value>, Value> aliasOfLine = new HashMap<>();
+
+  private record ComingPart(Value number, Date day) {}
+
+  /** By depth, the last row's part, if its line is for a later day. */
+  private final Map<Integer, ComingPart> comingAt = new HashMap<>();
 
   private boolean hasProductLine;
   private BigDecimal productsBase = BigDecimal.ONE;
@@ -91,7 +97,7 @@ final class SheetReader {
 
   private void readFlat(ComingLines coming) throws IOException {
     if (reader.isLeftOut()) {
-      noteIfComing(() -> tables.number(reader.valueOf(assembly)), coming);
+      noteIfComing(() -> tables.number(reader.valueOf(assembly)), reader.comingStart(), coming);
       return;
     }
     @Nullable Value[] row = reader.values();
@@ -101,18 +107,31 @@ final class SheetReader {
     sink.accept(reader.line(), finish(row));
   }
 
-  /** A product's own row in an indented bill stands for all the lines below it. */
-  private void noteIfComing(Supplier<Value> parent, ComingLines coming) {
-    if (coming.areStored() && supplier >= 0 && reader.comingStart() instanceof Date day) {
-      Value number = reader.valueOf(part);
-      Value vendor = reader.valueOf(supplier);
-      if (vendor.equals(reader.fallback(supplier))
-          && tables.supplierOf(number) instanceof Value listed) {
-        vendor = listed;
-      }
-      Value name = tables.supplier(vendor);
-      coming.accept(
-          reader.line(), new Value[] {parent.get(), tables.numberAt(name, number), name, day});
+  /** Returns the row for {@code coming_line}, or null if there is no day or no such relation. */
+  @CanIgnoreReturnValue
+  private Value @Nullable [] noteIfComing(
+      Supplier<Value> parent, @Nullable Date day, ComingLines coming) {
+    if (!coming.areStored() || supplier < 0 || day == null) {
+      return null;
+    }
+    Value number = reader.valueOf(part);
+    Value vendor = reader.valueOf(supplier);
+    if (vendor.equals(reader.fallback(supplier))
+        && tables.supplierOf(number) instanceof Value listed) {
+      vendor = listed;
+    }
+    Value name = tables.supplier(vendor);
+    Value[] row = {parent.get(), tables.numberAt(name, number), name, day};
+    coming.accept(reader.line(), row);
+    return row;
+  }
+
+  /** The bills may have a coming line already, so the lines inside its part are noted too. */
+  private void noteIfComingAt(int depth, Value parent, @Nullable Date day, ComingLines coming) {
+    if (day != null
+        && noteIfComing(() -> parent, day, coming) instanceof Value[] row
+        && !tables.isAnotherMember(row[2])) {
+      comingAt.put(depth, new ComingPart(row[1], day));
     }
   }
 
@@ -142,15 +161,22 @@ final class SheetReader {
       bills.checkOutline(depth, reader.level());
     }
     checkOwnAssembly(depth);
+    comingAt.remove(depth);
     if (isInsideLeftOut) {
       reader.refuseSwallowedRows();
+      if (comingAt.get(depth - 1) instanceof ComingPart(Value parent, Date day)) {
+        noteIfComingAt(depth, parent, reader.firstDayFrom(day), coming);
+      }
       reader.leftOut().add(reader.line(), "inside a part whose contents are left out");
       return;
     }
     if (reader.isLeftOut()) {
-      noteIfComing(
-          () -> depth == 0 ? tables.number(reader.valueOf(part)) : requireNonNull(bills.parent()),
-          coming);
+      if (depth
+          == 0) { // A product's own row is in no bill, so it stands for all the lines below it.
+        noteIfComing(() -> tables.number(reader.valueOf(part)), reader.comingStart(), coming);
+      } else {
+        noteIfComingAt(depth, requireNonNull(bills.parent()), reader.comingStart(), coming);
+      }
       return;
     }
     if (depth == 0) {

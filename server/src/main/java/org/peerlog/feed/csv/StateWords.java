@@ -16,10 +16,12 @@ final class StateWords {
   /** The first words say so even in a remark. The others may also describe a part. */
   static final Predicate<String> ENDED =
       words(
-          ".*\\b(withdrawn|revoked|rescinded|widerrufen|entzogen|zur.ckgezogen|r.voqu.e?|revoca[dt][oa])\\b.*|(suspended|expired|lapsed|void(ed)?|terminated|cancell?ed|deleted|obsolete|inactive|invalid|superseded|replaced|rejected|draft|pending|on"
+          ".*\\b(withdrawn|revoked|rescinded|widerrufen|entzogen|zur.ckgezogen|r.voqu.e?|revoca[dt][oa])\\b.*|((temporarily|currently|provisionally|cert(ificate)?|approval)"
+              + " )?(suspended|expired|lapsed|void(ed)?|terminated|cancell?ed|deleted|obsolete|inactive|invalid|superseded|replaced|rejected|draft|pending|on"
               + " hold|not (valid|active|approved|certified)"
               + "|ung.ltig|inaktiv|abgelaufen|ausgesetzt|gesperrt|retir(.|ad[oa])|suspend(u|id[oa])|annul.)("
-              + " (on|by|since|until) .*|(\\s*[(:;]| \\p{Pd} ).*|\\P{L}*)");
+              + " (on|by|since|until|from|as of|after|following|due|because|pending|awaiting)"
+              + " .*|(\\s*[(:;]| \\p{Pd} ).*|\\P{L}*)");
 
   private StateWords() {}
 

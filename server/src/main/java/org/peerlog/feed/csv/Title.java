@@ -48,8 +48,14 @@ final class Title {
     line = from.getFirst();
   }
 
-  /** Whether an empty line parts it from the header, in a file that has none after every line. */
+  /**
+   * Whether it alone begins with a label, such as "Date:", or an empty line parts it from the
+   * header, in a file that has none after every line.
+   */
   boolean isSetOff() {
+    if (line.key.endsWith(":") && rows.stream().noneMatch(row -> row.key.endsWith(":"))) {
+      return true;
+    }
     int usualStep = lines.size() > 2 ? steps(lines).min().orElseThrow() : 1;
     return steps(from.subList(0, from.size() - rows.size())).anyMatch(step -> step > usualStep);
   }

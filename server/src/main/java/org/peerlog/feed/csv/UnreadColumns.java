@@ -9,6 +9,7 @@ import static org.peerlog.feed.csv.StateWords.words;
 
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,6 +34,8 @@ final class UnreadColumns {
           ".*(status|state|active|valid|standing)(code|flag|id|text|name|desc.*|ind.*|yn)?|(is)?current");
   private static final Predicate<String> END =
       words(".*(revo[kc]|withdraw|suspen|cancel|delet|obsolete|inactive|invalid|superseded).*");
+  private static final Predicate<String> END_OF_A_GRANT =
+      END.or(words(".*terminat(ed|ionda).*|void(ed.*|date)?|(is)?(expired|lapsed)"));
   private static final Predicate<String> BASE = words("per|(bom)?base(quantity|qty)|basismenge");
   private static final Predicate<String> ONE = words("|1([.,]0{1,2}|[.,]0{4,})?");
   private static final Map<String, Predicate<String>> OTHER_NAMES =
@@ -52,8 +55,12 @@ final class UnreadColumns {
 
   /** Whatever its name, a column that marks some rows as in force says that the others are not. */
   private static final class Marks {
+    private static final int LONGEST_CODE = 2;
+
     private final int place;
     private final Set<Mark> seen = EnumSet.noneOf(Mark.class);
+    private final Set<String> otherCodes = new HashSet<>();
+    private boolean hasWord;
     private int firstUnmarkedLine;
     private String firstUnmarked = "";
 
@@ -64,14 +71,24 @@ final class UnreadColumns {
     void add(int line, String field) {
       Mark mark = Mark.of(field);
       seen.add(mark);
+      if (mark != Mark.OTHER) {
+        hasWord |= mark != Mark.BLANK && field.length() > LONGEST_CODE;
+      } else if (field.length() <= LONGEST_CODE
+          && !field.equalsIgnoreCase("NA")
+          && otherCodes.size() < 2) {
+        otherCodes.add(field);
+      }
       if (firstUnmarkedLine == 0 && mark != Mark.SET && mark != Mark.STATE_IN_FORCE) {
         firstUnmarkedLine = line;
         firstUnmarked = field;
       }
     }
 
-    /** Among other numbers, 0 and 1 are no flags. */
+    /** Among other numbers, 0 and 1 are no flags. Nor are N and Y among several other codes. */
     boolean setRowsApart() {
+      if (otherCodes.size() > 1 && !hasWord) {
+        return false;
+      }
       if (seen.contains(Mark.STATE_IN_FORCE)
           && Stream.of(Mark.UNSET, Mark.ZERO, Mark.NUMBER, Mark.OTHER).anyMatch(seen::contains)) {
         return true;
@@ -129,7 +146,7 @@ final class UnreadColumns {
       watches.add(new Watch(place, ONE, _ -> "columns.per = \"%s\"".formatted(column)));
       return true;
     }
-    if (END.test(name)) {
+    if ((grants ? END_OF_A_GRANT : END).test(name)) {
       watches.add(new Watch(place, NO.or(NOTHING), skip));
       return true;
     }

@@ -24,16 +24,25 @@ final class Validity {
               + "(to|until|till|thru|through|end|out|before)(date|dt)?|g.ltigbis|dateto"
               + "|(end|to|disable|obsolete|inactive|discontinue|expiry|expiration)(date|dt)");
 
+  /** Such a column may also hold a name or a place, so only a later day in it matters. */
+  private static final Pattern PERHAPS_A_START =
+      Pattern.compile(
+          "(?!.*(next|renew|reissu|recert|audit|surveil)).*(issued?|since|from|begins?|starts?|effective|notbefore)(date|dt|on|at)?");
+
   private final CsvFile csv;
   private final Layout layout;
   private final Date today;
+  private final boolean isApproval;
   private final List<Bound> bounds = new ArrayList<>();
+
+  private final List<Integer> perhapsStarts = new ArrayList<>();
 
   private record Bound(int place, String role, boolean isMapped) {}
 
-  Validity(CsvFile csv, Layout layout, Date today) {
+  Validity(CsvFile csv, Sheet sheet, Date today) {
     this.csv = csv;
-    this.layout = layout;
+    this.layout = sheet.layout();
+    this.isApproval = List.of("certificate", "waiver").contains(sheet.relation());
     this.today = today;
   }
 
@@ -45,6 +54,9 @@ final class Validity {
   boolean suspect(int place) {
     String name = ColumnNames.letters(csv.nameOf(place));
     boolean isStart = START.matcher(name).matches() && !name.equals("valid");
+    if (isApproval && !isStart && PERHAPS_A_START.matcher(name).matches()) {
+      perhapsStarts.add(place);
+    }
     return (isStart || END.matcher(name).matches())
         && bounds.add(new Bound(place, isStart ? Layout.VALID_FROM : Layout.VALID_TO, false));
   }
@@ -59,7 +71,7 @@ final class Validity {
       }
       if (bound.isMapped) {
         Date day = layout.dates().read(column, field);
-        if (admitsToday(bound.role, day)) {
+        if (admits(bound.role, day, today)) {
           continue;
         }
         if (bound.role.equals(Layout.VALID_FROM)) {
@@ -68,37 +80,71 @@ final class Validity {
         refusePlaceholder(column, field, day);
         return column + " has passed";
       }
-      if (!(layout.dates().tryToRead(field) instanceof Date day) || !admitsToday(bound.role, day)) {
-        throw new BadFieldException(
-            ("%s is \"%s\", so this line may not be valid today; in the mapping file, say either"
-                    + " columns.%s = \"%s\" or ignore = [\"%s\"]")
-                .formatted(column, field, bound.role, column, column));
+      if (!(layout.dates().tryToRead(field) instanceof Date day)
+          || !admits(bound.role, day, today)) {
+        throw doubt(bound.place, bound.role);
+      }
+    }
+    for (int place : perhapsStarts) {
+      if (dayAt(place) instanceof Date day && !admits(Layout.VALID_FROM, day, today)) {
+        throw doubt(place, Layout.VALID_FROM);
       }
     }
     return null;
   }
 
+  private BadFieldException doubt(int place, String role) {
+    String column = csv.nameOf(place);
+    return new BadFieldException(
+        ("%s is \"%s\", so this line may not be valid today; in the mapping file, say either"
+                + " columns.%s = \"%s\" or ignore = [\"%s\"]")
+            .formatted(column, csv.value(place), role, column, column));
+  }
+
+  private @Nullable Date dayAt(int place) {
+    return layout.dates().tryToRead(csv.value(place));
+  }
+
   /** The current row's first day, if the mapping gives one and it is still to come. */
   @Nullable Date comingStart() {
+    Date first = firstDayFrom(today);
+    return today.equals(first) ? null : first;
+  }
+
+  /** The first day, from this one on, on which the current row is valid; null if there is none. */
+  @Nullable Date firstDayFrom(Date earliest) {
+    Date first = earliest;
     for (Bound bound : bounds) {
       if (bound.isMapped
           && bound.role.equals(Layout.VALID_FROM)
-          && layout.dates().tryToRead(csv.value(bound.place)) instanceof Date day
-          && !admitsToday(bound.role, day)) {
-        return day;
+          && dayAt(bound.place) instanceof Date day
+          && !admits(bound.role, day, first)) {
+        first = day;
       }
     }
-    return null;
+    for (Bound bound : bounds) {
+      if (bound.isMapped
+          && dayAt(bound.place) instanceof Date end
+          && !admits(bound.role, end, first)
+          && !isPlaceholder(end)) {
+        return null;
+      }
+    }
+    return first;
   }
 
   /**
    * For "no end", many programs write the first day of their calendar. Others write a year such as
    * 40 or 99, which a spreadsheet puts in the last century.
    */
-  private void refusePlaceholder(String column, String field, Date end) {
+  private boolean isPlaceholder(Date end) {
     LocalDate day = LocalDate.ofEpochDay(end.epochDay());
     boolean endsALongGoneYear = day.getYear() < 2000 && day.getDayOfYear() == day.lengthOfYear();
-    if (end.epochDay() <= 0 || endsALongGoneYear || startsAfter(end)) {
+    return end.epochDay() <= 0 || endsALongGoneYear || startsAfter(end);
+  }
+
+  private void refusePlaceholder(String column, String field, Date end) {
+    if (isPlaceholder(end)) {
       throw new BadFieldException(
           ("%s is \"%s\", which often means that the line has no end; if so, say blank = [\"%s\"]"
                   + " in the mapping file, and otherwise skip { \"%s\" = \"%s\" }")
@@ -112,15 +158,14 @@ final class Validity {
         .filter(bound -> bound.role.equals(Layout.VALID_FROM))
         .anyMatch(
             bound ->
-                layout.dates().tryToRead(csv.value(bound.place)) instanceof Date start
-                    && start.epochDay() > end.epochDay() + 1);
+                dayAt(bound.place) instanceof Date start && start.epochDay() > end.epochDay() + 1);
   }
 
-  private boolean admitsToday(String role, Date day) {
+  private static boolean admits(String role, Date bound, Date day) {
     return switch (role) {
-      case Layout.VALID_FROM -> day.epochDay() <= today.epochDay();
-      case Layout.VALID_TO -> day.epochDay() >= today.epochDay();
-      default -> day.epochDay() > today.epochDay();
+      case Layout.VALID_FROM -> bound.epochDay() <= day.epochDay();
+      case Layout.VALID_TO -> bound.epochDay() >= day.epochDay();
+      default -> bound.epochDay() > day.epochDay();
     };
   }
 }

@@ -31,6 +31,11 @@ record EscapedRevocations(Proposal write, LoadNotes notes) {
       return revoked.part.equals(spelt.part);
     }
 
+    /** Only then is an expired certificate judged, and so only then does it excuse its renewal. */
+    boolean areBothUsed() {
+      return !isOnePart() && revoked.isInUse() && spelt.isInUse();
+    }
+
     Set<Coverage.Certificate> escaping(Coverage.Revocation revocation) {
       Value day = revocation.day();
       List<Coverage.Certificate> alike =
@@ -55,13 +60,19 @@ record EscapedRevocations(Proposal write, LoadNotes notes) {
 
   void check(Value revokedPart, Value spelling) {
     Pair now = Pair.of(write.after, revokedPart, spelling);
-    if (now.spelt.held.stream().noneMatch(held -> held.lastsTo(write.today))) {
+
+    boolean areBothUsed = now.areBothUsed();
+    if (!areBothUsed && now.spelt.held.stream().noneMatch(held -> held.lastsTo(write.today))) {
       return;
     }
     Pair was = Pair.of(write.before, revokedPart, spelling);
     for (Coverage.Revocation revocation : now.revoked.revocations) {
       now.escaping(revocation).stream()
-          .filter(held -> held.lastsTo(write.today) && isSlip(revocation, held, was, now))
+          .filter(
+              held ->
+                  held.lastsTo(write.today)
+                      || (areBothUsed && was.revoked.revocations.contains(revocation)))
+          .filter(held -> isSlip(revocation, held, was, now))
           .findFirst()
           .ifPresent(held -> refuse(revocation, spelling, held));
     }
@@ -81,7 +92,7 @@ record EscapedRevocations(Proposal write, LoadNotes notes) {
     boolean hadEscaped =
         earlier.stream()
             .flatMap(each -> was.escaping(each).stream())
-            .filter(old -> old.lastsTo(write.today)) // An expired one was never judged.
+            .filter(old -> old.lastsTo(write.today) || (was.areBothUsed() && now.areBothUsed()))
             .anyMatch(
                 old ->
                     old.holder().equals(held.holder()) && old.standard().equals(held.standard()));

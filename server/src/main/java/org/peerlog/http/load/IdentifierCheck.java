@@ -40,8 +40,10 @@ final class IdentifierCheck implements GateCheck {
         continue; // Its names are judged where they are used.
       }
       List<Column> columns = RowCheck.of(write.after.rules(), relation).declaration().columns();
+      // A coming line gives its assembly a finding, whatever its part and supplier are called.
+      int judged = relation.equals(StandardTables.COMING_LINE) ? 1 : columns.size();
       int[] identifiers =
-          IntStream.range(0, columns.size())
+          IntStream.range(0, judged)
               .filter(
                   i ->
                       Identifiers.isIdentifier(relation, columns.get(i).name())

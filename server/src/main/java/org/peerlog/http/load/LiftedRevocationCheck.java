@@ -164,6 +164,22 @@ final class LiftedRevocationCheck implements GateCheck {
         }
       }
     }
-    return new SupposedFacts(write.after.facts(), SITE_CERTIFICATE, _ -> true, renewed);
+    Snapshot listed = stillListing(write, write.after.facts(), StandardTables.PART, Set.of(part));
+    listed = stillListing(write, listed, StandardTables.OUTSIDE, holders);
+    return new SupposedFacts(
+        write.after.isInUse(part) ? listed : write.after.facts(),
+        SITE_CERTIFICATE,
+        _ -> true,
+        renewed);
+  }
+
+  /** A list that lacks a name tonight may have it again tomorrow. */
+  private static Snapshot stillListing(
+      Proposal write, Snapshot facts, String list, Set<Value> names) {
+    List<Value[]> rows =
+        names.stream()
+            .flatMap(name -> write.before.ask(write.before.facts(), list, 0, name).rows().stream())
+            .toList();
+    return write.changesRules() ? facts : new SupposedFacts(facts, list, _ -> true, rows);
   }
 }

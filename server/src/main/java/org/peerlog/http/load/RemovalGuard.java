@@ -10,7 +10,8 @@ import org.peerlog.store.load.Origin;
 final class RemovalGuard {
   private static final int FEWEST_GUARDED_ROWS = 100;
 
-  private static final Set<String> BESIDE_LINES = Set.of(StandardRelease.UNITS, "coming_line");
+  private static final Set<String> BESIDE_LINES =
+      Set.of(StandardRelease.UNITS, StandardTables.COMING_LINE);
 
   private RemovalGuard() {}
 

@@ -28,7 +28,7 @@ import org.peerlog.value.Value;
  * may have been issued since. {@link EscapedRevocations} has the misses that come of spelling.
  *
  * <p>A revocation whose certificate has left the register is no mistake. Nor is one that comes
- * before the peer's first certificates; it is judged when they do.
+ * before the peer's or its part's first certificates; it is judged when they do.
  */
 final class RevocationCheck implements GateCheck {
   private static final Value UNDATED = Date.of(LocalDate.of(1, 1, 1));
@@ -148,13 +148,24 @@ final class RevocationCheck implements GateCheck {
         } else if (isJudged && !now.isKnown() && !was.isKnown()) {
           unknown.add(part, origin);
           continue;
-        } else if (isJudged && !endsAny(now, revocation) && !endsAny(was, revocation)) {
+        } else if ((isJudged || (stored != null && meetsItsFirstCertificate(revocation, was, now)))
+            && !endsAny(now, revocation)
+            && !endsAny(was, revocation)) {
           checkIdle(revocation, origin, was, now);
         }
         if (isNew && !now.isInUse()) {
           unused.add(part, null);
         }
       }
+    }
+
+    private boolean meetsItsFirstCertificate(Revocation revocation, Coverage was, Coverage now) {
+      return write.originOf(now.part, CERTIFICATE) != null
+          && was.granted().isEmpty()
+          && now.held.stream()
+              .anyMatch(
+                  held ->
+                      held.from().compareTo(revocation.day()) <= 0 && held.lastsTo(write.today));
     }
 
     /** A certifier's certificates are unseen, and are taken to be to the accepted standards. */

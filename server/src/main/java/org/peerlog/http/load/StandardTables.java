@@ -18,6 +18,7 @@ final class StandardTables {
   static final String PART = "part";
   static final String PRODUCT = "product";
   static final String BOM = "bom";
+  static final String COMING_LINE = "coming_line";
   static final String CERTIFICATE = "certificate";
   static final String SITE_CERTIFICATE = "site_certificate";
   static final String REVOKED = "revoked";

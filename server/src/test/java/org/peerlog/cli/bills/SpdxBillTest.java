@@ -112,6 +112,18 @@ class SpdxBillTest {
   }
 
   @Test
+  void aPackageIsNotLeftOutBecauseAFileOfItsTestUsesIt() {
+    read("", DESCRIBES, "HINGE TEST_OF PIN", "FILE STATIC_LINK PIN");
+    assertThat(bill.lines()).containsOnly("DOOR PIN acme 1");
+  }
+
+  @Test
+  void aPackageIsNotLeftOutBecauseATestOfItsFileUsesIt() {
+    read("", DESCRIBES, "PIN TEST_OF FILE", "PIN DEPENDS_ON HINGE");
+    assertThat(bill.lines()).containsOnly("DOOR HINGE acme 1");
+  }
+
+  @Test
   void aLinkToAFileLeadsToItsPackage() {
     read("", DESCRIBES, "PIN STATIC_LINK FILE");
     assertThat(bill.lines()).containsOnly("DOOR PIN acme 1", "PIN HINGE acme 1");

@@ -1,0 +1,74 @@
+package org.peerlog.cli.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerlog.cli.feed.Workshop.DOOR;
+import static org.peerlog.cli.feed.Workshop.PARTS;
+import static org.peerlog.cli.feed.Workshop.REVOKED;
+import static org.peerlog.cli.feed.Workshop.SITES;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Revocations whose parts and certificates change on other nights than they do. */
+class RevocationNightsTest {
+  private static final String SHIM_REVOKED = REVOKED + "SHIM-01,AS9100,2025-03-01\n";
+
+  @RegisterExtension final Workshop acme = new Workshop();
+
+  @Test
+  void aRevocationDoesNotGoWithTheListingOfAPartThatIsStillUsed() throws IOException {
+    revokeShim("acme", "2099");
+    assertThat(acme.file("part.csv", PARTS).file("revoked.csv", REVOKED).refusal("sync"))
+        .contains("remove the revocation of SHIM-01");
+  }
+
+  @Test
+  void aRevocationDoesNotGoWithTheListingOfANonMemberThatStillSupplies() throws IOException {
+    revokeShim("Alder", "2099");
+    assertThat(acme.file("outside.csv", "supplier\n").file("revoked.csv", REVOKED).refusal("sync"))
+        .contains("remove the revocation of SHIM-01");
+  }
+
+  @Test
+  void aRevocationIsJudgedWhenTheCertificateThatItMayBeForComes() throws IOException {
+    acme.file("part.csv", PARTS + "SHIM\n");
+    acme.file("revoked.csv", REVOKED + "SHIM,AS9010,2025-03-01\n").run("sync").expect(0);
+    String certificate = "part,standard,expires,issued\nSHIM,AS9100,2099-01-01,";
+    assertThat(acme.file("certificate.csv", certificate + "2025-03-01\n").refusal("load"))
+        .contains("ends nothing", "AS9010");
+    acme.file("certificate.csv", certificate + "2025-03-02\n").run("load").expect(0);
+  }
+
+  @Test
+  void aLapsedSiteCertificateIsRenewedBesideTwoPartsThatLookAlike() throws IOException {
+    useBothShims();
+    acme.file("revoked.csv", SHIM_REVOKED);
+    site("acme", "2025").run("sync").expect(0);
+    site("acme", "2099").run("sync").expect(0);
+  }
+
+  @Test
+  void aSecondSpellingDoesNotComeIntoUseWhileTheSiteCertificateHasLapsed() throws IOException {
+    revokeShim("acme", "2025");
+    useBothShims();
+    assertThat(acme.refusal("sync")).contains("spell them alike");
+  }
+
+  private void revokeShim(String supplier, String lastYear) throws IOException {
+    acme.file("part.csv", PARTS + "SHIM-01\n").file("revoked.csv", SHIM_REVOKED);
+    acme.file("bom.csv", DOOR + "DOOR,SHIM-01," + supplier + ",1\n");
+    site(supplier, lastYear).run("sync").expect(0);
+  }
+
+  private void useBothShims() throws IOException {
+    acme.file("part.csv", PARTS + "SHIM-01\nSHIM-1\n");
+    acme.file("bom.csv", DOOR + "DOOR,SHIM-01,acme,1\nHINGE,SHIM-1,acme,1\n");
+  }
+
+  private Workshop site(String holder, String lastYear) throws IOException {
+    return acme.file(
+        "site_certificate.csv",
+        SITES + holder + ",AS9100,1,Skycert,2024-01-01," + lastYear + "-06-30\n");
+  }
+}
