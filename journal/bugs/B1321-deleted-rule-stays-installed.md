@@ -1,10 +1,8 @@
 # B1321: `rules install` exits with 0 and keeps the last own rule, if the file has deleted it
 
-- Status: open
+- Status: mended
 - Promises: P95, P110
-- Tests: writes/deleted_rule_stays_installed.py
-- Kind: false-pass
-- Symptom: If you delete your only own rule or export from the file, `rules install` exits with 0 and keeps it.
+- Tests: RulesUpgradeTest
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the clients found it at cc548139. It is B1121, with the l
 ## Cause
 
 The file is then the standard text, which is taken for a request to upgrade, even where there is nothing to upgrade.
+
+## Fix
+
+At a peer that has the newest standard rules and some of its own, a file of just the standard text is refused without `--discard-own-rules`. On standard input it still asks for an upgrade. A job that installs that file again and again must use `rules upgrade`.

@@ -85,7 +85,7 @@ public final class RulesCommand {
     Source program = readValid(file);
     if (target.isGiven()) {
       PeerClient peer = target.connect();
-      if (isUpgrade(program, flags, peer)) {
+      if (isUpgrade(file, program, flags, peer)) {
         new Source(UPGRADED, plannedAt(peer).text())
             .send(text -> peer.checkRules(text, InstallFlag.WIDEN));
       } else {
@@ -100,8 +100,8 @@ public final class RulesCommand {
   @Command(
       description = {
         "Replace the peer's program. Its facts stay.",
-        "Given just the standard rules, at a peer that is built on them, it does what `upgrade`"
-            + " does."
+        "Given just the standard rules, at a peer that is built on earlier ones, it does what"
+            + " `upgrade` does."
       },
       abbreviateSynopsis = true,
       sortOptions = false)
@@ -119,7 +119,7 @@ public final class RulesCommand {
       throws IOException {
     Source program = readValid(file);
     PeerClient peer = target.connect();
-    if (!afresh && isUpgrade(program, flags, peer)) {
+    if (!afresh && isUpgrade(file, program, flags, peer)) {
       upgrade(peer);
       return;
     }
@@ -179,12 +179,30 @@ public final class RulesCommand {
     return program.replaceAll("[\\s\\uFEFF]", "");
   }
 
-  /** Not so for a file that was edited, if only to turn an own rule or export into a comment. */
-  private static boolean isUpgrade(Source program, InstallFlags flags, PeerClient peer)
+  /**
+   * Not so for a file that was edited, if only to turn an own rule or export into a comment.
+   *
+   * @throws Failure if there is nothing to upgrade, so that the file may as well have had the
+   *     peer's own statements deleted from it
+   */
+  private static boolean isUpgrade(Path file, Source program, InstallFlags flags, PeerClient peer)
       throws IOException {
-    return !flags.discard
-        && withoutLayout(program.text()).equals(withoutLayout(StandardRules.text()))
-        && new ProgramText(peer.rules()).isBuiltOnStandardRules();
+    if (flags.discard
+        || !withoutLayout(program.text()).equals(withoutLayout(StandardRules.text()))) {
+      return false;
+    }
+    var installed = new ProgramText(peer.rules());
+    if (!installed.isBuiltOnStandardRules()) {
+      return false;
+    }
+    if (!file.toString().equals("-")
+        && new StandardUpgrade(installed.source()).isCurrent()
+        && !installed.saysTheSameAs(new ProgramText(StandardRules.text()))) {
+      throw Failure.badInput(
+          "%s has the newest standard rules already, and %s lacks its own rules or exports; to drop those, add --discard-own-rules. Nothing was changed"
+              .formatted(peer.peer(), file));
+    }
+    return true;
   }
 
   /**

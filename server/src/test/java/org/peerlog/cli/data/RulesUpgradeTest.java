@@ -39,7 +39,7 @@ class RulesUpgradeTest {
     cluster =
         new InProcessCluster(
             scratch.resolve("cluster"),
-            List.of("old", "narrow", "own", "rival", "kept", "edited", "closed"));
+            List.of("old", "narrow", "own", "rival", "kept", "edited", "deleted", "closed"));
     cluster.owner("rival").installRules(NEW);
   }
 
@@ -72,7 +72,7 @@ class RulesUpgradeTest {
     PeerClient narrow = member("narrow", narrowed(OLD) + OWN);
     Path standard = Files.writeString(scratch.resolve("standard.dl"), NEW);
     for (int round = 0; round < 2; round++) {
-      cluster.run("narrow", "rules", "install", standard).expect(0);
+      cluster.run("narrow", "rules", "install", standard).expect(round == 0 ? 0 : 2);
       assertThat(narrow.rules()).contains("catalogue", OWN);
       assertThat(rivalReads(bill)).isEmpty();
     }
@@ -157,9 +157,13 @@ class RulesUpgradeTest {
     PeerClient peer = member("kept", NEW + OWN);
     for (String standard : List.of(NEW.replace("\n", "\r\n"), "% From the wiki.\n" + NEW)) {
       Path file = Files.writeString(scratch.resolve("saved.dl"), standard);
-      int exit = standard.startsWith("% From the wiki.") ? 2 : 0;
-      cluster.run("kept", "rules", "check", file).expect(exit);
-      cluster.run("kept", "rules", "install", file).expect(exit);
+
+      String cause =
+          standard.startsWith("% From the wiki.")
+              ? "undo your own changes"
+              : "newest standard rules already";
+      assertThat(cluster.run("kept", "rules", "check", file).expect(2).err()).contains(cause);
+      assertThat(cluster.run("kept", "rules", "install", file).expect(2).err()).contains(cause);
       assertThatThrownBy(() -> peer.installRules(standard, InstallFlag.WIDEN))
           .hasMessageContaining("undo your own changes to status");
     }
@@ -184,6 +188,17 @@ class RulesUpgradeTest {
     Files.writeString(file, NEW + "% accepted(iso).");
     assertThat(cluster.run("edited", "rules", "install", file).expect(2).err())
         .contains("--discard-own-rules");
+  }
+
+  @Test
+  void aLastOwnStatementThatWasDeletedNeverStaysWithExitCodeZero() throws Exception {
+    PeerClient peer = member("deleted", NEW + "accepted(iso).");
+    Path file = Files.writeString(scratch.resolve("deleted.dl"), NEW);
+    assertThat(cluster.run("deleted", "rules", "install", file).expect(2).err())
+        .contains("--discard-own-rules");
+    cluster.run("deleted", "rules", "install", file, "--discard-own-rules").expect(0);
+    assertThat(peer.rules()).isEqualTo(NEW);
+    cluster.run("deleted", "rules", "install", file).expect(0);
   }
 
   @Test
