@@ -192,6 +192,10 @@ final class RowReader {
         : validity.firstDayFrom(day);
   }
 
+  boolean lacksLineEnd() {
+    return csv.lacksLineEnd();
+  }
+
   int line() {
     return csv.line();
   }
