@@ -1,10 +1,8 @@
 # B1329: a line that will never be valid makes its assembly a finding
 
-- Status: open
+- Status: mended
 - Promises: P153, P166
-- Tests: writes/cancelled_line_stays_coming.py
-- Kind: answer
-- Symptom: A coming line still gives a finding after a sync with no `valid_from` has dropped it, or if it ends on the eve of its start.
+- Tests: ComingLinesTest
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the clients found it at cc548139. One night's file has a 
 ## Cause
 
 A sync replaces `coming_line` only if its mapping has `valid_from`, and `Validity.comingStart` ignores a line's end.
+
+## Fix
+
+A sync of all bills that gives no coming lines removes the stored ones. A line is noted only if it is valid on its first day, or its end is a placeholder.

@@ -19,6 +19,7 @@ final class UploadMerge implements Merge {
   public void complete(LoadRequest request, Staging attempt, Comparison soFar) {
     if (request.options().way() != WayIn.FACTS) {
       LineUnits.stage(request, attempt, soFar);
+      OutdatedComingLines.stage(request, attempt, soFar);
     }
   }
 
