@@ -1,5 +1,6 @@
 package org.peerlog.copy;
 
+import org.peerlog.store.DiskReserve;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -14,9 +15,6 @@ import org.slf4j.LoggerFactory;
 /** A {@link Spool} in a temporary file, which takes at most half of its disk's spare room. */
 final class FileSpool implements Spool {
   private static final Logger LOG = LoggerFactory.getLogger(FileSpool.class);
-
-  /** Left for the store itself. */
-  private static final long RESERVED_BYTES = 128L << 20;
 
   private final Path path;
   private final RandomAccessFile file;
@@ -41,7 +39,7 @@ final class FileSpool implements Spool {
         end = 0;
         file.setLength(0);
       }
-      if (end + frame.length > path.toFile().getUsableSpace() - RESERVED_BYTES) {
+      if (!DiskReserve.BULK.allows(path, end + frame.length)) {
         throw new IOException("the disk has too little room");
       }
       file.seek(end);

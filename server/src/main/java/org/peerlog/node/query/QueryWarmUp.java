@@ -144,7 +144,7 @@ public final class QueryWarmUp {
       Queries.Admitted answer =
           summary == null
               ? request
-              : new SummaryAnswer(request, summary, ASKED.name(), () -> false);
+              : new SummaryAnswer(request, summary, () -> summary, ASKED.name(), () -> false);
       answer.start(request);
       do {
         workUntil(nowMillis + PAUSE_MILLIS);
