@@ -78,7 +78,8 @@ class FormWorkTest {
     Map<String, Long> small = costs(form, shape, isCertified, 100);
     costs(form, shape, isCertified, 1000)
         .forEach(
-            (kind, cost) -> assertThat(cost).as(kind).isLessThanOrEqualTo(20 * small.get(kind)));
+            (kind, cost) ->
+                assertThat(cost).as(kind).isLessThanOrEqualTo(20 * small.getOrDefault(kind, 0L)));
   }
 
   static Stream<Arguments> formsAndShapes() {
