@@ -1,10 +1,8 @@
 # B920: a bill with a column of units needs memory for each part, so a large upload gets 413
 
-- Status: open
+- Status: mended
 - Promises: P99, P118
-- Tests: stress/upload_with_units_needs_memory_for_each_part.py
-- Kind: operations
-- Symptom: A bill with a column of units needs memory for each part, so a large upload gets 413.
+- Tests: UnitsTest, stress/upload_with_units_needs_memory_for_each_part.py
 
 ## How it showed
 
@@ -15,3 +13,10 @@ On heaps of 256 MiB, `POST /files?mode=sync` saves a bill of 1.6 million parts. 
 ## Cause
 
 PartUnits.java:36 keeps and charges 64 bytes for each distinct part. `IndentedBills.finished` does so for each assembly. `UnitCheck` already finds such conflicts by an external sort; leave them to it.
+
+## Fix
+
+`PartUnits` is deleted. Each line carries its own unit to its section, and `UnitCheck` finds a part with two units by an external sort. So `--skip-check quantities` now lets such a file in, as the manual says, and the part then has no total.
+Under `repeated = one`, a stored line that comes again both with its unit and as pieces is refused as a repeat, and the message does not name the units.
+
+The memory for an indented bill's assemblies is [B1391](B1391-indented-bill-needs-memory-for-each-assembly.md).

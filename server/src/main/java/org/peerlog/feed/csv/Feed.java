@@ -46,7 +46,6 @@ public final class Feed {
   private final Notes mistakes = new Notes();
   private final Notes remarks = new Notes();
   private final Map<String, IndentedBills> indented = new HashMap<>();
-  private final PartUnits units = new PartUnits();
 
   /**
    * @param rules the peer's, of which only the declarations matter
@@ -259,7 +258,7 @@ public final class Feed {
             : null;
     var coming = new ComingLines(sheet, declared);
     var divisors = new DivisorRows(sheet, declared);
-    new SheetReader(sheet, reader, output, options, tables, bills, units, divisors)
+    new SheetReader(sheet, reader, output, options, tables, bills, divisors)
         .readAll(mistakes, coming);
     coming.sendTo(output);
     if (!reader.ignored().isEmpty()) {

@@ -1,5 +1,7 @@
 package org.peerlog.feed.csv;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
@@ -43,9 +45,9 @@ final class IndentedBills {
   private long openBytes;
   private long mostOpenBytes;
   private String file = "";
-  private RowSink sink = (_, _) -> {};
+  private @Nullable UnitSections sink;
 
-  private record Line(int number, Value[] row) {}
+  private record Line(int number, Value[] row, String unit) {}
 
   /** With no assembly, it was left out, and so is all below it. */
   private record Bill(@Nullable Value assembly, int line, List<Line> lines) {}
@@ -54,7 +56,7 @@ final class IndentedBills {
     this.mistakes = mistakes;
   }
 
-  void startFile(String name, RowSink rows) {
+  void startFile(String name, UnitSections rows) {
     open.clear();
     outlines.clear();
     file = name;
@@ -140,11 +142,11 @@ final class IndentedBills {
   }
 
   /** Adds the last row to its assembly's bill. */
-  void add(int line, Value[] row) {
-    openBytes += bytesOf(row);
+  void add(int line, Value[] row, String unit) {
+    openBytes += bytesOf(row) + unit.length();
     Fuel.spend(0, Math.max(0, openBytes - mostOpenBytes));
     mostOpenBytes = Math.max(mostOpenBytes, openBytes);
-    open.get(open.size() - 2).lines.add(new Line(line, row));
+    open.get(open.size() - 2).lines.add(new Line(line, row, unit));
   }
 
   /** Lets the rows below the last one go into its part. */
@@ -176,14 +178,14 @@ final class IndentedBills {
   private void finish(Bill bill, long assembly) throws IOException {
     long lines = 0;
     for (Line line : bill.lines) {
-      lines += hash(line.row);
-      openBytes -= bytesOf(line.row);
+      lines += hash(Value.of(hash(line.row)), Value.of(line.unit));
+      openBytes -= bytesOf(line.row) + line.unit.length();
     }
     if (!finished.containsKey(assembly)) {
       Fuel.spend(0, FINISHED_BYTES);
       finished.put(assembly, lines);
       for (Line line : bill.lines) {
-        sink.accept(line.number, line.row);
+        requireNonNull(sink).accept(line.number, line.row, line.unit);
       }
     } else if (finished.get(assembly) != lines) {
       mistakes.add(

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.client.StandardRules;
+import org.peerlog.feed.UnitNames;
 import org.peerlog.language.ast.Declaration.Column;
 import org.peerlog.memory.Fuel;
 import org.peerlog.value.Date;
@@ -29,7 +30,6 @@ final class SheetReader {
   private final UnitSections sink;
   private final CrossReference tables;
   private final @Nullable IndentedBills bills;
-  private final PartUnits units;
   private final DivisorRows divisors;
   private final int assembly;
   private final int part;
@@ -59,10 +59,8 @@ final class SheetReader {
       Map<String, String> options,
       CrossReference tables,
       @Nullable IndentedBills bills,
-      PartUnits units,
       DivisorRows divisors)
       throws IOException {
-    this.units = units;
     this.divisors = divisors;
     this.tables = tables;
     this.sheet = sheet;
@@ -73,7 +71,7 @@ final class SheetReader {
     this.assembly = isKnown ? names.indexOf("assembly") : -1;
     this.part = isKnown ? firstOf(names, "part", "id") : -1;
     this.supplier = isKnown ? firstOf(names, "supplier", "maker", "holder") : -1;
-    this.sink = new UnitSections(output, sheet, options, this::unitOf, divisors);
+    this.sink = new UnitSections(output, sheet, options, divisors);
   }
 
   void readAll(Notes mistakes, ComingLines coming) throws IOException {
@@ -113,7 +111,7 @@ final class SheetReader {
       row[assembly] = number;
       unfinished.put(1, number);
     }
-    sink.accept(reader.line(), finish(row));
+    sink.accept(reader.line(), finish(row), unit());
   }
 
   /** A product's own row in an indented bill stands for all the lines below it. */
@@ -184,7 +182,7 @@ final class SheetReader {
     @Nullable Value[] given = reader.values();
     given[assembly] = bills.parent();
     Value[] row = finish(given);
-    bills.add(reader.line(), row);
+    bills.add(reader.line(), row, unit());
     unfinished.tailMap(depth).clear();
     unfinished.put(depth, row[assembly]);
     boolean isMembers = supplier >= 0 && tables.isAnotherMember(row[supplier]);
@@ -256,21 +254,11 @@ final class SheetReader {
         && reader.divisorIfRounded() instanceof Value divisor) {
       divisors.accept(reader.line(), new Value[] {row[assembly], row[part], divisor});
     }
-    if (reader.unit() instanceof String unit) {
-      units.check(row[part], makerOf(row), unit, sheet.input().name(), reader.line());
-    }
     return row;
   }
 
-  /** An indented bill passes a line on only after the reader has left it. */
-  private String unitOf(Value[] line) {
-    return reader.hasUnits() ? units.unitOf(line[part], makerOf(line)) : "";
-  }
-
-  /** Totals count a non-member's part as its buyer's. */
-  private Value makerOf(Value[] line) {
-    boolean isMembers = supplier >= 0 && tables.isAnotherMember(line[supplier]);
-    return isMembers ? line[supplier] : CrossReference.BLANK;
+  private String unit() {
+    return reader.unit() instanceof String unit ? UnitNames.canonical(unit) : "";
   }
 
   private Value orFallback(@Nullable Value[] row, int column) {

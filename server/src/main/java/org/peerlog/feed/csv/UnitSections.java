@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.feed.SectionOptions;
 import org.peerlog.memory.Fuel;
@@ -17,7 +16,7 @@ import org.peerlog.value.Value;
  * Sends each of a bill's lines in a section that names its unit. Sections follow one another, so
  * lines with a unit wait here, up to a bound, and counts of pieces go straight on.
  */
-final class UnitSections implements RowSink {
+final class UnitSections {
   private static final int MOST_BYTES = 8 << 20;
   private static final int LINE_BYTES = 240;
 
@@ -26,34 +25,25 @@ final class UnitSections implements RowSink {
   private final Feed.Output output;
   private final Sheet sheet;
   private final Map<String, String> options;
-  private final Function<Value[], String> unitOf;
   private final Map<String, List<Line>> waiting = new LinkedHashMap<>();
   private final DivisorRows divisors;
   private long bytes;
   private long paidBytes;
   private @Nullable RowSink pieces;
 
-  UnitSections(
-      Feed.Output output,
-      Sheet sheet,
-      Map<String, String> options,
-      Function<Value[], String> unitOf,
-      DivisorRows divisors)
+  UnitSections(Feed.Output output, Sheet sheet, Map<String, String> options, DivisorRows divisors)
       throws IOException {
     this.output = output;
     this.sheet = sheet;
     this.options = options;
-    this.unitOf = unitOf;
     this.divisors = divisors;
     pieces = start(options); // Even an empty file has a section.
   }
 
-  @Override
-  public void accept(int line, Value[] row) throws IOException {
+  void accept(int line, Value[] row, String unit) throws IOException {
     if (divisors.bytes() > MOST_BYTES) {
       flush();
     }
-    String unit = unitOf.apply(row);
     if (unit.isEmpty()) {
       pieces = pieces == null ? start(options) : pieces;
       pieces.accept(line, row);

@@ -16,14 +16,15 @@ class UnitsTest {
   @ValueSource(strings = {"Unit", "UoM", "U/M", "Unit of Measure", "UnitMeasureCode", "Einheit"})
   void onePartInTwoUnitsIsRefusedWithBothLines(String column) throws IOException {
     assertThat(acme.file("bom.csv", bill(column, "g", "kg")).refusal("sync"))
-        .containsPattern("bom.csv.*4.*GLUE.* \"kg\" here and \"g\" on line 3");
+        .containsPattern(
+            "bom.csv.*4.*GLUE.* \"kg\" in HINGE, but the unit \"g\" in DOOR on line 3");
   }
 
   @ParameterizedTest
   @CsvSource({"Measured in, bom.columns.unit = Measured in", "UoM, bom.ignore = \"*\""})
   void unitsAreComparedUnderAMappingFile(String column, String mapping) throws IOException {
     acme.map(mapping).file("bom.csv", bill(column, "", "kg"));
-    assertThat(acme.refusal("sync")).contains("\"kg\" here and \"\" on line 3");
+    assertThat(acme.refusal("sync")).contains("\"kg\" in HINGE, but no unit in DOOR on line 3");
   }
 
   @Test
@@ -32,7 +33,29 @@ class UnitsTest {
     acme.map("bom { file = \"*.txt\", columns.level = Level }");
     acme.file("door.txt", header + "0,DOOR,,,EA\n1,GLUE,Alder,500,g\n");
     acme.file("hinge.txt", header + "0,HINGE,,,EA\n1,GLUE,Alder,1,kg\n");
-    assertThat(acme.refusal("load")).contains("\"g\" on line 3 of door.txt");
+    assertThat(acme.refusal("load")).contains("\"g\" in DOOR on line 3 of door.txt");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "sum, g, false",
+    "one, g, false",
+    "sum, EA, false",
+    "one, EA, false",
+    "sum, g, true",
+    "one, g, true",
+    "sum, EA, true",
+    "one, EA, true"
+  })
+  void aLineThatIsRepeatedInAnotherUnitIsRefused(String repeated, String other, boolean isStored)
+      throws IOException {
+    String bill = "assembly,part,supplier,quantity,unit\nDOOR,GLUE,Alder,1,kg\nDOOR,GLUE,Alder,1,";
+    acme.map("bom.repeated = " + repeated);
+    if (isStored) {
+      acme.file("bom.csv", bill + "kg\n").run("sync").expect(0);
+    }
+    assertThat(acme.file("bom.csv", bill + other + "\n").refusal("sync"))
+        .contains("GLUE", "--skip-check quantities");
   }
 
   @Test
