@@ -1,11 +1,8 @@
 # B1301: a primary that is serving when the owner gives writes up uses their numbers again
 
-- Status: open
+- Status: mended
 - Promises: P7, P20, P21
-- Tests: caveats/serving_primary_uses_given_up_numbers.py
-- Kind: answer
-- Symptom: If only the replica has learnt of lost writes, and the owner gives them up while the primary runs, their numbers are used again.
-- Workaround: Restart the primary before you sign.
+- Tests: LostWritesTest, caveats/serving_primary_uses_given_up_numbers.py
 
 ## How it showed
 
@@ -16,3 +13,7 @@ A member reads version 2 at the replica while the primary is down. Both machines
 ## Cause
 
 Only a primary that was not serving skipped numbers.
+
+## Fix
+
+A serving primary skips too, under a placement in which the owner has signed to go on. Without that signature, a replica's word still can't move it.
