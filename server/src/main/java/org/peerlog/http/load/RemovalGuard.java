@@ -11,7 +11,7 @@ final class RemovalGuard {
   private static final int FEWEST_GUARDED_ROWS = 100;
 
   private static final Set<String> BESIDE_LINES =
-      Set.of(StandardRelease.UNITS, StandardRelease.DIVISORS, "coming_line");
+      Set.of(StandardRelease.UNITS, StandardRelease.DIVISORS, StandardTables.COMING_LINE);
 
   private RemovalGuard() {}
 
