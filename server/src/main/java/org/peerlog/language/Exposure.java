@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -33,22 +34,57 @@ import org.peerlog.memory.Fuel;
  * to more: the reader must be able to get that very row, from what the proof has told it.
  */
 public final class Exposure {
+  public static final long BYTES_PER_RELATION = 128;
+
+  private static final int MOST_KEPT = 4;
+
   private final Program program;
   private final Predicate<String> isReadable;
-  private final Map<String, BitSet> exposed = new HashMap<>();
+  private final Map<String, BitSet> exposed;
 
   /** The columns in which one of the program's own rules may pass a secret to a relation. */
-  private final Map<String, BitSet> givenSecrets = new HashMap<>();
+  private final Map<String, BitSet> givenSecrets;
 
   /** The readable relations' rules, by the first private relation that each reads. */
-  private final Map<String, List<Rule>> exporters = new HashMap<>();
+  private final Map<String, List<Rule>> exporters;
+
+  /** A program's analyses, by the relations that are readable. None changes once it is made. */
+  private record Kept(Map<Set<String>, Exposure> byReadable) {}
 
   /**
    * @param isReadable whether the reader may call one of the program's relations
    */
-  public Exposure(Program program, Predicate<String> isReadable) {
-    this.program = program;
+  public static Exposure of(Program program, Predicate<String> isReadable) {
+    Set<String> readable =
+        program.relations().stream()
+            .map(Relation::name)
+            .filter(isReadable)
+            .collect(toCollection(HashSet::new));
+    var kept = program.attachment(Kept.class, _ -> new Kept(new ConcurrentHashMap<>())).byReadable;
+    Exposure analysis = kept.get(readable);
+    if (analysis == null) {
+      analysis = new Exposure(program, readable);
+      if (kept.size() < MOST_KEPT && kept.putIfAbsent(readable, analysis) == null) {
+        program.countAttached(BYTES_PER_RELATION * program.relations().size());
+      }
+    }
+    return new Exposure(analysis, isReadable);
+  }
+
+  private Exposure(Exposure analysis, Predicate<String> isReadable) {
+    this.program = analysis.program;
     this.isReadable = isReadable;
+    this.exposed = analysis.exposed;
+    this.givenSecrets = analysis.givenSecrets;
+    this.exporters = analysis.exporters;
+  }
+
+  private Exposure(Program program, Set<String> readable) {
+    this.program = program;
+    this.isReadable = readable::contains;
+    this.exposed = new HashMap<>();
+    this.givenSecrets = new HashMap<>();
+    this.exporters = new HashMap<>();
     var changed = new ArrayDeque<>(program.relations());
     while (changed.poll() instanceof Relation relation) {
       for (Rule rule : relation.rules()) {

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.peerlog.memory.Fuel;
 
 /** The reader may call all but {@code bom}, {@code deal} and {@code far}. */
 class ExposureTest {
@@ -49,7 +52,23 @@ class ExposureTest {
         .isEqualTo(isShown);
   }
 
+  @Test
+  void rulesAreAnalysedOnceForAllWhoMayReadTheSameRelations() {
+    Program program = Program.parse(TABLES + "r(P, S) :- bom(_, P, S), ok@S(P).");
+    var spent = new AtomicLong();
+    Fuel.Payer payer = (steps, _) -> spent.addAndGet(steps);
+    var _ = Fuel.paidBy(payer, () -> exposure(program));
+    assertThat(spent.getAndSet(0)).isPositive();
+
+    Exposure again = Fuel.paidBy(payer, () -> exposure(program));
+    assertThat(spent).hasValue(0);
+    assertThat(again.showsCalleeOf(List.of("r"), "ok")).isTrue();
+    assertThat(Exposure.of(program, "ok"::equals).showsCalleeOf(List.of("r"), "ok"))
+        .as("to one who may not read r")
+        .isFalse();
+  }
+
   private static Exposure exposure(Program program) {
-    return new Exposure(program, name -> !List.of("bom", "deal", "far").contains(name));
+    return Exposure.of(program, name -> !List.of("bom", "deal", "far").contains(name));
   }
 }

@@ -47,8 +47,8 @@ final class Secrets {
     return readers.computeIfAbsent(
         direct,
         _ -> {
-          memory.reserve(ENTRY_BYTES * program.relations().size());
-          return new Reader(new Exposure(program, isReadable), new IdentityHashMap<>());
+          memory.reserve(Exposure.BYTES_PER_RELATION * program.relations().size());
+          return new Reader(Exposure.of(program, isReadable), new IdentityHashMap<>());
         });
   }
 }
