@@ -25,6 +25,7 @@ Three kinds of query come near their deadlines there, with either build.
 1. **A restarted node rehearses** three queries and two forms on made-up peers, in its own engines (`QueryWarmUp`). Its first audit then loads 14 of the engine's classes, and not 593. [We had judged](slow-start.md) that not worth building, from the event loop's share alone.
 2. **C2's first thread runs at nice 5.** [An earlier trial](restart.md) had found that this nearly ends late refusals, and left it out for the sake of speed. Java may start more such threads on a large machine, and those may keep the usual priority.
 3. **Writes reuse threads** (`ReusedThreads`). Starting one took about 1.5% of the CPU, and `Thread.start` makes the event loop wait until the new thread has run.
+4. **What a program exposes is analysed once** for each peer and kind of reader. Each proof had repeated that at every peer, which made its steps ten times as costly as in a82eeb51.
 
 ## Runs
 
@@ -37,20 +38,23 @@ The machine's other cores were busy, and its speed varied by a third. So these s
 | the rehearsal alone | 0.93* | 2.45* |
 | with C2 at nice 10 | 0.41, 0.22* | 3.17, 3.97* |
 | with C2 at nice 5 | 0.45 | 2.52 |
+| the same, and reused threads | 0.36 | 2.30 |
 
 At nice 10 the count's code stayed unoptimized for too long, so we took 5.
 
-| `move` on six cores, seed 5205, to the end of its first move | refusals, of which CI allows 60 |
+| `move` on six cores, seed 5205; most runs ended after the first move | refusals, of which CI allows 60 |
 |---|---|
 | a82eeb51 | 92 |
-| cc548139 | 109, 101, 32 |
+| cc548139 | 188, 109, 101, 32 |
 | C2's thresholds ten times higher | 86 |
 | C2 at nice 5 | 68 |
-| the same, and reused threads | 30 |
+| the same, and reused threads | 30, 38, 91, 66, 40 |
 | C2 at nice 10 | 15 |
 | no C2 at all | 0 |
 
-Doing without C2 was not taken, since a warm node would need half as much CPU again.
+Doing without C2 was not taken, since a warm node would need half as much CPU again. That run's commands also did without it.
+
+`crash`, with seed 5201, had 33 late refusals and 10 slow failovers at cc548139. With the first three changes it had 4 and 2, but failed on [a late proof](bugs/B649-tests-flake-failures-nobody-traced.md).
 
 ## Costs
 

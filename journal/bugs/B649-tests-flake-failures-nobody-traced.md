@@ -22,3 +22,8 @@ None was traced. Fix: repeat seeds 949007 and 949008, fix `today` in tests, and 
 - Two cases read the date twice, and so could fail across midnight. They read it once. That was found by reading, and no run has crossed midnight since.
 - `hostile` gave no verdict because it was stopped, for want of cores: see [that check](../last-promise-check.md).
 - Nine classes with fixed dates or recorded files, 112 tests in all, pass with the clock 1,500 days ahead. The tests that start real nodes were not tried so.
+
+## Traced, and not mended
+
+One run of the promise check's `crash`, with seed 5201 on a busy machine, failed with `P7 unvouched`. A proof had run out of time beside restarted nodes, which is B110.
+The judge calls that P7 if any version in `as_of` is unacknowledged, and two were. That of the peer which the reply blamed had been acknowledged 0.7 s before the deadline. The judge is unchanged, so this can happen again.

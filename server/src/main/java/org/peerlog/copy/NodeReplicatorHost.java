@@ -8,9 +8,11 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.replication.Assignment;
 import org.peerlog.replication.CopyRecord;
 import org.peerlog.replication.Reached;
+import org.peerlog.replication.ReadIndex;
 import org.peerlog.replication.Replicator;
 import org.peerlog.replication.ReplicatorHost;
 import org.peerlog.replication.SendWindow;
+import org.peerlog.replication.Spool;
 import org.peerlog.replication.Status;
 import org.peerlog.store.OpenQuery;
 import org.peerlog.store.ReaderLoss;
@@ -54,6 +56,11 @@ final class NodeReplicatorHost implements ReplicatorHost {
   }
 
   @Override
+  public @Nullable String lastServingKey() {
+    return node.lastServingKeys().get(copy.peer().name());
+  }
+
+  @Override
   public Assignment assignment() {
     return copy.assignment();
   }
@@ -76,6 +83,11 @@ final class NodeReplicatorHost implements ReplicatorHost {
   @Override
   public Reached reached() {
     return reached.read();
+  }
+
+  @Override
+  public boolean isNoteOriginal() {
+    return reached.isOriginal();
   }
 
   @Override
@@ -104,9 +116,19 @@ final class NodeReplicatorHost implements ReplicatorHost {
   }
 
   @Override
-  public void publish(Status next) {
+  public Spool openSpool() {
+    return new FileSpool(disk.scratchFolder());
+  }
+
+  @Override
+  public int wireVersion(int other) {
+    return node.links().wireVersion(other);
+  }
+
+  @Override
+  public void publish(Status next, ReadIndex.@Nullable View view) {
     shownVersion = next.version();
-    copy.publish(next);
+    copy.publish(next, view);
   }
 
   @Override
@@ -138,9 +160,19 @@ final class NodeReplicatorHost implements ReplicatorHost {
 
   @Override
   public void heardReaderLosses(
-      List<ReaderLoss> losses, boolean isServing, long ownVersion, long partnersVersion) {
-    readers.losses().hear(losses, isServing, ownVersion, partnersVersion);
+      List<ReaderLoss> losses, boolean hasMissedNoWrite, long ownVersion, long partnersVersion) {
+    readers.losses().hear(losses, hasMissedNoWrite, ownVersion, partnersVersion);
     saveReaderLosses();
+  }
+
+  @Override
+  public Map<Long, Long> versionAges() {
+    return copy.versionAges().latest();
+  }
+
+  @Override
+  public void heardVersionAges(Map<Long, Long> ages) {
+    copy.versionAges().hear(ages);
   }
 
   private void saveReaderLosses() {

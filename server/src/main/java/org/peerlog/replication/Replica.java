@@ -72,6 +72,13 @@ final class Replica extends Replicator {
       case ReplicationMessage.Show(long version) when current.phase == Phase.OPEN ->
           show(current, version);
       case ReplicationMessage.Forget(Forgotten order) -> forget(current, order);
+      case ReplicationMessage.Retired retired when current.isPaired() -> {
+        if (retired.end().equals(Position.endOf(store))
+            && retired.shownVersion() == readable()
+            && retired.forgottenBefore() <= store.forgotten().before()) {
+          becomeWhole();
+        }
+      }
       default -> handleCommon(current, message);
     }
   }
@@ -101,10 +108,18 @@ final class Replica extends Replicator {
         leave(primary, "asking the other nodes how far the peer had got"); // It knocks afterwards.
         return;
       }
+      if (theirs.isWhole()
+          || host.wireVersion(primary.node) < ReplicationMessage.FIRST_WITH_RETIRED) {
+        allowSkipping();
+      }
       Reconciliation current = convene(primary, reconciliationId, Phase.MATCHING);
       meet(current, theirs, introduction);
       current.takesLog = true;
       catchUp.offerToResume(current);
+      if (RestoredStore.isMarked(store)
+          && host.wireVersion(primary.node) >= ReplicationMessage.FIRST_WITH_RESTORED) {
+        send(current, new ReplicationMessage.Restored());
+      }
       send(
           current,
           new ReplicationMessage.Welcome(
@@ -158,12 +173,13 @@ final class Replica extends Replicator {
     }
     current.close();
     openEpoch(current);
+    allowSkipping();
     current.waitsFor = "";
     current.phase = Phase.OPEN;
     current.partner.failedReconciliations = 0;
     current.reached(open.end());
     secure(open.end().version());
-    readers.sendKeptVersions(to(current));
+    readers.sendKeptVersions(current);
     send(current, new ReplicationMessage.Opened());
   }
 
@@ -228,7 +244,8 @@ final class Replica extends Replicator {
 
   @Override
   boolean mayBeAmidParts() {
-    return current() instanceof Reconciliation current && current.phase == Phase.OPEN;
+    return current() instanceof Reconciliation current
+        && (current.phase == Phase.OPEN || current.catchUpReceiver.hasTakenParts());
   }
 
   @Override

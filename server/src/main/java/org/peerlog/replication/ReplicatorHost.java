@@ -18,6 +18,9 @@ public interface ReplicatorHost {
   /** The fingerprint of the key that this node has now, whatever the directory says. */
   String key();
 
+  /** The key with which this very process served the peer under an earlier directory, if any. */
+  @Nullable String lastServingKey();
+
   /** What {@link #save} last saved, if anything. */
   @Nullable CopyRecord record();
 
@@ -33,6 +36,9 @@ public interface ReplicatorHost {
 
   /** What {@link #noteReached} last noted, or {@link Reached#NOTHING}. */
   Reached reached();
+
+  /** False if that note may have been put back from a backup of the node's folder. */
+  boolean isNoteOriginal();
 
   /**
    * This node's own notes, as witnesses have handed them back. The copy removes those that it has
@@ -52,8 +58,18 @@ public interface ReplicatorHost {
   /** For a catch-up that is about to begin. */
   SendWindow openWindow(int node);
 
-  /** Queries must see this status before this call returns. */
-  void publish(Status status);
+  /** For the large writes that are made during a catch-up. */
+  Spool openSpool();
+
+  /** The newest in which a frame may be sent to that node. */
+  int wireVersion(int node);
+
+  /**
+   * Queries, and the copy's {@link ReadIndex}, must see these before this call returns.
+   *
+   * @param view null unless the copy serves
+   */
+  void publish(Status status, ReadIndex.@Nullable View view);
 
   /** The queries that have read this copy's latest version, and are not over. */
   List<OpenQuery> readers();
@@ -84,7 +100,13 @@ public interface ReplicatorHost {
    * @param partnersVersion the same for the partner
    */
   void heardReaderLosses(
-      List<ReaderLoss> losses, boolean isServing, long ownVersion, long partnersVersion);
+      List<ReaderLoss> losses, boolean hasMissedNoWrite, long ownVersion, long partnersVersion);
+
+  /** By version, for how many milliseconds the peer is known to have served its latest ones. */
+  Map<Long, Long> versionAges();
+
+  /** The partner's {@link #versionAges}. */
+  void heardVersionAges(Map<Long, Long> ages);
 
   /** The store has just been opened or replaced. Only the versions that it has saved count. */
   void recallKeptVersions();

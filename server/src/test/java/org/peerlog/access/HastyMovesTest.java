@@ -106,7 +106,6 @@ class HastyMovesTest {
   }
 
   @Test
-  @KnownBug(id = "B464", cause = "the list from its time as a replica passes for its latest")
   void aFormerReplicaMakesGoodAPrimaryWhoseDataGoesBackToBeforeItsTerm() throws IOException {
     Map<Path, byte[]> old = TokenMachine.tokenFilesIn(peer.machine(1).data);
     peer.place(1, 0);
@@ -116,6 +115,15 @@ class HastyMovesTest {
     peer.place(2, 1);
     peer.machine(1).replaceData(old);
     assertEveryTokenIsAsConfirmed();
+  }
+
+  @Test
+  @KnownBug(id = "B464", cause = "only the last primary asks its former replicas")
+  void aFormerReplicaMakesGoodAnEmptiedPrimaryOfTwoTermsAgo(@TempDir Path folder)
+      throws IOException {
+    var story = new TokenSimulation(899, folder);
+    story.excusesLosses = false;
+    assertThatCode(story::run).doesNotThrowAnyException();
   }
 
   private void assertEveryTokenIsAsConfirmed() {

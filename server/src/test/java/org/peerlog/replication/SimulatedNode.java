@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Moves;
+import org.peerlog.release.Release;
 import org.peerlog.replication.SimulatedStore.Image;
 import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Pin;
@@ -22,7 +23,7 @@ import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
 /** One copy's process, disk and end of the link, driven by hand. */
-final class SimulatedNode implements ReplicatorHost {
+final class SimulatedNode implements ReplicatorHost, ReadIndex.Host {
   static final Text PEER = Value.of("acme");
 
   /** Kills the process wherever it is thrown. */
@@ -47,6 +48,7 @@ final class SimulatedNode implements ReplicatorHost {
 
   Assignment assignment;
   String key;
+  @Nullable String lastServingKey;
 
   /** In the node's own folder, so it outlives the disk. */
   @Nullable CopyRecord record;
@@ -55,6 +57,7 @@ final class SimulatedNode implements ReplicatorHost {
   Reached reached = Reached.NOTHING;
 
   final List<Reached> returnedNotes = new ArrayList<>();
+  boolean isNoteCopied;
   boolean awaitsWitnesses;
   CopyRole role;
   boolean congested;
@@ -65,6 +68,7 @@ final class SimulatedNode implements ReplicatorHost {
   List<Long> lostReadersVersions = List.of();
 
   final Map<OpenQuery, Long> keptVersions = new HashMap<>();
+  final Map<Long, Long> versionAges = new HashMap<>();
   long windowBytes = Long.MAX_VALUE / 2;
 
   /** A frame of this process was lost, and it has yet to hear so. */
@@ -72,6 +76,8 @@ final class SimulatedNode implements ReplicatorHost {
 
   boolean owedRestoration;
   boolean probed;
+  int wireVersion = Release.CURRENT.wire().newest();
+  int checkpoints;
 
   private final RandomGenerator random;
   private final ReplicationLimits limits;
@@ -80,6 +86,8 @@ final class SimulatedNode implements ReplicatorHost {
   private SimulatedStore store;
   private @Nullable Replicator replicator;
   private Status status;
+  private ReadIndex.@Nullable View view;
+  private ReadIndex readIndex = new ReadIndex(PEER, this);
 
   SimulatedNode(CopyRole role, ReplicationLimits limits, int logEntries, RandomGenerator random) {
     this(role, role == CopyRole.PRIMARY ? 0 : 1, limits, logEntries, random);
@@ -132,6 +140,8 @@ final class SimulatedNode implements ReplicatorHost {
 
   void crash() {
     replicator = null;
+    view = null;
+    readIndex = new ReadIndex(PEER, this);
     status = new Status(role, CopyState.STOPPED, 0, 0, false, List.of(), "not running");
     owedLoss = false;
     owedRestoration = false;
@@ -140,6 +150,7 @@ final class SimulatedNode implements ReplicatorHost {
 
   /** As a signal stops it. */
   void stop() {
+    event(Replicator::retire);
     event(copy -> copy.close("its node is shutting down"));
     crash();
   }
@@ -188,6 +199,12 @@ final class SimulatedNode implements ReplicatorHost {
     }
   }
 
+  /** It needs no turn of the replicator. */
+  void readEvent(Consumer<ReadIndex> event) {
+    event.accept(readIndex);
+    readIndex.flush();
+  }
+
   int partnerNode() {
     return assignment.others().getFirst().node();
   }
@@ -209,7 +226,7 @@ final class SimulatedNode implements ReplicatorHost {
   }
 
   Reading open(Pin pin) {
-    return Pins.open(status, store, pin);
+    return Pins.open(status, readIndex.newestElsewhere(), store, pin);
   }
 
   @Override
@@ -233,6 +250,11 @@ final class SimulatedNode implements ReplicatorHost {
   }
 
   @Override
+  public @Nullable String lastServingKey() {
+    return lastServingKey;
+  }
+
+  @Override
   public @Nullable CopyRecord record() {
     return record;
   }
@@ -252,6 +274,11 @@ final class SimulatedNode implements ReplicatorHost {
   @Override
   public Reached reached() {
     return reached;
+  }
+
+  @Override
+  public boolean isNoteOriginal() {
+    return !isNoteCopied;
   }
 
   @Override
@@ -296,6 +323,16 @@ final class SimulatedNode implements ReplicatorHost {
   }
 
   @Override
+  public Map<Long, Long> versionAges() {
+    return versionAges;
+  }
+
+  @Override
+  public void heardVersionAges(Map<Long, Long> ages) {
+    versionAges.putAll(ages);
+  }
+
+  @Override
   public void recallKeptVersions() {}
 
   @Override
@@ -331,12 +368,55 @@ final class SimulatedNode implements ReplicatorHost {
   }
 
   @Override
-  public void publish(Status next) {
+  public Spool openSpool() {
+    return new Spool() {
+      private final Deque<byte[]> frames = new ArrayDeque<>();
+
+      @Override
+      public void add(byte[] frame) {
+        frames.add(frame);
+      }
+
+      @Override
+      public boolean isEmpty() {
+        return frames.isEmpty();
+      }
+
+      @Override
+      public byte[] first() {
+        return frames.getFirst();
+      }
+
+      @Override
+      public void removeFirst() {
+        frames.removeFirst();
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  @Override
+  public int wireVersion(int node) {
+    return wireVersion;
+  }
+
+  @Override
+  public ReadIndex.@Nullable View view() {
+    return view;
+  }
+
+  @Override
+  public void publish(Status next, ReadIndex.@Nullable View nextView) {
     status = next;
+    view = nextView;
+    readIndex.flush();
   }
 
   @Override
   public Transfer checkpoint(byte[] bookmark) {
+    checkpoints++;
     return store.transfer(bookmark);
   }
 

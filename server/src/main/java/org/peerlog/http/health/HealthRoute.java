@@ -91,7 +91,10 @@ public final class HealthRoute {
     HealthChecks.ofLostWrites(status).ifPresent(problems::add);
     problems.addAll(HealthChecks.ofReplicas(status, directory.get()));
     problems.addAll(HealthChecks.ofMachine(node.name(), state, now));
-    problems.addAll(HealthChecks.ofTokens(requireNonNull(keyrings.of(call.peer())).tokens(), now));
+    if (keyrings.isCurrent(call.peer())) { // Until then, the caller's own may have been revoked.
+      problems.addAll(
+          HealthChecks.ofTokens(requireNonNull(keyrings.of(call.peer())).tokens(), now));
+    }
     guesses.sweepersAt(call.peer()).forEach(member -> problems.add(sweepBy(member)));
     if (call.copy().open(new Pin.Latest()) instanceof Reading.Ready(Snapshot latest)) {
       stoppedFeed(call, latest, now.minus(silence)).ifPresent(problems::add);
@@ -155,13 +158,13 @@ public final class HealthRoute {
     boolean isSilent =
         latest.version() > 0
             && call.copy().open(then) instanceof Reading.Ready(Snapshot old)
-            && old.version() == latest.version();
+            && old.version() >= latest.lastWrite();
     return isSilent
         ? Optional.of(
             new Problem(
                 "feed_stopped",
                 "the feed seems to have stopped: nothing has been loaded since version %d, of %s or earlier"
-                    .formatted(latest.version(), LocalDate.ofInstant(since, ZoneOffset.UTC)),
+                    .formatted(latest.lastWrite(), LocalDate.ofInstant(since, ZoneOffset.UTC)),
                 "Check the job that runs `peerlog sync`. If you load less often, say so with"
                     + " --stale-after."))
         : Optional.empty();
