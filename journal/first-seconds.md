@@ -39,6 +39,7 @@ The machine's other cores were busy, and its speed varied by a third. So these s
 | with C2 at nice 10 | 0.41, 0.22* | 3.17, 3.97* |
 | with C2 at nice 5 | 0.45 | 2.52 |
 | the same, and reused threads | 0.36 | 2.30 |
+| all four changes, upgrading from a82eeb51 | 0.59 | 2.00 |
 
 At nice 10 the count's code stayed unoptimized for too long, so we took 5.
 
@@ -54,7 +55,7 @@ At nice 10 the count's code stayed unoptimized for too long, so we took 5.
 
 Doing without C2 was not taken, since a warm node would need half as much CPU again. That run's commands also did without it.
 
-`crash`, with seed 5201, had 33 late refusals and 10 slow failovers at cc548139. With the first three changes it had 4 and 2, but failed on [a late proof](bugs/B649-tests-flake-failures-nobody-traced.md).
+`crash`, with seed 5201, had 33 late refusals and 10 slow failovers at cc548139. With the first three changes it had 4 and 2, but failed on [a late proof](bugs/B649-tests-flake-failures-nobody-traced.md). With all four it had 7 and 1, and passed.
 
 ## Costs
 
