@@ -23,4 +23,4 @@ taskset -c 26-31 tools/measure-sync FOLDER --rows 1000000 --nights 2
 
 Every audit was complete and right. The warm-up was short, so these are not the figures of a warm consortium. Two of the later build's runs waited about 9 s for the host's cores, and the other runs at most 2.2 s.
 
-Nothing was profiled. The extra frames are probably [the witnesses' notes](witnesses.md), and the rest [the gate](one-gate.md). The fixes stay.
+Nothing was profiled. The extra frames are probably [the witnesses' notes](witnesses.md), and the rest [the gate](one-gate.md). The fixes stay. The promise check was [profiled later](first-seconds.md).

@@ -13,7 +13,9 @@ In two of four runs of the promise check's `move`. With seed 8701, two nodes ref
 
 ## Cause
 
-Not known.
+The refusals come from `Crowd`, before admission sees the queries: in one run the former node gave 317, and its admission none. a82eeb51 gave 288 and none.
+While a copy moves, the scenario sends its former node about 100 requests a second. In the cluster's first minute each costs that node's event loop about 2 ms, and the loop gets a seventh of a core.
+So it stays 0.3 to 0.5 s behind, which `Crowd` takes for an overload. Later moves meet compiled code, and seldom have a refusal.
 
 ## Since booking
 
@@ -23,5 +25,7 @@ No fix was aimed at this bug, and it showed in only half of the runs before, so 
 ## Since the fixes of 0.3.0
 
 They [cost CPU](../cost-of-correctness.md), and the scenario's ten nodes fill their four cores. Seed 5205 had 54 refusals on a quiet machine, 70 in a full CI, and 112 beside other work. [The cap](../excuses.md) is 60.
-No fix was tried. That run is now this bug's case, and is expected to fail, though a lost write, wrong answer or leak in it still fails the build. CI also runs it with two more cores for the nodes, under the same caps.
-An independent reading judged that weaker than before: on six cores, no promise of time or service is held to its cap. The strict run should return once the nodes need less CPU.
+That run is now this bug's case, where these refusals have no cap. Every other violation fails the build as in any scenario. CI also runs it with two more cores for the nodes, under all the caps.
+That is weaker than before, and the strict run should return.
+
+[A lower priority for the compiler, and reused threads](../first-seconds.md), were not enough: on a busy machine, five runs had 30, 38, 40, 66 and 91 refusals. Only running without the optimizing compiler ended them.

@@ -5,4 +5,4 @@ It runs one scenario of ../../promise-check, and so needs root, nftables and abo
 
 from _scenario import conclude
 
-conclude("move --seed 5205", "P52/busy_elsewhere")
+conclude("move --seed 5205 --as-listed", "P52/busy_elsewhere")

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -34,25 +35,67 @@ import org.peerlog.value.Value;
  * reader, who must therefore also be able to get that very row, from what the rule's head tells it.
  */
 public final class Exposure {
+  public static final long BYTES_PER_RELATION = 128;
+
+  private static final long MOST_KEPT_BYTES = 256 << 10;
+
   private final Program program;
   private final Value self;
   private final Predicate<String> isReadable;
-  private final Map<String, BitSet> exposed = new HashMap<>();
+  private final Map<String, BitSet> exposed;
 
   /** The columns in which one of the program's own rules may pass a secret to a relation. */
-  private final Map<String, BitSet> givenSecrets = new HashMap<>();
+  private final Map<String, BitSet> givenSecrets;
 
   /** The readable relations' rules, by the first private relation that each reads. */
-  private final Map<String, List<Rule>> exporters = new HashMap<>();
+  private final Map<String, List<Rule>> exporters;
+
+  /** All that an analysis depends on besides its program, which several peers may share. */
+  private record Inputs(Value self, Set<String> readable) {}
+
+  /** A program's analyses. None changes once it is made. */
+  private record Kept(Map<Inputs, Exposure> byInputs) {}
 
   /**
    * @param self the name of the program's peer
    * @param isReadable whether the reader may call one of the program's relations
    */
-  public Exposure(Program program, Value self, Predicate<String> isReadable) {
-    this.program = program;
-    this.self = self;
+  public static Exposure of(Program program, Value self, Predicate<String> isReadable) {
+    Set<String> readable =
+        program.relations().stream()
+            .map(Relation::name)
+            .filter(isReadable)
+            .collect(toCollection(HashSet::new));
+    var kept = program.attachment(Kept.class, _ -> new Kept(new ConcurrentHashMap<>())).byInputs;
+    var inputs = new Inputs(self, readable);
+    Exposure analysis = kept.get(inputs);
+    if (analysis == null) {
+      analysis = new Exposure(program, inputs);
+      long bytes = BYTES_PER_RELATION * (1 + program.relations().size());
+      if (bytes * (kept.size() + 1) <= MOST_KEPT_BYTES
+          && kept.putIfAbsent(inputs, analysis) == null) {
+        program.countAttached(bytes);
+      }
+    }
+    return new Exposure(analysis, isReadable);
+  }
+
+  private Exposure(Exposure analysis, Predicate<String> isReadable) {
+    this.program = analysis.program;
+    this.self = analysis.self;
     this.isReadable = isReadable;
+    this.exposed = analysis.exposed;
+    this.givenSecrets = analysis.givenSecrets;
+    this.exporters = analysis.exporters;
+  }
+
+  private Exposure(Program program, Inputs inputs) {
+    this.program = program;
+    this.self = inputs.self;
+    this.isReadable = inputs.readable::contains;
+    this.exposed = new HashMap<>();
+    this.givenSecrets = new HashMap<>();
+    this.exporters = new HashMap<>();
     var changed = new ArrayDeque<>(program.relations());
     while (changed.poll() instanceof Relation relation) {
       for (Rule rule : relation.rules()) {

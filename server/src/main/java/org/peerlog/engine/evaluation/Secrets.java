@@ -50,8 +50,8 @@ final class Secrets {
     return readers.computeIfAbsent(
         direct,
         _ -> {
-          memory.reserve(ENTRY_BYTES * program.relations().size());
-          return new Reader(new Exposure(program, self, isReadable), new IdentityHashMap<>());
+          memory.reserve(Exposure.BYTES_PER_RELATION * program.relations().size());
+          return new Reader(Exposure.of(program, self, isReadable), new IdentityHashMap<>());
         });
   }
 }
