@@ -12,7 +12,7 @@ In compiled code that was past our `catch`, and halted the node (B800). A page t
 
 ## Costs
 
-None was measured.
+On a heap of 512 MiB, a million rows of 80 bytes took 4.6 s, and 26 s with `order by`. In 0.2.0 they took 2.7 s and 16 s. That is one run each, at different times on a very busy machine. The other costs were not measured.
 
 - The system could evict mapped pages, and can't evict these. They were already counted in the node's budget, and are now all taken when a file is opened.
 - After a start, lookups use system calls until the background has read the file.

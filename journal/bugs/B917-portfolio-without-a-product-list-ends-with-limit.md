@@ -15,3 +15,5 @@ A peer has 3,000 products of 102 parts each, no findings, and no `product` rows,
 ## Cause
 
 `EvidenceQuery.within` tests the range after `catalogue`, so every slice derives the whole catalogue (standard.dl:171-173), with tables for every assembly. Smaller ranges save nothing. 400,000 listed products of two parts end with `limit` too (seen once). Put the range into the scan, before `goes_into_another` and `has_top`.
+
+That alone would not be enough, by a reading of the code: ranges are cut at products' names, so one range can still hold all the assemblies.
