@@ -3,7 +3,6 @@ package org.peerlog.http;
 import static io.vertx.core.http.HttpMethod.DELETE;
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
@@ -65,12 +64,11 @@ final class Gate {
     boolean needsTokens =
         route.needs() != ApiRoute.Needs.NOTHING || mayBeNewToken(peer, keyring, secret);
     if (needsTokens && !access.keyrings().isCurrent(peer)) {
-      throw Refusal.unavailable(
-          "this copy of %s is %s".formatted(peer.name(), access.keyrings().describeWait(peer)));
+      throw lacksTokens(peer);
     }
     Future<?> mayIdentify =
         copy.isSkippable() && mayBeNewToken(peer, keyring, secret)
-            ? reachPrimary(exchange, copy)
+            ? refreshTokens(exchange, peer)
             : Future.succeededFuture();
     Runnable tokenCheck = () -> checkStillGood(peer, keyring, secret);
     var guarded = new GuardedCopy(copy, change -> writesOf(peer).submit(tokenCheck, change));
@@ -78,9 +76,15 @@ final class Gate {
         .compose(_ -> identify(exchange, peer, keyring, secret))
         .map(
             caller -> {
-              exchange.authenticated(peer.id(), caller.alias(), tokenCheck);
+              exchange.authenticated(
+                  peer.id(),
+                  caller.alias(),
+                  () -> {
+                    tokenCheck.run();
+                    checkHearsRevocations(peer);
+                  });
               if (caller.role() == Role.LOADER) {
-                exchange.onReply(reply -> logDryRun(peer, caller, reply));
+                exchange.onMatches(matches -> logMatches(peer, caller, matches));
               }
               return authorise(
                   new Call(exchange, asRequested(exchange, caller, route), guarded), route, bearer);
@@ -104,21 +108,21 @@ final class Gate {
     }
   }
 
-  /** It makes no version, and yet its counts tell a loader which of its rows are stored. */
-  private void logDryRun(Peer peer, Caller loader, JsonNode reply) {
-    if (!reply.path("dry_run").asBoolean()) {
-      return;
-    }
-    long version = reply.path("version").asLong();
-    for (Map.Entry<String, JsonNode> relation : reply.path("relations").properties()) {
-      long sent = relation.getValue().path("rows").asLong();
-      long found = Math.max(0, sent - relation.getValue().path("added").asLong());
-      access
-          .disclosures()
-          .record(
-              new Disclosure(
-                  0, peer, version, peer, peer, loader.name(), relation.getKey(), sent, found));
-    }
+  /** A dry run or a refusal makes no version, and yet tells a loader which rows are stored. */
+  private void logMatches(Peer peer, Caller loader, Exchange.Matches matches) {
+    access
+        .disclosures()
+        .record(
+            new Disclosure(
+                0,
+                peer,
+                matches.version(),
+                peer,
+                peer,
+                loader.name(),
+                matches.relation(),
+                matches.sentRows(),
+                matches.storedRows()));
   }
 
   private OpenWrites writesOf(Peer peer) {
@@ -128,7 +132,7 @@ final class Gate {
   /** Done here for every route, so that none can read a replica that writes have skipped. */
   private static Future<Call> confirmLatest(Call call) {
     Exchange exchange = call.exchange();
-    return awaitWithBodyHeld(exchange, call.copy().confirmLatest(/* asksOnlyPrimary= */ false))
+    return awaitWithBodyHeld(exchange, call.copy().confirmLatest())
         .map(
             isLatest ->
                 isLatest
@@ -137,8 +141,8 @@ final class Gate {
   }
 
   /** A client gives up at 401, so one of two replicas says that only if it can't have missed it. */
-  private static Future<?> reachPrimary(Exchange exchange, Copy copy) {
-    return awaitWithBodyHeld(exchange, copy.confirmLatest(/* asksOnlyPrimary= */ true))
+  private Future<?> refreshTokens(Exchange exchange, Peer peer) {
+    return awaitWithBodyHeld(exchange, access.keyrings().refresh(peer))
         .compose(
             isReached ->
                 isReached
@@ -176,6 +180,17 @@ final class Gate {
     return !OwnerProof.looksLikeOne(secret)
         && providerOf(peer, secret) == null
         && !keyring.knows(secret);
+  }
+
+  private void checkHearsRevocations(Peer peer) {
+    if (peer.primary() != services.node().id() && access.keyrings().isHeldUp()) {
+      throw lacksTokens(peer);
+    }
+  }
+
+  private Refusal lacksTokens(Peer peer) {
+    return Refusal.unavailable(
+        "this copy of %s is %s".formatted(peer.name(), access.keyrings().describeWait(peer)));
   }
 
   private void checkStillGood(Peer peer, Keyring keyring, String secret) {

@@ -28,8 +28,9 @@ import org.peerlog.value.Text;
  * frame, ends that replica's reconciliation: the next one sorts it out.
  *
  * <p>Of two replicas, either may have the only other copy of a write. So a primary that is not
- * whole compares its log with both before it opens an epoch. The other replica then joins that
- * epoch once it has been sent the whole log, while writes go on.
+ * whole compares its log with both before it opens an epoch, unless one is whole. Then the epoch is
+ * opened with that one, which so learns that it may be skipped again. The other replica then joins
+ * that epoch once it has been sent the whole log, while writes go on.
  */
 final class Primary extends Replicator {
   /** How often the questions of a roll call are repeated while a write waits for it. */
@@ -48,6 +49,7 @@ final class Primary extends Replicator {
   private static final int MOST_CLAIMED_SKIPS = 10;
 
   private final Pipeline pipeline;
+  private final WriteWindows windows;
   private final Forgetting forgetting;
 
   /** The reconciliations that are sent every write. */
@@ -73,6 +75,7 @@ final class Primary extends Replicator {
   Primary(Text peer, Store store, ReplicatorHost host, ReplicationLimits limits) {
     super(peer, CopyRole.PRIMARY, store, host, limits);
     pipeline = new Pipeline(store, limits, this::later, this::addMac);
+    windows = new WriteWindows(host);
     forgetting = new Forgetting(store, memory, host, this::broadcast, this::later);
   }
 
@@ -96,6 +99,7 @@ final class Primary extends Replicator {
     current.partner.quietTicks = 0;
     switch (message) {
       case Welcome welcome when current.phase == Phase.CALLING -> welcomed(current, welcome);
+      case ReplicationMessage.Restored _ -> current.isPartnerRestored = true;
       case ReplicationMessage.Stamped _ -> current.isPartnerStamped = true;
       case ReplicationMessage.Adopted _ when current.phase == Phase.ADOPTING -> open(current);
       case ReplicationMessage.Opened _ when current.phase == Phase.OPENING -> {
@@ -107,6 +111,7 @@ final class Primary extends Replicator {
           shown(current, version);
       case ReplicationMessage.PartTaken(long index) when current.phase == Phase.OPEN -> {
         current.backlog.partTaken(index);
+        windows.partTaken(current.partner.node);
         countTakenParts();
       }
       // Of the last frames of its catch-up, which the opening did not wait for.
@@ -147,8 +152,34 @@ final class Primary extends Replicator {
 
   private boolean hasMetEnough() {
     return isWhole()
+        || hasMetWholeReplicaOfTwo()
         || (partnersLogs().size() == partners.size()
             && (!host.awaitsWitnesses() || isAnyCopyServing()));
+  }
+
+  /** Only this node can have made it whole, and then has a note to hold its log against. */
+  private boolean hasMetWholeReplicaOfTwo() {
+    Reached noted = memory.reached();
+    return hasThreeCopies
+        && noted.isKnown()
+        && noted.placedAtMillis() == host.assignment().moves().placedAtMillis()
+        && any(each -> each.isPartnerStamped);
+  }
+
+  @Override
+  public void retire() {
+    if (hasThreeCopies && isWhole() && !hasStopped()) {
+      var retired =
+          new ReplicationMessage.Retired(
+              Position.endOf(store), readable(), store.forgotten().before());
+      reconciliations(Reconciliation::isPaired).stream()
+          .filter(
+              each -> host.wireVersion(each.partner.node) >= ReplicationMessage.FIRST_WITH_RETIRED)
+          .min(
+              Comparator.<Reconciliation, Boolean>comparing(each -> each.partner.isSuspected)
+                  .thenComparingLong(each -> -each.shown))
+          .ifPresent(chosen -> send(chosen, retired));
+    }
   }
 
   private void compareLogs(Reconciliation current) {
@@ -200,6 +231,7 @@ final class Primary extends Replicator {
     }
     current.reached(end);
     current.backlog.confirmed(end.version());
+    windows.confirmed(current.partner.node, end.version());
     showIfNew(end.version());
     if (following.size() > 1) {
       Reconciliation other = following.get(1 - following.indexOf(current));
@@ -247,6 +279,7 @@ final class Primary extends Replicator {
   }
 
   private void broadcast(ReplicationMessage message) {
+    windows.sent(message);
     for (Reconciliation each : following) {
       each.backlog.sent(message);
       send(each, message);
@@ -314,7 +347,7 @@ final class Primary extends Replicator {
   }
 
   private boolean isStampedByReplica() {
-    return !hasThreeCopies && any(each -> each.isPartnerStamped);
+    return hasThreeCopies ? hasMetWholeReplicaOfTwo() : any(each -> each.isPartnerStamped);
   }
 
   @Override
@@ -324,8 +357,17 @@ final class Primary extends Replicator {
     }
     if (hasBacklog()) {
       readers.keepReadersVersions();
-      pipeline.commitNext(epoch, this::broadcast);
+      pipeline.commitNext(epoch, this::replicate);
       pipeline.settle(acknowledged);
+    }
+  }
+
+  private void replicate(ReplicationMessage write) {
+    broadcast(write);
+    for (Partner partner : partners) {
+      if (partner.met() instanceof Reconciliation met && met.feed instanceof CatchUpSender feed) {
+        guard(partner, () -> feed.keep(write));
+      }
     }
   }
 
@@ -374,12 +416,15 @@ final class Primary extends Replicator {
     Position end = Position.endOf(store);
     if (!hasMetEnough()
         || any(each -> each.isReceiving() || each.unjudged != null)
+        || (!isWhole() && !current.partnersLog.isWhole() && any(each -> each.partnersLog.isWhole()))
         || !end.equals(current.partnersEnd())
         || awaitsRollCall(current)) {
       return;
     }
     store.abandonPrepared();
-    if (!isWhole() && SkippedVersions.skipThrough(spentVersion(), store, host)) {
+    // A replica's word moves a serving primary only once the owner has given writes up.
+    boolean maySkip = !isWhole() || host.assignment().moves().present().goOnFrom() != null;
+    if (maySkip && SkippedVersions.skipThrough(spentVersion(), store, host)) {
       reconciliations(_ -> true).forEach(this::catchUpAgain);
       partners.forEach(catchUp::pour);
       return;
@@ -473,8 +518,25 @@ final class Primary extends Replicator {
     if (lastUnskipped < 0) {
       lastUnskipped = store.lastVersion();
     }
+    if (isRestoredBesideOldNote()) {
+      claimed =
+          Math.max(
+              claimed, Math.max(lastUnskipped, own.place().version()) + limits.unknownVersions());
+    }
     long believed = lastUnskipped + MOST_CLAIMED_SKIPS * limits.unknownVersions();
     return Math.max(own.place().version(), Math.min(claimed, believed));
+  }
+
+  /**
+   * Whether only a backup is left of a peer that has served on these nodes, and this node's folder
+   * is from a backup too.
+   */
+  private boolean isRestoredBesideOldNote() {
+    return (RestoredStore.isMarked(store) || any(each -> each.isPartnerRestored))
+        && (!host.isNoteOriginal() || memory.reached().place().version() < lastUnskipped)
+        && epochs.known().equals(Position.START)
+        && !any(each -> !each.partnersLog.known().equals(Position.START))
+        && (memory.reached().isKnown() || any(each -> each.partnerReached.isKnown()));
   }
 
   /** The replica is told why, so that either copy's status can say. */
@@ -507,7 +569,7 @@ final class Primary extends Replicator {
   private void follow(Reconciliation current) {
     current.phase = Phase.OPENING;
     following.add(current);
-    readers.sendKeptVersions(to(current));
+    readers.sendKeptVersions(current);
     send(current, new ReplicationMessage.Open(Position.endOf(store)));
   }
 
@@ -518,7 +580,7 @@ final class Primary extends Replicator {
 
   @Override
   boolean hasBacklog() {
-    return hasShownInEpoch && pipeline.canCommit();
+    return hasShownInEpoch && pipeline.canCommit(large -> windows.tryTake(large, following));
   }
 
   @Override
@@ -576,6 +638,7 @@ final class Primary extends Replicator {
     ended.partner.failedReconciliations++;
     isVouchedFor = false;
     following.remove(ended);
+    windows.close(ended.partner.node);
     if (isInEpoch()) {
       countTakenParts();
     } else {

@@ -30,7 +30,8 @@ import org.peerlog.fairness.Asker;
 import org.peerlog.memory.Fuel;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.process.Failures;
-import org.peerlog.process.OwnThread;
+import org.peerlog.process.Interruptible;
+import org.peerlog.process.ReusedThreads;
 
 /**
  * One request and its reply, with the memory that they hold. Confined to the connection's event
@@ -49,6 +50,8 @@ public final class Exchange {
   /** A thread's stack. Paying for it is what bounds the number of threads. */
   private static final int THREAD_BYTES = 1 << 20;
 
+  private static final Executor OWN_THREADS = new ReusedThreads("http-load");
+
   private static final long STRANDED_MILLIS = 500;
 
   static final Duration NO_LIMIT = Duration.ofDays(1);
@@ -65,7 +68,7 @@ public final class Exchange {
   private volatile BooleanSupplier isStranded = () -> false;
   private volatile @Nullable Refusal interruption;
   private Consumer<Refusal> stop = _ -> {};
-  private Consumer<JsonNode> replyListener = _ -> {};
+  private volatile Consumer<Matches> matchListener = _ -> {};
   private boolean isServed;
   private boolean isReplyWritten;
   private boolean isReplyGone;
@@ -184,6 +187,8 @@ public final class Exchange {
       tokenCheck.run();
     } catch (UnauthenticatedException e) {
       loop.runOnContext(_ -> interrupt(Refusal.of(e)));
+    } catch (Refusal doubt) {
+      loop.runOnContext(_ -> interrupt(doubt));
     }
   }
 
@@ -251,22 +256,18 @@ public final class Exchange {
    */
   public <T> Future<T> onOwnThread(Callable<T> work) {
     memory.reserve(THREAD_BYTES);
-    return interruptibly(task -> OwnThread.start("http-load", task), work);
+    return interruptibly(OWN_THREADS, work);
   }
 
   /** An interruption of the request interrupts the work's thread. */
   private <T> Future<T> interruptibly(Executor threads, Callable<T> work) {
-    var thread = new CompletableFuture<Thread>();
-    onInterrupt(
-        _ -> {
-          var _ = thread.thenAccept(Thread::interrupt);
-        });
+    var task = new Interruptible();
+    onInterrupt(_ -> task.interrupt());
     return startForToken(
         threads,
         () -> {
-          thread.complete(Thread.currentThread());
           try {
-            return work.call();
+            return task.call(work);
           } catch (InterruptedException _) {
             throw whyInterrupted();
           }
@@ -298,13 +299,19 @@ public final class Exchange {
     return Future.fromCompletionStage(result, loop);
   }
 
-  /** The listener is shown a reply that is one JSON document, before it is sent. */
-  public void onReply(Consumer<JsonNode> listener) {
-    replyListener = listener;
+  /** How many stored rows of a relation a write has matched, though it is not saved. */
+  public record Matches(String relation, long version, long sentRows, long storedRows) {}
+
+  /** The listener may be called on any thread. */
+  public void onMatches(Consumer<Matches> listener) {
+    matchListener = listener;
+  }
+
+  public void noteMatches(Matches matches) {
+    matchListener.accept(matches);
   }
 
   public Future<?> reply(JsonNode body) {
-    replyListener.accept(body);
     Future<Buffer> encoded =
         JsonReply.ifSmall(body) instanceof Buffer small
             ? Future.succeededFuture(small)

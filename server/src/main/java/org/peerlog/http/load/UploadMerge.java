@@ -21,6 +21,7 @@ final class UploadMerge implements Merge {
       LineUnits.stage(request, attempt, soFar);
       OutdatedComingLines.stage(request, attempt, soFar);
     }
+    DecomposedParts.respellRevocations(attempt, soFar);
   }
 
   @Override

@@ -26,6 +26,12 @@ final class Liveness {
   /** A link that is probed without pause is pinged once in so many suspicions. */
   private static final int BUSY_PING_GAP = 4;
 
+  /** A pong is late if it takes two round trips, and this fraction of a suspicion. */
+  private static final int LATE_DIVISOR = 25;
+
+  /** Of the last eight. A pause or a lost packet makes only one late. */
+  private static final int MOST_LATE_PONGS = 4;
+
   private final long suspicion;
   private final long patience;
   private State state = State.RESTING;
@@ -40,8 +46,14 @@ final class Liveness {
 
   private boolean hasPonged;
 
+  /** A bit for each of the last eight. */
+  private volatile int latePongs;
+
   /** Unlike the least pong, it is known before the first ping, and follows a change of route. */
   private long kernelRoundTrip;
+
+  /** No slowness of the other process adds to this. It is 0 if unknown. */
+  private long kernelsLeast;
 
   Liveness(long suspicion, long patience, long now) {
     this.suspicion = suspicion;
@@ -82,13 +94,26 @@ final class Liveness {
     kernelRoundTrip = Math.min(roundTripNow, suspicion);
   }
 
+  void kernelMeasuredLeast(long leastRoundTrip) {
+    kernelsLeast = leastRoundTrip;
+  }
+
   void ponged(long now) {
     if (state == State.PINGED) {
       state = State.RESTING;
       isUnheard = false;
       roundTrip = Math.min(hasPonged ? roundTrip : suspicion, now - stateSince);
       hasPonged = true;
+      long distance = kernelsLeast > 0 ? kernelsLeast : roundTrip;
+      int earlier = latePongs << 1 & 0xFF;
+      latePongs =
+          now - stateSince > 2 * distance + suspicion / LATE_DIVISOR ? earlier | 1 : earlier;
     }
+  }
+
+  /** From any thread. */
+  boolean isLagging() {
+    return Integer.bitCount(latePongs) > MOST_LATE_PONGS;
   }
 
   /** The other end suspects us. The cut may be one-way, so until a pong its bytes allay nothing. */
