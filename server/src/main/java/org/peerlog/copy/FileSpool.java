@@ -1,6 +1,5 @@
 package org.peerlog.copy;
 
-import org.peerlog.store.DiskReserve;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -8,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.peerlog.replication.Spool;
+import org.peerlog.store.DiskReserve;
 import org.peerlog.value.MalformedException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
