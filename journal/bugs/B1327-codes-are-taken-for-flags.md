@@ -1,8 +1,10 @@
 # B1327: a column of revisions or countries is taken for one of flags
 
-- Status: mended
+- Status: open
 - Promises: P154, P155
-- Tests: DoubtfulLinesTest
+- Tests: writes/codes_are_taken_for_flags.py
+- Kind: operations
+- Symptom: A file of certificates is refused if an extra column has both `N` and `Y`, `0` and `1`, or `NO` and `SI` among its codes.
 
 ## How it showed
 
@@ -12,6 +14,6 @@ An independent test of the clients found it at cc548139. Release 0.2.0 loads a `
 
 The mend of B1123 refuses a yes beside a no, whatever else the column holds.
 
-## Fix
+## A fix that was undone
 
-Marks of one or two characters are no flags beside two other codes as short. A column of remarks with one `OK` in it is still refused.
+Marks of one or two characters were taken for codes beside two other codes as short. That let a certificate marked `N` count ([B1486](B1486-flag-beside-two-other-codes.md)), which is worse than a refusal.

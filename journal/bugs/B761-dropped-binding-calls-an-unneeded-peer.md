@@ -1,8 +1,10 @@
 # B761: a binding is dropped, so a query calls a peer that it does not need, and fails with it
 
-- Status: mended
+- Status: open
 - Promises: P29, P33, P34
-- Tests: engine/dropped_binding_calls_an_unneeded_peer.py, UnneededCallsTest
+- Tests: engine/dropped_binding_calls_an_unneeded_peer.py
+- Kind: operations
+- Symptom: A binding is dropped, so a query calls a peer that it does not need, and fails with it.
 
 ## How it showed
 
@@ -16,4 +18,6 @@ Generalization.java:74 frees a column that the recursive rule only hands on. It 
 
 ## Fix
 
-A right recursion frees a column only if the rules that end it call no other peer and compute nothing. Otherwise the closure is walked once for each value: that costs work, and calls nobody whom the answer does not need. The standard rules end at home, so their plans are as before.
+In part. A right recursion frees a column only if the rules that end it call no other peer and compute nothing (`UnneededCallsTest`). Otherwise the closure is walked once for each value, which costs work. The standard rules end at home, so their plans are as before.
+
+The case still fails, and its list is stored. By reading, `BodyOrder.callBefore` moves the call ahead of that scan, though the call leaves the peer. It should move only a call that stays at home.

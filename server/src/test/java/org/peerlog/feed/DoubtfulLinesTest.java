@@ -91,8 +91,6 @@ class DoubtfulLinesTest {
           certificate | dates = yyyy-MM-dd | 1 | CERT~A,AS9100,2090-04-29T22:00:00Z
           certificate | '' | 1 | CERT,From,Valid since,Reissue date~A,ROW,Skycert,2027-01-04,2028-01-01
           raw | '' | 1 | part,Name,Termination~A,Suspended ceiling clip,solder
-          raw | '' | 4 | part,Revision~A,A~B,N~C,Y~D,C
-          raw | '' | 4 | part,Country~A,DE~B,NO~C,SI~D,FR
           outside | '' | 1 | supplier,Address~Tapeco,"1 Main St~Springfield, IL"
           part | '' | 1 | id,"Item~name"~A,Bolt
           part | '' | 1 | Report:,Item master~Date:,2027-01-05~id,Name~A,Bolt

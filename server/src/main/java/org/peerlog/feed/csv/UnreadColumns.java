@@ -9,7 +9,6 @@ import static org.peerlog.feed.csv.StateWords.words;
 
 import java.util.ArrayList;
 import java.util.EnumSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -55,12 +54,8 @@ final class UnreadColumns {
 
   /** Whatever its name, a column that marks some rows as in force says that the others are not. */
   private static final class Marks {
-    private static final int LONGEST_CODE = 2;
-
     private final int place;
     private final Set<Mark> seen = EnumSet.noneOf(Mark.class);
-    private final Set<String> otherCodes = new HashSet<>();
-    private boolean hasWord;
     private int firstUnmarkedLine;
     private String firstUnmarked = "";
 
@@ -71,24 +66,14 @@ final class UnreadColumns {
     void add(int line, String field) {
       Mark mark = Mark.of(field);
       seen.add(mark);
-      if (mark != Mark.OTHER) {
-        hasWord |= mark != Mark.BLANK && field.length() > LONGEST_CODE;
-      } else if (field.length() <= LONGEST_CODE
-          && !field.equalsIgnoreCase("NA")
-          && otherCodes.size() < 2) {
-        otherCodes.add(field);
-      }
       if (firstUnmarkedLine == 0 && mark != Mark.SET && mark != Mark.STATE_IN_FORCE) {
         firstUnmarkedLine = line;
         firstUnmarked = field;
       }
     }
 
-    /** Among other numbers, 0 and 1 are no flags. Nor are N and Y among several other codes. */
+    /** Among other numbers, 0 and 1 are no flags. */
     boolean setRowsApart() {
-      if (otherCodes.size() > 1 && !hasWord) {
-        return false;
-      }
       if (seen.contains(Mark.STATE_IN_FORCE)
           && Stream.of(Mark.UNSET, Mark.ZERO, Mark.NUMBER, Mark.OTHER).anyMatch(seen::contains)) {
         return true;
