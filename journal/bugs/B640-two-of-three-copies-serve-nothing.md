@@ -5,7 +5,7 @@
 - Tests: caveats/two_of_three_copies_serve_nothing.py
 - Kind: operations
 - Symptom: With three copies, a primary that crashes while a replica is down serves nothing until that replica is back, and nor does the other replica.
-- Workaround: Start the replica, or drop it as docs/three-copies.md says. A primary that is stopped in order does not wait.
+- Workaround: Start the replica, or drop it as docs/three-copies.md says.
 
 ## How it showed
 
