@@ -86,14 +86,6 @@ def report(jobs: list[Job], left_out: list[Part]) -> bool:
     return not failed
 
 
-def run_parts(scheduler: Scheduler, parts: list[Part]) -> None:
-    """A core is far slower while all the others are busy, so some parts run last, beside idle ones."""
-    last = [part for part in parts if part.needs_fast_cores and len(scheduler.free) >= FULL_RUN_CORES]
-    scheduler.run([part for part in parts if part not in last])
-    scheduler.free = scheduler.free[::2]
-    scheduler.run(last)
-
-
 def can_isolate() -> bool:
     if not shutil.which("unshare"):
         return False
@@ -126,7 +118,7 @@ def main() -> int:
         say("Network namespaces are not allowed here, so the parts run one at a time.")
     say(f"Built. Each part's log is in {LOGS}.")
     scheduler = Scheduler(is_isolated, is_sequential=options.sequential or not is_isolated, left_out=impossible)
-    run_parts(scheduler, parts)
+    scheduler.run(parts)
     if options.record_times:
         record_times(scheduler.ended)
     return 0 if report(scheduler.ended, scheduler.left_out) else 1

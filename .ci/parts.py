@@ -190,7 +190,7 @@ def promise_part(name: str, scenario: str, seed: int, python: Sequence[str] = RE
     check = ["acceptance/promise-check/check.py", scenario, f"--seed={seed}", "--as-listed"]
     command = [*python, *check, f"--keep={LOGS}/promises-{name}"]
     cores = 8 if scenario == "move" else 6  # On six, it is the case of B248.
-    return Part(f"promises-{name}", cores, command, least_cores=cores, after=("release",), needs_fast_cores=True)
+    return Part(f"promises-{name}", cores, command, least_cores=cores, after=("release",))
 
 
 def promise_parts() -> Iterator[Part]:

@@ -40,7 +40,6 @@ class Part:
     needs_registries: bool = False
     lends: bool = False  # It has no close deadline, so a part that borrows may run while it waits.
     borrows: bool = False
-    needs_fast_cores: bool = False  # It fills its cores and has close deadlines. See journal/quiet-cores.md.
     expected_minutes: float = 1.0
     must_end_by: float | None = None  # On a small machine, it is left out if it would end later.
 

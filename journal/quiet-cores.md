@@ -1,4 +1,4 @@
-# Quiet cores for the promise check
+# Whether the promise check gets quiet cores
 
 ## The problem
 
@@ -13,13 +13,12 @@ The promise check fills its cores with new JVMs, and allows some queries one sec
 |---|---|
 | Make new nodes quicker | [Done](first-seconds.md). Slow enough cores still make queries late (B110) |
 | Raise the caps, or rerun a part that fails | Rejected: either hides a regression |
-| **Run the promise check last, on every other core** | Chosen. Each part keeps its cores, seed, load and caps |
+| Run the promise check last, on every other core | Written, and undone before it had run. An independent check found it weaker: faster cores under the same deadlines change the test's timing |
 
-## What it costs
-
-CI takes some minutes longer. These scenarios put less strain on the nodes than they did on slowed cores. The cases of the open bugs of overload still run beside everything else.
+So CI's schedule is unchanged, and these parts can still fail now and then.
 
 ## A late proof
 
 Three runs on slowed cores also failed on `P7 unvouched` for a proof that had merely missed its deadline. The judge gave that name to any failed proof whose `as_of` had an unacknowledged version of any peer.
-A proof that ends with `deadline` is now `P34 no_proof`, as a query that does is `P34 missed`. B110 excuses that up to its cap. Any other failure of such a proof is still P7.
+If a proof ends with `deadline`, only the blamed peer's version now counts. If that was acknowledged, it is `P34 no_proof`, which B110 excuses up to its cap.
+An independent check agreed that the old name was wrong. It noted that a proof's message names only one peer, and so can hide another's fault, and that no self-test covers P7 here.
