@@ -27,7 +27,8 @@ public record InstallGuard(boolean mayWiden, boolean mayDiscardOwnRules) {
       refuse(
           Widening.between(installed, next),
           "widens_exports",
-          "these rules would let more be read of %s, by a new or wider export, or a looser mode",
+          "these rules would let more be read of %s, by a wider export, a looser mode, or a rule"
+              + " that shows more of what their readers can't read",
           "--widen, or ?widen=true");
     }
     // A peer with no facts that is opened on purpose is being set up anew.

@@ -8,24 +8,56 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.peerlog.language.Program;
+import org.peerlog.language.RuleChanges;
 import org.peerlog.language.ast.Export;
 import org.peerlog.language.ast.Literal;
 import org.peerlog.language.ast.Modes;
 import org.peerlog.language.ast.Relation;
+import org.peerlog.language.ast.Rule;
+import org.peerlog.language.ast.Term;
 
-/** Finds the relations of a new program that let more be read than the installed one does. */
+/**
+ * Finds the relations of a new program that let more be read than the installed one does.
+ *
+ * <p>Invariant: any other relation gains only rows that its readers could work out already, or that
+ * a load of facts could add too.
+ */
 public final class Widening {
-  private Widening() {}
+  private static final Export ANYONE = new Export.Public();
 
-  /** Those that go to more peers, ask less of their callers, or newly show a relation. */
+  /** That a relation gains rows, or that it loses some. */
+  private record Effect(String relation, boolean isGain) {}
+
+  private final Program installed;
+
+  /** Who may see each effect without learning a secret. Anyone, if it is absent. */
+  private final Map<Effect, Export> audiences = new HashMap<>();
+
+  private final Map<Effect, List<Effect>> consequences = new HashMap<>();
+  private final ArrayDeque<Effect> narrowed = new ArrayDeque<>();
+
+  private Widening(Program installed, Program next) {
+    this.installed = installed;
+    for (Relation now : next.relations()) {
+      now.rules().forEach(rule -> rule.body().forEach(each -> noteUse(now.name(), each)));
+      noteChanges(now);
+    }
+    while (narrowed.poll() instanceof Effect cause) {
+      consequences.getOrDefault(cause, List.of()).forEach(each -> narrow(each, audienceOf(cause)));
+    }
+  }
+
+  /** Those that go to more peers, ask less of their callers, or show more of another relation. */
   static List<String> between(Program installed, Program next) {
-    Map<String, Export> readers = readersOfNewRelations(installed, next);
+    if (installed.relations().isEmpty()) {
+      return List.of();
+    }
+    var effects = new Widening(installed, next);
     return next.relations().stream()
         .filter(
             now ->
-                installed.relation(now.name()) instanceof Relation was
-                    ? isWider(was, now)
-                    : !readers.getOrDefault(now.name(), now.export()).includes(now.export()))
+                (installed.relation(now.name()) instanceof Relation was && isWider(was, now))
+                    || !effects.audienceOf(gainOf(now.name())).includes(now.export()))
         .map(Relation::name)
         .toList();
   }
@@ -40,36 +72,74 @@ public final class Widening {
         .anyMatch(mode -> !was.accept(column -> (mode >>> column & 1) != 0));
   }
 
-  /** For each new relation that rests on installed ones, who may already read all of those. */
-  private static Map<String, Export> readersOfNewRelations(Program installed, Program next) {
-    Map<String, List<String>> callers = new HashMap<>();
-    for (Relation relation : next.relations()) {
-      if (installed.relation(relation.name()) == null) {
-        relation.rules().stream()
-            .flatMap(rule -> calledBy(rule.body()))
-            .distinct()
-            .forEach(
-                callee ->
-                    callers.computeIfAbsent(callee, _ -> new ArrayList<>()).add(relation.name()));
-      }
-    }
-    Map<String, Export> readers = new HashMap<>();
-    for (Relation was : installed.relations()) {
-      // A mode shows only what a caller can name, and a rule could name the rest.
-      readers.put(was.name(), was.modes().accept(_ -> false) ? was.export() : new Export.Private());
-    }
-    var narrowed = new ArrayDeque<>(readers.entrySet().stream().map(Map.Entry::copyOf).toList());
-    while (narrowed.poll() instanceof Map.Entry<String, Export> callee) {
-      for (String caller : callers.getOrDefault(callee.getKey(), List.of())) {
-        Export before = readers.getOrDefault(caller, new Export.Public());
-        if (!callee.getValue().includes(before)) {
-          Export after = intersection(before, callee.getValue());
-          readers.put(caller, after);
-          narrowed.add(Map.entry(caller, after));
+  /** Remote atoms count too, since the peer that they name may be the rule's own. */
+  private void noteUse(String caller, Literal literal) {
+    for (Literal.Atom atom : literal.atoms().toList()) {
+      for (Effect cause : List.of(gainOf(atom.relation()), lossOf(atom.relation()))) {
+        List<Effect> effects = consequences.computeIfAbsent(cause, _ -> new ArrayList<>());
+        if (!(literal instanceof Literal.Negation)) {
+          effects.add(new Effect(caller, cause.isGain));
+        }
+        if (!(literal instanceof Literal.Atom)) {
+          effects.add(new Effect(caller, !cause.isGain));
         }
       }
     }
-    return readers;
+  }
+
+  private void noteChanges(Relation now) {
+    Relation was = installed.relation(now.name());
+    var changes = RuleChanges.between(was == null ? List.of() : was.rules(), now.rules());
+    List<Literal> added = changes.added().stream().flatMap(rule -> rule.body().stream()).toList();
+    Stream.concat(added.stream(), changes.conditions().stream())
+        .flatMap(Literal::atoms)
+        .map(this::readersOfAll)
+        .forEach(
+            readers -> {
+              narrow(gainOf(now.name()), readers);
+              narrow(lossOf(now.name()), readers);
+            });
+    // No load changes such a relation, and it may be what guards a secret in another's rule.
+    if (was != null && was.declaration() == null) {
+      if (!changes.added().stream().allMatch(Widening::isFact)) {
+        narrow(gainOf(now.name()), was.export());
+      }
+      if (changes.mayLoseRows()) {
+        narrow(lossOf(now.name()), was.export());
+      }
+    }
+  }
+
+  private static boolean isFact(Rule rule) {
+    return rule.body().isEmpty()
+        && rule.head().arguments().stream().noneMatch(Term.Variable.class::isInstance);
+  }
+
+  private Export readersOfAll(Literal.Atom atom) {
+    if (!(installed.relation(atom.relation()) instanceof Relation read)) {
+      return ANYONE;
+    }
+    // A mode shows only what a caller can name, and a rule could name the rest.
+    return read.modes().accept(_ -> false) ? read.export() : new Export.Private();
+  }
+
+  private void narrow(Effect effect, Export readers) {
+    if (!readers.includes(audienceOf(effect))) {
+      audiences.put(effect, intersection(audienceOf(effect), readers));
+      narrowed.add(effect);
+    }
+  }
+
+  private Export audienceOf(Effect effect) {
+    return audiences.getOrDefault(effect, ANYONE);
+  }
+
+  private static Effect gainOf(String relation) {
+    return new Effect(relation, /* isGain= */ true);
+  }
+
+  private static Effect lossOf(String relation) {
+    return new Effect(relation, /* isGain= */ false);
   }
 
   private static Export intersection(Export one, Export other) {
@@ -79,18 +149,5 @@ public final class Widening {
       return new Export.To(both);
     }
     return one.includes(other) ? other : one;
-  }
-
-  /** Remote atoms count too, since the peer that they name may be the rule's own. */
-  private static Stream<String> calledBy(List<Literal> body) {
-    return body.stream()
-        .flatMap(
-            literal ->
-                switch (literal) {
-                  case Literal.Atom atom -> Stream.of(atom.relation());
-                  case Literal.Negation(var atom) -> Stream.of(atom.relation());
-                  case Literal.Aggregate aggregate -> calledBy(aggregate.body());
-                  case Literal.Comparison _ -> Stream.empty();
-                });
   }
 }

@@ -256,6 +256,16 @@ final class DatedRules {
         .of(rule);
   }
 
+  /** Two of the results' literals are equal if they were written alike. */
+  static Rule withoutPlaces(Rule rule) {
+    UnaryOperator<Term> written =
+        term ->
+            term instanceof Term.Variable named
+                ? new Term.Variable(named.written(), NOWHERE)
+                : term;
+    return new Rewrite(written, UnaryOperator.identity(), List.of()).of(rule);
+  }
+
   private static boolean hasTwin(String name, int arity) {
     return arity < LanguageLimits.COLUMNS
         && FormRelations.ON_DAY.length() + name.length() <= LanguageLimits.NAME_LENGTH;

@@ -1,6 +1,7 @@
 package org.peerlog.language;
 
 import static java.util.stream.Collectors.toCollection;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,10 +30,10 @@ import org.peerlog.value.Value;
 
 /**
  * Which values in a program's rules a proof or a verdict may show to one reader. It is a taint
- * analysis. A column is <i>exposed</i> if the reader may call its relation, or if a rule copies it
- * into an exposed column, as {@code source} does with the parts of a private bill. Any other column
- * is secret, and so is what a rule joins to it. A mode may still keep a column's values from the
- * reader, who must therefore also be able to get that very row, from what the rule's head tells it.
+ * analysis. What a rule takes from a relation that the reader may not call is <i>secret</i>, and so
+ * is what it joins to that, unless a readable rule gives that very row from what the reader knows.
+ * The reader of a proof knows the rule's whole head. That of a verdict knows only what a mode made
+ * it give, since a call that fails yields no row.
  */
 public final class Exposure {
   public static final long BYTES_PER_RELATION = 128;
@@ -42,9 +43,8 @@ public final class Exposure {
   private final Program program;
   private final Value self;
   private final Predicate<String> isReadable;
-  private final Map<String, BitSet> exposed;
 
-  /** The columns in which one of the program's own rules may pass a secret to a relation. */
+  /** For each relation that the reader's calls can reach, where a rule may pass it a secret. */
   private final Map<String, BitSet> givenSecrets;
 
   /** The readable relations' rules, by the first private relation that each reads. */
@@ -84,7 +84,6 @@ public final class Exposure {
     this.program = analysis.program;
     this.self = analysis.self;
     this.isReadable = isReadable;
-    this.exposed = analysis.exposed;
     this.givenSecrets = analysis.givenSecrets;
     this.exporters = analysis.exporters;
   }
@@ -93,34 +92,23 @@ public final class Exposure {
     this.program = program;
     this.self = inputs.self;
     this.isReadable = inputs.readable::contains;
-    this.exposed = new HashMap<>();
     this.givenSecrets = new HashMap<>();
     this.exporters = new HashMap<>();
-    var changed = new ArrayDeque<>(program.relations());
-    while (changed.poll() instanceof Relation relation) {
-      for (Rule rule : relation.rules()) {
-        Set<String> shown = shownByHead(rule);
-        for (Literal literal : rule.body()) {
-          if (literal instanceof Atom atom
-              && localRelation(atom) instanceof Relation source
-              && isPrivate(atom)
-              && expose(atom, shown)) {
-            changed.add(source);
-          }
-        }
+    var changed = new ArrayDeque<Relation>();
+    for (Relation relation : program.relations()) {
+      if (isReadable.test(relation.name())) {
+        relation.rules().forEach(this::noteExporter);
+        givenSecrets.put(relation.name(), new BitSet());
+        changed.add(relation);
       }
     }
-    program.relations().stream()
-        .filter(relation -> isReadable.test(relation.name()))
-        .forEach(relation -> relation.rules().forEach(this::noteExporter));
-    changed.addAll(program.relations());
     while (changed.poll() instanceof Relation relation) {
-      relation.rules().forEach(rule -> changed.addAll(passSecrets(rule)));
+      relation.rules().forEach(rule -> changed.addAll(passSecrets(relation, rule)));
     }
   }
 
   /**
-   * Whether the name after the {@code @} is exposed wherever those relations, or the local ones
+   * Whether the name after the {@code @} is no secret wherever those relations, or the local ones
    * under them, call that one. A caller that the program lacks stands for any.
    */
   public boolean showsCalleeOf(List<String> callers, String relation) {
@@ -137,7 +125,7 @@ public final class Exposure {
             waiting.add(local);
           } else if (atom.peer() instanceof Term.Variable name
               && FormRelations.writtenName(atom.relation()).equals(relation)
-              && !exposedVariables(rule).contains(name.name())) {
+              && secretsAt(atom, caller, rule).contains(name.name())) {
             return false;
           }
         }
@@ -148,7 +136,7 @@ public final class Exposure {
 
   /** The places in the body of the literals that would show a secret which the head does not. */
   public BitSet revealingLiterals(Rule rule) {
-    Set<String> secret = secretsBeside(rule, withEquals(rule, variables(rule.head())));
+    Set<String> secret = secretsBeside(rule, withEquals(rule, variables(rule.head())), Set.of());
     var revealing = new BitSet();
     for (int i = 0; i < rule.body().size(); i++) {
       revealing.set(i, variables(rule.body().get(i)).anyMatch(secret::contains));
@@ -157,10 +145,11 @@ public final class Exposure {
   }
 
   /** The variables that depend on private facts, and that the known ones do not lead to. */
-  private Set<String> secretsBeside(Rule rule, Set<String> known) {
+  private Set<String> secretsBeside(Rule rule, Set<String> known, Set<String> passed) {
     Set<String> harmless = new HashSet<>(known);
     harmless.addAll(exportedBeside(rule, known));
-    Set<String> secret = new HashSet<>();
+    harmless.removeAll(passed);
+    Set<String> secret = new HashSet<>(passed);
     for (Literal literal : rule.body()) {
       if (literal.atoms().anyMatch(this::isPrivate)) {
         variables(literal).forEach(secret::add);
@@ -204,40 +193,41 @@ public final class Exposure {
     return given;
   }
 
-  private Set<String> exposedVariables(Rule rule) {
-    Set<String> secret = new HashSet<>();
-    Set<String> readable = new HashSet<>();
-    BitSet inputs = givenSecrets.getOrDefault(rule.head().relation(), new BitSet());
-    Set<String> passed = variables(rule.head(), inputs::get).collect(toCollection(HashSet::new));
-    for (Atom atom : rule.body().stream().flatMap(Exposure::positiveAtoms).toList()) {
-      variables(atom, column -> isExposed(atom, column)).forEach(readable::add);
-      variables(atom, column -> !isExposed(atom, column)).forEach(secret::add);
-      if (localRelation(atom) instanceof Relation table && table.rules().isEmpty()) {
-        variables(atom, column -> isExposed(atom, column)).forEach(passed::remove);
-      }
-    }
-    readable.removeAll(secret);
-    readable.removeAll(secretsBeside(rule, shownByHead(rule)));
-    variables(rule.head(), column -> isExposed(rule.head(), column)).forEach(readable::add);
-    return withEquals(rule, readable.stream().filter(name -> !passed.contains(name)));
+  /** The variables that may hold a secret when one of the relation's rules makes that call. */
+  private Set<String> secretsAt(Atom call, Relation relation, Rule rule) {
+    var rest =
+        new Rule(
+            rule.head(),
+            rule.body().stream()
+                .flatMap(Exposure::withInnerLiterals)
+                .filter(each -> !each.equals(call))
+                .toList());
+    BitSet inputs = givenSecrets.getOrDefault(relation.name(), new BitSet());
+    Stream<String> given =
+        variables(
+            rule.head(),
+            column -> !inputs.get(column) && !relation.modes().accept(other -> other != column));
+    return secretsBeside(
+        rest, withEquals(rest, given), variables(rule.head(), inputs::get).collect(toSet()));
+  }
+
+  private static Stream<Literal> withInnerLiterals(Literal literal) {
+    return literal instanceof Aggregate aggregate
+        ? Stream.concat(Stream.of(literal), aggregate.body().stream())
+        : Stream.of(literal);
   }
 
   /** Returns the relations for which that is news. */
-  private List<Relation> passSecrets(Rule rule) {
-    Set<String> shown = exposedVariables(rule);
+  private List<Relation> passSecrets(Relation relation, Rule rule) {
     List<Relation> told = new ArrayList<>();
     for (Atom atom : atomsOf(rule)) {
-      if (localRelation(atom) instanceof Relation callee) {
-        BitSet columns = givenSecrets.computeIfAbsent(callee.name(), _ -> new BitSet());
-        int before = columns.cardinality();
-        for (int i = 0; i < atom.arguments().size(); i++) {
-          if (atom.arguments().get(i) instanceof Term.Variable each
-              && !each.isAnonymous()
-              && !shown.contains(each.name())) {
-            columns.set(i);
-          }
-        }
-        if (columns.cardinality() > before) {
+      if (possibleCallee(atom) instanceof Relation callee && !callee.rules().isEmpty()) {
+        Set<String> secret = secretsAt(atom, relation, rule);
+        var columns = (BitSet) givenSecrets.getOrDefault(callee.name(), new BitSet()).clone();
+        IntStream.range(0, atom.arguments().size())
+            .filter(i -> names(atom.arguments().get(i)).anyMatch(secret::contains))
+            .forEach(columns::set);
+        if (!columns.equals(givenSecrets.put(callee.name(), columns))) {
           told.add(callee);
         }
       }
@@ -255,32 +245,15 @@ public final class Exposure {
     return rule.body().stream().flatMap(Literal::atoms).toList();
   }
 
-  /** Returns whether that is news. */
-  private boolean expose(Atom atom, Set<String> shown) {
-    BitSet columns = exposed.computeIfAbsent(atom.relation(), _ -> new BitSet());
-    int before = columns.cardinality();
-    for (int i = 0; i < atom.arguments().size(); i++) {
-      if (atom.arguments().get(i) instanceof Term.Variable each && shown.contains(each.name())) {
-        columns.set(i);
-      }
-    }
-    return columns.cardinality() > before;
-  }
-
   /** A variable after the {@code @} may name this very peer. */
+  private @Nullable Relation possibleCallee(Atom atom) {
+    return atom.peer() instanceof Term.Variable
+        ? program.relation(atom.relation())
+        : localRelation(atom);
+  }
+
   private boolean isPrivate(Atom atom) {
-    return (localRelation(atom) != null || atom.peer() instanceof Term.Variable)
-        && program.relation(atom.relation()) != null
-        && !isReadable.test(atom.relation());
-  }
-
-  private boolean isExposed(Atom atom, int column) {
-    return !isPrivate(atom)
-        || (exposed.get(atom.relation()) instanceof BitSet columns && columns.get(column));
-  }
-
-  private Set<String> shownByHead(Rule rule) {
-    return withEquals(rule, variables(rule.head(), column -> isExposed(rule.head(), column)));
+    return possibleCallee(atom) != null && !isReadable.test(atom.relation());
   }
 
   /** Those variables, and all that the rule's equations give from them alone. */

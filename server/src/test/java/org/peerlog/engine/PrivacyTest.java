@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.KnownBug;
 
 /** Judged by the bytes that reach each peer, and not only by the answer. */
 class PrivacyTest {
@@ -77,6 +78,37 @@ class PrivacyTest {
     var answer = peers.asAuditor("?- far@b(X).");
     assertThat(answer.missing()).containsExactly("d denied");
     assertThat(answer.rows()).containsExactly("open");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"quote@c(X), X != none", "X = max { Y : quote@c(Y) }"})
+  void anExporterSendsNothingToAPeerThatItDoesNotList(String body) {
+    String third = ".export offer. offer(1) :- %s.".formatted(body);
+    String broker = ".export quote. quote(X) :- price@d(X).";
+    var peers = new Peers("", third, broker, ".export price to a, c. price(classified).");
+    var answer = peers.asAuditor("?- offer@b(I).");
+    assertThat(peers.heardBy('b')).doesNotContain("classified");
+    assertThat(answer.missing()).containsExactly("d denied");
+    assertThat(answer.rows()).isEmpty();
+
+    peers = new Peers("", third, broker, ".export price to a, b, c. price(classified).");
+    answer = peers.asAuditor("?- offer@b(I).");
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.rows()).containsExactly("1");
+  }
+
+  @Test
+  @KnownBug(id = "B624", cause = "a listed peer's table serves all who may call its own relation")
+  void aListedPeerPassesOnNothingThatItDerives() {
+    var peers =
+        new Peers(
+            "",
+            ".export offer. offer(1) :- quote@c(X), X != none.",
+            ".export quote. quote(X) :- price@d(X), X != unknown.",
+            ".export price to a, c. price(classified).");
+    var _ = peers.asAuditor("?- offer@b(I).");
+    assertThat(peers.heardBy('b')).doesNotContain("classified");
   }
 
   /** This shows that the next test can fail. */

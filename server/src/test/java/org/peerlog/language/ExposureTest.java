@@ -45,14 +45,23 @@ class ExposureTest {
       delimiter = '|',
       textBlock =
           """
-          true  | r(P, S) :- bom(_, P, S), ok@S(P). q(P) :- deal(P, S), ok@S(P).
-          true  | r(P, S) :- bom(_, P, S), ok@S(P). q(P) :- deal(P, S), r(P, S).
+          true  | r(P, S) :- bom(_, P, S), ok@S(P). q(P) :- deal(P, S), ok@S(P). t(P, S) :- bom(_, P, S).
+          true  | r(P, S) :- bom(_, P, S), ok@S(P). far(P) :- deal(P, S), r(P, S). t(P, S) :- bom(_, P, S).
+          false | r(P, S) :- bom(_, P, S), ok@S(P). q(P) :- deal(P, S), r(P, S). t(P, S) :- bom(_, P, S).
+          false | r(P, S) :- bom(_, P, S), ok@S(P).
+          false | r(N) :- N = count { S : bom(_, _, S), ok@S(x) }.
+          false | r(N) :- N = count { T : bom(_, _, S), T = lower(S), not ok@T(x) }.
+          true  | r(N) :- N = count { S : ok(S), ok@S(x) }.
+          false | .mode r(+, +). r(P, S) :- ok@S(P). q(P) :- deal(P, S), ok(Plant), r@Plant(P, S).
+          false | .mode r(+). r(S) :- ok@S(x). q(N) :- N = count { S : deal(_, S), r(S) }.
+          false | r(A) :- bom(A, P, S), ok@S(P). q(X, Y, Z) :- bom(X, Y, Z). .mode q(+, ?, ?).
+          false | .mode r(+). r(A) :- q(A, S), ok@S(x). q(X, Z) :- bom(X, _, Z). .mode q(+, ?). t() :- far(A), r(A).
           true  | .mode r(+, +). r(P, S) :- ok@S(P).
           false | .mode r(+, +). r(P, S) :- ok@S(P). q(P) :- deal(P, S), r(P, S).
           false | .mode r(+). r(S) :- ok@S(x). .mode t(+). t(S) :- r(S). q(P) :- deal(P, S), t(S).
           false | .mode r(+, +). r(P, S) :- ok@S(P). q(P) :- deal(P, S), r@acme(P, S).
           false | r(P) :- bom(_, _, S), ok@S(P). q(X, Y, Z) :- bom(X, Y, Z). .mode q(+, ?, ?).
-          true  | r(A) :- bom(A, P, S), ok@S(P). q(X, Y, Z) :- bom(X, Y, Z). .mode q(+, ?, ?).
+          true  | .mode r(+). r(A) :- bom(A, P, S), ok@S(P). q(X, Y, Z) :- bom(X, Y, Z). .mode q(+, ?, ?).
           """)
   void aCalleeIsNamedUnlessItsNameMayBeASecret(boolean isShown, String rules) {
     assertThat(exposure(Program.parse(TABLES + rules)).showsCalleeOf(List.of("r"), "ok"))
@@ -61,7 +70,8 @@ class ExposureTest {
 
   @Test
   void rulesAreAnalysedOnceForAllWhoMayReadTheSameRelations() {
-    Program program = Program.parse(TABLES + "r(P, S) :- bom(_, P, S), ok@S(P).");
+    Program program =
+        Program.parse(TABLES + "r(P, S) :- bom(_, P, S), ok@S(P). r(P, S) :- bom(_, P, S).");
     var spent = new AtomicLong();
     Fuel.Payer payer = (steps, _) -> spent.addAndGet(steps);
     var _ = Fuel.paidBy(payer, () -> exposure(program));

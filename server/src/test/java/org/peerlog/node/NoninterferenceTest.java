@@ -145,7 +145,6 @@ class NoninterferenceTest {
   }
 
   @Test
-  @KnownBug(id = "B1156", cause = "the count would tell a rival which parts a member buys")
   void theSuppliersOfAPartCountAsFactsRead() throws Exception {
     assertThat(askOwner("?- bom(_, $p, S, _).", "BOLT")).contains("\"facts_read\":1,");
   }

@@ -216,7 +216,7 @@ abstract class Instruction {
     final Index index;
     final int ordinal;
     final boolean isDistinct;
-    final boolean isUncounted;
+    final boolean scansSuppliers;
 
     /** That of a key whose value's hash is 0. */
     final int keyHash;
@@ -234,7 +234,7 @@ abstract class Instruction {
       index = step.index();
       ordinal = index.ordinal();
       isDistinct = branch.distinct();
-      isUncounted = Usage.isUncounted(index, isDistinct);
+      scansSuppliers = isDistinct && index.leadsToSuppliers();
       key = step.key();
       keySlot = key.size() == 1 ? slotOf(key.getFirst()) : NO_SLOT;
       int leadingColumn = key.isEmpty() ? 0 : index.columns().getFirst();

@@ -271,7 +271,8 @@ class Interpreter {
   private Page counted(Branch branch, Page page, boolean isFirst, Output out) {
     var lookup = (Step.Lookup) branch.step();
     usage.fuel += LOOKUP_FUEL;
-    usage.read(page, Usage.isUncounted(lookup.index(), branch.distinct()));
+    boolean scansSuppliers = branch.distinct() && lookup.index().leadsToSuppliers();
+    usage.read(page, Usage.isUncounted(scansSuppliers, out.plan));
     usage.noteOwnRead(out.plan, lookup.index().relation(), isFirst ? 1 : 0, page.rows());
     return page;
   }

@@ -148,7 +148,10 @@ final class Solver extends Interpreter {
       leadHash = KeyHashes.ofValue(key);
     }
     usage.dependOn(lookup.keyHash | KeyHashes.valuePart(leadHash));
-    Page page = counted(peer.read(lookup.index, whole, lookup.isDistinct), lookup.isUncounted);
+    Page page =
+        counted(
+            peer.read(lookup.index, whole, lookup.isDistinct),
+            Usage.isUncounted(lookup.scansSuppliers, out.plan));
     reads[bucket] = new Read(lookup.ordinal, key, lookup.isDistinct, page);
     return page;
   }
@@ -156,7 +159,9 @@ final class Solver extends Interpreter {
   Page read(Instruction.Lookup lookup, Value[] key, Output out) {
     var _ = out.admits(key, key.length); // An instruction's output throws if not.
     usage.dependOn(lookup.index, key);
-    return counted(peer.read(lookup.index, key, lookup.isDistinct), lookup.isUncounted);
+    return counted(
+        peer.read(lookup.index, key, lookup.isDistinct),
+        Usage.isUncounted(lookup.scansSuppliers, out.plan));
   }
 
   Page nextPage(Page page) {

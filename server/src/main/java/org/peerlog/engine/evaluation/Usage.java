@@ -87,9 +87,12 @@ final class Usage {
     }
   }
 
-  /** A count of the skip scan for a part's suppliers would tell anyone which parts a peer buys. */
-  static boolean isUncounted(Index index, boolean isSkipScan) {
-    return isSkipScan && index.leadsToSuppliers();
+  /**
+   * A count of a rule's skip scan for a part's suppliers would tell anyone which parts a peer buys.
+   * A query's own text reads only what its asker may.
+   */
+  static boolean isUncounted(boolean scansSuppliers, Plan reader) {
+    return scansSuppliers && !reader.source().isQueryText();
   }
 
   /** Charges for a page of facts, any of which the expansion may keep. */

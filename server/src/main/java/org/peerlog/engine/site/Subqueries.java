@@ -88,12 +88,15 @@ final class Subqueries {
     if (!(Exports.plan(at.peer(), header.goal(), caller) instanceof Plan plan)) {
       return refuse(at, header, Exports.refusal(at.peer(), header.goal(), caller));
     }
-    Subquery subquery = factory.create(at, plan, header, /* isEntry= */ true);
     if (Exports.isPublic(at.peer(), plan)) {
-      return remember(key, subquery);
+      return remember(key, factory.create(at, plan, header, /* isEntry= */ true));
+    }
+    if (Exports.refusalOfAddress(at.peer(), header.goal(), header.address())
+        instanceof Missing why) {
+      return refuse(at, header, why);
     }
     query.relyOnOrigin(); // A subquery only queues its bindings, so nothing has been read yet.
-    return subquery;
+    return factory.create(at, plan, header, /* isEntry= */ true);
   }
 
   /** For a call that stays at its peer. */
