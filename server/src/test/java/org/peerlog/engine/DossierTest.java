@@ -269,15 +269,26 @@ class DossierTest {
     assertThat(missingAfterRetries(form, DossierTest::narrowed)).isEmpty();
   }
 
+  @Test
+  void aVerdictNamesTheMakerWhoseExportsChangedBetweenAttempts() {
+    assertThat(missingAfterRetries("upstream", DossierTest::narrowed, false))
+        .containsOnly("b denied");
+  }
+
   private static String narrowed(String rules) {
     return rules.replace("source, component,", "source,") + ".export component to a.";
+  }
+
+  private static List<String> missingAfterRetries(String form, UnaryOperator<String> change) {
+    return missingAfterRetries(form, change, true);
   }
 
   /**
    * The first attempt meets changed rules at b, and the second meets those of its version again.
    * Each complete answer must be right.
    */
-  private static List<String> missingAfterRetries(String form, UnaryOperator<String> change) {
+  private static List<String> missingAfterRetries(
+      String form, UnaryOperator<String> change, boolean canStartOver) {
     String maker =
         assembly("gearbox", "shaft", "c") + made("pin") + "bom(pin, rod, c, 1)." + raw("ore");
     String other = assembly("shaft", "pin", "b") + made("rod") + "bom(rod, ore, b, 1).";
@@ -290,6 +301,7 @@ class DossierTest {
 
     for (int moment = 0; moment < 12; moment++) {
       var forms = new Forms(BUYER, maker, other);
+      forms.canStartOver = canStartOver;
       var reportsLeft = new AtomicInteger(moment);
       forms.peers.supersede('b', change.apply(maker));
       forms.peers.tamper(

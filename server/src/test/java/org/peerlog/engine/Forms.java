@@ -37,6 +37,7 @@ final class Forms {
   final Peers peers;
   private final Directory members;
   final Program originsRules;
+  boolean canStartOver = true;
 
   /**
    * @param data the end of each row, which is for programs: its reasons, whether it is settled, and
@@ -130,7 +131,7 @@ final class Forms {
           answer.needsEveryOwnRow = answer.keyedRows == null;
         };
     begin.run();
-    answer.onDiscard = begin;
+    answer.onDiscard = canStartOver ? begin : null;
     peers.finish(answer);
     Summary summary = summaries.getLast();
     answer.cells.forEach(row -> summary.add(Row.of(row.toArray(Value[]::new))));

@@ -17,6 +17,9 @@ import org.peerlog.replication.SimulatedStore.Image;
  * from another node, and the peer may move, and gain or lose its second replica.
  */
 final class ThreeCopiesSimulation {
+  /** From this seed on, a node may also be stopped in order. */
+  static final long FIRST_SEED_WITH_STOPS = 1L << 32;
+
   private static final int STORMS = 4;
   private static final int STEPS = 500;
 
@@ -29,13 +32,15 @@ final class ThreeCopiesSimulation {
   private final PlacedPeer peer;
   private final boolean harmsDisks;
   private final boolean moves;
+  private final boolean stops;
   private final List<Image> snapshots = new ArrayList<>();
   private int harmedNode = -1;
   private int crashOneIn;
 
   /** The seed's last two bits say whether disks are harmed, and whether the peer moves. */
   ThreeCopiesSimulation(long seed) {
-    random = new SplittableRandom(seed);
+    random = new SplittableRandom(seed % FIRST_SEED_WITH_STOPS);
+    stops = seed >= FIRST_SEED_WITH_STOPS;
     harmsDisks = (seed & 1) != 0;
     moves = (seed & 2) != 0;
     peer = new PlacedPeer(random, 1 + random.nextInt(30), List.of(0, 1, 2));
@@ -155,7 +160,7 @@ final class ThreeCopiesSimulation {
     int other = anyNode();
     switch (random.nextInt(harmsDisks ? 9 : 6)) {
       case 0 -> {
-        if (other == primary()) {
+        if (stops && other == primary()) {
           peer.stop(id);
         } else {
           peer.kill(id);

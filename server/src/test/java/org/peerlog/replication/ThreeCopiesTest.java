@@ -25,15 +25,22 @@ class ThreeCopiesTest {
     write();
   }
 
-  @Test
-  void noReadMissesAnAcknowledgedWriteInAnyStorm() {
-    search(0, 600);
+  @ParameterizedTest
+  @ValueSource(longs = {0, ThreeCopiesSimulation.FIRST_SEED_WITH_STOPS})
+  void noReadMissesAnAcknowledgedWriteInAnyStorm(long firstSeed) {
+    search(firstSeed, 600);
   }
 
   @Test
   @Tag("long")
   void noReadMissesAnAcknowledgedWriteInManyMoreStorms() {
     search(Long.getLong("first", 600), Long.getLong("seeds", 6000));
+  }
+
+  @Test
+  @Tag("long")
+  void noReadMissesAnAcknowledgedWriteInManyMoreStormsWithStops() {
+    search(ThreeCopiesSimulation.FIRST_SEED_WITH_STOPS + 600, 6000);
   }
 
   @Test

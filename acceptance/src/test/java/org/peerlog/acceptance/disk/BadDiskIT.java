@@ -52,19 +52,21 @@ class BadDiskIT {
   @Test
   void aFailedSyncAtTheReplicaIsNeverAcknowledged() throws Exception {
     aDiskThatFailsStopsItsCopyAndLosesNothing(
-        "failing", 1, Ledger.SMALL, "could not be read or written");
+        "failing", 1, Ledger.SMALL, "could not be read or written", true);
   }
 
-  @ParameterizedTest(name = "node {1} is {0} under a write of {2} rows")
+  @ParameterizedTest(name = "node {1} is {0} under a write of {2} rows; it is killed: {4}")
   @Tag("long")
   @CsvSource({
-    "failing, 0, 1, could not be read or written",
-    "failing, 1, 5000, could not be read or written",
-    "full, 0, 5000, the disk is full",
-    "full, 1, 1, the disk is full",
+    "failing, 0, 1, could not be read or written, true",
+    "failing, 1, 5000, could not be read or written, true",
+    "full, 0, 5000, the disk is full, true",
+    "full, 1, 1, the disk is full, true",
+    "full, 0, 5000, the disk is full, false",
+    "full, 1, 1, the disk is full, false",
   })
-  void aDiskThatFailsStopsItsCopyAndLosesNothing(String fault, int bad, int rows, String reason)
-      throws Exception {
+  void aDiskThatFailsStopsItsCopyAndLosesNothing(
+      String fault, int bad, int rows, String reason, boolean isKilled) throws Exception {
     LocalNode node = cluster.node(bad);
     node.setEnvironment("LD_PRELOAD", compileShim().toString());
     node.setEnvironment("BAD_DISK", node.data().toString());
@@ -81,9 +83,10 @@ class BadDiskIT {
     assertThat(ledger.check(copy(bad))).as("a stopped copy answers").isFalse();
 
     cluster.node(1 - bad).wipe(); // So all that was acknowledged must be on the disk that failed.
-    if (!Files.deleteIfExists(trigger)) {
+    if (isKilled) {
       node.kill();
     }
+    Files.deleteIfExists(trigger);
     recover(ledger);
   }
 

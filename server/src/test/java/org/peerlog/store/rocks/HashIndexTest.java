@@ -161,6 +161,11 @@ class HashIndexTest {
     return cases.stream();
   }
 
+  /** The start of a file is held in memory, and not read again until the store is next opened. */
+  private static byte[] beyond(long memory, byte[] file) {
+    return Arrays.copyOfRange(file, (int) Math.min(memory, file.length), file.length);
+  }
+
   private static byte[] flip(byte[] bytes, int at) {
     bytes[at] ^= (byte) 0x80;
     return bytes;
@@ -177,10 +182,16 @@ class HashIndexTest {
       if (!whileOpen) {
         store.close();
       }
-      Files.write(damaged, damage.apply(Files.readAllBytes(damaged)));
+      byte[] sound = Files.readAllBytes(damaged);
+      assertThat((long) sound.length).isGreaterThan(LITTLE_MEMORY);
+      byte[] unsound = damage.apply(sound.clone());
+      Files.write(damaged, unsound);
 
       if (whileOpen) {
-        checkAll(store); // What is in memory is sound, so only the next start may notice.
+        checkAll(store);
+        if (!Arrays.equals(beyond(memory, sound), beyond(memory, unsound))) {
+          assertThat(damaged).doesNotExist();
+        }
         store.close();
       }
       checkAll(stores.open(folder));
