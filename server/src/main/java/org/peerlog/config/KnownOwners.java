@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.peerlog.directory.Peer;
 import org.peerlog.trust.Keys;
 import org.peerlog.trust.Placement;
@@ -56,11 +57,13 @@ public final class KnownOwners {
   /**
    * Holds a directory to what a node's folder knows, and returns what is known with it.
    *
+   * @param inForce what the node has used so far, by which a damaged line is recognised
    * @throws TrustException if it places a peer on that node without the owner's consent
    */
-  public static KnownOwners check(Path nodeFolder, Register register, int node) {
+  public static KnownOwners check(Path nodeFolder, Register inForce, Register register, int node) {
     var known = new KnownOwners(nodeFolder.resolve(FILE));
-    known.read(register.placements().values());
+    known.read(
+        Stream.of(inForce, register).flatMap(each -> each.placements().values().stream()).toList());
     for (Peer peer : register.peers()) {
       String name = peer.name().toString();
       if (peer.livesOn(node) || known.hasSameOwner(name, register)) {

@@ -67,6 +67,8 @@ public final class NodeFolder implements Supplier<Directory> {
   /** Set only once the listeners have stopped those peers' copies. */
   private volatile boolean isDismissed;
 
+  private volatile long refusedSerial;
+
   private NodeFolder(Path root) {
     this.root = root;
     forgotten = new ForgottenPlacements(root);
@@ -314,8 +316,16 @@ public final class NodeFolder implements Supplier<Directory> {
     if (offered.serial() <= signed.serial()) {
       return false;
     }
-    offered.register().checkFollows(signed.register());
-    holdToOwners(offered);
+    try {
+      offered.register().checkFollows(signed.register());
+      holdToOwners(offered);
+    } catch (TrustException | ConfigException e) {
+      if (offered.serial() > refusedSerial) {
+        refusedSerial = offered.serial();
+        LOG.error("Refusing directory {}: {}", offered.serial(), e.getMessage());
+      }
+      throw e;
+    }
     try {
       TextFiles.replace(root.resolve(DIRECTORY), text);
     } catch (ConfigException e) {
@@ -392,6 +402,11 @@ public final class NodeFolder implements Supplier<Directory> {
     return signed.directory().nodeWithKey(ownKey()).orElse(id()) != id();
   }
 
+  /** Whether the authority has signed a later directory, which this node would not take. */
+  public boolean refusesLaterDirectory() {
+    return refusedSerial > signed.serial();
+  }
+
   /** Whether this node has learned that its key is out. */
   public boolean isDismissed() {
     return isDismissed;
@@ -414,7 +429,7 @@ public final class NodeFolder implements Supplier<Directory> {
 
   /** A node that could not remember an owner would believe the next one, so that is an error. */
   private void holdToOwners(SignedDirectory directory) {
-    KnownOwners.check(root, directory.register(), address.id()).save();
+    KnownOwners.check(root, signed.register(), directory.register(), address.id()).save();
   }
 
   /** Picks up a directory or certificate that was put in the folder. A bad one is only logged. */

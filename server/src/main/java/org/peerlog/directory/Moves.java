@@ -142,6 +142,11 @@ public record Moves(
         && history.stream().map(roster -> Set.copyOf(roster.keys())).distinct().count() == 1;
   }
 
+  /** False if the history may have lost that machine. */
+  public boolean wasNeverOn(String key) {
+    return hasWholeHistory && history.stream().noneMatch(roster -> roster.keys().contains(key));
+  }
+
   /** Whether the placement in force vouches that only its own two nodes can be serving. */
   public boolean areAllOthersOff() {
     return signedOffAtMillis > 0 && signedOffAtMillis == placedAtMillis;

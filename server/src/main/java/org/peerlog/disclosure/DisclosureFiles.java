@@ -38,6 +38,18 @@ final class DisclosureFiles implements AutoCloseable {
   private @Nullable FileChannel open;
   private long openBytes;
 
+  /**
+   * @param rest stands for what can't be read after the blocks, if anything
+   */
+  private record Segment(List<DisclosureBlock.Stored> blocks, Disclosed.@Nullable Gap rest) {
+    void addTo(DisclosureTotals totals) {
+      blocks.forEach(block -> block.decode().forEach(totals::add));
+      if (rest != null) {
+        totals.add(rest);
+      }
+    }
+  }
+
   DisclosureFiles(Path folder, long budgetBytes) {
     this.folder = folder;
     this.budgetBytes = budgetBytes;
@@ -70,14 +82,14 @@ final class DisclosureFiles implements AutoCloseable {
       if (start >= before) {
         continue;
       }
-      byte[] file = Files.readAllBytes(path(segment));
-      List<DisclosureBlock.Stored> blocks = DisclosureBlock.scan(file);
+      Segment stored = load(segment);
+      List<DisclosureBlock.Stored> blocks = stored.blocks;
       long place = start + blocks.stream().mapToLong(DisclosureBlock.Stored::lines).sum();
-      if ((blocks.isEmpty() ? 0 : blocks.getLast().end()) < file.length && place < before) {
+      if (stored.rest instanceof Disclosed.Gap gap && place < before) {
         if (lines.size() == limit) {
           return new Disclosed.Page(lines, place + 1);
         }
-        lines.add(new Disclosed.Gap(Files.getLastModifiedTime(path(segment)).toMillis(), 0));
+        lines.add(gap);
       }
       for (DisclosureBlock.Stored block : blocks.reversed()) {
         if (place - block.lines() >= before) {
@@ -95,6 +107,16 @@ final class DisclosureFiles implements AutoCloseable {
       }
     }
     return new Disclosed.Page(lines, null);
+  }
+
+  private Segment load(int segment) throws IOException {
+    byte[] file = Files.readAllBytes(path(segment));
+    List<DisclosureBlock.Stored> blocks = DisclosureBlock.scan(file);
+    return new Segment(
+        blocks,
+        (blocks.isEmpty() ? 0 : blocks.getLast().end()) < file.length
+            ? new Disclosed.Gap(Files.getLastModifiedTime(path(segment)).toMillis(), 0)
+            : null);
   }
 
   private FileChannel beginSegment() throws IOException {
@@ -120,10 +142,10 @@ final class DisclosureFiles implements AutoCloseable {
   private void fold(List<Integer> oldest) throws IOException {
     var totals = new DisclosureTotals();
     if (Files.exists(path(TOTALS))) {
-      totals.add(Files.readAllBytes(path(TOTALS)));
+      load(TOTALS).addTo(totals);
     }
     for (int segment : oldest) {
-      totals.add(Files.readAllBytes(path(segment)));
+      load(segment).addTo(totals);
     }
     Path draft = folder.resolve("totals.new");
     try (FileChannel file = create(draft)) {

@@ -1,15 +1,16 @@
 package org.peerlog.disclosure;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.InstantSource;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -47,12 +48,13 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
    * This file exists only between an orderly stop and the next start. It marks the stop and not the
    * run, because a full disk can keep a file from being made, but not from being removed. It names
    * the run, and so does a file outside the data folder, which does not go back with an old disk.
+   * It also lists the logs' sizes, since older files may be copied over them.
    */
   private static final String STOPPED = ".stopped";
 
   private final Path folder;
   private final Path lastRunFile;
-  private final byte[] run = (UUID.randomUUID() + "\n").getBytes(UTF_8);
+  private final String run = UUID.randomUUID() + "\n";
   private final long budgetBytes;
   private final InstantSource clock;
   private final Counter lost;
@@ -108,7 +110,7 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
       boolean isNew = !Files.exists(folder) && !hasRunBefore;
       Durable.createFolder(folder);
       boolean hasStopped = takeMarkOfStop();
-      Durable.sync(Files.write(lastRunFile, run));
+      Durable.sync(Files.writeString(lastRunFile, run));
       if (isNew || hasStopped) {
         return;
       }
@@ -131,17 +133,44 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
     if (!Files.exists(mark)) {
       return false;
     }
-    byte[] stopped = Files.readAllBytes(mark);
+    String stopped = new String(Files.readAllBytes(mark), UTF_8);
     Files.delete(mark);
     Durable.sync(folder);
-    return Arrays.equals(
-        stopped, Files.exists(lastRunFile) ? Files.readAllBytes(lastRunFile) : new byte[0]);
+    String lastRun =
+        Files.exists(lastRunFile) ? new String(Files.readAllBytes(lastRunFile), UTF_8) : "";
+    // An earlier release's mark has no sizes.
+    return stopped.equals(lastRun) || stopped.equals(lastRun + sizes());
   }
 
-  /** For a peer that has been on other nodes, which keep what they logged. A new log says so. */
-  public void noteEarlierLogs(Text peer) {
-    if (!books.containsKey(peer) && !Files.exists(folder.resolve(peer.toString()))) {
-      books.computeIfAbsent(peer, Book::new).addGap(clock.millis());
+  private String sizes() throws IOException {
+    try (Stream<Path> files = Files.walk(folder)) {
+      return files
+          .filter(file -> file.toString().endsWith(".log"))
+          .map(file -> folder.relativize(file) + " " + file.toFile().length() + "\n")
+          .sorted()
+          .collect(joining());
+    } catch (UncheckedIOException e) {
+      throw new IOException(e);
+    }
+  }
+
+  /**
+   * For a peer that has left other nodes, which keep what they logged. Its log here gets one gap
+   * for each such move.
+   *
+   * @param leftAtMillis the time of the last placement that took it from a node
+   */
+  public synchronized void noteEarlierLogs(Text peer, long leftAtMillis) {
+    Path mark = folder.resolve(peer.toString()).resolve("left-" + leftAtMillis);
+    if (Files.exists(mark)) {
+      return;
+    }
+    books.computeIfAbsent(peer, Book::new).addGap(clock.millis());
+    try { // If a crash loses that gap, the next start adds one.
+      Durable.createFolder(folder.resolve(peer.toString()));
+      Files.createFile(mark);
+    } catch (IOException e) {
+      LOG.warn("the disclosure log of {} may show a gap twice: {}", peer, e.toString());
     }
   }
 
@@ -185,7 +214,7 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
       }
     }
     if (isWhole) {
-      Durable.sync(Files.write(folder.resolve(STOPPED), run));
+      Durable.sync(Files.writeString(folder.resolve(STOPPED), run + sizes()));
       Durable.sync(folder);
     }
   }

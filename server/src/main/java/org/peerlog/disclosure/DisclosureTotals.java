@@ -21,17 +21,12 @@ final class DisclosureTotals {
   private final Map<Key, Disclosed.Entry> totals = new HashMap<>();
   private Disclosed.@Nullable Gap lastGap;
 
-  /** Adds the lines of one segment. */
-  void add(byte[] file) {
-    for (DisclosureBlock.Stored block : DisclosureBlock.scan(file)) {
-      for (Disclosed line : block.decode()) {
-        switch (line) {
-          case Disclosed.Entry entry ->
-              totals.merge(new Key(entry.caller(), entry.relation()), entry, DisclosureTotals::sum);
-          case Disclosed.Gap gap ->
-              lastGap = lastGap == null ? gap : new Disclosed.Gap(gap.timeMillis(), 0);
-        }
-      }
+  void add(Disclosed line) {
+    switch (line) {
+      case Disclosed.Entry entry ->
+          totals.merge(new Key(entry.caller(), entry.relation()), entry, DisclosureTotals::sum);
+      case Disclosed.Gap gap ->
+          lastGap = lastGap == null ? gap : new Disclosed.Gap(gap.timeMillis(), 0);
     }
   }
 

@@ -401,9 +401,9 @@ public final class AuthorityFolder {
   }
 
   /**
-   * A certificate that named a peer before it joined has no {@link Standby} for it. So if the peer
-   * joins on other nodes, {@code ca.pem} says so until its owner signs for that key. It also lists
-   * the standbys that were placed, since not all their records can show that.
+   * A certificate from an earlier release may lack a {@link Standby} for a peer that its node never
+   * held, so {@code ca.pem} says that. It also lists the standbys that were placed, since not all
+   * their records can show that.
    */
   private String standbyKeys(Register next) {
     Set<String> lines = new TreeSet<>();
@@ -421,11 +421,11 @@ public final class AuthorityFolder {
             && placed.names(key)) {
           lines.add(Standby.placedLine(key, peer));
         }
-        // A peer that has never moved is judged again, in case its admission was cut short.
+        // Every step judges again, in case an admission was cut short or the folder was restored.
         if (next.placements().containsKey(peer)
             && removed.lastPlacement(peer).isEmpty()
             && (!last.placements().containsKey(peer)
-                || (!standby.includes(peer) && next.movesOf(peer).hasNeverMoved()))) {
+                || (!standby.includes(peer) && next.movesOf(peer).wasNeverOn(key)))) {
           lines.add(Standby.unplacedLine(key, peer));
         }
       }

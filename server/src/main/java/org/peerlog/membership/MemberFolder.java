@@ -105,7 +105,9 @@ public record MemberFolder(Path root) {
             certificate,
             directory.authorities().trusted());
     int node = directory.identify(credentials.certificate(), Instant.now()).id();
-    var _ = KnownOwners.check(root, directory.register(), node);
+    var _ =
+        KnownOwners.check(
+            root, heldDirectory().orElse(directory).register(), directory.register(), node);
     for (String peer : directory.register().peersOn(node)) {
       if (!certificates.isEmpty() && !Claims.of(certificate).peers().contains(peer)) {
         throw new ConfigException(

@@ -23,6 +23,9 @@ public record Standby(Map<String, String> owners) {
   private static final String PLACED = "placed-key ";
   private static final int KEY_DIGITS = 32;
 
+  /** For a peer that has yet to join. Only {@code ca.pem} can then say that it was placed. */
+  private static final String NO_OWNER = "none";
+
   /**
    * @param lastPlacement by peer, also for one that has been removed
    */
@@ -31,9 +34,9 @@ public record Standby(Map<String, String> owners) {
     String key = Keys.fingerprint(request.key());
     var owners = new TreeMap<String, String>();
     for (String peer : request.claims().peers()) {
-      if (lastPlacement.apply(peer).orElse(null) instanceof Placement placed
-          && !placed.names(key)) {
-        owners.put(peer, ownerOf(placed));
+      Optional<Placement> placed = lastPlacement.apply(peer);
+      if (placed.filter(each -> each.names(key)).isEmpty()) {
+        owners.put(peer, placed.map(Standby::ownerOf).orElse(NO_OWNER));
       }
     }
     return new Standby(owners);

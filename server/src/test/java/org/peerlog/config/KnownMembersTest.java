@@ -79,7 +79,7 @@ class KnownMembersTest {
     byte[] whole = Files.readAllBytes(file);
     for (int at = 0; at < whole.length; at++) {
       Files.write(file, flipped(whole, at));
-      KnownOwners.check(node, first, 0).save();
+      KnownOwners.check(node, first, first, 0).save();
       assertThat(file).as("byte %d", at).hasBinaryContent(whole);
     }
   }

@@ -67,8 +67,8 @@ class DisclosureLogTest {
   void theLogOfAPeerThatHasBeenOnOtherNodesBeginsWithOneGap() throws IOException {
     for (long life = 0; life < 2; life++) {
       try (var log = open(1 << 30)) {
-        log.noteEarlierLogs(ACME.name());
-        log.noteEarlierLogs(ACME.name());
+        log.noteEarlierLogs(ACME.name(), 7);
+        log.noteEarlierLogs(ACME.name(), 7);
         record(log, life, 1);
       }
     }

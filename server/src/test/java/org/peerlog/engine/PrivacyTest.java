@@ -81,8 +81,7 @@ class PrivacyTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {"quote@c(X), X != none", "X = max { Y : quote@c(Y) }"})
+  @ValueSource(strings = {"quote@c(X), X != none", "X = max { Y : quote@c(Y) }"})
   void anExporterSendsNothingToAPeerThatItDoesNotList(String body) {
     String third = ".export offer. offer(1) :- %s.".formatted(body);
     String broker = ".export quote. quote(X) :- price@d(X).";

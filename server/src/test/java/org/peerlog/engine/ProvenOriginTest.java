@@ -70,6 +70,25 @@ class ProvenOriginTest {
     assertThat(sent).filteredOn(Message.Renew.class::isInstance).hasSize(1);
   }
 
+  @Test
+  void answersInTheOriginsNameGoOnlyToItsNodes() {
+    peers.tamper(
+        message -> {
+          sent.add(message);
+          return message;
+        });
+    peers.hold((from, to) -> from == 0 && to >= 6);
+    var _ = peers.start("r(X) :- p@b(X). r(X) :- p@d(X). ?- r(X).", false, false);
+    peers.pass(20);
+    var real = (Message.Work) sent.getFirst();
+
+    for (int node : List.of(2, 3)) {
+      callFromUnlisted(real.query(), real.terms(), node, CallHeader.Kind.FORWARD, 0);
+    }
+
+    assertThat(peers.heardBy('d')).contains("harmless").doesNotContain("classified");
+  }
+
   private Peers.Answer ask() {
     peers.tamper(
         message -> {
@@ -79,15 +98,20 @@ class ProvenOriginTest {
     return peers.asAuditor("?- p@b(X).");
   }
 
-  /** The word that the attempt is over is kept back, so that no race decides the outcome. */
   private void callFromUnlisted(long query, byte[] terms, int node) {
+    callFromUnlisted(query, terms, node, CallHeader.Kind.CALL, 3);
+  }
+
+  /** The word that the attempt is over is kept back, so that no race decides the outcome. */
+  private void callFromUnlisted(
+      long query, byte[] terms, int node, CallHeader.Kind kind, int reader) {
     peers.tamper(message -> message instanceof Message.Finish ? new Message.Check(0, 0) : message);
     var forgeries = new Forgeries();
     CallHeader header =
         forgeries.header(
-            CallHeader.Kind.CALL,
+            kind,
             new Goal("p", new Adornment(new byte[] {0}), Evidence.NONE),
-            new ReturnAddress(6, 3, 0, LongList.of(), false, false, null));
+            new ReturnAddress(6, reader, 0, LongList.of(), false, false, null));
     byte[] batch = forgeries.batch(each -> each.call(header, 3, node / 2, 0, Row.EMPTY));
     var work =
         new Message.Work(

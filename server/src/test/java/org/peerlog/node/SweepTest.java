@@ -51,6 +51,8 @@ class SweepTest {
             "careless",
             "customer",
             "sloppy",
+            "slow",
+            "hasty",
             "stockist",
             "fitter");
     var bills = new Changes().add("outside", "Stickwell");
@@ -151,9 +153,22 @@ class SweepTest {
   }
 
   @Test
-  @KnownBug(id = "B1153", cause = "a maker cannot tell the origin's rules from its query")
   void theOriginsOwnWrongBillIsNotChargedToAQueryThatIsNoWalk() throws Exception {
     assertThat(withBillOf("sloppy", 6000).ask(UNCERTIFIED.formatted("sloppy")).outcome())
+        .isInstanceOf(Outcome.Complete.class);
+  }
+
+  /** The supplier's own calls never reach the maker, so the origin's overtake them all. */
+  @Test
+  void norIsThatOfASlowSupplier() throws Exception {
+    var listed = new Changes();
+    for (int i = 0; i < 6000; i++) {
+      listed.add("source", "TOP", number(i), "acme");
+    }
+    PeerClient supplier = consortium.cluster.owner("slow");
+    supplier.installRules(".decl source(a: text, p: text, m: text). .export source.");
+    supplier.write(listed);
+    assertThat(consortium.cluster.auditor("hasty").ask(UNCERTIFIED.formatted("slow")).outcome())
         .isInstanceOf(Outcome.Complete.class);
   }
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.peerlog.language.FormRelations;
 import org.peerlog.language.Program;
 import org.peerlog.language.ast.Declaration;
@@ -39,22 +40,33 @@ public final class PartNumbers {
   /** Whether the goal is open to every member that knows the number in its first column. */
   public static boolean guards(PeerContext peer, Goal goal) {
     String name = FormRelations.writtenName(goal.relation());
-    return ASKED_BY_NUMBER.contains(name)
-        && goal.adornment().arity() > 0
-        && goal.adornment().isGiven(0)
+    return isAskedByNumber(goal)
         && peer.snapshot.currentProgram().relation(name) instanceof Relation relation
         && !relation.modes().equals(Modes.ANY)
         && Exports.isPublic(peer, name)
         && indexes(peer, "bom").stream().anyMatch(index -> !peer.snapshot.isEmpty(index));
   }
 
-  /** Those relations tell as much. In particular, it is false for a part bought from a member. */
+  public static boolean isAskedByNumber(Goal goal) {
+    return ASKED_BY_NUMBER.contains(FormRelations.writtenName(goal.relation()))
+        && goal.adornment().arity() > 0
+        && goal.adornment().isGiven(0);
+  }
+
+  /** Whether a stored bill of the peer's has that part from that supplier. */
+  public static boolean buys(PeerContext peer, Value part, Value supplier) {
+    return suppliersOf(peer, part).contains(supplier);
+  }
+
+  /**
+   * The guarded relations tell as much. In particular, it is false for a part bought from a member.
+   */
   public static boolean has(PeerContext peer, Value number) {
     Value[] key = {number};
     var own = peer.snapshot.program().attachment(OwnNumbers.class, PartNumbers::findOwnNumbers);
     return own.indexes.stream()
             .anyMatch(index -> peer.read(index, key, /* distinct= */ false).rows() > 0)
-        || isBoughtOutside(peer, key);
+        || suppliersOf(peer, number).stream().anyMatch(supplier -> isOutside(peer, supplier));
   }
 
   private static OwnNumbers findOwnNumbers(Program program) {
@@ -97,21 +109,22 @@ public final class PartNumbers {
     return sources;
   }
 
-  private static boolean isBoughtOutside(PeerContext peer, Value[] part) {
+  private static List<Value> suppliersOf(PeerContext peer, Value part) {
     for (Index byPart : indexes(peer, "bom")) {
-      List<Integer> columns = byPart.columns();
       if (byPart.leadsToSuppliers()) {
-        Page lines = peer.read(byPart, part, /* distinct= */ true);
-        for (int line = 0; line < lines.rows(); line++) {
-          Value[] supplier = {lines.cells()[line * columns.size() + SUPPLIER_IN_BOM]};
-          if (indexes(peer, "outside").stream()
-              .anyMatch(index -> peer.read(index, supplier, /* distinct= */ false).rows() > 0)) {
-            return true;
-          }
-        }
+        Page lines = peer.read(byPart, new Value[] {part}, /* distinct= */ true);
+        return IntStream.range(0, lines.rows())
+            .mapToObj(line -> lines.cells()[line * byPart.columns().size() + SUPPLIER_IN_BOM])
+            .toList();
       }
     }
-    return false;
+    return List.of();
+  }
+
+  private static boolean isOutside(PeerContext peer, Value supplier) {
+    Value[] key = {supplier};
+    return indexes(peer, "outside").stream()
+        .anyMatch(index -> peer.read(index, key, /* distinct= */ false).rows() > 0);
   }
 
   private static List<Index> indexes(PeerContext peer, String table) {

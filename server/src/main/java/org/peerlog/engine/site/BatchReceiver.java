@@ -81,6 +81,12 @@ final class BatchReceiver implements Batch, Visits.Tables {
     router.consults.receive(sender, site, number, answers);
   }
 
+  @Override
+  public void billed(int caller, int callee, Row number) {
+    var _ = callerOf(caller, callee);
+    router.sweeps.expectBilled(callee, number);
+  }
+
   private Peer callerOf(int id, int callee) {
     if (directory.peer(id) instanceof Peer caller
         && id != callee
@@ -170,6 +176,7 @@ final class BatchReceiver implements Batch, Visits.Tables {
 
   @Override
   public void answer(long inbox, long tag, Row answer) {
+    router.billedParts.noteAnswer(inbox, answer);
     inboxes.answer(inbox, tag, answer);
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
@@ -14,6 +15,7 @@ import org.peerlog.engine.evaluation.Arguments;
 import org.peerlog.engine.evaluation.Evaluator;
 import org.peerlog.engine.evaluation.Exports;
 import org.peerlog.engine.evaluation.OwnReads;
+import org.peerlog.engine.evaluation.PartNumbers;
 import org.peerlog.engine.evaluation.PeerContext;
 import org.peerlog.engine.evaluation.QueryContext;
 import org.peerlog.engine.exchange.Outbox;
@@ -55,6 +57,10 @@ final class CallRouter implements Router {
   final Consults consults;
   final BatchReceiver local;
   final SweepGuard sweeps;
+  final BilledParts billedParts;
+
+  /** By node. */
+  IntUnaryOperator wireVersions = _ -> 0;
 
   /** Those that answers are to go to, and that this node's directory lacks. */
   final IntSet unlistedNodes = new IntArraySet();
@@ -92,6 +98,7 @@ final class CallRouter implements Router {
     subqueries = new Subqueries(tables, query, peers, route.originNode());
     consults = new Consults(parts, peers, tables);
     visits = new Visits(new Visits.Context(parts, query, peers, tables, consults, local));
+    billedParts = new BilledParts(tables.memory());
     sweeps = new SweepGuard(query.origin(), peers, visits, guesses, tables.memory());
   }
 
@@ -178,6 +185,9 @@ final class CallRouter implements Router {
         return;
       }
       if (tupleFor(from, to, address.level(), answer) instanceof Batch batch) {
+        if (from.id() == query.origin().id()) {
+          vouch(batch, from, to, offer, continuation.binding().apply(answer, new Row()));
+        }
         batch.call(offer, from.id(), to.id(), tag, answer);
         return;
       }
@@ -238,9 +248,16 @@ final class CallRouter implements Router {
   private boolean call(
       Evaluator caller, Callee callee, CallHeader header, Peer to, long tag, Row row) {
     PeerContext from = caller.peer();
+    boolean isOrigins = from.id() == query.origin().id();
+    if (isOrigins) {
+      billedParts.noteCall(header);
+    }
     if (to.id() != from.id()) {
       Batch batch = tupleFor(from, to, header.level(), row);
       if (batch != null) {
+        if (isOrigins && header.kind() != CallHeader.Kind.OFFER_AND_FORWARD) {
+          vouch(batch, from, to, header, row);
+        }
         batch.call(header, from.id(), to.id(), tag, row);
       }
       return batch != null;
@@ -255,6 +272,15 @@ final class CallRouter implements Router {
       subquery.add(tag, row);
     }
     return true;
+  }
+
+  /** Tells a maker if the origin's next call, in the same batch, is for a number from a bill. */
+  private void vouch(Batch batch, PeerContext origin, Peer maker, CallHeader header, Row binding) {
+    if (PartNumbers.isAskedByNumber(header.goal())
+        && wireVersions.applyAsInt(route.nodeOf(maker)) >= Batch.FIRST_WITH_BILLED
+        && billedParts.includes(origin, binding.columns(0, 1), maker)) {
+      batch.billed(origin.id(), maker.id(), binding.columns(0, 1));
+    }
   }
 
   private boolean isOwn(PeerContext from, ReturnAddress address) {

@@ -235,6 +235,7 @@ public final class Site {
    * @throws FaultException if the attempt can't go on
    */
   public void work(MessageSink sink, CriticalPath criticalPath, long millisLeft) {
+    router.wireVersions = sink::wireVersion;
     confirmDirectory();
     boolean isFirstSlice = !hasWorked;
     hasWorked = true;

@@ -17,8 +17,9 @@ import org.peerlog.value.Row;
 /**
  * Stops a <i>sweep</i>: a member that tries part numbers in bulk, to find the bills behind them.
  *
- * <p>Invariant: a number that an audit's walk has reached, or that another member's rule has asked
- * about in this query, is neither counted nor refused from then on. It came from a bill.
+ * <p>Invariant: a number that came from a bill is neither counted nor refused. It is one that an
+ * audit's walk has reached, that another member's rule has asked about in this query, or that is
+ * among the origin's {@link BilledParts}.
  */
 final class SweepGuard {
   private static final int BILLED_BYTES = 32;
@@ -32,12 +33,24 @@ final class SweepGuard {
   /** The wrong numbers that others have asked about: the maker's id, and the number's hash. */
   private final LongSet billed = new LongOpenHashSet(0);
 
+  /** In the same form, the number that the origin has last said to be from a bill. */
+  private long vouchedFor = -1;
+
   SweepGuard(Peer origin, LocalPeers peers, Visits visits, Guesses guesses, MemoryAccount memory) {
     this.origin = origin;
     this.peers = peers;
     this.visits = visits;
     this.guesses = guesses;
     this.memory = memory;
+  }
+
+  /** The next call is for this number, which came from a bill. */
+  void expectBilled(int callee, Row number) {
+    vouchedFor = keyOf(callee, number);
+  }
+
+  private static long keyOf(int callee, Row number) {
+    return (long) callee << Integer.SIZE | Integer.toUnsignedLong(number.hashCode());
   }
 
   /** Null if the call may go on. */
@@ -55,8 +68,8 @@ final class SweepGuard {
             ? requireNonNull(header.address().continuation()).binding().apply(row, new Row())
             : row;
     Row number = binding.columns(0, 1);
-    long key = (long) callee << Integer.SIZE | Integer.toUnsignedLong(number.hashCode());
-    if (visits.hasReached(callee, number) || billed.contains(key)) {
+    long key = keyOf(callee, number);
+    if (key == vouchedFor || visits.hasReached(callee, number) || billed.contains(key)) {
       return null;
     }
     PeerContext maker = at.peer();

@@ -8,6 +8,9 @@ import org.peerlog.value.Row;
  * BatchReader} feeds one.
  */
 public interface Batch {
+  /** The first wire version that has {@link #billed}. */
+  int FIRST_WITH_BILLED = 18;
+
   /** One binding of a call from one peer to another. Its answers will carry the tag. */
   void call(CallHeader header, int caller, int callee, long tag, Row binding);
 
@@ -52,6 +55,9 @@ public interface Batch {
    * @param answers all of them, as a run of rows; null if the call is declined
    */
   void consulted(long site, int number, @Nullable Row answers);
+
+  /** From the origin, before it asks about a part: that number came from a bill. */
+  default void billed(int caller, int callee, Row number) {}
 
   /** Between two sites, and for neither's tables. */
   void inquiry(Inquiry inquiry);

@@ -110,6 +110,12 @@ final class HealthChecks {
               "the certificate of " + node + " is by a former key of the authority's",
               "Install its new one from the administrator, with `peerlog member install`. No member"
                   + " links to it once that key is retired.");
+      case REFUSES_DIRECTORY ->
+          problem(
+              "directory_refused",
+              node + " has refused a later directory, so members that have it can't link to it",
+              "Its log says why. If an owner really has a new key, delete that peer's line from the"
+                  + " node's owners.txt. Otherwise ask the administrator.");
       case REMOVED ->
           problem(
               "removed",

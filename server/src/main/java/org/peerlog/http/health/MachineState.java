@@ -22,6 +22,8 @@ public record MachineState(
     CURRENT,
     /** Its certificate is by a former key of the authority's. */
     OLD_CERTIFICATE,
+    /** It has refused that directory, though the authority signed it. */
+    REFUSES_DIRECTORY,
     /** Its key is not listed. */
     REMOVED
   }

@@ -1,0 +1,54 @@
+package org.peerlog.engine.site;
+
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import org.peerlog.directory.Peer;
+import org.peerlog.engine.evaluation.PartNumbers;
+import org.peerlog.engine.evaluation.PeerContext;
+import org.peerlog.engine.wire.CallHeader;
+import org.peerlog.memory.MemoryAccount;
+import org.peerlog.value.Row;
+
+/**
+ * The numbers that an origin knows to be no guesses, and so tells the maker's {@link SweepGuard}:
+ * those in its own bills, and those that {@code source} has given it in this query.
+ */
+final class BilledParts {
+  private static final int ENTRY_BYTES = 16;
+  private static final int MOST_SOURCES = 1 << 20;
+
+  private final MemoryAccount memory;
+  private final LongSet inboxes = new LongOpenHashSet(0);
+
+  /** The hashes of rows of a part and its maker. */
+  private final IntSet sources = new IntOpenHashSet(0);
+
+  BilledParts(MemoryAccount memory) {
+    this.memory = memory;
+  }
+
+  /** Hears each call that the origin makes. */
+  void noteCall(CallHeader header) {
+    if (header.kind() == CallHeader.Kind.CALL
+        && header.goal().relation().equals("source")
+        && header.goal().answerWidth() == 2
+        && inboxes.add(header.address().inbox())) {
+      memory.reserve(ENTRY_BYTES);
+    }
+  }
+
+  void noteAnswer(long inbox, Row answer) {
+    if (inboxes.contains(inbox)
+        && sources.size() < MOST_SOURCES
+        && sources.add(answer.hashCode())) {
+      memory.reserve(ENTRY_BYTES);
+    }
+  }
+
+  boolean includes(PeerContext origin, Row number, Peer maker) {
+    return sources.contains(number.concat(Row.of(maker.name())).hashCode())
+        || PartNumbers.buys(origin, number.reader().getValue(), maker.name());
+  }
+}
