@@ -76,7 +76,7 @@ class Clients:
         change = dict(zip(("remove", "add"), map(by_relation, books.redraw(slots)), strict=True))
         if how == "rules":
             method, kind = "PUT", "text/plain"
-            path = f"/rules?if_version={version}&discard_own_rules=true&{UNCHECKED}"
+            path = f"/rules?if_version={version}&widen=true&discard_own_rules=true&{UNCHECKED}"
             body = big_graph.rules(rig.standard_rules, books.filled[slots[0]])
         elif how == "sync":
             method, kind = "POST", "application/x-ndjson"

@@ -10,7 +10,7 @@ RULE = 'status(P, odd) :- starts_with(P, "P").' if CONTROL else "status(P, A) :-
 
 with small(["acme", "rival"]) as cluster:
     cluster.put_rules("acme", standard_rules())
-    cluster.write("acme", add={"part": ["HIDDEN-JET"], "bom": [["HIDDEN-JET", "PIN", "rival", 1]]})
+    cluster.write("acme", add={"part": [["HIDDEN-JET"]], "bom": [["HIDDEN-JET", "PIN", "rival", 1]]})
     try:
         cluster.call("acme", "PUT", "/rules", (standard_rules() + RULE).encode(), "text/plain")
     except Refused as refusal:

@@ -12,9 +12,9 @@ def case(trigger):
         w.up()
         w.standard("buyer", "maker")
         w.program("p", ".decl source(a: text, p: text, m: text). .export source.")
-        w.add("maker", part=["KIT", "PIN"], raw=["PIN"], bom=[["KIT", "PIN", "maker", 1]])
+        w.add("maker", part=[["KIT"], ["PIN"]], raw=[["PIN"]], bom=[["KIT", "PIN", "maker", 1]])
         numbers = range(6000 if trigger else 2000)
-        w.add("buyer", part=["TOP"], bom=[["TOP", f"K-{n}", "maker", 1] for n in numbers])
+        w.add("buyer", part=[["TOP"]], bom=[["TOP", f"K-{n}", "maker", 1] for n in numbers])
         w.add("p", source=[["TOP", f"L-{n}", "maker"] for n in numbers])
         for holder in ("buyer", "p"):
             query = f'?- source@{holder}("TOP", P, M), status@M(P, S), S != certified.'

@@ -1,5 +1,6 @@
 package org.peerlog.engine;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -9,6 +10,8 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.KnownBug;
+import org.peerlog.engine.wire.Codec;
 import org.peerlog.proof.Proof;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
@@ -150,6 +153,24 @@ class ProofTest {
     assertThat(peers.asOwner("?- top(200).").rows()).hasSize(1);
     assertThat(peers.finish(peers.start("?- top(200).", true, true)).missing())
         .containsExactly("a limit");
+  }
+
+  @Test
+  @KnownBug(id = "B619", cause = "a peer relays the steps of those that it calls, unsigned")
+  void aPeerCannotAlterAnothersStep() {
+    var peers =
+        new Peers(
+            "",
+            ".export sound. sound(1) :- grade@c(X), X != none.",
+            ".export grade. grade(failed).");
+    peers.tamper(
+        message -> {
+          String frame = new String(new Codec().encode(message), ISO_8859_1);
+          return frame.contains("sound") // Only b sends a frame with both words.
+              ? Codec.decode(frame.replace("failed", "passed").getBytes(ISO_8859_1))
+              : message;
+        });
+    assertThat(prove(peers, "?- sound@b(1).", false)).doesNotContain("grade(passed) at c");
   }
 
   private static String prove(Peers peers, String query, boolean isOwner) {

@@ -45,6 +45,8 @@ class SweepTest {
             "b",
             "c",
             "d",
+            "e",
+            "crafty",
             "patient",
             "buyer",
             "sly",
@@ -76,6 +78,7 @@ class SweepTest {
           a | ?- n(K), component@acme(K, P, _, _, _).
           b | w(P, M) :- n(K), source@acme(K, P, M). ?- w(P, M), status@M(P, S).
           c | w(K, acme) :- n(K). ?- w(K, M), makes@M(K).
+          e | source("T", K, acme) :- n(K). ?- source("T", K, M), component@M(K, P, _, _, _), P != "".
           d | ?- n(K), form__on_day__component@acme(K, P, _, _, _, today).
           """)
   void aSweepFailsAndShowsToTheMaker(String member, String sweep) throws Exception {
@@ -83,6 +86,16 @@ class SweepTest {
     assertThat(answer.rows()).hasSizeLessThan(50);
     assertThat(answer.outcome().toString()).contains("denied", "too many part numbers");
     assertThat(health()).contains("\"" + member + " has asked for");
+  }
+
+  @Test
+  void soDoesOneThatTheAskersOwnRuleForSourceMakesUp() throws Exception {
+    PeerClient crafty = consortium.cluster.owner("crafty");
+    crafty.installRules(
+        NUMBERS + "source(top, K, acme) :- n(K). source(top, K, M) :- source@acme(x, K, M).");
+    Answer answer = crafty.ask("?- source(top, K, M), component@M(K, P, _, _, _), P != none.");
+    assertThat(answer.rows()).hasSizeLessThan(50);
+    assertThat(answer.outcome().toString()).contains("too many part numbers");
   }
 
   @Test

@@ -176,7 +176,9 @@ final class BatchReceiver implements Batch, Visits.Tables {
 
   @Override
   public void answer(long inbox, long tag, Row answer) {
-    router.billedParts.noteAnswer(inbox, answer);
+    if (this != router.local) {
+      router.billedParts.noteAnswer(inbox, answer);
+    }
     inboxes.answer(inbox, tag, answer);
   }
 

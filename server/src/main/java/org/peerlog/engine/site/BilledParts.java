@@ -13,7 +13,8 @@ import org.peerlog.value.Row;
 
 /**
  * The numbers that an origin knows to be no guesses, and so tells the maker's {@link SweepGuard}:
- * those in its own bills, and those that {@code source} has given it in this query.
+ * those in its own bills, and those that another member has given it as {@code source} in this
+ * query. Whatever its own rules or the query's text work out may be a guess.
  */
 final class BilledParts {
   private static final int ENTRY_BYTES = 16;
@@ -39,6 +40,7 @@ final class BilledParts {
     }
   }
 
+  /** Hears each answer from another member. */
   void noteAnswer(long inbox, Row answer) {
     if (inboxes.contains(inbox)
         && sources.size() < MOST_SOURCES

@@ -197,6 +197,9 @@ final class CallRouter implements Router {
 
   @Override
   public void deliver(PeerContext from, ReturnAddress address, long tag, Row answer) {
+    if (address.node() == node && from.id() != query.origin().id()) {
+      billedParts.noteAnswer(address.inbox(), answer);
+    }
     replyTo(from, address, answer).answer(address.inbox(), tag, answer);
   }
 

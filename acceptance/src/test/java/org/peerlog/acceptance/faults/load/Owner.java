@@ -16,6 +16,7 @@ import org.peerlog.acceptance.faults.model.PeerState;
 import org.peerlog.acceptance.faults.model.Ring;
 import org.peerlog.client.Answer;
 import org.peerlog.client.Changes;
+import org.peerlog.client.InstallFlag;
 import org.peerlog.client.PeerClient;
 
 /** Writes to one peer, from any number of threads. */
@@ -37,7 +38,7 @@ final class Owner {
   void setUp(History history, RandomGenerator random) throws IOException {
     PeerState state = graph.initial(peer, "w0", random);
     PeerClient client = recorder.primary(peer);
-    client.installRules(state.rules().text());
+    client.installRules(state.rules().text(), InstallFlag.WIDEN);
     var changes =
         new Changes()
             .removeAll("link", rows(client, "?- link(P, C, S)."))

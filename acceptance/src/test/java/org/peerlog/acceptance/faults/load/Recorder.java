@@ -17,6 +17,7 @@ import org.peerlog.acceptance.faults.model.Change;
 import org.peerlog.acceptance.faults.model.Question;
 import org.peerlog.client.Changes;
 import org.peerlog.client.Cluster;
+import org.peerlog.client.InstallFlag;
 import org.peerlog.client.Outcome;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.Query;
@@ -48,7 +49,8 @@ final class Recorder {
       result =
           new Write.Acknowledged(
               switch (change) {
-                case Change.Rules rules -> primary(peer).installRules(rules.text());
+                case Change.Rules rules ->
+                    primary(peer).installRules(rules.text(), InstallFlag.WIDEN);
                 case Change.Facts facts -> primary(peer).write(changes(facts, ifVersion));
               });
     } catch (RefusedException e) {
