@@ -249,7 +249,12 @@ record Judge(
               : overdue && (hurried ? looksDown(peer, audit.askedAt) : nemesis.isDoomed(peer));
       case DEADLINE -> overdue && hurried;
       case UNKNOWN_PEER ->
-          consortium.flaws.strangers() && missing.detail().contains("only its owner may see");
+          consortium.flaws.strangers()
+              && missing.detail().contains("only its owner may see")
+              && (peer.equals(audit.question.origin())
+                  || versions(peer).stream()
+                      .map(PeerState::program)
+                      .anyMatch(dependencies(audit)::mayLeave));
       case NO_MODE -> !versions(peer).stream().map(PeerState::program).allMatch(patterns::allFit);
       case UNKNOWN_RELATION ->
           dependencies(audit).calls().stream()

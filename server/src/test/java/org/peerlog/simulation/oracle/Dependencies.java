@@ -39,6 +39,17 @@ public final class Dependencies {
     return calls;
   }
 
+  /** Whether a rule of that program, for a relation that the query may need, calls a peer. */
+  public boolean mayLeave(Program program) {
+    List<Call> made = new ArrayList<>();
+    for (Call call : calls) {
+      if (program.relation(call.relation()) instanceof Relation relation) {
+        relation.rules().forEach(rule -> collect(rule.body(), false, made::add));
+      }
+    }
+    return made.stream().anyMatch(Call::remote);
+  }
+
   public boolean isStratified() {
     return components().stream().allMatch(Component::stratified);
   }
