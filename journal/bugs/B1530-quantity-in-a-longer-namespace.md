@@ -1,0 +1,15 @@
+# B1530: an imported quantity counts as 1 if its property has two colons
+
+- Status: open
+- Promises: P75, P173
+- Tests: audits/quantity_in_a_longer_namespace.py
+- Kind: answer
+- Symptom: An import takes 1 for a quantity under a property such as `acme:erp:quantity`, without a word, so totals are wrong.
+
+## How it showed
+
+An independent test of the feeds found it at 8402eae0. PIN has `acme:erp:quantity` 12. The import has no note, and the total is 1. With `erp:quantity` it is 12.
+
+## Cause
+
+`CycloneDxDocument.QUANTITIES` allows one prefix, while a unit's property may have any number.
