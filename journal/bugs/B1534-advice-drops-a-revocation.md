@@ -1,0 +1,15 @@
+# B1534: a refusal's advice drops a revocation that still counts
+
+- Status: open
+- Promises: P140, P157
+- Tests: audits/advice_drops_a_revocation.py
+- Kind: false-pass
+- Symptom: If revoked.csv also gives the revoked certificate's past `Expiry date`, the refusal advises a mapping that leaves the revocation out, and the site certificate passes the part.
+
+## How it showed
+
+An independent test of the feeds found it at 8402eae0. The first sync is refused, and says to map `columns.valid_to` or to ignore the column. With the first, it exits with 0, reports a line whose "Expiry date has passed", and the revoked part passes. It is B666 for a revocation.
+
+## Cause
+
+`Validity.doubt` gives the same advice for every relation, though to leave a revocation out can only make a part pass.
