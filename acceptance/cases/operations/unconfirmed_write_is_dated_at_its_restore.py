@@ -30,7 +30,7 @@ def case(trigger: bool) -> str | None:
         code, health = w.http("n0", "x", "GET", f"/health?stale_after_ms={1000 * (time.time() - silent_since):.0f}")
         if code != 200:
             raise RuntimeError(health)
-        return None if "feed_stopped" in health else "nothing has been written since the backup, but the feed seems live"
+        return None if "feed_stopped" in health else "the feed seems live, with no write since the backup"
 
 
 main(case)
