@@ -1,0 +1,20 @@
+# B1501: an index that the replica has no room for stops all writes, and after restarts all queries
+
+- Status: open
+- Promises: P38, P45
+- Tests: storage/index_without_room_at_the_replica.py
+- Kind: operations
+- Symptom: If new rules add an index that only the replica has no room for, every later write gets 503, and neither copy serves again once it has restarted.
+- Workaround: Give the replica's disk the room that the status names.
+
+## How it showed
+
+An independent test of the fix of B745 found it at 8402eae0. It needs plain use, and a replica with less room than its primary.
+
+The replica has 200 MiB free, and a store of about 120 MiB. Add an index. The rules get 503, and so does every later write, also the one that takes the index out again. Restart the nodes in turn: both answer every query with 503, though 200 MiB are still free.
+The case is smaller. In the control that disk is the primary's, and only the rules are refused.
+
+## Cause
+
+The entry is in the primary's log before `StoreState.weigh` refuses it at the replica, and each meeting must first send it again. [The reserve](../disk-reserve.md) admits the wait for a write, which is small, but an index needs twice its relation.
+Fix: ask the replica for the room before such rules are logged, as an upload's parts do.
