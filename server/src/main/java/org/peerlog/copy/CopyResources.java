@@ -16,7 +16,7 @@ import org.peerlog.value.Text;
 /** What the copies on one node share. */
 record CopyResources(
     int node,
-    SecretKey secret,
+    Supplier<SecretKey> secret,
     Supplier<String> key,
     CopyRecords records,
     Stores stores,

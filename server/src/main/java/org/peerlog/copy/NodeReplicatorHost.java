@@ -30,8 +30,9 @@ final class NodeReplicatorHost implements ReplicatorHost {
   private final CopyResources node;
   private final Store disk;
   private final Readers readers;
-  private final PositionMac mac;
   private final ReachedFile reached;
+  private @Nullable PositionMac mac;
+  private long placementOfMac;
   private long shownVersion;
 
   NodeReplicatorHost(HostedCopy copy, CopyResources node, Store disk, ReachedFile reached) {
@@ -40,7 +41,6 @@ final class NodeReplicatorHost implements ReplicatorHost {
     this.disk = disk;
     this.reached = reached;
     this.readers = copy.readers();
-    this.mac = new PositionMac(node.secret(), copy.peer().name());
   }
 
   @Override
@@ -86,8 +86,8 @@ final class NodeReplicatorHost implements ReplicatorHost {
   }
 
   @Override
-  public boolean isNoteOriginal() {
-    return reached.isOriginal();
+  public long unusedVersion(long above) {
+    return VersionClock.unusedVersion(above, System.currentTimeMillis(), RANDOM);
   }
 
   @Override
@@ -204,8 +204,14 @@ final class NodeReplicatorHost implements ReplicatorHost {
     return transfer;
   }
 
+  /** A running node's new key counts from the placement that names it. */
   @Override
   public long mac(long version, long epoch) {
+    long placement = copy.assignment().moves().present().stamp();
+    if (mac == null || placement != placementOfMac) {
+      mac = new PositionMac(node.secret().get(), copy.peer().name());
+      placementOfMac = placement;
+    }
     return mac.of(version, epoch);
   }
 

@@ -6,9 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32C;
 import org.peerlog.file.Durable;
 import org.peerlog.process.OverwrittenFile;
@@ -21,8 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What a node has {@link Reached} of one peer, in the node's own folder: nine longs and their
- * checksum. It is overwritten in place, and seldom synced, so a power cut may set it back. Then
- * comes the identity of the file itself, which a copy of it does not have.
+ * checksum. It is overwritten in place, and seldom synced, so a power cut may set it back.
  */
 final class ReachedFile implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReachedFile.class);
@@ -32,7 +28,7 @@ final class ReachedFile implements AutoCloseable {
   private final Path folder;
   private final Path file;
   private final OverwrittenFile writer;
-  private long identity;
+  private boolean exists;
 
   ReachedFile(Path folder, String peer) {
     this.folder = folder;
@@ -53,22 +49,6 @@ final class ReachedFile implements AutoCloseable {
       LOG.warn("{} can't be read: {}", file, e.getMessage());
     }
     return Reached.UNREADABLE;
-  }
-
-  /** Whether the node wrote this very file. One from a backup may lack any number of writes. */
-  boolean isOriginal() {
-    try {
-      var in = ByteBuffer.wrap(Files.readAllBytes(file));
-      return in.remaining() == BYTES + Long.BYTES && in.getLong(BYTES) == identityOfFile();
-    } catch (IOException _) {
-      return false;
-    }
-  }
-
-  private long identityOfFile() throws IOException {
-    var attributes = Files.readAttributes(file, BasicFileAttributes.class);
-    long created = attributes.creationTime().to(TimeUnit.NANOSECONDS);
-    return (created + Objects.hashCode(attributes.fileKey())) << 1 | 1;
   }
 
   /**
@@ -102,21 +82,16 @@ final class ReachedFile implements AutoCloseable {
   }
 
   void write(Reached reached, boolean isSynced) {
-    var out = ByteBuffer.allocate(BYTES + Long.BYTES);
+    var out = ByteBuffer.allocate(BYTES);
     put(put(out, reached.place()), reached.rival()).putLong(reached.placedAtMillis());
     out.putLong(reached.spentVersion()).putLong(reached.forgotten().before());
     out.putLong(0).putLong(reached.forgotten().mac()).putInt(checksum(out));
     try {
-      if (identity == 0) {
-        boolean isNew = !Files.exists(file);
-        if (isNew) {
-          create(out.array());
-        }
-        // A copy says how far the peer has got only once it has a place that is noted here.
-        identity =
-            isNew || isOriginal() || !read().place().equals(reached.place()) ? identityOfFile() : 0;
+      if (!exists && !Files.exists(file)) {
+        create(out.array());
       }
-      writer.write(out.putLong(identity).array());
+      exists = true;
+      writer.write(out.array());
       if (isSynced) {
         writer.sync();
       }

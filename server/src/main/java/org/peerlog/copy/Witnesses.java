@@ -187,7 +187,7 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
   }
 
   private Note seal(Text peer, long version, long epoch, long placedAtMillis) {
-    long mac = new PositionMac(self.secret(), peer).ofNote(version, epoch, placedAtMillis);
+    long mac = new PositionMac(self.secret().get(), peer).ofNote(version, epoch, placedAtMillis);
     return new Note(peer, version, epoch, placedAtMillis, mac);
   }
 

@@ -30,6 +30,7 @@ final class CatchUpReceiver implements AutoCloseable {
   private final Map<Long, Long> unsyncedTimes = new LinkedHashMap<>();
 
   private @Nullable Reception reception;
+  private @Nullable RebuildCheck check;
   private long pieces;
   private long pieceBytes;
   private long taken;
@@ -40,7 +41,15 @@ final class CatchUpReceiver implements AutoCloseable {
     this.store = store;
   }
 
+  /** From now on it takes only a checkpoint, and only one that passes. */
+  void insistOn(RebuildCheck required) {
+    check = required;
+  }
+
   void take(List<Entry> entries, Map<Long, Long> servedTimes) {
+    if (check != null) {
+      throw new MalformedException("entries arrived in place of a checkpoint");
+    }
     for (Entry entry : entries) {
       long expected = store.lastVersion() + unsynced.size() + 1;
       if (entry.version() != expected || reception != null) {
@@ -89,8 +98,13 @@ final class CatchUpReceiver implements AutoCloseable {
       throw new MalformedException(
           "%d of a checkpoint's %d pieces arrived".formatted(pieces, piecesSent));
     }
-    beforeReplacing.run();
-    reception.commit();
+    reception.commit(
+        arrived -> {
+          if (check != null) {
+            check.require(arrived);
+          }
+          beforeReplacing.run();
+        });
     close();
     taken++;
   }

@@ -2,7 +2,6 @@ package org.peerlog.replication;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.peerlog.directory.Moves;
 import org.peerlog.directory.Roster;
 import org.peerlog.replication.ReplicationMessage.Welcome;
 
@@ -25,7 +24,7 @@ enum LogChoice {
   /**
    * @param isAfresh whether the owner has decided to give the facts up
    */
-  static LogChoice of(Primary primary, Welcome welcome, boolean isAfresh) {
+  static LogChoice of(Primary primary, Welcome welcome, RebuildCheck check, boolean isAfresh) {
     LogSummary mine = primary.summary();
     LogSummary theirs = welcome.summary();
     boolean isVouched = areTwoWholeTogether(primary);
@@ -47,7 +46,7 @@ enum LogChoice {
     if (mineWillDo && theirs.end().isIn(primary.store)) {
       return SEND;
     }
-    if (theirsWillDo && mayTake(primary, mine, theirs)) {
+    if (theirsWillDo && mayTake(primary, mine, theirs, check)) {
       return FETCH;
     }
     return mineWillDo ? SEND : theirsWillDo ? UNPROVEN : CONFLICT;
@@ -75,39 +74,17 @@ enum LogChoice {
    * empty one, has no such means, and must believe its partner. A copy that knows itself that it
    * has lost entries, or that the peer has had another primary, needs no proof of that.
    */
-  private static boolean mayTake(Primary primary, LogSummary mine, LogSummary theirs) {
-    if (isBeyondOwnWork(primary, theirs)) {
-      return false;
-    }
-    return mine.isDamaged()
-        || mustBelieve(primary)
-        || (isOwnWork(primary, theirs)
-            && theirs.end().version() > Math.max(mine.adopted(), primary.readable()));
-  }
-
-  /** The node's note outlives its data, so even an emptied copy can tell another's additions. */
-  private static boolean isBeyondOwnWork(Primary primary, LogSummary theirs) {
-    Reached noted = primary.memory.reached();
-    Position end = theirs.end();
-    Moves moves = primary.host.assignment().moves();
-    boolean wasAlwaysPrimary =
-        moves.hasWholeHistory()
-            && moves.history().stream()
-                .allMatch(each -> each.keys().indexOf(primary.host.key()) == 0);
-    return wasAlwaysPrimary
-        && noted.place().version() > 0
-        && !primary.memory.record().endsInOthersWrite()
-        && end.version() > noted.place().version()
-        && !isOwnWork(primary, theirs)
-        && !end.place().equals(moves.present().goOnFrom());
+  private static boolean mayTake(
+      Primary primary, LogSummary mine, LogSummary theirs, RebuildCheck check) {
+    return !check.hasFailed()
+        && (mine.isDamaged()
+            || mustBelieve(primary)
+            || ((check.hasOwnCode() || check.isSignedFor())
+                && theirs.end().version() > Math.max(mine.adopted(), primary.readable())));
   }
 
   static boolean mustBelieve(Primary primary) {
-    return !isOwnWork(primary, primary.summary()) || primary.mayLackAnotherPrimarysWrites();
-  }
-
-  private static boolean isOwnWork(Primary primary, LogSummary log) {
-    Position end = log.end();
-    return end.version() > 0 && log.mac() == primary.host.mac(end.version(), end.epoch());
+    return !primary.codes.isOwn(Position.endOf(primary.store), primary.store.lastMac())
+        || primary.mayLackAnotherPrimarysWrites();
   }
 }

@@ -67,13 +67,6 @@ final class NodeMemory {
     }
   }
 
-  /** A former copy has used this number, and will not be asked again once the owner has signed. */
-  void noteSpent(long version) {
-    if (version > store.lastVersion()) {
-      remember(reached.withSpent(version));
-    }
-  }
-
   private Reached keepingTheRest(Reached places) {
     return places.withSpent(reached.spentVersion()).with(reached.forgotten());
   }
@@ -109,7 +102,7 @@ final class NodeMemory {
           remember(reached.withSpent(note.place().version())); // The directory forgets signatures.
         }
       } else if (!hasLostWrite() || note.place().version() > reached.place().version()) {
-        remember(keepingTheRest(note.asRecalled()));
+        remember(keepingTheRest(note));
         hasChanged = true;
       }
     }

@@ -25,6 +25,9 @@ final class Partner {
   /** Whether its node is slow to answer a probe. */
   boolean isSuspected;
 
+  /** Whether a {@link RebuildCheck} has refused its state since it last asked to meet. */
+  boolean hasSentOtherFacts;
+
   /** In a row. */
   int failedReconciliations;
 

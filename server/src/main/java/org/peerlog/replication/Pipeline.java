@@ -8,7 +8,6 @@ import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.error.InvalidException;
 import org.peerlog.store.ConflictException;
@@ -50,7 +49,7 @@ final class Pipeline {
   private final Store store;
   private final ReplicationLimits limits;
   private final Executor outbox;
-  private final UnaryOperator<Entry> addMac;
+  private final EntryCodes codes;
   private final Queue<Queued> queued = new ArrayDeque<>();
   private final Queue<Decided> decided = new ArrayDeque<>();
   private long unconfirmedBytes;
@@ -58,8 +57,8 @@ final class Pipeline {
   /** One that has been prepared, and whose entry has not been logged yet. */
   private @Nullable LargeWrite large;
 
-  Pipeline(Store store, ReplicationLimits limits, Executor outbox, UnaryOperator<Entry> addMac) {
-    this.addMac = addMac;
+  Pipeline(Store store, ReplicationLimits limits, Executor outbox, EntryCodes codes) {
+    this.codes = codes;
     this.store = store;
     this.limits = limits;
     this.outbox = outbox;
@@ -109,7 +108,7 @@ final class Pipeline {
       group = prepareGroup(epoch);
     } else if (large.hasMoreParts()) {
       Part part = large.nextPart();
-      store.appendPart(part);
+      codes.appendPart(part);
       replica.accept(new ReplicationMessage.NextPart(part));
       return;
     } else {
@@ -117,8 +116,7 @@ final class Pipeline {
       large = null;
     }
     if (!group.isEmpty()) {
-      store.append(group);
-      replica.accept(new ReplicationMessage.Entries(group));
+      replica.accept(new ReplicationMessage.Entries(codes.append(group)));
     }
   }
 
@@ -140,7 +138,7 @@ final class Pipeline {
         continue;
       }
       try {
-        Entry entry = addMac.apply(store.prepare(next.write, epoch));
+        Entry entry = store.prepare(next.write, epoch);
         if (next.write instanceof Write.Difference difference && hasParts(difference)) {
           large = new LargeWrite(entry, difference.parts(), limits);
         } else if (entry.payload().length > LARGE_ENTRY_BYTES) {

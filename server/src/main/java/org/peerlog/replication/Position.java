@@ -1,7 +1,7 @@
 package org.peerlog.replication;
 
 import org.peerlog.directory.LogPlace;
-import org.peerlog.store.Store;
+import org.peerlog.store.Contents;
 
 /**
  * A place in a log. Only one primary ever writes in an epoch, and an epoch's name is 61 random
@@ -11,11 +11,11 @@ public record Position(long version, long epoch) {
   /** Before the first entry, and so in every log. */
   public static final Position START = new Position(0, 0);
 
-  static Position endOf(Store store) {
+  static Position endOf(Contents store) {
     return at(store.lastVersion(), store);
   }
 
-  static Position at(long version, Store store) {
+  static Position at(long version, Contents store) {
     return new Position(version, store.epochAt(version));
   }
 
@@ -27,7 +27,7 @@ public record Position(long version, long epoch) {
     return new LogPlace(version, epoch);
   }
 
-  boolean isIn(Store store) {
+  boolean isIn(Contents store) {
     return version <= store.lastVersion() && store.epochAt(version) == epoch;
   }
 }

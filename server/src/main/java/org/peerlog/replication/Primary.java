@@ -7,13 +7,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.directory.LogPlace;
 import org.peerlog.directory.Moves;
 import org.peerlog.replication.Reconciliation.Phase;
 import org.peerlog.replication.ReplicationMessage.Confirm;
 import org.peerlog.replication.ReplicationMessage.Welcome;
 import org.peerlog.store.ConflictException;
-import org.peerlog.store.Entry;
 import org.peerlog.store.Forgotten;
 import org.peerlog.store.Store;
 import org.peerlog.store.Write;
@@ -43,11 +41,6 @@ final class Primary extends Replicator {
    */
   private static final int MOST_RETRIES_FOR_A_PART = 10;
 
-  /**
-   * In units of {@link ReplicationLimits#unknownVersions}, since each version takes time to skip.
-   */
-  private static final int MOST_CLAIMED_SKIPS = 10;
-
   private final Pipeline pipeline;
   private final WriteWindows windows;
   private final Forgetting forgetting;
@@ -69,12 +62,16 @@ final class Primary extends Replicator {
   /** Whether two of the copies that are being matched had every write between them. */
   private boolean isVouchedFor;
 
-  /** Where the log ended when it first matched a replica's. Negative until then. */
-  private long lastUnskipped = -1;
+  /** Whether this store came from a backup, and has opened no epoch since. */
+  private boolean isRestored;
+
+  /** Whether the log has skipped versions for the epoch that is about to open. */
+  private boolean hasSkipped;
 
   Primary(Text peer, Store store, ReplicatorHost host, ReplicationLimits limits) {
     super(peer, CopyRole.PRIMARY, store, host, limits);
-    pipeline = new Pipeline(store, limits, this::later, this::addMac);
+    pipeline = new Pipeline(store, limits, this::later, codes);
+    isRestored = RestoredStore.isMarked(store);
     windows = new WriteWindows(host);
     forgetting = new Forgetting(store, memory, host, this::broadcast, this::later);
   }
@@ -90,6 +87,7 @@ final class Primary extends Replicator {
   @Override
   void greeted(Partner partner, long reconciliationId, ReplicationMessage message) {
     if (message instanceof ReplicationMessage.Knock) {
+      partner.hasSentOtherFacts = false;
       seek(partner);
     }
   }
@@ -138,7 +136,9 @@ final class Primary extends Replicator {
   /** The longest log first, so that the other is compared with the one that is kept. */
   private void compareLogs() {
     List<Reconciliation> due = reconciliations(each -> each.unjudged != null);
-    due.sort(Comparator.comparingLong(each -> -each.partnersEnd().version()));
+    due.sort(
+        Comparator.<Reconciliation>comparingLong(each -> -each.partnersEnd().version())
+            .thenComparing(each -> new RebuildCheck(this, each).hasFailed()));
     for (Reconciliation current : due) {
       // A checkpoint would undo the parts.
       if (hasMetEnough()
@@ -185,7 +185,9 @@ final class Primary extends Replicator {
   private void compareLogs(Reconciliation current) {
     isVouchedFor |= LogChoice.areTwoWholeTogether(this);
 
-    LogChoice choice = LogChoice.of(this, requireNonNull(current.unjudged), !pipeline.isEmpty());
+    var check = new RebuildCheck(this, current);
+    LogChoice choice =
+        LogChoice.of(this, requireNonNull(current.unjudged), check, !pipeline.isEmpty());
     current.unjudged = null;
     isEmptied = choice == LogChoice.EMPTIED;
     if (choice != LogChoice.SEND && !current.ownEndAtStart.equals(Position.endOf(store))) {
@@ -196,14 +198,8 @@ final class Primary extends Replicator {
     }
     switch (choice) {
       case SEND -> catchUp.feed(current);
-      case FETCH -> fetch(current);
-      case UNPROVEN ->
-          leave(
-              current.partner,
-              ("the replica claims versions up to %d, with no proof that this node wrote them, and"
-                      + " this copy is at version %d. Neither has been changed. Keep both folders,"
-                      + " and see the runbook")
-                  .formatted(current.partnersEnd().version(), store.lastVersion()));
+      case FETCH -> fetch(current, check);
+      case UNPROVEN -> leave(current.partner, check.describeRefusal());
       case EMPTIED, CONFLICT -> {
         send(current, new ReplicationMessage.Conflict());
         enterConflict(current);
@@ -211,18 +207,19 @@ final class Primary extends Replicator {
     }
   }
 
-  private void fetch(Reconciliation current) {
+  private void fetch(Reconciliation current, RebuildCheck check) {
     for (Reconciliation other : reconciliations(each -> each != current && each.unjudged == null)) {
       leave(other.partner, "the primary is catching up from the other replica");
     }
     catchUp.expect(current.partnersLog);
     current.takesLog = true;
     catchUp.offerToResume(current);
-    send(current, new ReplicationMessage.Fetch(Position.endOf(store)));
-  }
-
-  private Entry addMac(Entry entry) {
-    return entry.withMac(host.mac(entry.version(), entry.epoch()));
+    Position after = Position.endOf(store);
+    if (check.isNeeded()) {
+      current.catchUpReceiver.insistOn(check);
+      after = RebuildCheck.NOWHERE;
+    }
+    send(current, new ReplicationMessage.Fetch(after));
   }
 
   private void confirmed(Reconciliation current, Position end) {
@@ -422,9 +419,9 @@ final class Primary extends Replicator {
       return;
     }
     store.abandonPrepared();
-    // A replica's word moves a serving primary only once the owner has given writes up.
-    boolean maySkip = !isWhole() || host.assignment().moves().present().goOnFrom() != null;
-    if (maySkip && SkippedVersions.skipThrough(spentVersion(), store, host)) {
+    if (mayHaveLostVersions()) {
+      SkippedVersions.skip(this);
+      hasSkipped = true;
       reconciliations(_ -> true).forEach(this::catchUpAgain);
       partners.forEach(catchUp::pour);
       return;
@@ -458,9 +455,6 @@ final class Primary extends Replicator {
   private boolean awaitsRollCall(Reconciliation current) {
     callRoll();
     String wait = isStampedByReplica() ? null : stamping.describeWait(partnersLogs());
-    if (!isWhole()) {
-      memory.noteSpent(stamping.highestVersionHeard());
-    }
     List<Reconciliation> met = isWhole() ? List.of(current) : reconciliations(_ -> true);
     return waitsFor(current, wait == null ? describeLoss(met) : wait);
   }
@@ -503,40 +497,23 @@ final class Primary extends Replicator {
     return isServing() || isVouchedFor || any(each -> each.partnersLog.isWhole());
   }
 
-  /** The last number that may have been given to a write. Others' word counts only so far. */
-  private long spentVersion() {
-    Reached own = memory.reached();
-    long claimed = Math.max(own.spentVersion(), own.lastNumber(store, limits.unknownVersions()));
-    for (Reconciliation each : reconciliations(_ -> true)) {
-      claimed = Math.max(claimed, each.partnerReached.lastNumber(store, limits.unknownVersions()));
-    }
-    if (stamping.isOnOwnersWord()
-        && !knowsHowFarThePeerGot()
-        && host.assignment().moves().present().goOnFrom() instanceof LogPlace signed) {
-      claimed = Math.max(claimed, signed.version() + limits.unknownVersions());
-    }
-    if (lastUnskipped < 0) {
-      lastUnskipped = store.lastVersion();
-    }
-    if (isRestoredBesideOldNote()) {
-      claimed =
-          Math.max(
-              claimed, Math.max(lastUnskipped, own.place().version()) + limits.unknownVersions());
-    }
-    long believed = lastUnskipped + MOST_CLAIMED_SKIPS * limits.unknownVersions();
-    return Math.max(own.place().version(), Math.min(claimed, believed));
-  }
-
   /**
-   * Whether only a backup is left of a peer that has served on these nodes, and this node's folder
-   * is from a backup too.
+   * Whether a write that the log lacks may have had the next number. Notes can be as old as a
+   * backup, so their silence proves nothing.
    */
-  private boolean isRestoredBesideOldNote() {
-    return (RestoredStore.isMarked(store) || any(each -> each.isPartnerRestored))
-        && (!host.isNoteOriginal() || memory.reached().place().version() < lastUnskipped)
-        && epochs.known().equals(Position.START)
-        && !any(each -> !each.partnersLog.known().equals(Position.START))
-        && (memory.reached().isKnown() || any(each -> each.partnerReached.isKnown()));
+  private boolean mayHaveLostVersions() {
+    // A replica's word moves a serving primary only once the owner has given writes up.
+    if (hasSkipped || (isWhole() && host.assignment().moves().present().goOnFrom() == null)) {
+      return false;
+    }
+    long last = store.lastVersion();
+    boolean isOwnersChoice =
+        isRestored || any(each -> each.isPartnerRestored) || stamping.isOnOwnersWord();
+    return isBeginningAfresh()
+        || (isOwnersChoice && !isAnyCopyServing())
+        || SkippedVersions.isSkipped(last, store)
+        || memory.reached().lastNumber() > last
+        || any(each -> each.partnerReached.lastNumber() > last);
   }
 
   /** The replica is told why, so that either copy's status can say. */
@@ -552,6 +529,8 @@ final class Primary extends Replicator {
   private void open(Reconciliation current) {
     openEpoch(current);
     epoch = current.id;
+    isRestored = false;
+    hasSkipped = false;
     follow(current);
   }
 

@@ -25,9 +25,6 @@ public record Reached(
   /** The node has a note, and can't read it. Its rival is in no log. */
   public static final Reached UNREADABLE = new Reached(Position.START, new Position(0, 1), 0);
 
-  /** The rival of a note that a witness has handed back. It is in no log either. */
-  private static final Position RECALLED = new Position(0, 3);
-
   /** As much as a partner is told. */
   Reached(Position place, Position rival, long placedAtMillis) {
     this(place, rival, placedAtMillis, 0, Forgotten.NOTHING);
@@ -41,16 +38,9 @@ public record Reached(
     return rival.equals(UNREADABLE.rival);
   }
 
-  /** The node has gone back, so the peer may have gone any way beyond what its witness read. */
-  Reached asRecalled() {
-    return new Reached(place, RECALLED, placedAtMillis, spentVersion, forgotten);
-  }
-
-  /** The last number that its places show may have been given to a write. */
-  long lastNumber(Store store, long unknownVersions) {
-    return rival.equals(RECALLED) && !place.isIn(store)
-        ? place.version() + unknownVersions
-        : Math.max(place.version(), rival.version());
+  /** The last number that it knows to have been given to a write. */
+  long lastNumber() {
+    return Math.max(spentVersion, Math.max(place.version(), rival.version()));
   }
 
   /** Whether it says how far the peer had got. */
@@ -77,7 +67,7 @@ public record Reached(
             || (isNoWrite && !place.equals(rival) && (place.isIn(store) || rival.isIn(store)));
     Position passed = isNoWrite ? next : place.isIn(store) ? Position.START : place;
     long spent = Math.max(spentVersion, passed.version());
-    return leavesChoice && !isUnreadable() && !rival.equals(RECALLED)
+    return leavesChoice && !isUnreadable()
         ? new Reached(place, rival, moves.placedAtMillis(), spent, forgotten)
         : new Reached(
             next, next, moves.placedAtMillis(), Math.min(spent, next.version()), forgotten);
@@ -93,8 +83,7 @@ public record Reached(
 
   /** A place that any log must have, whichever history an operator chooses. */
   Position certain(Moves moves) {
-    boolean isChoice = !place.equals(rival) && !rival.equals(RECALLED);
-    return isSignedFor(moves) || isChoice ? Position.START : place;
+    return isSignedFor(moves) || !place.equals(rival) ? Position.START : place;
   }
 
   /** The owner's word to go on gives up only what was noted before it. */

@@ -9,7 +9,6 @@ package org.peerlog.replication;
  * @param queuedWrites past this many waiting, writes are refused
  * @param retryTicks the first pause after a reconciliation fails; it doubles
  * @param patienceTicks how long a partner whose node is alive may say nothing; it doubles too
- * @param unknownVersions how many are skipped where nobody can say how many were given up
  */
 public record ReplicationLimits(
     int frameBytes,
@@ -17,8 +16,7 @@ public record ReplicationLimits(
     int unconfirmedBytes,
     int queuedWrites,
     int retryTicks,
-    int patienceTicks,
-    long unknownVersions) {
+    int patienceTicks) {
 
   /** How often the shell calls {@link Replicator#tick}. */
   public static final int TICK_MILLIS = 100;
@@ -39,5 +37,5 @@ public record ReplicationLimits(
   public static final int MOST_VERSION_AGES = 2048;
 
   public static final ReplicationLimits DEFAULTS =
-      new ReplicationLimits(1 << 20, 8, 16 << 20, 10_000, 5, 300, 1_000_000);
+      new ReplicationLimits(1 << 20, 8, 16 << 20, 10_000, 5, 300);
 }

@@ -37,8 +37,8 @@ public interface ReplicatorHost {
   /** What {@link #noteReached} last noted, or {@link Reached#NOTHING}. */
   Reached reached();
 
-  /** False if that note may have been put back from a backup of the node's folder. */
-  boolean isNoteOriginal();
+  /** A number above this one, and above all that any history of the peer has had so far. */
+  long unusedVersion(long above);
 
   /**
    * This node's own notes, as witnesses have handed them back. The copy removes those that it has

@@ -210,18 +210,6 @@ final class Stamping {
             .toList();
   }
 
-  /** The highest version that the roll call knows to have been on two disks. */
-  long highestVersionHeard() {
-    Map<String, RollAnswer> answers = call == null ? null : call.answers();
-    return answers == null
-        ? 0
-        : answers.values().stream()
-            .flatMap(answer -> answer.reach().marks().stream())
-            .mapToLong(Reach.Mark::adopted)
-            .max()
-            .orElse(0);
-  }
-
   /** Whether the store is about to get its stamp on the owner's word to go on from it. */
   boolean isOnOwnersWord() {
     return moves().present().goOnFrom() != null && !isStamped();

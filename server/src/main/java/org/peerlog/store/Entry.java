@@ -5,7 +5,7 @@ package org.peerlog.store;
  *
  * @param epoch odd for a write, and even for an entry that only uses up a number
  * @param payload means something only to a {@link Store}; not to be changed
- * @param mac the primary's proof that it wrote this version, or 0
+ * @param mac the primary's proof that it wrote this version, and of what that holds; or 0
  */
 @SuppressWarnings("ArrayRecordComponent") // Payloads are large, and are never compared or copied.
 public record Entry(long version, long epoch, byte[] payload, long mac) {

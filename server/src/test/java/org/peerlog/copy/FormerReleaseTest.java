@@ -26,7 +26,6 @@ import org.peerlog.directory.Moves;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.directory.Peer;
 import org.peerlog.directory.Roster;
-import org.peerlog.replication.ReplicationLimits;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Store;
 import org.peerlog.trust.Pem;
@@ -87,7 +86,8 @@ class FormerReleaseTest {
   void aBackupOfAPeerThatHasNeverMovedServesWithNoSignature() throws IOException {
     rack.start(0, restore("bolt"));
     rack.start(1, folder.resolve("emptied"));
-    assertWholeAndWritable(bolt);
+
+    assertThat(writeToWhole(bolt)).isGreaterThan(System.currentTimeMillis());
   }
 
   @Test
@@ -101,7 +101,7 @@ class FormerReleaseTest {
 
     signToGoOnFrom(Rack.placeAskedFor(replica));
     // No node knows how many writes followed the backup.
-    assertWholeAndWritable(acme, 6 + ReplicationLimits.DEFAULTS.unknownVersions());
+    assertThat(writeToWhole(acme)).isGreaterThan(System.currentTimeMillis());
   }
 
   /** A restored owner's folder lists no former copy, and the history begins with its placement. */
@@ -150,15 +150,15 @@ class FormerReleaseTest {
   }
 
   private void assertWholeAndWritable(Peer peer) {
-    assertWholeAndWritable(peer, 5);
+    assertThat(writeToWhole(peer)).isEqualTo(5);
   }
 
-  private void assertWholeAndWritable(Peer peer, long nextVersion) {
+  private long writeToWhole(Peer peer) {
     for (int node : List.of(peer.primary(), peer.replica())) {
       await(() -> rack.copy(node, peer).status().paired());
       assertThat(facts(rack.copy(node, peer), new Pin.Latest())).containsExactly(0L, 1L, 2L);
       assertThat(facts(rack.copy(node, peer), new Pin.AsOf(2))).containsExactly(0L);
     }
-    assertThat(rack.copy(peer.primary(), peer).write(add(3, 4)).join()).isEqualTo(nextVersion);
+    return rack.copy(peer.primary(), peer).write(add(3, 4)).join();
   }
 }

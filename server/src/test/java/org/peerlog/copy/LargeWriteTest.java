@@ -84,6 +84,16 @@ class LargeWriteTest {
   }
 
   @Test
+  void anEmptiedPrimaryKnowsItsLargeWriteAgain() {
+    var _ = primary().write(difference(_ -> {})).join();
+    rack.stop(0);
+    rack.start(0, folder.resolve("emptied"));
+
+    Rack.await(() -> primary().status().paired() || primary().status().reason().contains("proof"));
+    assertBothHold(LATEST, NEW);
+  }
+
+  @Test
   void aFileThatCannotBeReadToItsEndChangesNothingAndStopsNoCopy() {
     IntConsumer onPart =
         index -> {

@@ -147,7 +147,7 @@ final class Rack implements AutoCloseable {
     var secret = new SecretKeySpec(new byte[] {(byte) node}, "HmacSHA256");
     Path home = data.resolveSibling("home" + node);
     String key = directory.keyOf(node);
-    var self = new Copies.Identity(node, secret, () -> key, home);
+    var self = new Copies.Identity(node, () -> secret, () -> key, home);
     var copies =
         new Copies(self, data, new ShortOfFiles(own), new Wire(node), meters(node), limits);
     running.put(node, copies);

@@ -40,8 +40,7 @@ public final class WriteBenchmark {
             unconfirmedBytes,
             usual.queuedWrites(),
             usual.retryTicks(),
-            usual.patienceTicks(),
-            usual.unknownVersions());
+            usual.patienceTicks());
     try (var rack = new Rack(ACME)) {
       rack.start(0, folder.resolve(name).resolve("n0"), limits);
       rack.start(1, folder.resolve(name).resolve("n1"), limits);

@@ -93,6 +93,7 @@ class DamagedDisksTest {
   void aHalfRebuiltCopyDoesNotServeItsHalf(boolean atPrimary) {
     pair.save("a long write", "another one", "and a third");
     SimulatedNode emptied = atPrimary ? pair.primary : pair.replica;
+    pair.primary.secret = 7; // A primary takes its own writes back only all at once.
     pair.restart(emptied, Image.EMPTY);
     pair.runUntil(() -> emptied.store().lastVersion() > 0);
     Image half = emptied.disk();
@@ -140,7 +141,8 @@ class DamagedDisksTest {
 
     var outcome = pair.send(Write.Rules.afresh("afresh"));
     pair.settle();
-    assertThat(outcome).isCompletedWithValue(lost + 2);
+    assertThat(outcome).isCompletedWithValue(pair.replica.status().version());
+    assertThat(SkippedVersions.isSkipped(lost, pair.replica.store())).isTrue();
     assertThat(latest(pair.replica)).containsExactly("afresh");
   }
 

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.peerlog.KnownBug;
 import org.peerlog.replication.SimulatedStore.Image;
 import org.peerlog.store.Entry;
 import org.peerlog.store.Pin;
@@ -117,7 +116,7 @@ class LostWritesTest {
     pair.restartBoth(pair.primary.disk(), Image.EMPTY);
     assertReportsLoss("can't be read");
     pair.signToGoOn();
-    assertThat(pair.replica.status().version()).isGreaterThan(Pair.LIMITS.unknownVersions());
+    assertThat(SkippedVersions.isSkipped(2, pair.replica.store())).isTrue();
     assertThat(latest(pair.replica)).containsExactly("kept");
   }
 
@@ -145,27 +144,39 @@ class LostWritesTest {
     pair.restartBoth(pair.primary.disk(), pair.replica.disk());
     pair.settle();
     assertNoLoss();
-    assertThat(pair.replica.status().version())
-        .isEqualTo(haveBothGoneBack ? 3 + Pair.LIMITS.unknownVersions() : 4);
+    assertThat(pair.replica.status().version()).isGreaterThanOrEqualTo(4);
+    assertThat(SkippedVersions.isSkipped(4, pair.replica.store())).isEqualTo(haveBothGoneBack);
+    assertThat(SkippedVersions.isSkipped(5, pair.replica.store())).isEqualTo(haveBothGoneBack);
   }
 
-  @ParameterizedTest(name = "at the primary: {0}")
-  @ValueSource(booleans = {true, false})
-  void aRestoreBesideOldNotesUsesNoNumberAgain(boolean atPrimary) {
+  @ParameterizedTest(name = "the backup is put at {0}; the old folders have notes: {1}")
+  @CsvSource({
+    "primary, true", "primary, false",
+    "replica, true", "replica, false",
+    "neither, true"
+  })
+  void noRestoreBesideOldFoldersUsesANumberAgain(String where, boolean haveNotes) {
     pair.save("kept");
     Image backup = pair.primary.disk().asBackup(pair.primary.status().stamp());
-    Reached oldNote = pair.primary.reached;
+    Reached oldNote = haveNotes ? pair.primary.reached : Reached.NOTHING;
     pair.save("lost");
-    pair.primary.reached = oldNote;
-    pair.replica.reached = oldNote;
-    pair.primary.isNoteCopied = true;
 
-    pair.restartBoth(atPrimary ? backup : Image.EMPTY, atPrimary ? Image.EMPTY : backup);
-    pair.settle();
-    pair.save("new");
+    for (int restores = 0; restores < 2; restores++) {
+      long lost = pair.primary.status().version();
+      pair.primary.reached = oldNote;
+      pair.replica.reached = oldNote;
+      switch (where) {
+        case "primary" -> pair.restartBoth(backup, Image.EMPTY);
+        case "replica" -> pair.restartBoth(Image.EMPTY, backup);
+        default -> pair.beginAfresh("kept");
+      }
+      pair.settle();
+      pair.save("new");
 
-    assertThat(pair.replica.open(new Pin.AsOf(2))).isInstanceOf(Reading.VersionGone.class);
-    assertThat(latest(pair.replica)).containsExactly("kept", "new");
+      assertThat(pair.replica.status().version()).isGreaterThan(lost);
+      assertThat(pair.replica.open(new Pin.AsOf(lost))).isInstanceOf(Reading.VersionGone.class);
+      assertThat(latest(pair.replica)).containsExactly("kept", "new");
+    }
   }
 
   @Test
@@ -187,7 +198,7 @@ class LostWritesTest {
     pair.signToGoOn();
     pair.save("new");
     assertThat(pair.primary.open(new Pin.AsOf(2))).isInstanceOf(Reading.VersionGone.class);
-    assertThat(pair.replica.status().version()).isEqualTo(7);
+    assertThat(SkippedVersions.isSkipped(5, pair.replica.store())).isTrue();
     assertThat(latest(pair.replica)).containsExactly("kept", "new");
   }
 
@@ -197,7 +208,7 @@ class LostWritesTest {
     pair.replica.reached = new Reached(Position.START, new Position(1L << 60, 7), 0);
     pair.restartBoth(pair.primary.disk(), pair.replica.disk());
     pair.settle();
-    assertThat(pair.replica.status().version()).isBetween(1L, 11 * Pair.LIMITS.unknownVersions());
+    assertThat(pair.replica.status().version()).isBetween(1L, 100L);
   }
 
   @ParameterizedTest(
@@ -237,7 +248,6 @@ class LostWritesTest {
   }
 
   @Test
-  @KnownBug(id = "B605", cause = "an entry's code covers its place, and not its contents")
   void anEmptiedPrimaryTakesNoWriteThatItsReplicasHostHasAltered() {
     pair.save("true");
     Entry real = pair.replica.disk().entries().getFirst();
@@ -245,6 +255,31 @@ class LostWritesTest {
     pair.restartBoth(Image.EMPTY, new Image(List.of(forged), 1, pair.replica.disk().metadata()));
     pair.settle();
     assertThat(pair.primary.status().serving()).isFalse();
+  }
+
+  @Test
+  void anEmptiedPrimaryOfThreeIsRebuiltFromTheHonestReplica() {
+    var peer = new PlacedPeer(new SplittableRandom(1), 1000, List.of(0, 1, 2));
+    assertThat(peer.heal()).isTrue();
+    var _ = peer.write(0, 0);
+    peer.deliverAll();
+    Image real = peer.node(1).disk();
+    List<Entry> forged =
+        real.entries().stream()
+            .map(each -> new Entry(each.version(), each.epoch(), new byte[] {'x'}, each.mac()))
+            .toList();
+    peer.kill(0);
+    peer.kill(1);
+    peer.node(0).replaceDisk(Image.EMPTY);
+    peer.node(1).replaceDisk(new Image(forged, 1, real.metadata()));
+
+    peer.start(0);
+    peer.start(1);
+    for (int round = 0; round < 20 && peer.node(0).store().lastVersion() == 0; round++) {
+      peer.node(0).tick(1);
+      peer.deliverAll();
+    }
+    assertThat(peer.node(0).disk().content()).isEqualTo(real.content());
   }
 
   private void assertReportsLoss(String... words) {

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -62,7 +63,9 @@ final class MovingPeer {
       this.node = node;
       this.edition = edition;
       oldestSerial = edition.serial;
-      copy = new SimulatedNode(CopyRole.REPLICA, hosts.size(), Pair.LIMITS, logEntries, random);
+      copy =
+          new SimulatedNode(
+              CopyRole.REPLICA, hosts.size(), Pair.LIMITS, logEntries, random, versionClock);
       copy.key = edition.keys.get(node);
       copy.toOthers = (to, frame) -> post(this, to, frame);
       copy.recordHazard = () -> hazard.run();
@@ -111,6 +114,7 @@ final class MovingPeer {
   Position secured = Position.START;
 
   private final SplittableRandom random;
+  private final AtomicLong versionClock = new AtomicLong();
   private final int logEntries;
   private final Witness witness = new Witness();
   private final List<Letter> letters = new ArrayList<>();

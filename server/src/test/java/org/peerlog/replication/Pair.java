@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.peerlog.directory.LogPlace;
 import org.peerlog.directory.Moves;
@@ -15,7 +16,7 @@ import org.peerlog.store.Write;
 
 /** Two simulated copies, for tests that script each step. They start out in step and empty. */
 final class Pair {
-  static final ReplicationLimits LIMITS = new ReplicationLimits(8, 2, 1000, 100, 2, 20, 100);
+  static final ReplicationLimits LIMITS = new ReplicationLimits(8, 2, 1000, 100, 2, 20);
 
   final SimulatedNode primary;
   final SimulatedNode replica;
@@ -25,8 +26,9 @@ final class Pair {
   }
 
   Pair(int logEntries, SplittableRandom random) {
-    primary = new SimulatedNode(CopyRole.PRIMARY, LIMITS, logEntries, random);
-    replica = new SimulatedNode(CopyRole.REPLICA, LIMITS, logEntries, random);
+    var clock = new AtomicLong();
+    primary = new SimulatedNode(CopyRole.PRIMARY, LIMITS, logEntries, random, clock);
+    replica = new SimulatedNode(CopyRole.REPLICA, LIMITS, logEntries, random, clock);
     primary.start();
     replica.start();
     settle();

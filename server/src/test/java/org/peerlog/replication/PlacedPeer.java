@@ -11,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -31,7 +32,7 @@ final class PlacedPeer {
   static final int NODES = 5;
 
   /** A replica is left out once it is a few writes behind the other. */
-  private static final ReplicationLimits LIMITS = new ReplicationLimits(8, 2, 24, 100, 2, 30, 100);
+  private static final ReplicationLimits LIMITS = new ReplicationLimits(8, 2, 24, 100, 2, 30);
 
   /** One direction. */
   final class Link {
@@ -119,9 +120,10 @@ final class PlacedPeer {
 
   PlacedPeer(SplittableRandom random, int logEntries, List<Integer> placement) {
     this.random = random;
+    var clock = new AtomicLong();
     for (int id = 0; id < NODES; id++) {
       int from = id;
-      nodes.add(new SimulatedNode(CopyRole.REPLICA, id, LIMITS, logEntries, random));
+      nodes.add(new SimulatedNode(CopyRole.REPLICA, id, LIMITS, logEntries, random, clock));
       node(id).toOthers = (to, frame) -> link(from, to).frames.add(frame);
       node(id).hasOneLink = false;
       for (int to = 0; to < NODES; to++) {

@@ -65,7 +65,7 @@ class ReconciliationTest {
     pair.save("a long write", "another one", "and a third");
     for (int patience : List.of(Pair.LIMITS.patienceTicks(), 2 * Pair.LIMITS.patienceTicks())) {
       pair.restart(pair.primary, Image.EMPTY);
-      pair.runUntil(() -> isSending(pair.replica, ReplicationMessage.Entries.class));
+      pair.runUntil(() -> isSending(pair.replica, ReplicationMessage.Piece.class));
       pair.replica.tick(patience - 1);
       assertThat(isSending(pair.replica, ReplicationMessage.Leave.class)).isFalse();
       pair.replica.tick(1);

@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -48,6 +49,7 @@ final class SimulatedNode implements ReplicatorHost, ReadIndex.Host {
 
   Assignment assignment;
   String key;
+  long secret;
   @Nullable String lastServingKey;
 
   /** In the node's own folder, so it outlives the disk. */
@@ -57,7 +59,6 @@ final class SimulatedNode implements ReplicatorHost, ReadIndex.Host {
   Reached reached = Reached.NOTHING;
 
   final List<Reached> returnedNotes = new ArrayList<>();
-  boolean isNoteCopied;
   boolean awaitsWitnesses;
   CopyRole role;
   boolean congested;
@@ -80,21 +81,35 @@ final class SimulatedNode implements ReplicatorHost, ReadIndex.Host {
   int checkpoints;
 
   private final RandomGenerator random;
+
+  /** The highest version that any node of this world has had, which no disk can turn back. */
+  private final AtomicLong clock;
+
   private final ReplicationLimits limits;
   private final int logEntries;
-  private final long secret;
   private SimulatedStore store;
   private @Nullable Replicator replicator;
   private Status status;
   private ReadIndex.@Nullable View view;
   private ReadIndex readIndex = new ReadIndex(PEER, this);
 
-  SimulatedNode(CopyRole role, ReplicationLimits limits, int logEntries, RandomGenerator random) {
-    this(role, role == CopyRole.PRIMARY ? 0 : 1, limits, logEntries, random);
+  SimulatedNode(
+      CopyRole role,
+      ReplicationLimits limits,
+      int logEntries,
+      RandomGenerator random,
+      AtomicLong clock) {
+    this(role, role == CopyRole.PRIMARY ? 0 : 1, limits, logEntries, random, clock);
   }
 
   SimulatedNode(
-      CopyRole role, int id, ReplicationLimits limits, int logEntries, RandomGenerator random) {
+      CopyRole role,
+      int id,
+      ReplicationLimits limits,
+      int logEntries,
+      RandomGenerator random,
+      AtomicLong clock) {
+    this.clock = clock;
     this.assignment =
         new Assignment(
             id,
@@ -277,8 +292,8 @@ final class SimulatedNode implements ReplicatorHost, ReadIndex.Host {
   }
 
   @Override
-  public boolean isNoteOriginal() {
-    return !isNoteCopied;
+  public long unusedVersion(long above) {
+    return clock.updateAndGet(highest -> Math.max(highest, above) + 10);
   }
 
   @Override
@@ -410,6 +425,7 @@ final class SimulatedNode implements ReplicatorHost, ReadIndex.Host {
   @Override
   public void publish(Status next, ReadIndex.@Nullable View nextView) {
     status = next;
+    clock.accumulateAndGet(next.storedVersion(), Math::max);
     view = nextView;
     readIndex.flush();
   }

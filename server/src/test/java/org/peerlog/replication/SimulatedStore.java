@@ -18,7 +18,9 @@ import org.peerlog.language.Program;
 import org.peerlog.language.ast.Index;
 import org.peerlog.store.Checkpoint;
 import org.peerlog.store.ConflictException;
+import org.peerlog.store.Contents;
 import org.peerlog.store.Entry;
+import org.peerlog.store.FactHasher;
 import org.peerlog.store.Forgotten;
 import org.peerlog.store.Generations;
 import org.peerlog.store.Installation;
@@ -279,6 +281,38 @@ final class SimulatedStore implements Store {
     sync(with(entries));
   }
 
+  @Override
+  public OptionalLong sum(FactHasher hasher) {
+    return OptionalLong.of(Arrays.stream(changesOfSum(image.entries, hasher)).sum());
+  }
+
+  @Override
+  public long[] changesOfSum(List<Entry> entries, FactHasher hasher) {
+    return entries.stream()
+        .map(Entry::payload)
+        .mapToLong(name -> name.length == 0 ? 0 : hasher.ofFact("f", name, 0, name.length))
+        .toArray();
+  }
+
+  @Override
+  public long changeOfSum(Part part, FactHasher hasher) {
+    return 0;
+  }
+
+  /** Each version gets an entry with no name. */
+  @Override
+  public void skipTo(long version, long epoch, long mac, long epochBetween) {
+    parts.clear();
+    var all = new ArrayList<>(image.entries);
+    while (all.size() + 1 < version) {
+      all.add(new Entry(all.size() + 1, epochBetween, new byte[0]));
+    }
+    all.add(new Entry(version, epoch, new byte[0], mac));
+    sync(
+        new Image(
+            all, version + 1, image.metadata, image.lostVersion, image.forgotten, image.note));
+  }
+
   private Image with(List<Entry> entries) {
     var all = new ArrayList<>(image.entries);
     long firstLogged = image.firstLogged;
@@ -421,12 +455,13 @@ final class SimulatedStore implements Store {
       }
 
       @Override
-      public void commit() {
+      public void commit(Consumer<Contents> check) {
         var in = new ByteReader(file.toByteArray());
         var entries = new ArrayList<Entry>();
         for (int left = in.getCount(); left > 0; left--) {
           entries.add(new Entry(entries.size() + 1, in.getVarint(), in.getBytes(), in.getLong()));
         }
+        check.accept(new SimulatedStore(new Image(entries, 1, new byte[0]), 0, () -> {}));
         Forgotten order =
             image.forgotten.before() <= entries.size() ? image.forgotten : Forgotten.NOTHING;
         sync(

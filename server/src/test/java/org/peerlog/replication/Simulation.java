@@ -6,6 +6,7 @@ import static org.peerlog.value.Invariants.check;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.replication.SimulatedStore.Image;
@@ -60,12 +61,13 @@ final class Simulation {
     random = new SplittableRandom(seed);
     var limits =
         new ReplicationLimits(
-            oneOf(1, 8, 100), oneOf(1, 2, 8), oneOf(1, 12, 1000), oneOf(2, 100), 2, 20, 100);
+            oneOf(1, 8, 100), oneOf(1, 2, 8), oneOf(1, 12, 1000), oneOf(2, 100), 2, 20);
     int logEntries = oneOf(0, 2, 1000);
+    var clock = new AtomicLong();
     nodes =
         List.of(
-            new SimulatedNode(CopyRole.PRIMARY, limits, logEntries, random),
-            new SimulatedNode(CopyRole.REPLICA, limits, logEntries, random));
+            new SimulatedNode(CopyRole.PRIMARY, limits, logEntries, random, clock),
+            new SimulatedNode(CopyRole.REPLICA, limits, logEntries, random, clock));
     primaryInDirectory = nodes.getFirst();
     int crashesInThousand = oneOf(0, 10, 60, 150);
     int failuresInThousand = oneOf(0, 0, 10);
@@ -233,7 +235,7 @@ final class Simulation {
         LogSummary claimed =
             new Epochs(replica.store(), Standing.WRITTEN).summary(false, Standing.WRITTEN);
         check(
-            claimed.mac() == replica.mac(claimed.end().version(), claimed.end().epoch()),
+            new EntryCodes(replica.store(), replica).isOwn(claimed.end(), claimed.mac()),
             "the primary disowns an entry that the other node did not write");
         tampered = primaryInDirectory;
         tampered.replaceDisk(Image.EMPTY);

@@ -59,6 +59,22 @@ final class Catalog {
     return older;
   }
 
+  /** The same, but a version that was skipped has the schema from before the skip. */
+  Schema lastBy(long version) {
+    long installed =
+        database.iterate(
+            iterator -> {
+              iterator.seekForPrev(MetadataKeys.SCHEMA.at(version));
+              for (; Database.isAt(iterator, MetadataKeys.SCHEMA.prefix()); iterator.prev()) {
+                if (!Arrays.equals(iterator.value(), Schema.unreadable())) {
+                  return MetadataKeys.version(iterator.key());
+                }
+              }
+              return 0L;
+            });
+    return at(installed);
+  }
+
   /** To be called once the schema is on disk, and before its version is shown. */
   void installed(Schema schema) {
     Schema replaced = remember(newest);

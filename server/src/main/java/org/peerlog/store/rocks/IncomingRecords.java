@@ -8,7 +8,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.store.Contents;
+import org.peerlog.store.FactHasher;
 import org.peerlog.store.Forgotten;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.rocks.database.Database;
@@ -50,6 +54,18 @@ final class IncomingRecords implements AutoCloseable {
   private static final int MOST_MARKS = 1 << 15;
 
   private static final long MOST_VERSIONS = 1L << 60;
+
+  private record Arrived(Database database, long lastVersion, long lastMac) implements Contents {
+    @Override
+    public long epochAt(long version) {
+      return new Log(database).epochAt(version);
+    }
+
+    @Override
+    public OptionalLong sum(FactHasher hasher) {
+      return new FactSums(database, new Catalog(database).newest(), lastVersion, hasher).whole();
+    }
+  }
 
   private final Path folder;
   private final Database database;
@@ -260,7 +276,7 @@ final class IncomingRecords implements AutoCloseable {
    *
    * @param order the receiver's own, of which it may have the only copy
    */
-  Path finish(Forgotten order) throws RocksDBException, IOException {
+  Path finish(Forgotten order, Consumer<Contents> check) throws RocksDBException, IOException {
     if (progress == null) {
       throw new MalformedException("the checkpoint is empty");
     }
@@ -275,6 +291,7 @@ final class IncomingRecords implements AutoCloseable {
     saveEvents(events.size(), /* endsBucket= */ true);
     database.write(batch -> batch.put(MetadataKeys.PROGRESS.prefix(), encoded));
     tables.moveInto(database);
+    check.accept(new Arrived(database, progress.lastVersion(), progress.lastMac()));
     database.close();
     StoreFolder.sync(folder);
     return folder;

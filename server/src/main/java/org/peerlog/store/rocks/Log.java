@@ -119,13 +119,17 @@ final class Log {
   void append(AtomicWrite batch, Entry entry) {
     batch.putIn(database.logFamily().getID(), keyOf(entry), entry.payload());
     if (entry.epoch() != epochAt(entry.version())) {
-      batch.put(MetadataKeys.EPOCH.at(entry.version()), Database.number(entry.epoch()));
-      epochs.put(entry.version(), entry.epoch());
-      noteNewestEpoch();
-      if (epochs.size() > EPOCHS_IN_MEMORY) {
-        hasOlderEpochs = true;
-        epochs.pollFirstEntry();
-      }
+      beginEpoch(batch, entry.version(), entry.epoch());
+    }
+  }
+
+  void beginEpoch(AtomicWrite batch, long version, long epoch) {
+    batch.put(MetadataKeys.EPOCH.at(version), Database.number(epoch));
+    epochs.put(version, epoch);
+    noteNewestEpoch();
+    if (epochs.size() > EPOCHS_IN_MEMORY) {
+      hasOlderEpochs = true;
+      epochs.pollFirstEntry();
     }
   }
 

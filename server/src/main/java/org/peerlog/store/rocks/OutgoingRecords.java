@@ -19,12 +19,6 @@ import org.rocksdb.RocksIterator;
 
 /** Reads a database as {@link Records}. It holds no iterator from one piece to the next. */
 final class OutgoingRecords implements Transfer {
-  /**
-   * In place of rules that this release refuses, and whose indexes it therefore can't send. A later
-   * release must refuse these too, or it would take their relations to be empty.
-   */
-  private static final byte[] UNREADABLE = new ByteWriter(8).putString(")").putVarint(0).toArray();
-
   private final Moment moment;
   private final Progress progress;
   private final Queue<MetadataKeys> kinds = new ArrayDeque<>(Records.KINDS);
@@ -125,7 +119,7 @@ final class OutgoingRecords implements Transfer {
           kind == MetadataKeys.SCHEMA
               && Schema.decodeIfReadable(MetadataKeys.version(key), value) == null;
       putKey(out, key);
-      out.putBytes(isRefused ? UNREADABLE : value);
+      out.putBytes(isRefused ? Schema.unreadable() : value);
     }
     return null;
   }

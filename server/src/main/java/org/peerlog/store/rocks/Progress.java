@@ -62,7 +62,11 @@ record Progress(
   }
 
   Progress withEmptyLog() {
-    return new Progress(lastVersion, oldestVersion, lastVersion + 1, lastVersion + 1, 0, lastMac);
+    return skippedTo(lastVersion, lastMac);
+  }
+
+  Progress skippedTo(long version, long mac) {
+    return new Progress(version, oldestVersion, version + 1, version + 1, 0, mac);
   }
 
   Progress retaining(long version) {

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.store.Contents;
 import org.peerlog.store.DiskReserve;
 import org.peerlog.store.Forgotten;
 import org.peerlog.store.Reception;
@@ -75,12 +76,12 @@ final class ResumableReception implements Reception {
   }
 
   @Override
-  public void commit() {
+  public void commit(Consumer<Contents> check) {
     if (!(records instanceof IncomingRecords whole)) {
       throw new MalformedException("the checkpoint is empty");
     }
     var database = new Path[1];
-    run(() -> database[0] = whole.finish(order));
+    run(() -> database[0] = whole.finish(order, check));
     adopt.accept(database[0]);
   }
 

@@ -136,7 +136,7 @@ final class Retention {
     } finally {
       writing.unlock();
     }
-    Schema schema = state.catalog().at(oldest);
+    Schema schema = state.catalog().lastBy(oldest);
     // Ids rise, so the indexes that no retained schema has are the gaps in the oldest one's.
     int unused = 1;
     for (int id : schema.indexes().stream().mapToInt(StoredIndex::id).sorted().toArray()) {

@@ -63,6 +63,14 @@ final class Schema {
     return new Schema(0, Program.EMPTY, List.of(), 1);
   }
 
+  /**
+   * The encoding of rules that every release refuses. It stands for versions that were skipped, and
+   * in a transfer for rules that this release refuses, whose indexes it can't send.
+   */
+  static byte[] unreadable() {
+    return new ByteWriter(8).putString(")").putVarint(0).toArray();
+  }
+
   /** Indexes that both programs have keep their ids. */
   Schema followedBy(Program next, long nextVersion) {
     List<StoredIndex> known = new ArrayList<>(distinct);

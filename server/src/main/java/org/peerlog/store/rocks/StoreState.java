@@ -11,6 +11,7 @@ import org.peerlog.language.Program;
 import org.peerlog.language.error.InvalidException;
 import org.peerlog.store.DiskReserve;
 import org.peerlog.store.Entry;
+import org.peerlog.store.FactHasher;
 import org.peerlog.store.Part;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.UnreadableException;
@@ -230,6 +231,10 @@ final class StoreState {
     return new RocksSnapshot(this, version, schema, current);
   }
 
+  FactSums sums(FactHasher hasher) {
+    return new FactSums(database, catalog.newest(), progress.lastVersion(), hasher);
+  }
+
   void checkReadable(long version) {
     database.checkOpen();
     if (version < oldestVersion) {
@@ -398,6 +403,28 @@ final class StoreState {
     feed.addLarge(keysOfParts, entry.version());
     keysOfParts = new WrittenKeys();
     hashIndexes.wroteMuch();
+    progress = next;
+  }
+
+  /** The versions between get rules that no release can read, so that none answers at them. */
+  void skipTo(long version, long epoch, long mac, long epochBetween) {
+    long first = progress.lastVersion() + 1;
+    check(first < version, "skipping from %s to %s", first, version);
+    dropParts();
+
+    Schema schema = catalog.newest().followedBy(catalog.newest().program(), version);
+    Progress next = progress.skippedTo(version, mac);
+    write(
+        List.of(),
+        batch -> {
+          log.beginEpoch(batch, first, epochBetween);
+          log.beginEpoch(batch, version, epoch);
+          batch.put(MetadataKeys.SCHEMA.at(first), Schema.unreadable());
+          batch.put(MetadataKeys.SCHEMA.at(version), schema.encode());
+        },
+        next);
+    catalog.installed(schema);
+    feed.add(Map.of(), version);
     progress = next;
   }
 

@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.peerlog.language.ast.Index;
 import org.peerlog.language.error.InvalidException;
 import org.peerlog.store.Entry;
+import org.peerlog.store.FactHasher;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.Store;
@@ -153,9 +154,24 @@ class ModelTest {
     }
 
     private void sync() {
+      while (!prepared.isEmpty() && versions.size() % 2 == 0) {
+        appendWithSum();
+      }
       store.append(List.copyOf(prepared));
       prepared.clear();
       assertThat(store.lastVersion()).isEqualTo(versions.size() - 1);
+    }
+
+    private void appendWithSum() {
+      var hasher = new FactHasher(1, 2);
+      long before = store.sum(hasher).orElseThrow();
+      long[] changes = store.changesOfSum(prepared, hasher);
+
+      List<Entry> summed = prepared.subList(0, changes.length);
+      store.append(List.copyOf(summed));
+      summed.clear();
+
+      assertThat(store.sum(hasher)).hasValue(before + LongStream.of(changes).sum());
     }
 
     private void moveByCheckpoint(Path other) throws IOException {

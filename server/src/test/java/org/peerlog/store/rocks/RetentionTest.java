@@ -54,6 +54,27 @@ class RetentionTest {
   }
 
   @Test
+  void skippedVersionsStayUnreadableThroughARestartASweepAndATransfer() {
+    write(store, add("e", List.<Value[]>of(row("x", "old"))));
+    long end = 1L << 47;
+    store.skipTo(end, 6, 0, 4);
+    write(store, add("e", List.<Value[]>of(row("x", "new"))));
+    reopen();
+    assertThat(Fixtures.read(Fixtures.at(store, 2), "e", "x")).hasSize(1);
+
+    store.forget(new Forgotten(5, 0));
+    sweep(store, 0);
+    Store other = stores.open(root.resolve("b"));
+    Fixtures.replace(other, store);
+
+    for (Store each : List.of(store, other)) {
+      assertThat(each.snapshot(6, end)).isInstanceOf(Reading.VersionGone.class);
+      assertThat(Fixtures.read(Fixtures.at(each, end), "e", "x")).hasSize(1);
+      assertThat(Fixtures.read(Fixtures.at(each, end + 1), "e", "x")).hasSize(2);
+    }
+  }
+
+  @Test
   void whenEachVersionWasServedOutlivesARestartAndGoesWithTheVersion() {
     for (int version = 2; version <= 4; version++) {
       write(store, add("e", List.<Value[]>of(row("x", "y" + version))));

@@ -15,7 +15,9 @@ import static org.peerlog.store.rocks.Fixtures.write;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.store.FactHasher;
 import org.peerlog.store.Forgotten;
 import org.peerlog.store.Reception;
 import org.peerlog.store.Store;
@@ -89,6 +92,23 @@ class TransferTest {
             .isEqualTo(read(at(source, version), index, Value.NONE));
       }
       assertThat(read(at(receiver, version), "e", 2)).isEqualTo(read(at(source, version), "e", 2));
+    }
+  }
+
+  @Test
+  void aStateWhoseIndexesDisagreeHasNoSum(@TempDir Path folder) {
+    try (var own = new RocksStores(Fixtures.SMALL);
+        Reception reception = own.open(folder).receive()) {
+      reception.take(
+          new Forgery(2)
+              .rules(1, ".decl e(x: text, y: text). .index e(y).")
+              .event(1, 2, Fixtures.row("x", "y"))
+              .event(2, 2, Fixtures.row("y", "forged"))
+              .piece());
+      List<OptionalLong> sums = new ArrayList<>();
+      reception.commit(arrived -> sums.add(arrived.sum(new FactHasher(1, 2))));
+
+      assertThat(sums).containsExactly(OptionalLong.empty());
     }
   }
 

@@ -80,7 +80,7 @@ public record Scan(
   }
 
   /** Part of a whole index at one version, whose blocks will not be wanted again soon. */
-  static Scan uncached(
+  public static Scan uncached(
       Database database, StoredIndex index, byte[] from, long version, int mostFacts) {
     var empty = new Scan(version, version, List.of(), null, false);
     return database.scanOnce(

@@ -1,0 +1,92 @@
+package org.peerlog.replication;
+
+import org.peerlog.directory.Moves;
+import org.peerlog.directory.Roster;
+import org.peerlog.store.Contents;
+import org.peerlog.value.MalformedException;
+
+/**
+ * Decides whether a primary that has lost writes may believe its replica's state.
+ *
+ * <p>Invariant: a node that made the peer's last write takes only the rules and facts that its
+ * {@link EntryCodes code} speaks of, unless the owner has signed for others.
+ */
+record RebuildCheck(Primary primary, Reconciliation with) {
+  /** In no log, so a replica that is asked for what follows it sends a checkpoint. */
+  static final Position NOWHERE = new Position(0, 1);
+
+  /** Whether the state must come as one checkpoint, and pass {@link #require}. */
+  boolean isNeeded() {
+    return !isSignedFor() && (hasOwnCode() || madeLastWrite());
+  }
+
+  /** Whether there is no need to fetch the state to refuse it. */
+  boolean hasFailed() {
+    boolean isAnothers = !hasOwnCode() && madeLastWrite() && isPrimarySince(0);
+    return !isSignedFor() && (isAnothers || with.partner.hasSentOtherFacts);
+  }
+
+  /**
+   * A state from before this node's writes can't be checked. It lacks the place that the node has
+   * noted, so it is served only on the owner's word.
+   */
+  void require(Contents arrived) {
+    boolean passes =
+        Position.endOf(arrived).equals(with.partnersLog.end())
+            && arrived.lastMac() == with.partnersLog.mac()
+            && (hasOwnCode() ? primary.codes.isAsWritten(arrived) : !noted().isIn(arrived));
+    if (!passes) {
+      with.partner.hasSentOtherFacts = true;
+      throw new MalformedException(describeRefusal());
+    }
+  }
+
+  String describeRefusal() {
+    Position end = with.partnersLog.end();
+    return ("the replica claims versions up to %d, with no proof that this node wrote them%s, and"
+            + " this copy is at version %d. Neither has been changed. Keep both folders, and see"
+            + " the runbook. To believe the replica, the owner signs %s")
+        .formatted(
+            end.version(),
+            with.partner.hasSentOtherFacts ? " (its facts or rules are not those written)" : "",
+            primary.store.lastVersion(),
+            Wait.command(primary.peer.toString(), primary.host.assignment(), false, end));
+  }
+
+  boolean isSignedFor() {
+    return with.partnersLog.end().place().equals(moves().present().goOnFrom());
+  }
+
+  boolean hasOwnCode() {
+    return primary.codes.isOwn(with.partnersLog.end(), with.partnersLog.mac());
+  }
+
+  /** The node's own folder outlives its data, so even an emptied copy can know this. */
+  private boolean madeLastWrite() {
+    CopyRecord record = primary.memory.record();
+    return noted().version() > 0
+        && !record.endsInOthersWrite()
+        && !with.showsLostPlacement
+        && isPrimarySince(record.inStepAtMillis());
+  }
+
+  private Position noted() {
+    return primary.memory.reached().certain(moves());
+  }
+
+  private boolean isPrimarySince(long placedAtMillis) {
+    for (Roster roster : moves().history().reversed()) {
+      if (roster.keys().indexOf(primary.host.key()) != 0) {
+        return false;
+      }
+      if (roster.placedAtMillis() == placedAtMillis) {
+        return true;
+      }
+    }
+    return moves().hasWholeHistory();
+  }
+
+  private Moves moves() {
+    return primary.host.assignment().moves();
+  }
+}
