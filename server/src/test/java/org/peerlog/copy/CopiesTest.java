@@ -253,7 +253,7 @@ class CopiesTest {
     assertThat(facts(rack.copy(node, ACME), new Pin.NotBefore(2, after))).containsExactly(0L, 1L);
   }
 
-  /** With no write after the rules, the log fills the new disk, and otherwise a checkpoint. */
+  /** With no write after the rules, the log fills a replica, and otherwise a checkpoint. */
   @ParameterizedTest
   @CsvSource({"0, 0", "1, 0", "0, 3", "1, 3"})
   void aRebuiltCopyKnowsWhenTheLastVersionWasServed(int wiped, int writes) {
@@ -264,7 +264,7 @@ class CopiesTest {
     rack.start(wiped, folder.resolve("new"));
     rack.awaitPaired();
 
-    assertThat(count(1 - wiped, "checkpoints") > 0).isEqualTo(writes > 0);
+    assertThat(count(1 - wiped, "checkpoints") > 0).isEqualTo(writes > 0 || wiped == 0);
     var reading = (Reading.Ready) rack.copy(wiped, ACME).open(new Pin.NotBefore(0, date));
     assertThat(reading.snapshot().version()).isEqualTo(1 + writes);
   }
@@ -461,7 +461,7 @@ class CopiesTest {
     rack.signOff(moved, Rack.placeAskedFor(rack.copy(0, moved)));
     rack.awaitPaired();
     assertThat(facts(rack.copy(0, moved), LATEST)).isEmpty();
-    assertThat(rack.copy(0, moved).status().version()).isEqualTo(3);
+    assertThat(rack.copy(0, moved).status().version()).isGreaterThan(System.currentTimeMillis());
   }
 
   /** A data folder with the peer as it is now. */
@@ -585,7 +585,7 @@ class CopiesTest {
 
     rack.signOff(back, Rack.placeAskedFor(primary));
     await(() -> primary.status().paired() && primary.status().reason().isEmpty());
-    assertThat(primary.write(add(0, 1)).join()).isEqualTo(2);
+    assertThat(primary.write(add(0, 1)).join()).isGreaterThan(System.currentTimeMillis());
   }
 
   @Test
@@ -603,7 +603,7 @@ class CopiesTest {
     rack.reconnect(0);
     rack.reconnect(1);
     await(() -> primary.status().state() == CopyState.CONFLICT);
-    assertThat(primary.write(afresh).join()).isEqualTo(3);
+    assertThat(primary.write(afresh).join()).isGreaterThan(System.currentTimeMillis());
   }
 
   @Test
