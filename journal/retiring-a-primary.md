@@ -24,7 +24,9 @@ The tokens follow: the primary begins with one list, and sends the absent replic
 
 It passed every simulation, and did nothing on real nodes. A node closes its links before its copies, so no last word had ever been delivered. These primaries now close first.
 
+An idle primary could choose a replica that had gone silent. It now asks both first ([B1473](bugs/B1473-primary-retires-to-a-silent-replica.md)).
+
 ## What it costs
 
-Wire version 18. A node with such a primary closes its links up to 1 s later. If the chosen replica restarts too, the primary waits for both.
+Wire version 18. A node with such a primary closes its links up to 1.5 s later. If the chosen replica restarts too, the primary waits for both.
 A replica's host can claim to be whole, as it can with two copies. That matters only if the primary's whole machine has gone back.

@@ -20,8 +20,7 @@ If both of a peer's machines go back to snapshots, their notes go back too ([B60
 | the note of | can |
 |---|---|
 | a witness, with no valid seal | do nothing |
-| the primary's node | stop every copy |
-| a replica's node | stop that replica, and keep a primary that has restarted waiting, which it could do by its silence anyway |
+| the node of any copy | stop every copy. A replica's host could do that anyway, by claiming another history ([B1302](bugs/B1302-only-the-replica-has-a-witness.md)) |
 
 So a copy that is read asks the others to leave a note too. At first only a replica did ([B1170](bugs/B1170-witness-meets-only-the-replica.md)).
 A copy that missed the read learns of it when it is back, from that partner or from the partner's note at the witness ([B1300](bugs/B1300-copy-that-missed-a-read-has-no-witness.md)).
@@ -36,6 +35,6 @@ A copy that missed the read learns of it when it is back, from that partner or f
 ## What can't be detected
 
 - A write that no other node has read.
-- While every witness is off or cut off, the peer serves the past, and may use numbers again. It stops when one connects. To wait for them would let one member stop another.
+- While every witness is off or cut off, the peer serves the past, and [may use numbers again](bugs/B1571-two-snapshots-use-numbers-again.md). It stops when one connects. To wait for them would let one member stop another.
 - A note that was sealed under a key that the node no longer has.
-- A copy that has been down ever since the read has left no note. If that is the primary, and the witness returns after the pair has met, only the replica stops, and with it the writes ([B1302](bugs/B1302-only-the-replica-has-a-witness.md)). If it is a replica, it stops only once its primary tells it.
+- A copy that has been down ever since the read has left no note. It stops only once a partner tells it.

@@ -24,3 +24,5 @@ A note ends with the identity of its own file, which a copy lacks. If only a res
 | Skip after every restore | It works, but the ordinary restore, beside nodes that know how far the peer got, then pays for a million empty entries too |
 
 An image of a whole disk keeps its files' identities, and is [a machine that went back](../witnesses.md#what-cant-be-detected). A second restore from the same backups skips to the same number.
+
+That fix has been replaced by [numbers from the clock](../skipped-versions.md), which mend those too.

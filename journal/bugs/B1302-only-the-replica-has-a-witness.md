@@ -1,11 +1,8 @@
 # B1302: a primary that never ran after a read goes on serving the past
 
-- Status: open
+- Status: mended
 - Promises: P1, P12, P14, P41
-- Tests: caveats/only_the_replica_has_a_witness.py
-- Kind: answer
-- Symptom: If a write was read only while the primary was down, and both machines go back to snapshots and meet while that reader is off, only the replica stops when it returns. The primary names the loss, and answers without the write.
-- Workaround: If a serving primary's status names a lost write, restart it.
+- Tests: LostWritesTest, caveats/only_the_replica_has_a_witness.py
 
 ## How it showed
 
@@ -17,6 +14,11 @@ It is what is left of [B1300](B1300-copy-that-missed-a-read-has-no-witness.md): 
 
 A serving primary believes only its own seal, since otherwise a replica's host could stop it. Nobody has its seal on that write.
 
-## A possible fix
+## Fix
 
-Not built. Each copy would give its partners a sealed note of every version, and a copy that is read would leave those too. That needs a new frame, more traffic for each write, and a file at the witness for each pair of copies, so that a replica's host can't replace the primary's own note.
+A serving primary now stops when a replica's node remembers a write that it lacks, as one that has just started does.
+
+The old rule protected nothing. A replica's host could always stop a serving primary, by claiming another history; `LostWritesTest` now shows that. No other member's word counts.
+The design with a sealed note of every version was therefore not built.
+
+It costs the queries, and with three copies the writes, of a peer in that state, until its owner signs or the disk is back.

@@ -1,11 +1,8 @@
 # B1358: a node of 0.2.0 answers at a version that was given up
 
-- Status: open
+- Status: mended
 - Promises: P7, P21, P45
-- Tests: operations/release_0_2_0_reads_a_version_given_up.py
-- Kind: answer
-- Symptom: After an owner has given writes up, a copy that runs 0.2.0 answers `as_of` at their versions, complete and with the backup's rows.
-- Workaround: Upgrade all of a peer's nodes before you restore it, and take none back afterwards.
+- Tests: RetentionTest, operations/release_0_2_0_reads_a_version_given_up.py
 
 ## How it showed
 
@@ -17,6 +14,8 @@ A recorded run of restores and rolling upgrades met it. A backup is restored, an
 
 A skipped number is an empty entry that only its epoch tells apart, and 0.2.0 does not look at that. By itself, 0.2.0 uses such numbers again.
 
-## Why it is open
+## Fix
 
-That release can't be changed. All that it understands is an order to forget, which would also end every version that the backup has saved. A new disk format would keep it out, but members could then not go back.
+0.2.0 does say `version_gone` of a version whose rules it can't read. So [a skip](../skipped-versions.md) now saves such rules for the numbers that it passes, and the real ones again at its end. That needs no new format.
+
+If an order to forget names a skipped number, a copy of 0.2.0 obeys it, but can't sweep its disk until it is upgraded or a later version is named.

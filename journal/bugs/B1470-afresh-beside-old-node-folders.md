@@ -1,11 +1,8 @@
 # B1470: beginning afresh beside old node folders uses version numbers again
 
-- Status: open
+- Status: mended
 - Promises: P7, P20, P21
-- Tests: caveats/afresh_with_old_node_folders_uses_numbers_again.py
-- Kind: answer
-- Symptom: If both node folders are from backups, and the owner begins afresh, the numbers of the writes since those backups are used again.
-- Workaround: Restore any backup of the peer instead, or ask no earlier audit again.
+- Tests: LostWritesTest, caveats/afresh_with_old_node_folders_uses_numbers_again.py
 
 ## How it showed
 
@@ -16,3 +13,7 @@ Rebuild both machines from backups of their node folders, and install rules with
 ## Cause
 
 `Primary.isRestoredBesideOldNote` doubts a copied note only beside a restored store. Beside empty ones, the peer goes on just above it.
+
+## Fix
+
+A peer that begins afresh always [goes on at the clock's number](../skipped-versions.md), whatever its notes say.

@@ -1,11 +1,8 @@
 # B1471: a restore beside node folders from before their first start uses version numbers again
 
-- Status: open
+- Status: mended
 - Promises: P7, P20, P21
-- Tests: caveats/restore_with_early_node_folders_uses_numbers_again.py
-- Kind: answer
-- Symptom: If a peer is restored into node folders that were backed up before their first start, it skips no version, and uses the numbers of lost writes again.
-- Workaround: Back up the node folders again once the peer serves.
+- Tests: LostWritesTest, caveats/restore_with_early_node_folders_uses_numbers_again.py
 
 ## How it showed
 
@@ -16,3 +13,7 @@ Back up both node folders before they first start. Later, rebuild both machines 
 ## Cause
 
 `Primary.isRestoredBesideOldNote` needs a note at one of the nodes, and these folders have none.
+
+## Fix
+
+A restored peer always [goes on at the clock's number](../skipped-versions.md), with or without a note.

@@ -1,11 +1,8 @@
 # B1472: an old note that is copied over the node's own passes for the original
 
-- Status: open
+- Status: mended
 - Promises: P7, P20, P21
-- Tests: caveats/restore_over_node_folders_uses_numbers_again.py
-- Kind: answer
-- Symptom: If the backups of both node folders are copied over those folders, as `cp -a` does, a restored peer uses the numbers of lost writes again.
-- Workaround: Leave a node folder that has survived as it is, or move it aside before you put its backup back.
+- Tests: LostWritesTest, caveats/restore_over_node_folders_uses_numbers_again.py
 
 ## How it showed
 
@@ -16,3 +13,7 @@ Copy each node folder's backup over the folder, and restore the peer. It serves 
 ## Cause
 
 `ReachedFile.isOriginal` goes by the file's inode and time of creation. A copy onto an existing file keeps both, and the old note names the same.
+
+## Fix
+
+A restored peer always [goes on at the clock's number](../skipped-versions.md). Nothing asks any more whether a note is the original.

@@ -1,11 +1,8 @@
 # B1473: a primary that is stopped in order gives its last word to a silent replica
 
-- Status: open
+- Status: mended
 - Promises: P34, P38, P114
 - Tests: caveats/primary_retires_to_a_silent_replica.py
-- Kind: operations
-- Symptom: With three copies, if the first replica has gone silent since the last write, even an orderly restart of the primary leaves no copy serving until that replica is back.
-- Workaround: Make a write, even an empty one, just before you stop the primary.
 
 ## How it showed
 
@@ -16,3 +13,7 @@ Pause the first replica of an idle peer, and restart the primary with SIGTERM 8,
 ## Cause
 
 An idle peer does not probe its replicas, so `Primary.retire` finds both in step and unsuspected, and tells the first. It awaits no answer. It could probe both, and tell the first that replies.
+
+## Fix
+
+Before it closes, the primary asks both replicas to repeat the version that they show, and prefers one that has. That needs no new frame. A silent replica delays the stop by 0.5 s.

@@ -1,11 +1,8 @@
 # B1500: with three copies, a disk that hangs amid two catch-ups fails another peer's writes
 
-- Status: open
+- Status: mended
 - Promises: P114, P131
 - Tests: storage/hung_catch_ups_fail_another_peers_writes.py
-- Kind: operations
-- Symptom: With three copies, if a replica's disk hangs while two peers are catching up there, a third peer's large upload gets 503 after 30 s, and so do the writes behind it.
-- Workaround: Send them again, or stop the node whose disk hangs.
 
 ## How it showed
 
@@ -17,4 +14,7 @@ Got: 503 after 30 s, for a small write too. The status calls the sound replica `
 ## Cause
 
 The two catch-ups hold all of the link's `CatchUpBudget`, for a patience that has doubled. So `WriteWindows.tryTake` lets no part go to either replica. `Primary.holdsUpParts` needs an unconfirmed part, and so does not leave the hung one out. `waited` then counts 30 s against both replicas, though neither owes anything.
-Fix: take a wait for one link's window as that replica holding the write up, and count no time against a replica that owes nothing.
+
+## Fix
+
+A wait for room on one replica's link now counts as that replica holding the write up. It is left out after 5 s, so the sound one is never waited for that long.

@@ -1,11 +1,8 @@
 # B1501: an index that the replica has no room for stops all writes, and after restarts all queries
 
-- Status: open
+- Status: mended
 - Promises: P38, P45
 - Tests: storage/index_without_room_at_the_replica.py
-- Kind: operations
-- Symptom: If new rules add an index that only the replica has no room for, every later write gets 503, and neither copy serves again once it has restarted.
-- Workaround: Give the replica's disk the room that the status names.
 
 ## How it showed
 
@@ -17,4 +14,9 @@ The case is smaller. In the control that disk is the primary's, and only the rul
 ## Cause
 
 The entry is in the primary's log before `StoreState.weigh` refuses it at the replica, and each meeting must first send it again. [The reserve](../disk-reserve.md) admits the wait for a write, which is small, but an index needs twice its relation.
-Fix: ask the replica for the room before such rules are logged, as an upload's parts do.
+
+## Fix
+
+Rules that build an index first go to the replicas as the only part of a large write. That part changes nothing, and fails where the room is not there. The entry is logged only once a replica has taken it, so the rules get 503 with the reason, and later writes go on.
+
+It costs such rules one more round trip, and any rules now wait for the writes before them. It needs wire version 18, so a peer with a replica of 0.2.0 is as before. So is one whose disk fills between the trial and the entry.

@@ -1,11 +1,11 @@
-# B605: a replica's host can replace acknowledged facts when the primary is rebuilt
+# B605: a replica's host can replace acknowledged facts when a new primary is filled
 
 - Status: open
 - Promises: P2, P4, P89
-- Tests: LostWritesTest
+- Tests: LostWritesTest, ForgedRebuildTest, ModelTest
 - Kind: loss
-- Symptom: A replica's host that edits the facts inside its store has them believed when the primary is rebuilt.
-- Workaround: After a rebuild from another company's machine, compare the peer with your own records.
+- Symptom: A replica's host that edits its store is believed by a primary with a new machine or key, or whose last write was made by 0.2.0. Any other primary checks the latest facts and rules when it is rebuilt, but not earlier versions.
+- Workaround: After a new primary has been filled from another company's machine, compare the peer with your own records.
 
 ## How it showed
 
@@ -19,9 +19,8 @@ An entry's code covers its place in the log, and not its contents.
 
 ## Fix
 
-In part. Another history lacks the place that the primary's node has noted, so the peer waits (B601). An emptied primary also refuses a log that goes beyond that place and does not end in its own code.
+In part. Another history lacks the place that the primary's node has noted, so the peer waits (B601).
 
-A host that rewrites facts inside its store, and keeps their versions and epochs, is still believed. To catch that, each entry needs a signed hash of the facts that survives retention, new columns and new indexes. That is a new format of entries, and was not attempted.
+Each entry's code now also holds a keyed sum of the rules and facts, and a primary that made the last write [takes back only a state with that sum](../checked-rebuilds.md). That mends the case as it was found, and a host's edits inside its store, for an emptied, old, damaged or restored disk.
 
-A code over each entry's payload would need no new format, and would pass the test. But it stops no host: the sender chooses between entries and a checkpoint, and a checkpoint has no entries.
-The least that works is a keyed sum of all stored facts, kept in the primary's note and checked after a rebuild. Every path that writes or sweeps facts would have to maintain it.
+Two forms are left, and [that note](../checked-rebuilds.md#what-is-left) says why. A primary with another key has nothing to check with, which `LostWritesTest` shows. And the sum is of the latest version alone.

@@ -19,3 +19,5 @@ Replies are unsigned, and nothing compares copies. No fix exists for lies about 
 ## Fix
 
 None was tried. What a member says of its own facts can't be checked. Rows that name honest peers, and relayed proofs, could be signed by those peers. That needs a new wire format, and a signature for each batch on the audit's main path.
+
+[The check of rebuilds](../checked-rebuilds.md) does not reach this. It needs the primary's secret and reads every fact, while an asker has neither.

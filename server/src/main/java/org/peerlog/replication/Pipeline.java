@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,7 @@ final class Pipeline {
   private final ReplicationLimits limits;
   private final Executor outbox;
   private final EntryCodes codes;
+  private final BooleanSupplier canReplicasTry;
   private final Queue<Queued> queued = new ArrayDeque<>();
   private final Queue<Decided> decided = new ArrayDeque<>();
   private long unconfirmedBytes;
@@ -57,7 +59,13 @@ final class Pipeline {
   /** One that has been prepared, and whose entry has not been logged yet. */
   private @Nullable LargeWrite large;
 
-  Pipeline(Store store, ReplicationLimits limits, Executor outbox, EntryCodes codes) {
+  Pipeline(
+      Store store,
+      ReplicationLimits limits,
+      Executor outbox,
+      EntryCodes codes,
+      BooleanSupplier canReplicasTry) {
+    this.canReplicasTry = canReplicasTry;
     this.codes = codes;
     this.store = store;
     this.limits = limits;
@@ -92,9 +100,10 @@ final class Pipeline {
     return isNextReady() && unconfirmedBytes < limits.unconfirmedBytes();
   }
 
-  /** A large write empties the log, so the replica must first have all that is in it. */
+  /** The replica takes a part only once it has the whole log. Rules may turn out to need one. */
   private boolean isNextReady() {
-    return !queued.isEmpty() && (decided.isEmpty() || !hasParts(queued.element().write));
+    return queued.peek() instanceof Queued next
+        && (decided.isEmpty() || !(hasParts(next.write) || next.write instanceof Write.Rules));
   }
 
   private static boolean hasParts(Write write) {
@@ -141,6 +150,10 @@ final class Pipeline {
         Entry entry = store.prepare(next.write, epoch);
         if (next.write instanceof Write.Difference difference && hasParts(difference)) {
           large = new LargeWrite(entry, difference.parts(), limits);
+        } else if (next.write instanceof Write.Rules
+            && canReplicasTry.getAsBoolean()
+            && store.needsTrial(entry)) {
+          large = new LargeWrite(entry, List.of(entry.payload()).iterator(), limits);
         } else if (entry.payload().length > LARGE_ENTRY_BYTES) {
           large = new LargeWrite(entry, Collections.emptyIterator(), limits);
         } else {

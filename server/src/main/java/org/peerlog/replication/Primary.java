@@ -68,9 +68,11 @@ final class Primary extends Replicator {
   /** Whether the log has skipped versions for the epoch that is about to open. */
   private boolean hasSkipped;
 
+  private Runnable onSounded = () -> {};
+
   Primary(Text peer, Store store, ReplicatorHost host, ReplicationLimits limits) {
     super(peer, CopyRole.PRIMARY, store, host, limits);
-    pipeline = new Pipeline(store, limits, this::later, codes);
+    pipeline = new Pipeline(store, limits, this::later, codes, this::canReplicasTryEntries);
     isRestored = RestoredStore.isMarked(store);
     windows = new WriteWindows(host);
     forgetting = new Forgetting(store, memory, host, this::broadcast, this::later);
@@ -137,8 +139,9 @@ final class Primary extends Replicator {
   private void compareLogs() {
     List<Reconciliation> due = reconciliations(each -> each.unjudged != null);
     due.sort(
-        Comparator.<Reconciliation>comparingLong(each -> -each.partnersEnd().version())
-            .thenComparing(each -> new RebuildCheck(this, each).hasFailed()));
+        Comparator.<Reconciliation, Boolean>comparing(
+                each -> new RebuildCheck(this, each).hasFailed())
+            .thenComparingLong(each -> -each.partnersEnd().version()));
     for (Reconciliation current : due) {
       // A checkpoint would undo the parts.
       if (hasMetEnough()
@@ -166,6 +169,23 @@ final class Primary extends Replicator {
         && any(each -> each.isPartnerStamped);
   }
 
+  /** An idle link is silent, so each is asked to repeat what it shows. */
+  @Override
+  public void soundReplicas(Runnable onceAllHaveAnswered) {
+    onSounded = onceAllHaveAnswered;
+    for (Reconciliation each : reconciliations(Reconciliation::isPaired)) {
+      each.owesSignOfLife = true;
+      send(each, new ReplicationMessage.Show(readable()));
+    }
+    endSounding();
+  }
+
+  private void endSounding() {
+    if (!any(each -> each.owesSignOfLife)) {
+      later(onSounded);
+    }
+  }
+
   @Override
   public void retire() {
     if (hasThreeCopies && isWhole() && !hasStopped()) {
@@ -176,7 +196,8 @@ final class Primary extends Replicator {
           .filter(
               each -> host.wireVersion(each.partner.node) >= ReplicationMessage.FIRST_WITH_RETIRED)
           .min(
-              Comparator.<Reconciliation, Boolean>comparing(each -> each.partner.isSuspected)
+              Comparator.<Reconciliation, Boolean>comparing(each -> each.owesSignOfLife)
+                  .thenComparing(each -> each.partner.isSuspected)
                   .thenComparingLong(each -> -each.shown))
           .ifPresent(chosen -> send(chosen, retired));
     }
@@ -253,6 +274,10 @@ final class Primary extends Replicator {
       throw new MalformedException("the replica shows version " + version + ", unasked");
     }
     current.shown = version;
+    if (current.owesSignOfLife) {
+      current.owesSignOfLife = false;
+      endSounding();
+    }
     // A replica that lacks entries which the log has dropped needs a whole checkpoint.
     long needed = version;
     for (Partner partner : partners) {
@@ -266,6 +291,12 @@ final class Primary extends Replicator {
       store.noteServed(version);
       pipeline.settle(version);
     }
+  }
+
+  private boolean canReplicasTryEntries() {
+    return following.stream()
+        .allMatch(
+            each -> host.wireVersion(each.partner.node) >= ReplicationMessage.FIRST_WITH_TRIALS);
   }
 
   private void countTakenParts() {
@@ -401,7 +432,7 @@ final class Primary extends Replicator {
     } else if (current.feed == null
         ? current.partnersEnd().equals(Position.endOf(store))
         : current.feed.hasSentAll()) {
-      if (!waitsFor(current, describeLoss(List.of(current)))) {
+      if (!givesWayTo(current)) {
         join(current);
       }
     } else if (current.feed == null) {
@@ -415,6 +446,7 @@ final class Primary extends Replicator {
         || any(each -> each.isReceiving() || each.unjudged != null)
         || (!isWhole() && !current.partnersLog.isWhole() && any(each -> each.partnersLog.isWhole()))
         || !end.equals(current.partnersEnd())
+        || (isWhole() && givesWayTo(current))
         || awaitsRollCall(current)) {
       return;
     }
@@ -455,14 +487,23 @@ final class Primary extends Replicator {
   private boolean awaitsRollCall(Reconciliation current) {
     callRoll();
     String wait = isStampedByReplica() ? null : stamping.describeWait(partnersLogs());
-    List<Reconciliation> met = isWhole() ? List.of(current) : reconciliations(_ -> true);
-    return waitsFor(current, wait == null ? describeLoss(met) : wait);
+    return waitsFor(
+        current, wait == null && !isWhole() ? describeLoss(reconciliations(_ -> true)) : wait);
   }
 
   /**
-   * Null unless these replicas' nodes or this one remember a write that the log lacks. A replica's
-   * word keeps only its own meeting waiting, so it can't stop a primary that serves.
+   * Stops serving if that replica's node remembers a lost write. Its host gains nothing by a lie,
+   * since it could as well claim another history.
    */
+  private boolean givesWayTo(Reconciliation current) {
+    boolean isLost = describeLoss(List.of(current)) != null;
+    if (isLost) {
+      doubtOwnDisk();
+    }
+    return isLost;
+  }
+
+  /** Null unless these replicas' nodes or this one remember a write that the log lacks. */
   private @Nullable String describeLoss(List<Reconciliation> met) {
     Moves moves = host.assignment().moves();
     List<Reached> notes = new ArrayList<>(List.of(memory.reached()));
@@ -607,7 +648,7 @@ final class Primary extends Replicator {
   private boolean holdsUpParts(Reconciliation current) {
     int retries = current.partner.isSuspected ? 1 : MOST_RETRIES_FOR_A_PART;
     return current.partner.quietTicks >= retries * limits.retryTicks()
-        && current.backlog.parts() > 0
+        && (current.backlog.parts() > 0 || windows.awaitsRoomTo(current.partner.node))
         && any(other -> other.phase == Phase.OPEN && other.backlog.parts() == 0);
   }
 

@@ -17,24 +17,19 @@ record RebuildCheck(Primary primary, Reconciliation with) {
 
   /** Whether the state must come as one checkpoint, and pass {@link #require}. */
   boolean isNeeded() {
-    return !isSignedFor() && (hasOwnCode() || madeLastWrite());
+    return hasOwnCode() || madeLastWrite();
   }
 
   /** Whether there is no need to fetch the state to refuse it. */
   boolean hasFailed() {
-    boolean isAnothers = !hasOwnCode() && madeLastWrite() && isPrimarySince(0);
-    return !isSignedFor() && (isAnothers || with.partner.hasSentOtherFacts);
+    return !isSignedFor() && (with.partner.hasSentOtherFacts || (madeLastWrite() && !hasOwnCode()));
   }
 
-  /**
-   * A state from before this node's writes can't be checked. It lacks the place that the node has
-   * noted, so it is served only on the owner's word.
-   */
   void require(Contents arrived) {
     boolean passes =
         Position.endOf(arrived).equals(with.partnersLog.end())
             && arrived.lastMac() == with.partnersLog.mac()
-            && (hasOwnCode() ? primary.codes.isAsWritten(arrived) : !noted().isIn(arrived));
+            && (isSignedFor() || primary.codes.isAsWritten(arrived));
     if (!passes) {
       with.partner.hasSentOtherFacts = true;
       throw new MalformedException(describeRefusal());
@@ -53,8 +48,10 @@ record RebuildCheck(Primary primary, Reconciliation with) {
             Wait.command(primary.peer.toString(), primary.host.assignment(), false, end));
   }
 
+  /** A signature counts only until the peer has gone on. */
   boolean isSignedFor() {
-    return with.partnersLog.end().place().equals(moves().present().goOnFrom());
+    return primary.memory.record().inStepAtMillis() != moves().placedAtMillis()
+        && with.partnersLog.end().place().equals(moves().present().goOnFrom());
   }
 
   boolean hasOwnCode() {
@@ -64,14 +61,9 @@ record RebuildCheck(Primary primary, Reconciliation with) {
   /** The node's own folder outlives its data, so even an emptied copy can know this. */
   private boolean madeLastWrite() {
     CopyRecord record = primary.memory.record();
-    return noted().version() > 0
+    return primary.memory.reached().place().version() > 0
         && !record.endsInOthersWrite()
-        && !with.showsLostPlacement
         && isPrimarySince(record.inStepAtMillis());
-  }
-
-  private Position noted() {
-    return primary.memory.reached().certain(moves());
   }
 
   private boolean isPrimarySince(long placedAtMillis) {

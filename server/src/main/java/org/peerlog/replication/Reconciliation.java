@@ -63,6 +63,9 @@ final class Reconciliation implements AutoCloseable {
   /** The newest version that queries see at both copies; negative until both serve. */
   long shown = -1;
 
+  /** See {@link Replicator#soundReplicas}. */
+  boolean owesSignOfLife;
+
   /** Set at the copy whose log is kept. */
   @Nullable CatchUpSender feed;
 

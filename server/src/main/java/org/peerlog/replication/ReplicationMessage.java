@@ -46,6 +46,7 @@ sealed interface ReplicationMessage {
   int FIRST_WITH_RETIRED = 18;
   int FIRST_WITH_RESTORED = 18;
   int FIRST_WITH_AGES = 18;
+  int FIRST_WITH_TRIALS = 18;
   int FIRST_WITH_PARTS_IN_CATCH_UP = 18;
 
   record Knock() implements ReplicationMessage {}

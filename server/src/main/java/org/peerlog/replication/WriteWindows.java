@@ -23,6 +23,8 @@ final class WriteWindows {
     /** Taken for a frame that has not been sent yet. */
     long readyBytes;
 
+    boolean isInLine;
+
     Link(SendWindow window) {
       this.window = window;
     }
@@ -43,13 +45,18 @@ final class WriteWindows {
     for (int node : replicas.stream().mapToInt(each -> each.partner.node).sorted().toArray()) {
       Link link = byNode.computeIfAbsent(node, _ -> new Link(host.openWindow(node)));
       if (link.readyBytes == 0) {
-        if (!link.window.tryTake(write.nextBytes())) {
+        link.isInLine = !link.window.tryTake(write.nextBytes());
+        if (link.isInLine) {
           return false;
         }
         link.readyBytes = write.nextBytes();
       }
     }
     return true;
+  }
+
+  boolean awaitsRoomTo(int node) {
+    return byNode.get(node) instanceof Link link && link.isInLine;
   }
 
   void sent(ReplicationMessage message) {

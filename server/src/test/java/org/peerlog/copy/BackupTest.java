@@ -70,7 +70,8 @@ class BackupTest {
     rack.start(1, folder.resolve("restored"));
     rack.goOn(ACME);
 
-    assertThat(rack.copy(0, ACME).write(add(7, 8)).join()).isGreaterThan(System.currentTimeMillis());
+    assertThat(rack.copy(0, ACME).write(add(7, 8)).join())
+        .isGreaterThan(System.currentTimeMillis());
     assertThat(facts(rack.copy(0, ACME), new Pin.Latest())).containsExactly(0L, 1L, 7L);
 
     rack.stop(0);

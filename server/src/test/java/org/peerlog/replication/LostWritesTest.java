@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.KnownBug;
 import org.peerlog.replication.SimulatedStore.Image;
 import org.peerlog.store.Entry;
 import org.peerlog.store.Pin;
@@ -180,13 +181,42 @@ class LostWritesTest {
   }
 
   @Test
-  void aReplicasNoteDoesNotStopAServingPrimary() {
+  void aServingPrimaryAnswersNothingWhileItsReplicaRemembersALostWrite() {
     pair.save("kept");
+    Reached right = pair.replica.reached;
     pair.replica.reached = Reached.at(new Position(1000, 7), 0);
+    pair.restart(pair.replica, pair.replica.disk());
+    assertReportsLoss("had reached version 1000");
+
+    pair.replica.reached = right;
     pair.restart(pair.replica, pair.replica.disk());
     pair.settle();
     assertThat(pair.primary.status().version()).isEqualTo(1);
-    assertThat(pair.replica.status().serving()).isFalse();
+  }
+
+  @Test
+  void aReplicasHostCouldAsWellStopThePrimaryByClaimingAnotherHistory() {
+    pair.save("kept");
+    var invented = new Entry(1, 7, new byte[] {'x'});
+    pair.restart(pair.replica, new Image(List.of(invented), 1, new byte[0]));
+    pair.settle();
+
+    assertThat(pair.primary.status().state()).isEqualTo(CopyState.CONFLICT);
+  }
+
+  @Test
+  void noneOfThreeCopiesAnswersWhileOneRemembersALostWrite() {
+    var peer = new PlacedPeer(new SplittableRandom(1), 1000, List.of(0, 1, 2));
+    assertThat(peer.heal()).isTrue();
+    peer.kill(2);
+    peer.node(2).reached = Reached.at(new Position(1000, 7), peer.node(2).reached.placedAtMillis());
+    assertThat(peer.heal()).isFalse();
+
+    for (int node : peer.placement()) {
+      CompletableFuture<Boolean> isAnswered = peer.read(node);
+      peer.pass(30);
+      assertThat(isAnswered).isCompletedWithValue(false);
+    }
   }
 
   @Test
@@ -280,6 +310,31 @@ class LostWritesTest {
       peer.deliverAll();
     }
     assertThat(peer.node(0).disk().content()).isEqualTo(real.content());
+  }
+
+  @Test
+  void anEarlierSignatureDoesNotExcuseAnAlteredWrite() {
+    pair.save("true");
+    pair.signToGoOn();
+    Entry real = pair.replica.disk().entries().getLast();
+    var forged = new Entry(real.version(), real.epoch(), new byte[] {'x'}, real.mac());
+    pair.restartBoth(Image.EMPTY, new Image(List.of(forged), 1, pair.replica.disk().metadata()));
+    pair.settle();
+
+    assertThat(pair.primary.status().reason()).contains("not those written");
+  }
+
+  @Test
+  @KnownBug(id = "B605", cause = "only the key that made a code can check it")
+  void aPrimaryWithANewKeyTakesNoWriteThatItsReplicasHostHasAltered() {
+    pair.save("true");
+    Entry real = pair.replica.disk().entries().getFirst();
+    var forged = new Entry(real.version(), real.epoch(), new byte[] {'x'}, real.mac());
+    pair.primary.secret = 7;
+    pair.restartBoth(Image.EMPTY, new Image(List.of(forged), 1, pair.replica.disk().metadata()));
+    pair.settle();
+
+    assertThat(pair.primary.status().serving()).isFalse();
   }
 
   private void assertReportsLoss(String... words) {

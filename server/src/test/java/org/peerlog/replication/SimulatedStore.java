@@ -282,6 +282,11 @@ final class SimulatedStore implements Store {
   }
 
   @Override
+  public boolean needsTrial(Entry entry) {
+    return false;
+  }
+
+  @Override
   public OptionalLong sum(FactHasher hasher) {
     return OptionalLong.of(Arrays.stream(changesOfSum(image.entries, hasher)).sum());
   }

@@ -123,8 +123,11 @@ record FactSums(Database database, Schema schema, long version, FactHasher hashe
   }
 
   long changeBy(Part part) {
+    if (!(Change.decode(part.payload(), schema.program()) instanceof Change.Facts facts)) {
+      return 0;
+    }
     long change = 0;
-    for (FactRows rows : ((Change.Facts) Change.decode(part.payload(), schema.program())).parts()) {
+    for (FactRows rows : facts.parts()) {
       int arity = schema.indexes(rows.relation()).getFirst().arity();
       ByteReader cells = rows.cells();
       for (int row = 0; row < rows.count(); row++) {

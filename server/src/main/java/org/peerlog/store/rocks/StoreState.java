@@ -362,9 +362,14 @@ final class StoreState {
 
   void appendPart(Part part) {
     Schema schema = catalog.newest();
+    Change change = Change.decode(part.payload(), schema.program());
+    if (change instanceof Change.Rules(Program tried)) {
+      database.requireRoom(DiskReserve.WRITE, catalog.bytesToBuild(tried));
+      return;
+    }
     if (part.version() != progress.lastVersion() + 1
         || (part.index() != 0 && !unfinished.isContinuedBy(part))
-        || !(Change.decode(part.payload(), schema.program()) instanceof Change.Facts facts)
+        || !(change instanceof Change.Facts facts)
         || facts.bytesToSave(schema.program()) > Write.MOST_BYTES_TO_SAVE) {
       throw new MalformedException(
           "part %d of version %d is out of place".formatted(part.index(), part.version()));

@@ -1,0 +1,22 @@
+# B1571: two machines that go back unseen use version numbers again
+
+- Status: open
+- Promises: P7, P20, P21
+- Tests: caveats/two_snapshots_use_numbers_again.py
+- Kind: answer
+- Symptom: If both of a peer's machines go back to snapshots, and no node in reach has read the later writes, the peer serves without those, and gives their numbers to new writes.
+- Workaround: After turning both machines back, and before any write, take a backup and restore it. The peer then goes on at unused numbers.
+
+## How it showed
+
+[The journal](../witnesses.md#what-cant-be-detected) admitted it at 8402eae0. It needs an ordinary fault at both copies at once.
+
+Save both machines, write, put both back, and write again. `as_of` gives a second complete answer for one version. The control, which follows the workaround, passes.
+
+## Cause
+
+Every byte that the nodes can read, and all that they hear, is as after an ordinary restart of both.
+
+## Why it is open
+
+Only a rule that also acts on every such restart could mend it. [A skip](../skipped-versions.md) at each start of both copies would. But the interface says that a version counts the peer's writes (P6), so a restart with no write must keep it, and the next write must get the next number.
