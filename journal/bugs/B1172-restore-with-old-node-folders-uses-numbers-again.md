@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P7, P20, P21
-- Tests: LostWritesTest, ReachedFileTest, caveats/restore_with_old_node_folders_uses_numbers_again.py
+- Tests: LostWritesTest, caveats/restore_with_old_node_folders_uses_numbers_again.py
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Status: open
 - Promises: P2, P4, P89
-- Tests: LostWritesTest, ForgedRebuildTest, ModelTest
+- Tests: LostWritesTest
 - Kind: loss
 - Symptom: A replica's host that edits its store is believed by a primary with a new machine or key, or whose last write was made by 0.2.0. Any other primary checks the latest facts and rules when it is rebuilt, but not earlier versions.
 - Workaround: After a new primary has been filled from another company's machine, compare the peer with your own records.
@@ -21,6 +21,6 @@ An entry's code covers its place in the log, and not its contents.
 
 In part. Another history lacks the place that the primary's node has noted, so the peer waits (B601).
 
-Each entry's code now also holds a keyed sum of the rules and facts, and a primary that made the last write [takes back only a state with that sum](../checked-rebuilds.md). That mends the case as it was found, and a host's edits inside its store, for an emptied, old, damaged or restored disk.
+Each entry's code now also holds a keyed sum of the rules and facts, and a primary that made the last write [takes back only a state with that sum](../checked-rebuilds.md). That mends the case as it was found, and a host's edits inside its store, for an emptied, old, damaged or restored disk. `ForgedRebuildTest` shows it on real stores.
 
 Two forms are left, and [that note](../checked-rebuilds.md#what-is-left) says why. A primary with another key has nothing to check with, which `LostWritesTest` shows. And the sum is of the latest version alone.
