@@ -24,7 +24,7 @@ final class SlicePlanner {
   private final NavigableSet<Value> names = new TreeSet<>();
 
   private ProductRange range = ProductRange.ALL;
-  private boolean isIndivisible;
+  private boolean hasBeenCut;
 
   SlicePlanner(MemoryAccount memory) {
     this.memory = memory;
@@ -34,9 +34,12 @@ final class SlicePlanner {
     return range;
   }
 
-  /** Whether the range can't be made smaller, so that it may use all the memory there is. */
+  /**
+   * Whether the range can't be made smaller, as far as the names seen until now show. It may then
+   * use all the memory there is.
+   */
   synchronized boolean isIndivisible() {
-    return isIndivisible;
+    return hasBeenCut && namesInRange().size() <= 1;
   }
 
   /** A slice that has been given up may still call this. */
@@ -69,7 +72,7 @@ final class SlicePlanner {
   private void take(@Nullable Value from, long count) {
     range =
         new ProductRange(from, names.stream().skip(Math.max(1, count)).findFirst().orElse(null));
-    isIndivisible = namesInRange().size() <= 1;
+    hasBeenCut = true;
   }
 
   private NavigableSet<Value> namesInRange() {

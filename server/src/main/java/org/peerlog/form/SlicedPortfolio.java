@@ -289,8 +289,11 @@ public final class SlicedPortfolio implements Queries.Admitted {
       client().waiting(peers);
     }
 
+    /** A range that seemed to have one product may have shown more before it failed. */
     private boolean isTooLarge(List<Missing> missing) {
-      return !isIndivisible && has(missing, Missing.Reason.LIMIT) && !isLate(missing);
+      return !(isIndivisible && planner.isIndivisible())
+          && has(missing, Missing.Reason.LIMIT)
+          && !isLate(missing);
     }
 
     private static boolean isLate(List<Missing> missing) {

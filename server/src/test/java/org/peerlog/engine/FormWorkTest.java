@@ -6,6 +6,7 @@ import static org.peerlog.engine.Forms.RULES;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -13,10 +14,13 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.peerlog.SmallHeap;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.form.BillShape;
 import org.peerlog.form.Findings;
@@ -80,6 +84,24 @@ class FormWorkTest {
         .forEach(
             (kind, cost) ->
                 assertThat(cost).as(kind).isLessThanOrEqualTo(20 * small.getOrDefault(kind, 0L)));
+  }
+
+  @Test
+  @Tag("long")
+  void everyFormAndShapeIsComparedInASmallHeapToo(@TempDir Path folder) throws Exception {
+    SmallHeap.assertRuns(AllComparisons.class, 48, folder);
+  }
+
+  static final class AllComparisons {
+    private AllComparisons() {}
+
+    static void main() {
+      var test = new FormWorkTest();
+      for (Object[] each : formsAndShapes().map(Arguments::get).toList()) {
+        test.tenTimesTheBillTakesAboutTenTimesTheWorkAndMemory(
+            (String) each[0], (BillShape) each[1], (boolean) each[2]);
+      }
+    }
   }
 
   static Stream<Arguments> formsAndShapes() {

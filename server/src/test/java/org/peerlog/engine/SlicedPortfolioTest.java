@@ -16,6 +16,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -76,6 +77,18 @@ class SlicedPortfolioTest {
     assertThat(run.finish().missing()).contains(new Missing("b", reason, ""));
   }
 
+  @Test
+  void productsThatTheFirstQueryNeverNamedAreStillCutIntoSlices() throws Exception {
+    var forms = new Forms(Forms.RULES + "product(p). product(q). product(r).");
+    var run =
+        new Run(forms, forms.form("portfolio"), products -> products > 1 ? Reason.LIMIT : null);
+    run.firstGivesNoRows = true;
+    assertThat(run.finish().missing()).isEmpty();
+    assertThat(run.rows)
+        .hasSize(3)
+        .containsExactlyInAnyOrderElementsOf(forms.ask("portfolio").rows());
+  }
+
   private static Forms drawn(SplittableRandom random) {
     return new Forms(
         Stream.of("a", "b", "c")
@@ -87,6 +100,7 @@ class SlicedPortfolioTest {
     final List<List<String>> rows = new ArrayList<>();
     final List<Map<String, Long>> pins = new ArrayList<>();
     final List<Map<String, Long>> versionsAtRows = new ArrayList<>();
+    boolean firstGivesNoRows;
 
     private Supplier<Verdict> soFar = () -> Verdict.EMPTY;
     private volatile boolean isEnded;
@@ -130,7 +144,10 @@ class SlicedPortfolioTest {
           answer.keyedRows = client.keyedRows();
           client.began(answer.soFar);
           forms.peers.finish(answer);
-          client.rows(answer.cells.stream().map(row -> Row.of(row.toArray(Value[]::new))).toList());
+          if (!(firstGivesNoRows && pins.isEmpty())) {
+            client.rows(
+                answer.cells.stream().map(row -> Row.of(row.toArray(Value[]::new))).toList());
+          }
           long products = answer.cells.stream().filter(row -> row.getFirst().equals(ROOT)).count();
           client.verdict(
               failure.apply((int) products) instanceof Reason reason

@@ -6,7 +6,6 @@ import io.vertx.core.Future;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
@@ -29,7 +29,6 @@ import org.peerlog.http.exchange.Refusal;
 import org.peerlog.http.format.ProofJson;
 import org.peerlog.language.Program;
 import org.peerlog.language.Query;
-import org.peerlog.language.ast.Literal;
 import org.peerlog.language.ast.Ordering;
 import org.peerlog.language.ast.Term;
 import org.peerlog.language.error.LanguageLimits;
@@ -120,7 +119,7 @@ final class Prover {
   }
 
   private Query grounds(Findings judgement, Value[] row, Found found) {
-    Verdict verdict = requireNonNull(found.verdict);
+    Verdict verdict = found.verdict;
     if (judgement.grounds(row, verdict.missing()) instanceof String text) {
       Program program = checked.program();
       String free = Form.withFreeNames(text, name -> program.relation(name) != null);
@@ -164,9 +163,10 @@ final class Prover {
   private Future<Value> proveTrue(Question question, Value[] row) {
     Query query = question.query();
     Query ground = query.filledIn(List.of(row));
-    List<Term.Variable> hidden = hiddenVariables(query);
+    List<Term.Variable> hidden = Derivation.hiddenVariables(query.columns(), query.body());
+    boolean hasChoices = !hidden.isEmpty() || new Derivation(ground).nextSearch() != null;
     // If no answer can hold their values, the proof is made the costly way.
-    if (hidden.isEmpty() || hidden.size() > LanguageLimits.ANSWER_COLUMNS) {
+    if (!hasChoices || hidden.size() > LanguageLimits.ANSWER_COLUMNS) {
       return proofOf(question.about(ground, question.asOf(), true));
     }
     // A proof of a call with free columns would prove every answer of it. So first find values for
@@ -176,8 +176,21 @@ final class Prover {
         question.about(witnesses, question.asOf(), false),
         Until.ROW,
         _ -> true,
-        (pinned, found) ->
-            proofOf(pinned.about(witnesses.filledIn(List.of(found.row)), pinned.asOf(), true)));
+        (pinned, found) -> proveBy(new Derivation(witnesses.filledIn(List.of(found.row))), pinned));
+  }
+
+  private Future<Value> proveBy(Derivation derivation, Question question) {
+    if (!(derivation.nextSearch() instanceof Query search)) {
+      return proofOf(question.about(derivation.query(), question.asOf(), true));
+    }
+    return findThen(
+        question.about(search, question.asOf(), false),
+        Until.ROW,
+        _ -> true,
+        (pinned, found) -> {
+          derivation.choose(found.row);
+          return proveBy(derivation, pinned);
+        });
   }
 
   /** Finds a row, and goes on with the question at that answer's versions, in the time left. */
@@ -191,9 +204,7 @@ final class Prover {
         .compose(
             found -> {
               Map<String, Long> versions = new HashMap<>(question.asOf());
-              if (found.verdict instanceof Verdict verdict) {
-                versions.putAll(verdict.versions());
-              }
+              versions.putAll(found.verdict.versions());
               Question pinned = question.about(question.query(), versions, false);
               return next.apply(pinned.after(Duration.ofNanos(System.nanoTime() - started)), found);
             });
@@ -214,9 +225,9 @@ final class Prover {
   }
 
   /**
-   * @param verdict null if the query was not left to run until it had one
+   * @param verdict only its versions so far, if the query was not left to run to its end
    */
-  private record Found(Value[] row, @Nullable Verdict verdict) {}
+  private record Found(Value[] row, Verdict verdict) {}
 
   /** How much of an answer must have come before anything is concluded from a row of it. */
   private enum Until {
@@ -272,6 +283,12 @@ final class Prover {
               query.start(
                   new Queries.Client() {
                     private Value @Nullable [] first;
+                    private Supplier<Verdict> soFar = () -> Verdict.EMPTY;
+
+                    @Override
+                    public void began(Supplier<Verdict> progress) {
+                      soFar = progress;
+                    }
 
                     @Override
                     public void rows(List<Row> rows) {
@@ -280,8 +297,8 @@ final class Prover {
                         first = isWanted.test(row) && first == null ? row : first;
                       }
                       if (first != null
-                          && question.wantsProof()
-                          && result.complete(new Found(first, null))) {
+                          && until == Until.ROW
+                          && result.complete(new Found(first, soFar.get()))) {
                         query.cancel();
                       }
                     }
@@ -306,16 +323,6 @@ final class Prover {
                     @Override
                     public void refused(Queries.Busy busy) {
                       result.completeExceptionally(Refusal.busy(busy.retryAfter()));
-                    }
-
-                    // The verdict would come at the deadline, and leave no time for the proof.
-                    @Override
-                    public void awaitsPeer() {
-                      if (until == Until.ROW
-                          && first != null
-                          && result.complete(new Found(first, null))) {
-                        query.cancel();
-                      }
                     }
 
                     @Override
@@ -369,18 +376,5 @@ final class Prover {
       case UNKNOWN_PEER, UNKNOWN_RELATION, NOT_STRATIFIED, EVALUATION_ERROR, VERSION_GONE ->
           Refusal.invalid(message);
     };
-  }
-
-  private static List<Term.Variable> hiddenVariables(Query query) {
-    Map<String, Term.Variable> hidden = new LinkedHashMap<>();
-    for (Literal literal : query.body()) {
-      if (literal instanceof Literal.Atom atom) {
-        atom.arguments().stream()
-            .flatMap(Term::variables)
-            .forEach(variable -> hidden.putIfAbsent(variable.name(), variable));
-      }
-    }
-    query.columns().forEach(column -> hidden.remove(column.name()));
-    return List.copyOf(hidden.values());
   }
 }

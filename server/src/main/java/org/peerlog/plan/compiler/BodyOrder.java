@@ -35,6 +35,7 @@ final class BodyOrder {
   private static final long REFERENCE_BYTES = 8;
 
   private final Scope scope;
+  private final boolean readsCallees;
   private final List<WaitingLiteral> left = new ArrayList<>();
   private final Map<String, List<WaitingLiteral>> mentions = new HashMap<>();
   private final Set<String> bound;
@@ -45,8 +46,9 @@ final class BodyOrder {
   /** The written place of the first comparison that is still to be applied. */
   private int firstGuard;
 
-  private BodyOrder(Scope scope, Remainder body, Set<String> bound) {
+  private BodyOrder(Scope scope, Remainder body, Set<String> bound, boolean readsCallees) {
     this.scope = scope;
+    this.readsCallees = readsCallees;
     this.bound = new HashSet<>(bound);
     for (Literal literal : body.literals()) {
       var waiting = new WaitingLiteral(scope, literal, left.size(), bound);
@@ -62,16 +64,20 @@ final class BodyOrder {
     }
   }
 
-  /** The order without its tries. */
+  /**
+   * The order without its tries, for {@link Generalization}. It can't ask that in turn, and so
+   * takes it that every callee would free a scan's values.
+   */
   static List<Literal> usual(Scope scope, List<Literal> body, Set<String> bound) {
-    return of(scope, new Remainder(body), bound).stream()
-        .filter(each -> each.ifItFails() == null)
-        .map(OrderedLiteral::literal)
-        .toList();
+    return new BodyOrder(scope, new Remainder(body), bound, /* readsCallees= */ false)
+        .ordered.stream()
+            .filter(each -> each.ifItFails() == null)
+            .map(OrderedLiteral::literal)
+            .toList();
   }
 
   static List<OrderedLiteral> of(Scope scope, Remainder body, Set<String> bound) {
-    return new BodyOrder(scope, body, bound).ordered;
+    return new BodyOrder(scope, body, bound, /* readsCallees= */ true).ordered;
   }
 
   private void place(WaitingLiteral next) {
@@ -232,7 +238,10 @@ final class BodyOrder {
     return first(facts, direct::contains).or(() -> first(facts, computed::contains));
   }
 
-  /** A local call that has something to go on, and would turn a scan into a lookup. */
+  /**
+   * A local call that has something to go on, and would turn a scan into a lookup. One that leaves
+   * the peer must lose nothing by going first, since the scan's values may rule out some peers.
+   */
   private Optional<WaitingLiteral> callBefore(
       Literal.Atom scan, Declaration declaration, List<WaitingLiteral> free) {
     return first(
@@ -242,7 +251,15 @@ final class BodyOrder {
                 && Scope.isLocal(call)
                 && !other.isStored
                 && IndexChoice.exists(declaration, scan, other.free::contains)
-                && hasBoundArgument(call));
+                && hasBoundArgument(call)
+                && (other.staysAtPeer || !readsCallees || freesValuesOf(scan, call)));
+  }
+
+  private boolean freesValuesOf(Literal.Atom scan, Literal.Atom call) {
+    Set<String> after = new HashSet<>(bound);
+    Variables.in(scan).forEach(after::add);
+    Fuel.spend(after.size(), 0);
+    return Generalization.freesAllGained(scope, call, bound, after);
   }
 
   /**

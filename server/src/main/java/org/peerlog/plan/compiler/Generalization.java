@@ -15,6 +15,7 @@ import org.peerlog.language.ast.Modes;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.language.ast.Rule;
 import org.peerlog.language.ast.Term;
+import org.peerlog.memory.Fuel;
 import org.peerlog.plan.Adornment;
 
 /**
@@ -55,6 +56,27 @@ final class Generalization {
           .forEach(freed::remove);
     }
     return freed;
+  }
+
+  /** Whether the callee would free every column that is bound only after some other literal. */
+  static boolean freesAllGained(
+      Scope scope, Literal.Atom call, Set<String> before, Set<String> after) {
+    if (!(scope.homeOf(call) instanceof Scope home
+        && home.own(call.relation()) instanceof Relation relation)) {
+      return false;
+    }
+    relation.rules().forEach(rule -> Fuel.spend(1L + rule.body().size(), 0));
+    var columns = new byte[relation.arity()];
+    Set<Integer> gained = new HashSet<>();
+    for (int i = 0; i < columns.length; i++) {
+      Term term = call.arguments().get(i);
+      columns[i] = Variables.areBound(term, before) ? Adornment.FIXED : Adornment.IGNORED;
+      if (columns[i] == Adornment.IGNORED && Variables.areBound(term, after)) {
+        columns[i] = Adornment.BOUND;
+        gained.add(i);
+      }
+    }
+    return of(home, relation, new Adornment(columns)).containsAll(gained);
   }
 
   /**

@@ -290,7 +290,7 @@ final class Scope {
    * Null leaves the atom to be a call, which finds out at run time what is wrong with it, if
    * anything.
    */
-  private @Nullable Scope homeOf(Literal.Atom atom) {
+  @Nullable Scope homeOf(Literal.Atom atom) {
     if (!isLocal(atom)) {
       return null;
     }

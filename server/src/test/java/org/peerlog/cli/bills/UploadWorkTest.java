@@ -8,12 +8,16 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.peerlog.SmallHeap;
 import org.peerlog.form.BillShape;
 import org.peerlog.form.BillShape.Line;
 
@@ -81,6 +85,28 @@ class UploadWorkTest extends ImportFixture {
     long small = bytesAllocated(route, shape, 1000);
     long large = bytesAllocated(route, shape, 10_000);
     assertThat(large).isBetween(small, 20 * small);
+  }
+
+  /** Both nodes share it. */
+  @Test
+  void everyRouteAndShapeIsComparedInASmallHeapToo(@TempDir Path folder) throws Exception {
+    SmallHeap.assertRuns(AllComparisons.class, 192, folder);
+  }
+
+  static final class AllComparisons {
+    private AllComparisons() {}
+
+    static void main(String[] arguments) throws Exception {
+      var test = new UploadWorkTest();
+      test.start(Path.of(arguments[0]));
+      try {
+        for (Object[] each : routesAndShapes().map(Arguments::get).toList()) {
+          test.tenTimesTheBillTakesAboutTenTimesTheWork((Route) each[0], (BillShape) each[1]);
+        }
+      } finally {
+        test.stop();
+      }
+    }
   }
 
   private long bytesAllocated(Route route, BillShape shape, int size) throws Exception {

@@ -61,6 +61,21 @@ class PlannerTest {
   }
 
   @Test
+  void aScanKeepsItsPlaceBeforeACallThatChoosesPeersByItsValues() {
+    assertThat(plan("bad(A, P) :- bom(A, P, S), failed@S(P). ?- banned(P), bad(k, P)."))
+        .contains("call bad^bb");
+  }
+
+  @Test
+  void aClosureThatWouldFreeAScansValuesGoesBeforeIt() {
+    assertThat(plan("?- banned(X), source(k, X, M)."))
+        .containsSubsequence("call source^bff", "lookup of banned by (part)");
+    assertThat(plan("r(A, C) :- bom@x(A, C, _). r(A, C) :- bom(B, C, _), r(A, B). ?- r(k, C)."))
+        .contains("lookup of bom by (assembly)")
+        .doesNotContain("r^bb");
+  }
+
+  @Test
   void localFactsAndComparisonsGoFirstAndRemoteCallsKeepTheirOrder() {
     assertThat(plan("?- second@x(C), first@y(C), C != z, bom(k, C, _)."))
         .containsSubsequence("lookup of bom", "compare", "second^b at x", "first^b at y");
