@@ -94,6 +94,16 @@ final class Comparison {
     }
   }
 
+  /**
+   * For a run that can't learn which of the {@link #newlyBought} have had a bill. A finding among
+   * them can't wait for the next run, so its bill counts as lost.
+   */
+  void addOnlyFindings(List<PortfolioRow> rows, Verdict verdict) {
+    formerAssemblies = byKey(newlyBought(rows)).keySet();
+    verdict.versions().forEach(this::addVersion);
+    addSome(rows, verdict.missing());
+  }
+
   private void addVersion(String member, long version) {
     var all = new TreeSet<>(versions.getOrDefault(member, List.of()));
     all.add(version);

@@ -83,10 +83,16 @@ public final class Monitor {
     Verdict reached = Verdicts.require(today.outcome());
     List<PortfolioRow> rows = PortfolioRow.settledIn(today);
     record = folder.keep(AuditRecord.of(peer.peer(), portfolio, today)).toString();
-    Set<List<String>> formerAssemblies =
-        new FormerBills(folder.reported().versions(), this::ask)
-            .among(comparison.newlyBought(rows));
     verdict = reached;
+    Set<List<String>> formerAssemblies;
+    try {
+      formerAssemblies =
+          new FormerBills(folder.reported().versions(), this::ask)
+              .among(comparison.newlyBought(rows));
+    } catch (IOException | Failure e) {
+      comparison.addOnlyFindings(rows, reached);
+      throw e;
+    }
     comparison.addPortfolio(rows, reached, formerAssemblies, row -> passes(row, reached));
     Answer ahead =
         ask(Query.ofForm("portfolio-expiring").with("days", withinDays).repeating(reached));

@@ -2,6 +2,7 @@ package org.peerlog.cli.monitor;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpExchange;
@@ -9,6 +10,10 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,6 +41,7 @@ import org.peerlog.cli.InProcessCluster.Result;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Verdicts;
 import org.peerlog.client.InstallFlag;
+import org.peerlog.client.PeerClient;
 import org.peerlog.client.StandardRules;
 
 /** Acme's jet has a pump, with a seal in it. Its cart has a wheel, and that seal too. */
@@ -297,6 +303,57 @@ class MonitorTest {
     monitor().expect(0);
     acmeHas(BOUGHT_PANEL);
     assertThat(monitor().expect(0).out()).contains("Resolved:\n  gasket");
+  }
+
+  @Test
+  void aFailedQuestionAboutEarlierBillsWithholdsNoFindingAndResolvesNone() throws Exception {
+    acmeHas(OWN_PANEL);
+    monitor().expect(0);
+    acmeHas(BOUGHT_PANEL);
+    certify("wheel", "2020-01-01");
+    HttpServer relay =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            0,
+            "/",
+            MonitorTest::relayAllButEarlierBills);
+    relay.start();
+    try {
+      URI address = URI.create("http://127.0.0.1:" + relay.getAddress().getPort());
+      Path mail = folder.resolve("mail");
+      var delivery = new ShellDelivery("cat > " + mail);
+      PeerClient acme = cluster.owner("acme").at(address);
+      assertThatThrownBy(() -> Monitor.run(acme, folder, 30, Duration.ofSeconds(30), delivery))
+          .isInstanceOf(Failure.class);
+      assertThat(Files.readString(mail))
+          .contains("New findings", "wheel from wheel")
+          .doesNotContain("Resolved");
+    } finally {
+      relay.stop(0);
+    }
+    assertThat(monitor().expect(0).out()).contains("still open:\n  gasket");
+  }
+
+  private static void relayAllButEarlierBills(HttpExchange exchange) throws IOException {
+    try (exchange;
+        var http = HttpClient.newHttpClient()) {
+      String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+      if (body.contains("monitored_part")) {
+        exchange.sendResponseHeaders(500, -1);
+        return;
+      }
+      URI node = cluster.owner("acme").nodes().getFirst();
+      var request =
+          HttpRequest.newBuilder(node.resolve(exchange.getRequestURI()))
+              .version(HttpClient.Version.HTTP_1_1)
+              .header("Authorization", exchange.getRequestHeaders().getFirst("Authorization"))
+              .header("Content-Type", "application/json")
+              .method(exchange.getRequestMethod(), HttpRequest.BodyPublishers.ofString(body));
+      var reply = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray()).join();
+      exchange.getResponseHeaders().put("Content-Type", reply.headers().allValues("Content-Type"));
+      exchange.sendResponseHeaders(reply.statusCode(), 0);
+      exchange.getResponseBody().write(reply.body());
+    }
   }
 
   @Test
