@@ -1,11 +1,8 @@
 # B1354: `rules upgrade` fails beside a steady feed
 
-- Status: open
+- Status: mended
 - Promises: P105
 - Tests: operations/rules_upgrade_fails_beside_a_feed.py
-- Kind: operations
-- Symptom: `peerlog rules upgrade` fails with a conflict at a peer whose facts are written many times a second.
-- Workaround: Pause the writes for a moment.
 
 ## How it showed
 
@@ -17,6 +14,7 @@ Facts are written some thirty times a second. The command gets 409 ten times, an
 
 To undo no other change of the rules, it installs only on top of the version that it read. Every write of facts ends that version too.
 
-## Why it is open
+## Fix
 
-It needs a new condition of `PUT /rules`, that the rules and not the version are as they were read. More tries would only move the threshold.
+`PUT /rules?if_rules=SHA256` replaces only that program, at any version, and the command uses it. The gate already makes a write conditional on the rules that it read.
+A primary of 0.2.0 refuses the option, so nodes are upgraded before their rules.

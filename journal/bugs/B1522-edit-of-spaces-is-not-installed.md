@@ -1,11 +1,8 @@
 # B1522: `rules install` exits with 0 and installs nothing, if only the spaces in a text were edited
 
-- Status: open
+- Status: mended
 - Promises: P95
 - Tests: audits/edit_of_spaces_is_not_installed.py
-- Kind: answer
-- Symptom: `rules install` exits with 0 and keeps the old rules, if the file differs from the standard ones only by spaces in a name, as in `EN9100` for `EN 9100`.
-- Workaround: Add a comment to the file too.
 
 ## How it showed
 
@@ -14,3 +11,7 @@ An independent test of the feeds found it at 8402eae0. A member saves its rules,
 ## Cause
 
 `RulesCommand.withoutLayout` also takes the spaces out of texts, so the file counts as the standard one, and as a request to upgrade.
+
+## Fix
+
+Only line ends, empty lines and the spaces around a line are passed over. Any other edit goes to the node.

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -15,6 +16,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -45,6 +47,8 @@ public final class PeerClient {
 
   /** Long enough for a file of any size, or for building an index over all of a peer's facts. */
   private static final Duration BULK_TIMEOUT = Duration.ofDays(1);
+
+  private static final long UNREACHED_VERSION = 999_999_999_999_999_999L;
 
   private static final String TEXT = "text/plain; charset=utf-8";
   private static final String JSON = "application/json";
@@ -213,6 +217,33 @@ public final class PeerClient {
     String condition = ifVersion.isPresent() ? "&if_version=" + ifVersion.getAsLong() : "";
     String path = "/rules?widen=" + mayWiden + condition;
     return version(copies.write(new Call("PUT", path, TEXT, text, BULK_TIMEOUT)));
+  }
+
+  /**
+   * Replaces just this program, at any version, and is refused with 409 if the peer has another.
+   */
+  @CanIgnoreReturnValue
+  public long replaceRules(String installed, String program, InstallFlag... flags)
+      throws IOException {
+    String condition = "if_rules=" + HexFormat.of().formatHex(Tokens.sha256(installed));
+    String path = "/rules" + queryOf(flags) + (flags.length == 0 ? "?" : "&") + condition;
+    var text = BodyPublishers.ofString(program);
+    return version(copies.write(new Call("PUT", path, TEXT, text, BULK_TIMEOUT)));
+  }
+
+  /**
+   * Returns once the primary has no write in doubt, such as one that got 503. It fails as a write
+   * would, but makes no version.
+   */
+  public void awaitEarlierWrites() throws IOException {
+    try {
+      // A conflict is told only of an acknowledged version.
+      write(new Changes().ifVersion(UNREACHED_VERSION));
+    } catch (RefusedException e) {
+      if (e.status() != HttpURLConnection.HTTP_CONFLICT) {
+        throw e;
+      }
+    }
   }
 
   /**

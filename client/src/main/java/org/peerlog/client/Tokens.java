@@ -86,7 +86,7 @@ public final class Tokens {
     return HexFormat.of().formatHex(hash(token)).substring(0, ID_DIGITS);
   }
 
-  private static byte[] sha256(String text) {
+  static byte[] sha256(String text) {
     return DIGEST.get().digest(text.getBytes(UTF_8));
   }
 

@@ -1,10 +1,11 @@
 package org.peerlog.cli.data;
 
 import static java.net.HttpURLConnection.HTTP_CONFLICT;
+import static java.util.function.Predicate.not;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.OptionalLong;
+import java.util.List;
 import java.util.stream.Stream;
 import org.peerlog.cli.input.Source;
 import org.peerlog.cli.input.Target;
@@ -85,7 +86,7 @@ public final class RulesCommand {
     Source program = readValid(file);
     if (target.isGiven()) {
       PeerClient peer = target.connect();
-      if (isUpgrade(file, program, flags, peer)) {
+      if (isUpgrade(program, flags, peer)) {
         new Source(UPGRADED, plannedAt(peer).text())
             .send(text -> peer.checkRules(text, InstallFlag.WIDEN));
       } else {
@@ -119,7 +120,7 @@ public final class RulesCommand {
       throws IOException {
     Source program = readValid(file);
     PeerClient peer = target.connect();
-    if (!afresh && isUpgrade(file, program, flags, peer)) {
+    if (!afresh && isUpgrade(program, flags, peer)) {
       upgrade(peer);
       return;
     }
@@ -175,8 +176,13 @@ public final class RulesCommand {
     return program;
   }
 
-  private static String withoutLayout(String program) {
-    return program.replaceAll("[\\s\\uFEFF]", "");
+  private static List<String> linesOf(String program) {
+    return program
+        .replace("\uFEFF", "")
+        .lines()
+        .map(String::strip)
+        .filter(not(String::isEmpty))
+        .toList();
   }
 
   /**
@@ -185,32 +191,28 @@ public final class RulesCommand {
    * @throws Failure if there is nothing to upgrade, so that the file may as well have had the
    *     peer's own statements deleted from it
    */
-  private static boolean isUpgrade(Path file, Source program, InstallFlags flags, PeerClient peer)
+  private static boolean isUpgrade(Source program, InstallFlags flags, PeerClient peer)
       throws IOException {
-    if (flags.discard
-        || !withoutLayout(program.text()).equals(withoutLayout(StandardRules.text()))) {
+    if (flags.discard || !linesOf(program.text()).equals(linesOf(StandardRules.text()))) {
       return false;
     }
     var installed = new ProgramText(peer.rules());
     if (!installed.isBuiltOnStandardRules()) {
       return false;
     }
-    if (!file.toString().equals("-")
-        && new StandardUpgrade(installed.source()).isCurrent()
+    if (new StandardUpgrade(installed.source()).isCurrent()
         && !installed.saysTheSameAs(new ProgramText(StandardRules.text()))) {
       throw Failure.badInput(
           "%s has the newest standard rules already, and %s lacks its own rules or exports; to drop those, add --discard-own-rules. Nothing was changed"
-              .formatted(peer.peer(), file));
+              .formatted(peer.peer(), program.name()));
     }
     return true;
   }
 
-  /**
-   * It installs on top of the version that it read, or it might undo another change of the rules.
-   */
+  /** It replaces only the rules that it read, or it might undo another change of them. */
   private static void upgrade(PeerClient peer) throws IOException {
     for (int tries = 1; ; tries++) {
-      var read = OptionalLong.of(peer.status().version());
+      peer.awaitEarlierWrites();
       StandardUpgrade upgrade = plannedAt(peer);
       if (upgrade.isCurrent()) {
         Screen.say(
@@ -221,7 +223,8 @@ public final class RulesCommand {
       try {
         // Only relations that the release adds are newly exported: StandardUpgrade checks that.
         long version =
-            new Source(UPGRADED, upgrade.text()).send(text -> peer.installRules(text, read, true));
+            new Source(UPGRADED, upgrade.text())
+                .send(text -> peer.replaceRules(upgrade.installedText(), text, InstallFlag.WIDEN));
         Screen.say(
             "Installed the newest standard rules at %s, now at version %d. Its own rules and exports stay."
                 .formatted(peer.peer(), version));

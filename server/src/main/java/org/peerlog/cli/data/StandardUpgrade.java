@@ -41,6 +41,10 @@ final class StandardUpgrade {
     baseRules = Program.parse(base.source());
   }
 
+  String installedText() {
+    return installed.source();
+  }
+
   boolean isCurrent() {
     return base.saysTheSameAs(newest);
   }

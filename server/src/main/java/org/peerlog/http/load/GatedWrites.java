@@ -1,5 +1,7 @@
 package org.peerlog.http.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.vertx.core.Future;
 import java.util.Arrays;
@@ -10,12 +12,14 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.feed.Identifiers;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.FairSemaphore;
 import org.peerlog.http.exchange.Json;
 import org.peerlog.language.Program;
+import org.peerlog.store.ConflictException;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.StaleException;
 import org.peerlog.store.Write;
@@ -23,6 +27,7 @@ import org.peerlog.store.entry.Preparer;
 import org.peerlog.store.load.Comparison;
 import org.peerlog.store.load.Section;
 import org.peerlog.store.load.Staging;
+import org.peerlog.trust.Keys;
 import org.peerlog.value.Value;
 
 /** Takes the writes that arrive whole, of single facts or of rules, through a {@link Load}. */
@@ -88,11 +93,12 @@ public final class GatedWrites {
    * Gives the reply.
    *
    * @param parsed the rules of that write
+   * @param ifRules the SHA-256 of the only program that it may replace; null for any
    */
   public Future<ObjectNode> install(
-      Call call, Write.Rules write, Program parsed, LoadOptions options) {
-    if (!write.afresh() && StandardTables.underlie(parsed)) {
-      return run(call, options, new Install(write, parsed), _ -> {});
+      Call call, Write.Rules write, Program parsed, @Nullable String ifRules, LoadOptions options) {
+    if (ifRules != null || (!write.afresh() && StandardTables.underlie(parsed))) {
+      return run(call, options, new Install(write, parsed, ifRules), _ -> {});
     }
     return options.isDryRun()
         ? Future.succeededFuture(Json.object())
@@ -101,9 +107,16 @@ public final class GatedWrites {
             .map(version -> Json.object().put("version", version));
   }
 
-  private record Install(Write.Rules write, Program parsed) implements Merge {
+  private record Install(Write.Rules write, Program parsed, @Nullable String ifRules)
+      implements Merge {
     @Override
     public void merge(LoadRequest request, Staging attempt, Snapshot before) {
+      if (ifRules != null
+          && !ifRules.equals(Keys.sha256(before.program().source().getBytes(UTF_8)))) {
+        throw new ConflictException(
+            "the rules have changed since you read them; read them again",
+            Load.await(request.call().copy().acknowledgedVersion()));
+      }
       Preparer.rehearse(write, before);
     }
 

@@ -16,10 +16,14 @@ import org.peerlog.store.Write;
 
 /** The query string of {@code PUT /rules}, and of its dry run. */
 record InstallOptions(
-    OptionalLong ifVersion, boolean afresh, InstallGuard guard, Set<Check> skipped) {
+    OptionalLong ifVersion,
+    @Nullable String ifRules,
+    boolean afresh,
+    InstallGuard guard,
+    Set<Check> skipped) {
   private static final Pattern OPTION =
       Pattern.compile(
-          "if_version=[0-9]{1,18}|afresh=true|skip_check=[a-z,]{1,200}|"
+          "if_version=[0-9]{1,18}|if_rules=[0-9a-f]{64}|afresh=true|skip_check=[a-z,]{1,200}|"
               + "(widen|discard_own_rules)=(true|false)");
 
   /** A misspelt condition must not turn into a write with none. */
@@ -29,14 +33,16 @@ record InstallOptions(
       String[] sides = option.split("=", 2);
       if (!OPTION.matcher(option).matches()
           || given.put(sides[0], sides[1]) != null
-          || (given.containsKey("if_version") && given.containsKey("afresh"))) {
+          || ((given.containsKey("if_version") || given.containsKey("if_rules"))
+              && given.containsKey("afresh"))) {
         throw Refusal.invalid(
-            "give either a version, as in ?if_version=7, or ?afresh=true; and widen=true,"
+            "give either ?if_version=7 or ?if_rules=SHA256, or else ?afresh=true; and widen=true,"
                 + " discard_own_rules=true or skip_check=NAME if you wish");
       }
     }
     return new InstallOptions(
         Stream.ofNullable(given.get("if_version")).mapToLong(Long::parseLong).findAny(),
+        given.get("if_rules"),
         given.containsKey("afresh"),
         new InstallGuard(
             "true".equals(given.get("widen")), "true".equals(given.get("discard_own_rules"))),

@@ -81,6 +81,7 @@ public final class RulesRoutes {
                                 call,
                                 options.write(source),
                                 parsed,
+                                options.ifRules(),
                                 options.forGate(/* isDryRun= */ true))
                             .compose(
                                 judged ->

@@ -38,6 +38,7 @@ public final class WriteRoutes {
                             call,
                             options.write(rules),
                             parsed,
+                            options.ifRules(),
                             options.forGate(/* isDryRun= */ false)))
                 .compose(saved -> reply(call, saved)));
   }
