@@ -1,10 +1,8 @@
 # B1528: a component whose supplier is `null` passes as the member's own
 
-- Status: open
+- Status: mended
 - Promises: P178
 - Tests: audits/null_supplier_is_ours.py
-- Kind: false-pass
-- Symptom: An imported component whose supplier is JSON's `null` is taken for your own without a word, and your site certificate passes it.
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the feeds found it at 8402eae0. It is B607 with the blank
 ## Cause
 
 `CycloneDxDocument.component` tests `hasNonNull`, so a null counts as a field that is left out. `SpdxBill.checkIsRead` lets a null through as well.
+
+## Fix
+
+In both formats, a null is a blank name, and not a field that is left out.

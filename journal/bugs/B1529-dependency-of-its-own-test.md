@@ -1,10 +1,8 @@
 # B1529: an SPDX package is left out if it is a test dependency of its own test
 
-- Status: open
+- Status: mended
 - Promises: P173
 - Tests: audits/dependency_of_its_own_test.py
-- Kind: false-pass
-- Symptom: An SPDX package that nothing links is left out without a word, if it is a `TEST_DEPENDENCY_OF` the test that is `TEST_OF` it.
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the feeds found it at 8402eae0. It is B1215 and B1324 wit
 ## Cause
 
 `SpdxBill.add` makes PIN a tool, though it serves only its own test, and `SpdxLinks.finish` keeps no subject that is a tool itself.
+
+## Fix
+
+A package is left out only if links tie it to something that is shipped. Tools that serve only each other stay in the bill, however their links are written.

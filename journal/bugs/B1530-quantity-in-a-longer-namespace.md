@@ -1,10 +1,8 @@
 # B1530: an imported quantity counts as 1 if its property has two colons
 
-- Status: open
+- Status: mended
 - Promises: P75, P173
 - Tests: audits/quantity_in_a_longer_namespace.py
-- Kind: answer
-- Symptom: An import takes 1 for a quantity under a property such as `acme:erp:quantity`, without a word, so totals are wrong.
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the feeds found it at 8402eae0. PIN has `acme:erp:quantit
 ## Cause
 
 `CycloneDxDocument.QUANTITIES` allows one prefix, while a unit's property may have any number.
+
+## Fix
+
+Any prefix is allowed, unless one of its inner names is for a stock, an order, a pack, a lot or a price.

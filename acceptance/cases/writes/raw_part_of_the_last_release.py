@@ -5,14 +5,17 @@ from _writes import Member, main, need, site
 
 
 def case(acme: Member, trigger: bool) -> bool:
-    """DOOR does not pass, since no source says what is in GEARBOX."""
+    """Once the revision is saved, DOOR does not pass, since no source says what is in GEARBOX."""
     acme.given(site_certificate=[site("acme")])
     if trigger:  # The rows that an import by 0.2.0 leaves.
         line = ["DOOR", "GEARBOX", "acme", 1]
         rows = {"part": [["DOOR"], ["GEARBOX"]], "raw": [["GEARBOX"]], "bom": [line], "imported": [[*line, "DOOR"]]}
         acme.nodes.write("acme", add=rows)
-    for empty in (None,) if trigger else ("GEARBOX", None):
-        need(imports(acme, product("DOOR", part("GEARBOX", "acme"), empty=empty)), "an import was refused")
+    else:
+        need(imports(acme, product("DOOR", part("GEARBOX", "acme"), empty="GEARBOX")), "an import was refused")
+    revision = product("DOOR", part("GEARBOX", "acme"))
+    if not imports(acme, revision):
+        need(trigger and imports(acme, revision, "--force"), "an import was refused")
     return not acme.passes("DOOR")
 
 

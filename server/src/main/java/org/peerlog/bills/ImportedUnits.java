@@ -13,7 +13,7 @@ import org.peerlog.value.Value;
 
 /**
  * The units of an import's lines. A line has the unit that its document gives. If that gives none,
- * a line that is stored already keeps its own, and a new one counts pieces.
+ * it counts pieces, unless another source gives the line a unit.
  */
 final class ImportedUnits {
   private static final int UNIT = 3;
@@ -23,6 +23,7 @@ final class ImportedUnits {
   private final StoredFacts stored;
   private final Map<Line, String> stated = new HashMap<>();
   private final List<Line> overruled = new ArrayList<>();
+  private final List<Line> losingTheirUnits = new ArrayList<>();
 
   ImportedUnits(Import request, NewBills given, LineChanges lines, StoredFacts stored) {
     this.given = given;
@@ -57,6 +58,9 @@ final class ImportedUnits {
         .filter(line -> !hasNone || stated.containsKey(line))
         .forEach(line -> update(line, edits));
     remarks.object("Another source gave these lines in another unit: %s.", overruled);
+    remarks.object(
+        "These lines have a unit that no document gives any more, and would count pieces: %s.",
+        losingTheirUnits);
   }
 
   private void update(Line line, Edits edits) {
@@ -65,12 +69,15 @@ final class ImportedUnits {
     List<Value[]> before =
         isStored ? stored.rows(UNITS, Arrays.copyOf(row, UNIT)).toList() : List.of();
     String earlier = before.isEmpty() ? "" : UnitNames.canonical(before.getLast()[UNIT].toString());
-    String unit = stated.getOrDefault(line, earlier);
+    String unit =
+        stated.getOrDefault(line, earlier.isEmpty() || given.isOnlyOurs(line) ? "" : earlier);
     if (unit.equals(earlier)) {
       before.forEach(kept -> edits.add(UNITS, kept));
       return;
     }
-    if (isStored && !given.products().contains(line.assembly()) && !given.isOnlyOurs(line)) {
+    if (!stated.containsKey(line)) {
+      losingTheirUnits.add(line);
+    } else if (isStored && !given.products().contains(line.assembly()) && !given.isOnlyOurs(line)) {
       overruled.add(line);
     }
     if (!unit.isEmpty()) {

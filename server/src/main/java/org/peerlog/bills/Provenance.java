@@ -20,7 +20,8 @@ import org.peerlog.value.Value;
  *   <li>{@code (number, "", statement, 0, product)}: what a document says that no line shows.
  *   <li>{@code (number, "", "was bought from S", 0, "")}: whose bill it is, after an import has
  *       dropped the line that said so.
- *   <li>{@code (number, "", mark, 0, "")}: {@link #HAS_STATEMENTS} or {@link #RAW_IN_DOUBT}.
+ *   <li>{@code (number, "", mark, 0, "")}: {@link #HAS_STATEMENTS}, {@link #RAW_IN_DOUBT} or {@link
+ *       #RAW_BY_FILES}.
  * </ul>
  *
  * <p>Under rules that do not declare the relation, every row counts as the files'.
@@ -42,6 +43,9 @@ public final class Provenance {
 
   /** Marks a row of {@code raw} that a document without that mark, or the files, may have given. */
   public static final String RAW_IN_DOUBT = "is raw by an unknown source";
+
+  /** Marks a row of {@code raw} that would be in doubt, if the files had not given it since. */
+  public static final String RAW_BY_FILES = "is raw by the files";
 
   /** One row. Its line has no part if it is not about a line. */
   public record Entry(Line line, String source) {
@@ -132,6 +136,10 @@ public final class Provenance {
   /** The products whose documents make a statement about a number. */
   public Stream<String> whoSays(String number, String statement) {
     return entries(Value.of(number), NO_PART, Value.of(statement)).map(Entry::source);
+  }
+
+  public boolean hasMark(String number, String mark) {
+    return whoSays(number, mark).findAny().isPresent();
   }
 
   /** The non-members from which a number was bought, in lines that imports have dropped since. */

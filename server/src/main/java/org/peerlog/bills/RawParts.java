@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import static org.peerlog.bills.Provenance.EMPTY;
 import static org.peerlog.bills.Provenance.FILES;
 import static org.peerlog.bills.Provenance.HAS_STATEMENTS;
+import static org.peerlog.bills.Provenance.RAW_BY_FILES;
 import static org.peerlog.bills.Provenance.RAW_IN_DOUBT;
 
 import java.util.ArrayList;
@@ -33,6 +34,10 @@ final class RawParts {
   private final Edits edits;
   private final Set<String> entering = new ChargedNames();
   private final Set<String> leaving = new ChargedNames();
+
+  /** The raw parts of these products' earlier documents, if their statements were not recorded. */
+  private final Set<String> unrecorded = new ChargedNames();
+
   private final List<String> contradicted = new ArrayList<>();
   private final List<String> withoutKnownSource = new ArrayList<>();
 
@@ -48,6 +53,14 @@ final class RawParts {
   void update(Import request, Remarks remarks) {
     Set<String> incomplete =
         request.parts().filter(Part::isIncomplete).map(Part::id).collect(toSet());
+    given.products().stream()
+        .filter(product -> !provenance.hasMark(product, HAS_STATEMENTS))
+        .flatMap(provenance::entriesOfDocument)
+        .filter(entry -> entry.isOfALine() && given.isOwn(entry.line()))
+        .map(entry -> entry.line().part())
+        .filter(id -> stored.lists(RAW, id) && provenance.isFromFiles(RAW, id))
+        .filter(id -> !provenance.hasMark(id, RAW_BY_FILES))
+        .forEach(unrecorded::add);
     given.own().forEach(id -> update(id, incomplete.contains(id)));
     Stream<String> calledEmpty =
         given.products().stream()
@@ -60,9 +73,11 @@ final class RawParts {
         .filter(
             id ->
                 !provenance.isFromFiles(RAW, id)
-                    || provenance.whoSays(id, EMPTY).findAny().isPresent())
+                    || provenance.hasMark(id, EMPTY)
+                    || mayBeFromADocument(id))
         .collect(toCollection(ChargedNames::new))
         .forEach(id -> update(id, /* isIncomplete= */ false));
+    unrecorded.forEach(id -> provenance.set(id, RAW_IN_DOUBT, FILES, !leaving.contains(id)));
     given.products().forEach(id -> provenance.set(id, HAS_STATEMENTS, FILES, true));
 
     remarks.object(
@@ -70,8 +85,9 @@ final class RawParts {
             + " calls them raw: %s. They would leave raw.",
         contradicted);
     remarks.object(
-        "No document calls these parts empty any more, and nothing records whether your files call"
-            + " them raw: %s. If they do, load those rows again. Otherwise they would leave raw.",
+        "No document is known to call these parts empty, and nothing records whether your files"
+            + " call them raw: %s. If either does, load those rows or import that document again."
+            + " Otherwise they would leave raw.",
         withoutKnownSource.stream().map(id -> given.own().contains(id) ? id : remarks.quote(id)));
     remarks.note(
         "These go into raw, since the document states that they contain nothing: %s.", entering);
@@ -89,7 +105,7 @@ final class RawParts {
     boolean hasBill = lines.hasBillAfter(id);
     Set<String> callers = hasBill ? Set.of() : callersAfter(id);
     boolean mayBeFromFiles = wasRaw && provenance.isFromFiles(RAW, id);
-    boolean isInDoubt = mayBeFromFiles && mayBeFromADocument(id, callers);
+    boolean isInDoubt = mayBeFromFiles && mayBeFromADocument(id);
     boolean isRaw =
         wasRaw
             ? !callers.isEmpty() || (mayBeFromFiles && !isInDoubt) || isLeftOver(id)
@@ -120,21 +136,8 @@ final class RawParts {
     }
   }
 
-  /** Whether a document that calls a raw part empty had it before its statements were recorded. */
-  private boolean mayBeFromADocument(String id, Set<String> callers) {
-    Set<String> unrecorded =
-        callers.stream().filter(product -> !hasMark(product, HAS_STATEMENTS)).collect(toSet());
-    return hasMark(id, RAW_IN_DOUBT)
-        || (!unrecorded.isEmpty()
-            && stored
-                .usesOf(id)
-                .filter(given::isOwn)
-                .flatMap(line -> provenance.sourcesOf(line).stream())
-                .anyMatch(unrecorded::contains));
-  }
-
-  private boolean hasMark(String number, String mark) {
-    return provenance.whoSays(number, mark).findAny().isPresent();
+  private boolean mayBeFromADocument(String id) {
+    return unrecorded.contains(id) || provenance.hasMark(id, RAW_IN_DOUBT);
   }
 
   /** The products whose documents call a part empty, once the import is saved. */

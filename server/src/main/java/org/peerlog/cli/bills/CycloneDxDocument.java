@@ -40,7 +40,8 @@ final class CycloneDxDocument {
   private static final List<Pattern> QUANTITIES =
       List.of(
           Pattern.compile("(?i)cdx:device:quantity"),
-          Pattern.compile("(?i)([^:]*:)?(quantity|qty)"));
+          Pattern.compile(
+              "(?i)(?!.*:(stock|inventory|order|pack(age)?|lot|batch|price):)(.*:)?(quantity|qty)"));
 
   /** The unit in {@code erp:weight:unit} is not that of the quantity. */
   private static final Pattern OTHER_MEASURE =
@@ -252,7 +253,7 @@ final class CycloneDxDocument {
         reference,
         company,
         publisher(node),
-        company == null && (node.hasNonNull("manufacturer") || node.hasNonNull("supplier")),
+        company == null && (node.has("manufacturer") || node.has("supplier")),
         list(node, "externalReferences").anyMatch(link -> "bom".equals(text(link, "type"))),
         quantity(node),
         unit(node),

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.bills.Document.Completeness;
 import org.peerlog.cli.bills.Document.Component;
@@ -194,6 +195,9 @@ final class SpdxBill {
     for (JsonNode each : json.path("packages")) {
       if (each instanceof ObjectNode part) {
         part.remove(OTHER_FIELDS).forEachEntry(this::checkIsRead);
+        Stream.of("originator", "supplier")
+            .filter(role -> part.path(role).isNull())
+            .forEach(role -> part.put(role, SpdxLinks.UNKNOWN));
       }
     }
     for (String list : List.of("files", "snippets")) {

@@ -85,6 +85,7 @@ final class SpdxLinks {
     Set<String> others = new LinkedHashSet<>(contents.keySet());
     others.removeAll(notShipped);
     others.add(product);
+    others.addAll(servingOnlyEachOther(notShipped, others));
     notShipped.removeAll(reach(others, contents, _ -> true));
     others.removeAll(reach(packages, contents, _ -> true));
     others.forEach(looseFile -> add(contents, product, looseFile));
@@ -93,6 +94,19 @@ final class SpdxLinks {
     contents.forEach((user, all) -> all.forEach(element -> add(users, element, user)));
     relevant = reach(users.keySet().stream().filter(id -> !isFile(id)).toList(), users, _ -> true);
     return notShipped;
+  }
+
+  /** Those of the suspected tools that no links tie to anything that is shipped. */
+  private Set<String> servingOnlyEachOther(Set<String> suspects, Set<String> shipped) {
+    Map<String, List<String>> needs = new HashMap<>();
+    contents.forEach((user, all) -> all.forEach(element -> add(needs, user, element)));
+    tools.forEach((tool, subjects) -> subjects.forEach(subject -> add(needs, subject, tool)));
+    Set<String> first = new LinkedHashSet<>(needs.keySet());
+    first.removeAll(suspects);
+    first.addAll(shipped);
+    Set<String> rest = new LinkedHashSet<>(suspects);
+    rest.removeAll(reach(first, needs, _ -> true));
+    return rest;
   }
 
   /** The packages that go into one, directly or through files alone, and perhaps UNKNOWN. */

@@ -47,6 +47,9 @@ final class ImportedListings {
 
   void merge() {
     LISTS.forEach(this::recordGiven);
+    if (upload.given(RAW).next()) {
+      markRawPartsOfUnrecordedDocuments();
+    }
     mergeRemoved(PART, /* documentsCount= */ true);
     mergeRemoved(OUTSIDE, /* documentsCount= */ true);
     if (upload.relations().contains(PRODUCT)) {
@@ -69,6 +72,30 @@ final class ImportedListings {
     for (RowCursor given = upload.given(list); recorded.hasNext() && given.next(); ) {
       if (recorded.has(given.sortKey(1))) {
         forgetSource(list, numberAt(given));
+      }
+    }
+  }
+
+  private void markRawPartsOfUnrecordedDocuments() {
+    RowSorter parts = upload.newSorter();
+    String source = Provenance.FILES;
+    boolean isRecorded = true;
+    for (RowCursor entries = upload.snapshotBefore().all(Provenance.RELATION); entries.next(); ) {
+      Entry entry = provenance.entry(entries.row());
+      if (entry.isOfADocument() && entry.isOfALine()) {
+        if (!entry.source().equals(source)) {
+          source = entry.source();
+          isRecorded = provenance.hasMark(source, Provenance.HAS_STATEMENTS);
+        }
+        if (!isRecorded) {
+          parts.add(new Value[] {entries.row()[1]}, null);
+        }
+      }
+    }
+    var given = new KeyGroups(upload.given(RAW));
+    for (RowCursor part = parts.sorted(); part.next(); ) {
+      if (given.has(part.sortKey(1))) {
+        provenance.set(numberAt(part), Provenance.RAW_BY_FILES, Provenance.FILES, true);
       }
     }
   }
@@ -133,6 +160,7 @@ final class ImportedListings {
     provenance.retract(number, list);
     if (list.equals(RAW)) {
       provenance.retract(number, Provenance.RAW_IN_DOUBT);
+      provenance.retract(number, Provenance.RAW_BY_FILES);
     }
   }
 

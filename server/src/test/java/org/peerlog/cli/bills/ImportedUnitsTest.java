@@ -66,6 +66,27 @@ class ImportedUnitsTest extends ImportFixture {
   }
 
   @Test
+  void aUnitDoesNotOutliveItsDocumentsWordInSilence() throws IOException {
+    imports(product("A", rivets(5, "g")));
+    Json revision = product("A", part("RIVET").from("Rivet Co").times(5));
+    assertThat(refuses(revision)).contains("would count pieces", "--force");
+    imports(revision, "--force");
+    assertThat(rows("bom_unit")).isEmpty();
+    imports(revision);
+  }
+
+  @Test
+  void aDocumentWithNoUnitLeavesTheOneThatFilesGive() throws IOException {
+    Json document = product("A", part("RIVET").from("Rivet Co").times(5));
+    imports(document);
+    Path bill = write("assembly,part,supplier,quantity,unit\nA,RIVET,rivet-co,5,g\n");
+    cluster.run("acme", "sync", "--force", "--into", "bom", bill).expect(0);
+    imports(document);
+    imports(document);
+    assertThat(rows("bom_unit")).containsOnly("A RIVET rivet-co g");
+  }
+
+  @Test
   void aToolsQuantityIsReadWithItsUnitAndNotWithThatOfAWeight() throws IOException {
     Json rivets = part("RIVET").from("Rivet Co").property("erp:weight:unit", "kg");
     imports(product("A", rivets.property("erp:quantity", "250").property("erp:uom", "g")));

@@ -68,6 +68,24 @@ class SourcesTest extends ImportFixture {
     assertThat(rows("raw")).containsOnly("GEARBOX");
   }
 
+  @Test
+  void aRawPartOfUnknownSourceIsInDoubtAtItsDocumentsFirstImport() throws IOException {
+    importWithoutStatements();
+    Json naming = product("DOOR", part("GEARBOX"));
+    assertThat(refuses(naming)).contains("call them raw: GEARBOX");
+    acme.load(sync("raw GEARBOX"));
+    imports(naming);
+    imports(naming);
+    assertThat(rows("raw")).containsOnly("GEARBOX");
+  }
+
+  @Test
+  void aRawPartOfUnknownSourceStaysInDoubtAfterItsDocumentDropsIt() throws IOException {
+    importWithoutStatements();
+    imports(product("DOOR", pin()));
+    assertThat(refuses(product("WING", part("GEARBOX")))).contains("call them raw: GEARBOX");
+  }
+
   /** Leaves the rows that release 0.2.0 does. */
   private void importWithoutStatements() throws IOException {
     add(
