@@ -18,7 +18,7 @@ In a file of one column of texts, any title reads as a row.
 | A key for the title's length | A new setting; `skip` can already name the line. |
 | **Judge by the lines around it** | Taken. An empty line below it, the relation's name, or a phrase among single words, makes a title. So does a line that is unlike the rows and stands where no sorting would put it. |
 
-A row can still be taken for a title if someone types an empty line below it, or if it alone is a phrase, such as `Acme Tool Works` above `Timken` and `Wurth`. The report then quotes it.
+A row can still be taken for a title if someone types an empty line below it, or, in a list where that can pass nothing, if it alone is a phrase, such as `Acme Tool Works` above `Timken` and `Wurth`. The report then quotes it.
 
 ## Unread columns
 

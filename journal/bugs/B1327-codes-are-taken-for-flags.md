@@ -1,10 +1,8 @@
 # B1327: a column of revisions or countries is taken for one of flags
 
-- Status: open
+- Status: mended
 - Promises: P154, P155
-- Tests: writes/codes_are_taken_for_flags.py
-- Kind: operations
-- Symptom: A file of certificates is refused if an extra column has both `N` and `Y`, `0` and `1`, or `NO` and `SI` among its codes.
+- Tests: writes/codes_are_taken_for_flags.py, DoubtfulLinesTest
 
 ## How it showed
 
@@ -17,3 +15,7 @@ The mend of B1123 refuses a yes beside a no, whatever else the column holds.
 ## A fix that was undone
 
 Marks of one or two characters were taken for codes beside two other codes as short. That let a certificate marked `N` count ([B1486](B1486-flag-beside-two-other-codes.md)), which is worse than a refusal.
+
+## Fix
+
+Marks are codes only under a name that says so: a country, a plant, a revision or a version. A name that this list lacks costs a refusal, and never a pass.

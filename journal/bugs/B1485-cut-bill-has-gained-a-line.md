@@ -1,10 +1,8 @@
 # B1485: a file that breaks off inside a bill is taken, if that bill has gained a line
 
-- Status: open
+- Status: mended
 - Promises: P210, P158
-- Tests: audits/cut_bill_has_gained_a_line.py
-- Kind: false-pass
-- Symptom: An export that breaks off in mid-line makes a failing product pass, if that bill has gained as many lines as the cut takes.
+- Tests: audits/cut_bill_has_gained_a_line.py, SyncCommandTest
 
 ## How it showed
 
@@ -13,3 +11,8 @@ An independent test of the feeds found it at 68a74ac1. DOOR gains one line, and 
 ## Cause
 
 The mend of B610, `ShortBillCheck.refuseBrokenOffBills`, compares how many lines the bill has, and not whether one goes.
+
+## Fix
+
+The check asks whether any line of that bill goes, whatever is added. A line whose quantity alone changes has not gone.
+A program that never ends its last line is now also refused on a night when it replaces a part in that last bill. [B1590](B1590-new-lines-hide-a-large-cut.md) is the same mistake in the guard on large losses.

@@ -1,10 +1,8 @@
 # B1521: a revocation of a member's part is taken, if it is under the buyer's number
 
-- Status: open
+- Status: mended
 - Promises: P160, P168
 - Tests: audits/revocation_of_a_renumbered_members_part.py
-- Kind: false-pass
-- Symptom: A buyer's revocation of a member's part is saved without a word and ends nothing, if the table of parts gives that part its maker's number.
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the feeds found it at 8402eae0. The table is that of feed
 ## Cause
 
 `CrossReference.ownNumber` keeps the buyer's number, while the bill has the maker's. So `RevocationCheck.isOnlyAMembers` sees no purchase, and the revocation ends the cover of a number that no audit reaches.
+
+## Fix
+
+See [B1520](B1520-line-inside-a-renumbered-members-part.md).

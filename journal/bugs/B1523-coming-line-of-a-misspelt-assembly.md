@@ -1,10 +1,8 @@
 # B1523: a later day's line is taken though its assembly is misspelt
 
-- Status: open
+- Status: mended
 - Promises: P147, P160, P166
 - Tests: audits/coming_line_of_a_misspelt_assembly.py
-- Kind: false-pass
-- Symptom: A line for a later day under a misspelt assembly is saved, and then neither `expiring` nor an audit of that day tells of it.
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the feeds found it at 8402eae0. A line puts an uncertifie
 ## Cause
 
 `AssemblyCheck` and `BoughtPartCheck` read only `bom`, and not `coming_line`.
+
+## Fix
+
+Both checks judge the new rows of `coming_line` too. An assembly that is not in use yet is refused only if it looks like a known one, and no coming line uses it.

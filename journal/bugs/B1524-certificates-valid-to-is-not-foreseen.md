@@ -1,10 +1,8 @@
 # B1524: `expiring` and the monitor miss a certificate whose `valid_to` is near
 
-- Status: open
+- Status: mended
 - Promises: P74, P147, P166, P186
-- Tests: audits/certificates_valid_to_is_not_foreseen.py
-- Kind: false-pass
-- Symptom: A certificate whose mapped `valid_to` comes before its `expires` gets no warning, and still counts after that day until the next sync.
+- Tests: audits/certificates_valid_to_is_not_foreseen.py, DoubtfulLinesTest
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the feeds found it at 8402eae0. A certificate expires in 
 ## Cause
 
 `Validity` uses the day only to choose today's lines, and the row is stored with the later `expires`. By the code, site certificates and waivers fare alike.
+
+## Fix
+
+A certificate, site certificate or waiver is stored with the earlier of its own last day and its line's. If that column is not mapped, and its day is the earlier, the file is refused.

@@ -1,10 +1,8 @@
 # B1526: a certificate counts after its `Date of termination`
 
-- Status: open
+- Status: mended
 - Promises: P155, P157
-- Tests: audits/date_of_termination_is_ignored.py
-- Kind: false-pass
-- Symptom: A certificate counts though its line has a past `Date of termination` or `Date voided`, or the remark `Certification suspended`.
+- Tests: audits/date_of_termination_is_ignored.py, DoubtfulLinesTest
 
 ## How it showed
 
@@ -14,3 +12,8 @@ A dry run also takes a past day under `Date voided`, `Expired on`, `Lapsed on` a
 ## Cause
 
 `UnreadColumns.END_OF_A_GRANT` and `StateWords.ENDED` list phrases, and not the words in them.
+
+## Fix
+
+`StateWords` has one list of the words that end a row. Beside a certificate or a waiver, they count wherever they stand in a column's name, or in a field that is no name or description.
+A state in a word that the list lacks is still only named as ignored: a past day or a remark can't be told by its value.

@@ -1,10 +1,8 @@
 # B1527: under `repeated = one`, a stored line swallows one in another unit
 
-- Status: open
+- Status: mended
 - Promises: P75, P167, P169
 - Tests: audits/stored_line_takes_a_second_unit.py
-- Kind: answer
-- Symptom: Under `repeated = one`, lines of 1 kg and of 1 piece of a part are taken as one if either is stored already, and the part gets a total.
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the feeds found it at 8402eae0. DOOR has 1 kg of GLUE. Th
 ## Cause
 
 Since the mend of B920, the reader no longer compares units. `UnitCheck.stated` sees a count of pieces beside a unit only in a line that is new, and `RepeatedLines` excuses every repeat under `one`.
+
+## Fix
+
+`RepeatedLines` takes two lines for one only if their units agree. It reads the upload alone, so what is stored makes no difference.

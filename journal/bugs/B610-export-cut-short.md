@@ -4,7 +4,7 @@
 - Promises: P210, P158
 - Tests: caveats/export_cut_short.py
 - Kind: false-pass
-- Symptom: An export that was cut short by under ten lines, or under a tenth, makes a failing product pass, if the cut is at the end of a line or the file is not grouped by assembly.
+- Symptom: An export that was cut short by under ten lines, or under a tenth, makes a failing product pass, if the cut is at the end of a line, or takes only lines that stood apart from the rest of their bills.
 
 ## How it showed
 
@@ -21,7 +21,9 @@ RemovalGuard.java:13 starts at 100 rows and a tenth. I6 allows that, so the fix 
 `ShortBillCheck` refuses a sync or `PUT` that takes ten lines or more, and over a tenth, out of bills that stay in use (`SlipGateTest`). It also refuses a file that ends with no line break inside a bill that would lose lines, however few (`SyncCommandTest`, `SourcesTest`).
 In an indented bill, that is every assembly above the last line. The bills that a cut takes whole are findings anyway.
 
-Some programs never end their last line. Their files are refused only on a night when that last bill gets shorter, and a line break lets them pass. To refuse them for a loss in any bill would hit every deletion.
+If what is left of a flat file is not grouped by assembly, any bill could have gone on, so none may lose a line.
+
+Some programs never end their last line. Their grouped files are refused only on a night when that last bill loses a line, and a line break lets them pass. To refuse them for a loss in any bill would hit every deletion.
 
 ## Why the rest can't be mended
 

@@ -48,10 +48,16 @@ public final class Identifiers {
             .distinct()
             .collect(Collectors.joining("|", "(Mrz|", ")"));
 
+    /**
+     * In English and German. A Turkish month needs its full stop, since {@code Ara-10} is a part.
+     */
+    private static final String CAPITALIZED =
+        "Jan|Feb|M[aä]r|Mrz|Apr|Ma[yi]|Ju[nl]|Aug|Sep|O[ck]t|Nov|De[cz]";
+
     private static final Pattern FORM =
         Pattern.compile(
-            "\\d\\d?(-|\\. ?|/)%s\\.?([- ./]\\d\\d)?|(?=\\p{Lu}\\p{L}{2,5}\\W|\\p{L}{3,6}\\.-)%s\\.?[- ./]\\d\\d"
-                .formatted(MONTH, MONTH));
+            "\\d\\d?(-|\\. ?|/)%s\\.?([- ./]\\d\\d)?|(?=\\p{Lu}\\p{L}{2,5}\\.|\\p{L}{3,6}\\.-|%s)%s\\.?[- ./]\\d\\d"
+                .formatted(MONTH, CAPITALIZED, MONTH));
   }
 
   private Identifiers() {}

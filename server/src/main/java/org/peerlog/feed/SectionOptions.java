@@ -21,5 +21,14 @@ public final class SectionOptions {
    */
   public static final String ENDS_INSIDE = "ends_inside";
 
+  /** Beside {@link #ENDS_INSIDE}: the file has levels, so it could go on in no other bill. */
+  public static final String INDENTED = "indented";
+
+  /**
+   * Numbers that the file's bills or revocations have kept, each followed by one under which that
+   * part may be bought, with tabs between them all. Its section has no rows.
+   */
+  public static final String RENUMBERED = "renumbered";
+
   private SectionOptions() {}
 }

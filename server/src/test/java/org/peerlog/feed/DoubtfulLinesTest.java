@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -64,6 +65,28 @@ class DoubtfulLinesTest {
           certificate | '' | Holds is | CERT,Holds~A,ROW,Y~B,ROW,N~C,ROW,NA~D,ROW,P
           bom | '' | closed on a later one | BILL,"Name~A,P,acme,1,2"~A,Q,acme,1,q
           product | '' | closed on a later one | id, name~A, "big~B, 2"
+          product | '' | looks like a row | AFT CARGO DOOR~id~WING
+          product | '' | looks like a row | AFT CARGO DOOR~MAIN WING BOX~id
+          product | '' | looks like a row | Tail,~id,name~Wing,right~Flap,upper
+          certificate | '' | Blocked is | CERT,Blocked~A,ROW,X~B,ROW,X
+          certificate | '' | Blocked is | CERT,Blocked~A,ROW,1
+          certificate | '' | SPERR is | CERT,SPERR~A,ROW,X
+          certificate | '' | Freigabe is | CERT,Freigabe~A,ROW,Nein
+          certificate | '' | Not valid is | CERT,Not valid~A,ROW,X
+          certificate | '' | Rescinded on is | CERT,Rescinded on~A,ROW,2025-01-01
+          certificate | '' | Widerrufen am is | CERT,Widerrufen am~A,ROW,2025-01-01
+          certificate | '' | dateRejected is | CERT,dateRejected~A,ROW,2025-01-01
+          certificate | '' | Remarks is | CERT,Remarks~A,ROW,Approval was suspended in May
+          certificate | '' | Under revision is | CERT,Under revision~A,ROW,Y~B,ROW,N~C,ROW,P
+          certificate | '' | Result is | CERT,Result~A,ROW,OK~B,ROW,NOK~C,ROW,
+          certificate | '' | may not be valid today | CERT,Ausgestellt am~A,ROW,2027-01-05
+          bom | '' | may not be valid today | BILL,Effectivity~A,P,acme,1,001-050
+          certificate | '' | Date of termination is | CERT,Date of termination~A,ROW,2025-01-01
+          certificate | '' | Ended on is | CERT,Ended on~A,ROW,2025-01-01
+          certificate | '' | Remarks is | CERT,Remarks~A,ROW,Cancelled at client request
+          raw | '' | Rejected on is | part,Rejected on~A,2025-01-01
+          certificate | '' | may not be valid today | CERT,Issue Date UTC~A,ROW,12/25/2098
+          certificate | '' | may end before its last day | CERT,Valid to~A,ROW,2027-02-01
           """)
   void aFileWithTwoReadingsIsRefused(String relation, String keys, String cause, String text)
       throws IOException {
@@ -94,11 +117,32 @@ class DoubtfulLinesTest {
           outside | '' | 1 | supplier,Address~Tapeco,"1 Main St~Springfield, IL"
           part | '' | 1 | id,"Item~name"~A,Bolt
           part | '' | 1 | Report:,Item master~Date:,2027-01-05~id,Name~A,Bolt
+          product | '' | 2 | Exported on 5 January~id~DOOR~WING
+          product | '' | 0 | Exported on 5 January~id
+          part | '' | 2 | Exported on 5 January~id~PIN~WING
+          certificate | '' | 3 | CERT,Country,Rev.,Plant~A,ROW,NO,N,1~B,ROW,SI,Y,0~C,ROW,DE,A,1
+          certificate | '' | 1 | CERT,Valid,Is approved,Blocked,Copies~A,ROW,X,Yes,No,1
+          certificate | skip.SPERR = Y | 1 | CERT,SPERR~A,ROW,Y~B,ROW,N
+          certificate | '' | 3 | CERT,Remarks~A,ROW,OK~B,ROW,copy on file~C,ROW,
+          certificate | '' | 1 | CERT,Next audit,Review due,Printed~A,ROW,2028-01-01,2028-01-01,2027-01-04
+          certificate | '' | 1 | CERT,issued,Wiedervorlage~A,ROW,2026-01-01,2028-01-01
+          bom | '' | 1 | BILL,Effectivity~A,P,acme,1,ALL
+          certificate | '' | 1 | CERT,Description,Remarks~A,ROW,Suspended clip,Renewal pending
+          certificate | '' | 1 | CERT,Order,Valid to~A,ROW,20450101,2099-01-01
+          raw | '' | 1 | part,Blocked stock,Purchased~A,12,X
           """)
   void anOrdinaryFileGivesItsRows(String relation, String keys, int count, String text)
       throws IOException {
     assertThat(read(relation, keys, text)).as("%s", feed.mistakes().first()).isTrue();
     assertThat(rows).isEqualTo(count);
+  }
+
+  @Test
+  void aFinalControlZEndsTheFile() throws IOException {
+    assertThat(read("bom", "", "BILL~A,P,acme,1~\32")).isTrue();
+    assertThat(read("bom", "", "BILL~A,P,acme,1\32")).isTrue();
+    assertThat(rows).isEqualTo(2);
+    assertThat(read("bom", "", "BILL~A,P,acme,1~\32~A,Q,acme,1~")).isFalse();
   }
 
   private boolean read(String relation, String keys, String text) throws IOException {

@@ -24,6 +24,9 @@ class IdentifiersTest {
         "HIN\tGE|control character inside",
         "3-Oct|into a date",
         "Sep-27|into a date",
+        "Okt-27|into a date",
+        "Ara.10|into a date",
+        "10-Ara|into a date",
         "'#N/A'|formula or error",
         "=\"00417\"|formula or error"
       })
@@ -32,7 +35,8 @@ class IdentifiersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"00417", "O ring", "1E10", "#10-32", "Mar-5000", "GEHÄUSE", "C++", "螺钉"})
+  @ValueSource(
+      strings = {"00417", "O ring", "1E10", "#10-32", "Mar-5000", "Ara-10", "GEHÄUSE", "C++", "螺钉"})
   void anOrdinaryNameHasNoProblem(String name) {
     assertThat(Identifiers.problem(Value.of(name))).isNull();
   }

@@ -1,5 +1,6 @@
 package org.peerlog.feed.csv;
 
+import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.feed.Spelling;
 import org.peerlog.language.ast.Declaration.Column;
@@ -158,6 +160,13 @@ final class CrossReference {
       unrenamed.add(part);
       refuseTwoNames(part);
     }
+  }
+
+  /** The numbers that the table gives a part, if it is stored under none of them. */
+  Stream<Value> otherNumbers(Value part, Value stored) {
+    return stored.equals(part)
+        ? parts.getOrDefault(part, List.of()).stream().map(Source::number).filter(not(part::equals))
+        : Stream.empty();
   }
 
   private void refuseTwoNames(Value part) {

@@ -32,6 +32,7 @@ import org.peerlog.memory.Fuel;
  */
 final class CsvFile implements Closeable {
   private static final int MOST_TITLE_ROWS = 50;
+  private static final int MOST_SORTED_COLUMNS = 30;
   private static final int MOST_ROW_BYTES = 256 << 10;
 
   /** What a field takes beside its bytes. */
@@ -78,7 +79,7 @@ final class CsvFile implements Closeable {
     this.layout = layout;
     this.in = input.openAsUtf8(layout.encoding());
     this.separator = separator;
-    this.scanner = new CsvScanner(in, separator, /* allowsBareQuotes= */ true);
+    this.scanner = new CsvScanner(in, separator, /* isLenient= */ true);
   }
 
   /**
@@ -388,7 +389,13 @@ final class CsvFile implements Closeable {
                 .anyMatch(
                     place ->
                         !isBlank(field(place)) && Arrays.equals(field(place), again.field(place)));
-        lines.add(new Title.Line(again.line(), again.text(keyPlace), again.filled(), sharesAValue));
+        List<String> starts =
+            IntStream.range(0, Math.min(namedWidth(), MOST_SORTED_COLUMNS))
+                .mapToObj(place -> "%.20s".formatted(again.text(place)))
+                .toList();
+        lines.add(
+            new Title.Line(
+                again.line(), again.text(keyPlace), starts, again.filled(), sharesAValue));
       }
     }
     return new Title(line(), lines, headerLine);

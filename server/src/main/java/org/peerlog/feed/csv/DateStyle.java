@@ -106,6 +106,9 @@ final class DateStyle {
   }
 
   private static @Nullable Date parse(DateTimeFormatter format, String field) {
+    if (format.parseUnresolved(field, new ParsePosition(0)) == null) {
+      return null; // Without the cost of an exception, since most unread fields are no days.
+    }
     var end = new ParsePosition(0);
     try {
       LocalDate day = LocalDate.from(format.parse(field, end));

@@ -36,6 +36,9 @@ final class RowReader {
       "a quote on this line is closed on a later one, so the rows between them would be lost;"
           + " double the quote and put its field in quotes, or take the line breaks out of it";
 
+  /** The lists in which a row too few passes nothing. */
+  private static final Set<String> SAFE_TO_LOSE = Set.of("part", "raw", "outside", "standard");
+
   private final String relation;
   private final Layout layout;
   private final List<Column> columns;
@@ -155,7 +158,9 @@ final class RowReader {
     return switch (likeness) {
       case NO_ROW -> title.isSetOff();
       case BAD_ROW -> title.isSetOff() || (isSparse && !title.resemblesTheRows());
-      case TEXTS -> title.isSetOff() || (isSparse && title.isEvident(relation));
+      case TEXTS ->
+          title.isSetOff()
+              || (isSparse && title.isEvident(relation, SAFE_TO_LOSE.contains(relation)));
       case ROW -> false;
     };
   }
@@ -191,6 +196,11 @@ final class RowReader {
     return filters.stream().anyMatch(filter -> filter.leavesOut(csv.value(filter.place)))
         ? null
         : validity.firstDayFrom(day);
+  }
+
+  /** See {@link Validity#endWithItsLine}. */
+  void endWithItsLine(Value[] row) {
+    validity.endWithItsLine(row);
   }
 
   boolean lacksLineEnd() {

@@ -12,4 +12,9 @@ record Sheet(Input input, String relation, List<Column> columns, Layout layout) 
         && names.containsAll(List.of("part", "quantity"))
         && !names.contains(Layout.UNIT);
   }
+
+  /** Whether its rows are certificates or waivers. */
+  boolean hasApprovals() {
+    return List.of("certificate", "site_certificate", "waiver").contains(relation);
+  }
 }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.client.StandardRules;
@@ -54,6 +55,8 @@ final class SheetReader {
 
   /** By depth, the assemblies whose bills the next line could continue. */
   private final NavigableMap<Integer, Value> unfinished = new TreeMap<>();
+
+  private final Set<String> renumbered = new TreeSet<>();
 
   private boolean hasProductLine;
   private BigDecimal productsBase = BigDecimal.ONE;
@@ -99,6 +102,7 @@ final class SheetReader {
       bills.endFile();
     }
     sink.flush();
+    sink.sendRenumbered(renumbered);
     if (reader.lacksLineEnd() && sheet.relation().equals("bom")) {
       for (Value number : unfinished.values()) {
         sink.endInside(number);
@@ -150,8 +154,18 @@ final class SheetReader {
 
   private Value assemblyNumber(Value written) {
     Value number = tables.number(written);
-    tables.storedUnder(written, number);
+    storedUnder(written, number);
     return number;
+  }
+
+  private void storedUnder(Value written, Value number) {
+    if (tables.hasParts()) {
+      tables.storedUnder(written, number);
+      for (Value other : tables.otherNumbers(written, number).toList()) {
+        String pair = number + "\t" + other;
+        Fuel.spend(0, renumbered.add(pair) ? ALIAS_BYTES + 2L * pair.length() : 0);
+      }
+    }
   }
 
   private void readIndented(IndentedBills bills, ComingLines coming) throws IOException {
@@ -258,6 +272,7 @@ final class SheetReader {
     for (int i = 0; i < row.length; i++) {
       row[i] = orFallback(given, i);
     }
+    reader.endWithItsLine(row);
     if (supplier >= 0) {
       row[supplier] = tables.supplier(row[supplier]);
     }
@@ -266,7 +281,7 @@ final class SheetReader {
       row[part] =
           supplier >= 0 ? tables.numberAt(row[supplier], written) : tables.ownNumber(written);
       if (sheet.relation().equals("revoked")) {
-        tables.storedUnder(written, row[part]);
+        storedUnder(written, row[part]);
       } else if (sheet.layout().repeated().equals("one") && tables.hasAliases(row[part])) {
         checkAlias(row, written);
       }

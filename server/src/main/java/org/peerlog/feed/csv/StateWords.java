@@ -8,22 +8,48 @@ final class StateWords {
   static final Predicate<String> YES = words("yes|y|x|true|1|ja|wahr|oui|vrai|s[ií]|[✓✔]");
   static final Predicate<String> NO = words("no|n|false|0|nein|falsch|non|faux");
   static final Predicate<String> NOTHING = words("|-|n/a");
-  static final Predicate<String> IN_FORCE =
-      words(
-          "valid|active|current|certified|released|approved|issued|ok|in"
-              + " ?force|g.ltig|aktiv|valide|vigente");
 
-  /** The first words say so even in a remark. The others may also describe a part. */
+  private static final String GOOD =
+      "valid|active|current|certified|released|approved|issued|ok|in"
+          + " ?force|g.ltig|aktiv|valide|vigente";
+
+  /** These say that a row has ended, wherever they stand. */
+  private static final String REVOKED =
+      "withdrawn|revoked|rescinded|widerrufen|entzogen|zur.ckgezogen|r.voqu.e?|revoca[dt][oa]";
+
+  /** These may also describe a part. */
+  private static final String STOPPED =
+      "suspended|expired|lapsed|voided|terminated|cancell?ed|ended|inactive|invalid|rejected|b?locked|on"
+          + " hold|(not|non|no longer|nicht) ("
+          + GOOD
+          + ")|ung.ltig|inaktiv|abgelaufen|ausgesetzt|gesperrt|suspend(u|id[oa])|annul.";
+
+  /** These may also be said of a renewal, or of an earlier certificate. */
+  private static final String SET_ASIDE =
+      "void|deleted|obsolete|superseded|replaced|draft|pending|retir(.|ad[oa])";
+
+  static final Predicate<String> IN_FORCE = words(GOOD);
+  static final Predicate<String> MENTIONS_FORCE = mentioning(GOOD);
+  static final Predicate<String> MENTIONS_AN_END = mentioning(REVOKED + "|" + STOPPED);
+
+  /** Whatever the column is about. */
   static final Predicate<String> ENDED =
-      words(
-          ".*\\b(withdrawn|revoked|rescinded|widerrufen|entzogen|zur.ckgezogen|r.voqu.e?|revoca[dt][oa])\\b.*|((temporarily|currently|provisionally|cert(ificate)?|approval)"
-              + " )?(suspended|expired|lapsed|void(ed)?|terminated|cancell?ed|deleted|obsolete|inactive|invalid|superseded|replaced|rejected|draft|pending|on"
-              + " hold|not (valid|active|approved|certified)"
-              + "|ung.ltig|inaktiv|abgelaufen|ausgesetzt|gesperrt|retir(.|ad[oa])|suspend(u|id[oa])|annul.)("
-              + " (on|by|since|until|from|as of|after|following|due|because|pending|awaiting)"
-              + " .*|(\\s*[(:;]| \\p{Pd} ).*|\\P{L}*)");
+      mentioning(REVOKED)
+          .or(
+              words(
+                  "((temporarily|currently|provisionally|cert(ificate)?|approval) )?("
+                      + STOPPED
+                      + "|"
+                      + SET_ASIDE
+                      + ")( (on|by|since|until|from|as"
+                      + " of|after|following|due|because|pending|awaiting) .*|(\\s*[(:;]| \\p{Pd}"
+                      + " ).*|\\P{L}*)"));
 
   private StateWords() {}
+
+  static Predicate<String> mentioning(String pattern) {
+    return Pattern.compile("(?isU)\\b(" + pattern + ")\\b").asPredicate();
+  }
 
   static Predicate<String> words(String pattern) {
     return Pattern.compile("(?isU)" + pattern).asMatchPredicate();

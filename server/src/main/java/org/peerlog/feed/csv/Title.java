@@ -2,6 +2,7 @@ package org.peerlog.feed.csv;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -19,10 +20,11 @@ final class Title {
    * One of the file's first lines.
    *
    * @param key its field in the first column that is read
+   * @param starts how its first fields begin, since the file may be sorted by any of them
    * @param filled how many of its fields have something in them
    * @param sharesAValue whether one of its fields is the same as in the line that is judged
    */
-  record Line(int number, String key, int filled, boolean sharesAValue) {
+  record Line(int number, String key, List<String> starts, int filled, boolean sharesAValue) {
     int words() {
       return key.split("\\s+", -1).length;
     }
@@ -71,14 +73,26 @@ final class Title {
    * For a file of texts alone, where any line would read as a row. A title names its relation,
    * calls itself a list, or is a phrase among single words. Failing that, it must be unlike the
    * rows, and stand where no sorting would have put it.
+   *
+   * @param isLossSafe whether a lost row could only add findings. If not, a phrase too must stand
+   *     so, whichever column the file were sorted by
    */
-  boolean isEvident(String relation) {
+  boolean isEvident(String relation, boolean isLossSafe) {
+    if (aloneMentions(relation) || aloneMentions("list")) {
+      return true;
+    }
     boolean isPhrase =
         line.words() >= WORDS_OF_A_PHRASE && rows.stream().allMatch(row -> row.words() == 1);
-    return aloneMentions(relation)
-        || aloneMentions("list")
-        || isPhrase
-        || (isUnlikeTheRows() && !isSorted(from));
+    return (isPhrase || (isUnlikeTheRows() && !isSortedBy(Line::key)))
+        && (isLossSafe || !isSortedByAnyColumn());
+  }
+
+  /** Any two lines are in some order, so it takes three. */
+  private boolean isSortedByAnyColumn() {
+    return from.size() > 2
+        && (isSortedBy(Line::key)
+            || IntStream.range(0, line.starts.size())
+                .anyMatch(place -> isSortedBy(each -> each.starts.get(place))));
   }
 
   private boolean aloneMentions(String name) {
@@ -101,12 +115,10 @@ final class Title {
     return IntStream.range(1, lines.size()).map(i -> lines.get(i).number - lines.get(i - 1).number);
   }
 
-  private static boolean isSorted(List<Line> lines) {
+  private boolean isSortedBy(Function<Line, String> column) {
+    List<String> fields = from.stream().map(column).toList();
     return Stream.of(Comparator.<String>naturalOrder(), String.CASE_INSENSITIVE_ORDER)
         .flatMap(order -> Stream.of(order, order.reversed()))
-        .anyMatch(
-            order ->
-                IntStream.range(1, lines.size())
-                    .allMatch(i -> order.compare(lines.get(i - 1).key, lines.get(i).key) <= 0));
+        .anyMatch(order -> fields.stream().sorted(order).toList().equals(fields));
   }
 }

@@ -2,10 +2,13 @@ package org.peerlog.feed.csv;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.feed.SectionOptions;
 import org.peerlog.memory.Fuel;
@@ -19,6 +22,7 @@ import org.peerlog.value.Value;
 final class UnitSections {
   private static final int MOST_BYTES = 8 << 20;
   private static final int LINE_BYTES = 240;
+  private static final int OPTION_CHARACTERS = 4_000;
 
   private record Line(int number, Value[] row) {}
 
@@ -78,7 +82,23 @@ final class UnitSections {
   void endInside(Value assembly) throws IOException {
     Map<String, String> all = new HashMap<>(options);
     all.put(SectionOptions.ENDS_INSIDE, assembly.toString());
+    if (sheet.layout().isIndented()) {
+      all.put(SectionOptions.INDENTED, "true");
+    }
     var _ = start(all);
+  }
+
+  /** See {@link SectionOptions#RENUMBERED}. */
+  void sendRenumbered(Collection<String> pairs) throws IOException {
+    var some = new StringJoiner("\t");
+    for (Iterator<String> rest = pairs.iterator(); rest.hasNext(); ) {
+      if (some.add(rest.next()).length() > OPTION_CHARACTERS || !rest.hasNext()) {
+        Map<String, String> all = new HashMap<>(options);
+        all.put(SectionOptions.RENUMBERED, some.toString());
+        var _ = start(all);
+        some = new StringJoiner("\t");
+      }
+    }
   }
 
   private RowSink start(Map<String, String> all) throws IOException {

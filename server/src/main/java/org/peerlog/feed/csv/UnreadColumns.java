@@ -2,9 +2,12 @@ package org.peerlog.feed.csv;
 
 import static org.peerlog.feed.csv.StateWords.ENDED;
 import static org.peerlog.feed.csv.StateWords.IN_FORCE;
+import static org.peerlog.feed.csv.StateWords.MENTIONS_AN_END;
+import static org.peerlog.feed.csv.StateWords.MENTIONS_FORCE;
 import static org.peerlog.feed.csv.StateWords.NO;
 import static org.peerlog.feed.csv.StateWords.NOTHING;
 import static org.peerlog.feed.csv.StateWords.YES;
+import static org.peerlog.feed.csv.StateWords.mentioning;
 import static org.peerlog.feed.csv.StateWords.words;
 
 import java.util.ArrayList;
@@ -33,8 +36,26 @@ final class UnreadColumns {
           ".*(status|state|active|valid|standing)(code|flag|id|text|name|desc.*|ind.*|yn)?|(is)?current");
   private static final Predicate<String> END =
       words(".*(revo[kc]|withdraw|suspen|cancel|delet|obsolete|inactive|invalid|superseded).*");
+
+  /** For a name whose words run together. */
   private static final Predicate<String> END_OF_A_GRANT =
-      END.or(words(".*terminat(ed|ionda).*|void(ed.*|date)?|(is)?(expired|lapsed)"));
+      END.or(
+          words(
+              ".*(terminated|terminationda|date(of)?termination|voided).*|void(date)?|(is)?(expired|lapsed|b?locked)(on)?"));
+
+  private static final Predicate<String> NEGATED = mentioning("not|non|never|nicht");
+  private static final Predicate<String> LIKE_A_DAY = words(".*\\d[-./ ]\\w+[-./ ]\\d.*|\\d{8}");
+
+  /** Under these names, {@code N}, {@code NO} and {@code 0} are codes and not flags. */
+  private static final Predicate<String> CODES =
+      words(
+          "(part|item|drawing|doc(ument)?|cert(ificate)?|issuing|issuer|supplier)?"
+              + "(rev(ision)?|version|country(oforigin)?|land|plant|werk)(code|id|no|number|level)?");
+
+  private static final Predicate<String> REMARKS =
+      words(".*(remark|comment|note|bemerkung)(s|en)?");
+  private static final Predicate<String> DESCRIPTION =
+      mentioning("name|desc|description|designation|title|scope|bezeichnung|benennung");
   private static final Predicate<String> BASE = words("per|(bom)?base(quantity|qty)|basismenge");
   private static final Predicate<String> ONE = words("|1([.,]0{1,2}|[.,]0{4,})?");
   private static final Map<String, Predicate<String>> OTHER_NAMES =
@@ -56,25 +77,56 @@ final class UnreadColumns {
   private static final class Marks {
     private final int place;
     private final Set<Mark> seen = EnumSet.noneOf(Mark.class);
+    private final boolean areCodes;
+    private final boolean areRemarks;
+    private final boolean mayAllBeWithdrawn;
     private int firstUnmarkedLine;
     private String firstUnmarked = "";
+    private int firstFlagLine;
+    private String firstFlag = "";
 
-    Marks(int place) {
+    /** How many more fields say that their rows are in force than do not. */
+    private long majority;
+
+    /**
+     * @param mayAllBeWithdrawn whether nothing says which of a flag's values is the good one
+     */
+    Marks(int place, String name, boolean mayAllBeWithdrawn) {
       this.place = place;
+      this.areCodes = CODES.test(name);
+      this.areRemarks = REMARKS.test(name);
+      this.mayAllBeWithdrawn = mayAllBeWithdrawn;
     }
 
     void add(int line, String field) {
       Mark mark = Mark.of(field);
+      if (areCodes && (mark == Mark.SET || mark == Mark.UNSET)) {
+        mark = Mark.OTHER;
+      }
       seen.add(mark);
+      majority += mark == Mark.STATE_IN_FORCE ? 1 : -1;
+      if (firstFlagLine == 0 && (mark == Mark.UNSET || (mark == Mark.SET && !field.equals("1")))) {
+        firstFlagLine = line;
+        firstFlag = field;
+      }
       if (firstUnmarkedLine == 0 && mark != Mark.SET && mark != Mark.STATE_IN_FORCE) {
         firstUnmarkedLine = line;
         firstUnmarked = field;
       }
     }
 
+    /** A flag that is the same in every row may withdraw them all. */
+    boolean areUnexplainedFlags() {
+      return mayAllBeWithdrawn
+          && firstFlagLine > 0
+          && !seen.contains(Mark.OTHER)
+          && !seen.contains(Mark.NUMBER);
+    }
+
     /** Among other numbers, 0 and 1 are no flags. */
     boolean setRowsApart() {
       if (seen.contains(Mark.STATE_IN_FORCE)
+          && (!areRemarks || majority >= 0 || seen.contains(Mark.UNSET))
           && Stream.of(Mark.UNSET, Mark.ZERO, Mark.NUMBER, Mark.OTHER).anyMatch(seen::contains)) {
         return true;
       }
@@ -131,8 +183,12 @@ final class UnreadColumns {
       watches.add(new Watch(place, ONE, _ -> "columns.per = \"%s\"".formatted(column)));
       return true;
     }
-    if ((grants ? END_OF_A_GRANT : END).test(name)) {
-      watches.add(new Watch(place, NO.or(NOTHING), skip));
+    String words = ColumnNames.words(column);
+    boolean namesAnEnd = grants && MENTIONS_AN_END.test(words);
+    boolean namesForce = MENTIONS_FORCE.test(words) && !namesAnEnd;
+    if ((grants ? END_OF_A_GRANT : END).test(name) || (namesAnEnd && sheet.hasApprovals())) {
+      boolean isInverted = NEGATED.test(words) && !MENTIONS_FORCE.test(words);
+      watches.add(new Watch(place, (isInverted ? YES : NO).or(NOTHING), skip));
       return true;
     }
     boolean isState = STATE.test(name);
@@ -140,11 +196,17 @@ final class UnreadColumns {
       String only = "only { \"%s\" = [...] }".formatted(column);
       watches.add(new Watch(place, IN_FORCE.or(YES).or(String::isEmpty), _ -> only));
     } else if (isState || grants) {
-      boolean isFlag = isState || IN_FORCE.test(name);
+      boolean isFlag = isState || IN_FORCE.test(name) || (namesForce && sheet.hasApprovals());
       watches.add(new Watch(place, (isFlag ? ENDED.or(NO) : ENDED).negate(), skip));
     }
+    if (namesAnEnd) { // In a list of parts, it may be a stock that is blocked.
+      watches.add(new Watch(place, YES.or(LIKE_A_DAY).negate(), skip));
+    } else if (sheet.hasApprovals() && !DESCRIPTION.test(words)) {
+      watches.add(new Watch(place, MENTIONS_AN_END.negate(), skip));
+    }
     if (grants) {
-      marks.add(new Marks(place));
+      marks.add(
+          new Marks(place, name, sheet.hasApprovals() && !hasSkips && !isState && !namesForce));
     }
     return isState;
   }
@@ -183,13 +245,17 @@ final class UnreadColumns {
   void checkMarks() {
     for (Marks each : marks) {
       if (each.setRowsApart()) {
-        String only = "only { \"%s\" = [...] }".formatted(csv.nameOf(each.place));
-        throw new BadFileException(
-            sheet.input().name(),
-            each.firstUnmarkedLine,
-            doubt(each.place, each.firstUnmarked, only));
+        throw doubtOfMark(each.place, each.firstUnmarkedLine, each.firstUnmarked);
+      }
+      if (each.areUnexplainedFlags()) {
+        throw doubtOfMark(each.place, each.firstFlagLine, each.firstFlag);
       }
     }
+  }
+
+  private BadFileException doubtOfMark(int place, int line, String field) {
+    String only = "only { \"%s\" = [...] }".formatted(csv.nameOf(place));
+    return new BadFileException(sheet.input().name(), line, doubt(place, field, only));
   }
 
   private String doubt(int place, String field, String use) {

@@ -1,12 +1,19 @@
 package org.peerlog.feed.csv;
 
+import static java.util.Objects.requireNonNull;
+import static org.peerlog.feed.csv.StateWords.words;
+
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.feed.ColumnNames;
+import org.peerlog.language.ast.Declaration.Column;
 import org.peerlog.value.Date;
+import org.peerlog.value.Value;
 
 /**
  * The columns that say when a row is valid. Some are named in the mapping file. Others only look
@@ -25,9 +32,16 @@ final class Validity {
               + "|(end|to|disable|obsolete|inactive|discontinue|expiry|expiration)(date|dt)");
 
   /** Such a column may also hold a name or a place, so only a later day in it matters. */
-  private static final Pattern PERHAPS_A_START =
-      Pattern.compile(
-          "(?!.*(next|renew|reissu|recert|audit|surveil)).*(issued?|since|from|begins?|starts?|effective|notbefore)(date|dt|on|at)?");
+  private static final Predicate<String> PERHAPS_A_START =
+      words(".*(issue|since|from|begin|start|effective|notbefore|asof|certification).*");
+
+  /** A later day under such a name is no start. */
+  private static final Predicate<String> PLAN =
+      words(
+          ".*(next|renew|reissu|recert|audit|surveil|review|inspect|remind|follow|due|plan|expir|until).*");
+
+  private static final Predicate<String> UNBOUNDED =
+      words("all|always|unlimited|indefinite(ly)?|permanent");
 
   private final CsvFile csv;
   private final Layout layout;
@@ -37,12 +51,25 @@ final class Validity {
 
   private final List<Integer> perhapsStarts = new ArrayList<>();
 
+  /** If an approval's file has no {@code issued}, any unread column may be that. */
+  private final List<Integer> perhapsIssued = new ArrayList<>();
+
+  private final List<DateStyle> ambiguousStyles =
+      Stream.of("M/d/yyyy", "d/M/yyyy").map(each -> requireNonNull(DateStyle.like(each))).toList();
+  private final boolean hasIssued;
+
+  /** The place of an approval's last day in its row, or -1. */
+  private final int lastDay;
+
   private record Bound(int place, String role, boolean isMapped) {}
 
   Validity(CsvFile csv, Sheet sheet, Date today) {
     this.csv = csv;
     this.layout = sheet.layout();
-    this.isApproval = List.of("certificate", "waiver").contains(sheet.relation());
+    this.isApproval = sheet.hasApprovals();
+    this.hasIssued = isApproval && csv.find(layout.columns().getOrDefault("issued", "issued")) >= 0;
+    List<String> names = sheet.columns().stream().map(Column::name).toList();
+    this.lastDay = isApproval ? Math.max(names.indexOf("expires"), names.indexOf("until")) : -1;
     this.today = today;
   }
 
@@ -54,10 +81,15 @@ final class Validity {
   boolean suspect(int place) {
     String name = ColumnNames.letters(csv.nameOf(place));
     boolean isStart = START.matcher(name).matches() && !name.equals("valid");
-    if (isApproval && !isStart && PERHAPS_A_START.matcher(name).matches()) {
-      perhapsStarts.add(place);
+    boolean isEnd = END.matcher(name).matches();
+    if (isApproval && !isStart && !isEnd && !PLAN.test(name)) {
+      if (PERHAPS_A_START.test(name)) {
+        perhapsStarts.add(place);
+      } else if (!hasIssued) {
+        perhapsIssued.add(place);
+      }
     }
-    return (isStart || END.matcher(name).matches())
+    return (isStart || isEnd)
         && bounds.add(new Bound(place, isStart ? Layout.VALID_FROM : Layout.VALID_TO, false));
   }
 
@@ -66,7 +98,7 @@ final class Validity {
     for (Bound bound : bounds) {
       String field = csv.value(bound.place);
       String column = csv.nameOf(bound.place);
-      if (field.isEmpty()) {
+      if (field.isEmpty() || UNBOUNDED.test(field)) {
         continue;
       }
       if (bound.isMapped) {
@@ -86,19 +118,57 @@ final class Validity {
       }
     }
     for (int place : perhapsStarts) {
-      if (dayAt(place) instanceof Date day && !admits(Layout.VALID_FROM, day, today)) {
-        throw doubt(place, Layout.VALID_FROM);
+      for (DateStyle style : dayAt(place) == null ? ambiguousStyles : List.of(layout.dates())) {
+        if (style.tryToRead(csv.value(place)) instanceof Date day
+            && !admits(Layout.VALID_FROM, day, today)) {
+          throw doubt(place, Layout.VALID_FROM);
+        }
       }
     }
     return null;
   }
 
+  /**
+   * Makes the current line's certificate or waiver end no later than the line does, so that audits
+   * of later days see that.
+   */
+  void endWithItsLine(Value[] row) {
+    if (lastDay < 0 || !(row[lastDay] instanceof Date)) {
+      return;
+    }
+    for (Bound bound : bounds) {
+      if (!bound.role.equals(Layout.VALID_FROM)
+          && dayAt(bound.place) instanceof Date end
+          && !admits(bound.role, end, (Date) row[lastDay])) {
+        if (!bound.isMapped) {
+          throw doubt(bound.place, bound.role, "end before its last day");
+        }
+        row[lastDay] =
+            bound.role.equals(Layout.VALID_TO)
+                ? end
+                : Date.of(LocalDate.ofEpochDay(end.epochDay() - 1L));
+      }
+    }
+    for (int place : perhapsIssued) {
+      if (!csv.value(place).chars().allMatch(Character::isDigit)
+          && dayAt(place) instanceof Date day
+          && day.compareTo(today) > 0
+          && day.compareTo(row[lastDay]) < 0) {
+        throw doubt(place, Layout.VALID_FROM);
+      }
+    }
+  }
+
   private BadFieldException doubt(int place, String role) {
+    return doubt(place, role, "not be valid today");
+  }
+
+  private BadFieldException doubt(int place, String role, String effect) {
     String column = csv.nameOf(place);
     return new BadFieldException(
-        ("%s is \"%s\", so this line may not be valid today; in the mapping file, say either"
+        ("%s is \"%s\", so this line may %s; in the mapping file, say either"
                 + " columns.%s = \"%s\" or ignore = [\"%s\"]")
-            .formatted(column, csv.value(place), role, column, column));
+            .formatted(column, csv.value(place), effect, role, column, column));
   }
 
   private @Nullable Date dayAt(int place) {

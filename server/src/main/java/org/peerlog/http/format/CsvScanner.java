@@ -17,11 +17,12 @@ import org.peerlog.value.SizeLimits;
 public final class CsvScanner {
 
   private static final int END = -1;
+  private static final byte CONTROL_Z = 0x1A;
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
   private final InputStream in;
   private final char separator;
-  private final boolean allowsBareQuotes;
+  private final boolean isLenient;
   private final byte[] buffer = new byte[64 << 10];
   private int position;
   private int limit;
@@ -42,13 +43,13 @@ public final class CsvScanner {
 
   /**
    * @param separator an ASCII character
-   * @param allowsBareQuotes whether a field that does not start with a quote may hold one, as in
-   *     {@code 1/2" bolt}, and spaces may stand around one that does
+   * @param isLenient whether a field that does not start with a quote may hold one, as in {@code
+   *     1/2" bolt}, spaces may stand around one that does, and Ctrl-Z may end the input
    */
-  public CsvScanner(InputStream in, char separator, boolean allowsBareQuotes) {
+  public CsvScanner(InputStream in, char separator, boolean isLenient) {
     this.in = in;
     this.separator = separator;
-    this.allowsBareQuotes = allowsBareQuotes;
+    this.isLenient = isLenient;
   }
 
   /** Begins the next row, unless the input has ended. */
@@ -79,7 +80,7 @@ public final class CsvScanner {
     length = 0;
     fieldsInRow++;
     int first = next();
-    for (; allowsBareQuotes && first == ' '; first = next()) {
+    for (; isLenient && first == ' '; first = next()) {
       append(first);
     }
     isQuoted = first == '"';
@@ -128,7 +129,7 @@ public final class CsvScanner {
   private int readPlain(int first) throws IOException {
     int next = first;
     while (!endsField(next)) {
-      if (next == '"' && !allowsBareQuotes) {
+      if (next == '"' && !isLenient) {
         throw badQuote("a field has a quote but does not start with one");
       }
       append(next);
@@ -143,7 +144,7 @@ public final class CsvScanner {
     length = 0;
     int after = readQuoted();
     int spacesAfter = 0;
-    for (; allowsBareQuotes && after == ' ' && spacesAfter < field.length; after = next()) {
+    for (; isLenient && after == ' ' && spacesAfter < field.length; after = next()) {
       spacesAfter++;
     }
     if (spacesBefore == 0 || endsField(after)) {
@@ -206,7 +207,10 @@ public final class CsvScanner {
 
   private boolean fill() throws IOException {
     position = 0;
-    limit = Math.max(0, in.read(buffer));
+    limit = Math.max(0, in.read(buffer, 0, buffer.length - 1));
+    if (isLenient && limit > 0 && buffer[limit - 1] == CONTROL_Z) {
+      limit += in.read(buffer, limit, 1) == END ? -1 : 1;
+    }
     return limit > 0;
   }
 

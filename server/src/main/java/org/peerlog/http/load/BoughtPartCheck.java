@@ -1,6 +1,7 @@
 package org.peerlog.http.load;
 
 import static org.peerlog.http.load.StandardTables.BOM;
+import static org.peerlog.http.load.StandardTables.COMING_LINE;
 import static org.peerlog.http.load.StandardTables.PART;
 import static org.peerlog.http.load.StandardTables.PRODUCT;
 
@@ -43,10 +44,11 @@ final class BoughtPartCheck implements GateCheck {
     }
     var bills = new KeyGroups(write.after.all(BOM));
     var products = new KeyGroups(write.after.all(PRODUCT));
+    var coming = new KeyGroups(write.addedComingLines());
     while (numbers.hasNext()) {
       byte[] key = numbers.key();
       StagedRow number = numbers.takeFirst();
-      if (bills.has(key) && !products.has(key)) {
+      if ((bills.has(key) || coming.has(key)) && !products.has(key)) {
         checkBill(write, number.row()[0], number.origin(), notes);
       }
     }
@@ -59,7 +61,8 @@ final class BoughtPartCheck implements GateCheck {
   private static RowCursor concernedNumbers(Proposal write) {
     RowSorter numbers = write.staged.newSorter();
     int rank = 0;
-    for (RowCursor lines : List.of(write.staged.added(BOM), write.staged.given(BOM))) {
+    for (RowCursor lines :
+        List.of(write.staged.added(BOM), write.staged.given(BOM), write.addedComingLines())) {
       Value ofBill = Value.of(rank++);
       Value ofPurchase = Value.of(rank++);
       for (Value assembly = null; lines.next(); ) {
@@ -85,8 +88,11 @@ final class BoughtPartCheck implements GateCheck {
       Proposal write, Value number, @Nullable Origin origin, LoadNotes notes) {
     PeerState after = write.after;
     Predicate<Value[]> isBought = line -> write.request.isAnotherMember(line[2]);
-    if (!(after.find(BOM, 1, number, use -> !use.row()[0].equals(number)) instanceof StagedRow use)
+    StagedRow named = after.find(BOM, 1, number, line -> !line.row()[0].equals(number));
+    StagedRow use = named == null ? write.renumberedPurchase(number) : named;
+    if (use == null
         || !isBought.test(use.row())
+        || (!after.has(BOM, number) && after.has(COMING_LINE, 1, number, isBought.negate()))
         || after.usesOwn(number)
         || after.has(PRODUCT, number)
         || (after.has(PART, number)

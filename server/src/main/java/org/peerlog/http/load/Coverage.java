@@ -3,6 +3,7 @@ package org.peerlog.http.load;
 import static org.peerlog.http.load.StandardTables.PART;
 import static org.peerlog.http.load.StandardTables.REVOKED;
 
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -14,6 +15,7 @@ import org.peerlog.feed.Spelling;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.load.StagedRow;
+import org.peerlog.value.Date;
 import org.peerlog.value.Value;
 
 /**
@@ -27,6 +29,9 @@ final class Coverage {
 
   /** In place of a non-member's name. */
   static final Value OURS = Value.of("");
+
+  /** The first day of a certificate that gives none. */
+  static final Value UNDATED = Date.of(LocalDate.of(1, 1, 1));
 
   record Certificate(Value holder, Value standard, Value from, Value until) {
     boolean lastsTo(Value day) {
@@ -79,6 +84,19 @@ final class Coverage {
   /** Those of {@link #granted} that this one would end by itself. */
   Set<Certificate> endedBy(Revocation revocation) {
     return without(granted(), heldIn(withOnly(List.of(revocation))));
+  }
+
+  /** Those of {@link #granted} that a revocation under this name could end. */
+  Set<Certificate> grantedTo(Value standard) {
+    Set<Certificate> found = new LinkedHashSet<>();
+    granted().forEach(each -> found.addAll(endedBy(new Revocation(part, standard, each.from))));
+    return found;
+  }
+
+  /** Whether a revocation of that day, under some standard, would end any. */
+  boolean canBeRevokedOn(Value day) {
+    return granted().stream()
+        .anyMatch(each -> !endedBy(new Revocation(part, each.standard, day)).isEmpty());
   }
 
   /** Those that hold under some facts, and that these further revocations would end. */

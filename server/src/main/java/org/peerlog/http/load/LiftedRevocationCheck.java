@@ -73,8 +73,33 @@ final class LiftedRevocationCheck implements GateCheck {
           ? isIgnored(write, revocation, was, now)
           : stillCounts(write, revocation, was, now)) {
         refuse(write, isKept ? "lift" : "remove", revocation, notes);
+      } else if (isKept && isOnlyRedated(write, revocation, was, now)) {
+        notes.needs(consent(write));
+        notes.problem(
+            write.originOf(part, StandardTables.CERTIFICATE),
+            ("this would lift the revocation of %s on %s, by moving its certificate's day of issue"
+                    + " past that; if a new certificate was issued, keep the old one's row too")
+                .formatted(write.quote(part), write.quote(revocation.day())));
       }
     }
+  }
+
+  /** An export may give the day of a row's last change, or of its printing, as that of issue. */
+  private static boolean isOnlyRedated(
+      Proposal write, Coverage.Revocation revocation, Coverage was, Coverage now) {
+    for (Coverage.Certificate added : Coverage.without(now.held, was.held)) {
+      for (Coverage.Certificate gone : Coverage.without(was.endedBy(revocation), now.granted())) {
+        if (added.lastsTo(write.today)
+            && added.from().compareTo(revocation.day()) > 0
+            && !gone.from().equals(Coverage.UNDATED)
+            && gone.from().compareTo(revocation.day()) <= 0
+            && added.standard().equals(gone.standard())
+            && added.until().equals(gone.until())) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** A part or a certificate that comes back in another spelling has not gone. */

@@ -85,6 +85,13 @@ final class RepeatedLines {
                     + " quantities, or say repeated = sum in the mapping file. If the sub-assembly"
                     + " is listed twice, delete the repeat, or say repeated = one")
                 .formatted(describe(request, first, origin), describe(row)));
+      } else if (first != null
+          && Arrays.equals(last, row)
+          && !LineUnits.unitOf(request, first).equals(LineUnits.unitOf(request, origin))) {
+        notes.problem(
+            origin,
+            "this repeats %s (%s) in another unit; give it one unit, or convert with bom.units in the mapping file"
+                .formatted(describe(request, first, origin), describe(row)));
       }
       last = row;
       first = origin;

@@ -28,11 +28,9 @@ import org.peerlog.value.Value;
  * may have been issued since. {@link EscapedRevocations} has the misses that come of spelling.
  *
  * <p>A revocation whose certificate has left the register is no mistake. Nor is one that comes
- * before the peer's or its part's first certificates; it is judged when they do.
+ * before the certificate that it may be for; it is judged when that comes, by whatever write.
  */
 final class RevocationCheck implements GateCheck {
-  private static final Value UNDATED = Date.of(LocalDate.of(1, 1, 1));
-
   /** Programs write this day, or an earlier one, where they have none. */
   private static final Value LAST_PLACEHOLDER = Date.of(LocalDate.EPOCH);
 
@@ -145,10 +143,20 @@ final class RevocationCheck implements GateCheck {
               describe(revocation, origin)
                   + " ends nothing, since that part is bought from a member, and audits ask that"
                   + " member about it; only its maker can revoke it");
+        } else if (isJudged
+            && write.renumberedPurchase(part) instanceof StagedRow line
+            && !now.isInUse()
+            && !(was.isInUse() && endsAny(was, revocation))) {
+          notes.problem(
+              origin,
+              ("%s ends nothing, since your bills have that part as \"%s\". Only a member can"
+                   + " revoke its own part; for a non-member's, name the supplier in the table of"
+                   + " parts")
+                  .formatted(describe(revocation, origin), write.quote(line.row()[1], origin)));
         } else if (isJudged && !now.isKnown() && !was.isKnown()) {
           unknown.add(part, origin);
           continue;
-        } else if ((isJudged || (stored != null && meetsItsFirstCertificate(revocation, was, now)))
+        } else if ((isJudged || (stored != null && beginsToMiss(revocation, was, now)))
             && !endsAny(now, revocation)
             && !endsAny(was, revocation)) {
           checkIdle(revocation, origin, was, now);
@@ -159,13 +167,14 @@ final class RevocationCheck implements GateCheck {
       }
     }
 
-    private boolean meetsItsFirstCertificate(Revocation revocation, Coverage was, Coverage now) {
-      return write.originOf(now.part, CERTIFICATE) != null
-          && was.granted().isEmpty()
-          && now.held.stream()
-              .anyMatch(
-                  held ->
-                      held.from().compareTo(revocation.day()) <= 0 && held.lastsTo(write.today));
+    /** Whether only its standard, which may be misspelt, now keeps it from ending a certificate. */
+    private boolean beginsToMiss(Revocation revocation, Coverage was, Coverage now) {
+      return !now.held.equals(was.held)
+          && !write.after.has(Coverage.ACCEPTED, revocation.standard())
+          && now.grantedTo(revocation.standard()).isEmpty()
+          && was.grantedTo(revocation.standard()).isEmpty()
+          && now.canBeRevokedOn(revocation.day())
+          && !was.canBeRevokedOn(revocation.day());
     }
 
     /** A certifier's certificates are unseen, and are taken to be to the accepted standards. */
@@ -196,11 +205,7 @@ final class RevocationCheck implements GateCheck {
     /** With no certificate that lasts, the part is a finding anyway. */
     private void checkIdle(
         Revocation revocation, @Nullable Origin origin, Coverage was, Coverage now) {
-      Set<Certificate> ofItsStandard = new HashSet<>();
-      for (Certificate each : now.granted()) {
-        ofItsStandard.addAll(
-            now.endedBy(new Revocation(now.part, revocation.standard(), each.from())));
-      }
+      Set<Certificate> ofItsStandard = now.grantedTo(revocation.standard());
       List<Certificate> lasting =
           now.held.stream().filter(each -> each.lastsTo(write.today)).toList();
       String start = describe(revocation, origin) + " ends nothing";
@@ -266,7 +271,7 @@ final class RevocationCheck implements GateCheck {
       }
       Set<Certificate> ended = now.endedBy(revocation);
       for (Certificate added : Coverage.without(ended, was.granted())) {
-        if (!added.from().equals(UNDATED)) {
+        if (!added.from().equals(Coverage.UNDATED)) {
           continue;
         }
         String start =

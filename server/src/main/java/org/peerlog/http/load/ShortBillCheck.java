@@ -3,12 +3,15 @@ package org.peerlog.http.load;
 import static org.peerlog.http.load.StandardTables.BOM;
 
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.feed.Identifiers;
 import org.peerlog.feed.SectionOptions;
 import org.peerlog.store.load.Comparison;
 import org.peerlog.store.load.Origin;
+import org.peerlog.store.load.RowCursor;
+import org.peerlog.store.load.RowSorter;
 import org.peerlog.store.load.Section;
+import org.peerlog.store.load.StagedRow;
 import org.peerlog.value.Value;
 
 /**
@@ -16,7 +19,8 @@ import org.peerlog.value.Value;
  * RemovalGuard} it guards a small relation too, so it counts only what ordinary nights seldom lose:
  * lines that nothing replaces, of assemblies that are still in use.
  *
- * <p>One such line is enough if the file breaks off inside that very bill.
+ * <p>One line is enough, whatever is added, if the file breaks off where that bill could have gone
+ * on.
  */
 final class ShortBillCheck implements GateCheck {
   private static final int FEWEST_LINES = 10;
@@ -41,37 +45,104 @@ final class ShortBillCheck implements GateCheck {
   private static void refuseBrokenOffBills(Proposal write, LoadNotes notes) {
     List<Section> sections = write.request.sections();
     for (int place = 0; place < sections.size(); place++) {
-      if (sections.get(place).options().get(SectionOptions.ENDS_INSIDE) instanceof String number
-          && countLines(write.after, number) < countLines(write.before, number)) {
+      if (brokenOffBill(write, sections.get(place)) instanceof Object assembly) {
         notes.needs("allow_removals");
         notes.problem(
             new Origin(place, 0),
             ("it ends with no line break, inside the bill of %s, which would lose lines; the file"
                     + " may have been cut short. If it is whole, end its last line")
-                .formatted(number));
+                .formatted(assembly));
       }
     }
   }
 
-  private static long countLines(PeerState peer, String assembly) {
-    var lines = new LongAdder();
-    peer.forEach(BOM, 0, Value.of(Identifiers.normalized(assembly)), _ -> lines.increment());
-    return lines.sum();
+  /**
+   * An assembly that loses a line which the rest of the file might have had, as it may be shown.
+   */
+  private static @Nullable Object brokenOffBill(Proposal write, Section end) {
+    if (!(end.options().get(SectionOptions.ENDS_INSIDE) instanceof String number)) {
+      return null;
+    }
+    Value last = Value.of(Identifiers.normalized(number));
+    Value other = null;
+    var lines = new KeyGroups(write.after.all(BOM), LineUnits.KEY);
+    var bills = new KeyGroups(write.after.all(BOM));
+    for (RowCursor removed = write.staged.removed(BOM); removed.next(); ) {
+      if (!lines.has(removed.sortKey(LineUnits.KEY))) {
+        if (removed.row()[0].equals(last)) {
+          return number;
+        }
+        other = bills.has(removed.sortKey(1)) ? removed.row()[0] : other;
+      }
+    }
+    return other == null || isGrouped(write, end) ? null : write.quote(other);
+  }
+
+  /** Whether the section's file finishes each bill before it begins the next. */
+  private static boolean isGrouped(Proposal write, Section end) {
+    if (end.options().containsKey(SectionOptions.INDENTED)) {
+      return true;
+    }
+    RowSorter inFileOrder = write.staged.newSorter();
+    long bills = 0;
+    Value last = null;
+    for (RowCursor lines = write.staged.given(BOM); lines.next(); ) {
+      if (lines.origin() instanceof Origin(int section, long line)
+          && line > 0
+          && write.request.sections().get(section).source().equals(end.source())) {
+        bills += lines.row()[0].equals(last) ? 0 : 1;
+        last = lines.row()[0];
+        inFileOrder.add(new Value[] {Value.of(line), last}, null);
+      }
+    }
+    long runs = 0;
+    last = null;
+    for (RowCursor lines = inFileOrder.sorted(); lines.next(); last = lines.row()[1]) {
+      runs += lines.row()[1].equals(last) ? 0 : 1;
+    }
+    return runs == bills;
+  }
+
+  /** Of all the bills in use together. */
+  private static long netLoss(Proposal write) {
+    long lost = -write.staged.counts(BOM).added();
+    for (var bills = new KeyGroups(write.staged.removed(BOM)); bills.hasNext(); ) {
+      Value assembly = bills.peek()[0];
+      long lines = bills.skip();
+      lost += write.after.isInUse(assembly) ? lines : 0;
+    }
+    return lost;
+  }
+
+  /**
+   * Such a bill can still pass, so another's new line makes up only for a part that moves there.
+   */
+  private static long lossOfShortenedBills(Proposal write) {
+    RowSorter gone = write.staged.newSorter();
+    var bills = new KeyGroups(write.after.all(BOM));
+    for (RowCursor removed = write.staged.removed(BOM); removed.next(); ) {
+      Value[] line = removed.row();
+      if (bills.has(removed.sortKey(1))
+          && !(write.after.find(BOM, 1, line[1], _ -> true) instanceof StagedRow use
+              && use.origin() != null)) {
+        gone.add(line, null);
+      }
+    }
+    long lost = 0;
+    var added = new KeyGroups(write.staged.added(BOM));
+    for (var shortened = new KeyGroups(gone.sorted()); shortened.hasNext(); ) {
+      long gained = added.has(shortened.key()) ? added.skip() : 0;
+      lost += Math.max(0, shortened.skip() - gained);
+    }
+    return lost;
   }
 
   private static boolean refuseLargeLoss(Proposal write, LoadNotes notes) {
     Comparison.Counts counts = write.staged.counts(BOM);
     long stored = counts.stored().orElse(0);
     long allowed = Math.max(FEWEST_LINES - 1, stored / 10);
-    if (counts.dropped() - counts.added() <= allowed) {
-      return false;
-    }
-    long lost = -counts.added();
-    for (var bills = new KeyGroups(write.staged.removed(BOM)); bills.hasNext(); ) {
-      Value assembly = bills.peek()[0];
-      long lines = bills.skip();
-      lost += write.after.isInUse(assembly) ? lines : 0;
-    }
+    long lost =
+        counts.dropped() <= allowed ? 0 : Math.max(netLoss(write), lossOfShortenedBills(write));
     if (lost > allowed) {
       notes.needs("allow_removals");
       notes.problem(

@@ -9,6 +9,8 @@ import static org.peerlog.cli.feed.Workshop.SITES;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Revocations whose parts and certificates change on other nights than they do. */
 class RevocationNightsTest {
@@ -38,6 +40,53 @@ class RevocationNightsTest {
     assertThat(acme.file("certificate.csv", certificate + "2025-03-01\n").refusal("load"))
         .contains("ends nothing", "AS9010");
     acme.file("certificate.csv", certificate + "2025-03-02\n").run("load").expect(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"acme, 2025", "acme, 2023", "Alder, 2025"})
+  void aMisspeltRevocationIsJudgedWhenASiteCertificateComes(String maker, int year)
+      throws IOException {
+    acme.file("part.csv", PARTS + "SHIM\n").file("bom.csv", DOOR + "DOOR,SHIM," + maker + ",1\n");
+    acme.file("revoked.csv", REVOKED + "SHIM,AS9010," + year + "-03-01\n").run("sync").expect(0);
+    assertThat(site(maker, "2099").refusal("sync")).contains("ends nothing", "AS9010");
+    acme.file("revoked.csv", REVOKED + "SHIM,AS9100," + year + "-03-01\n");
+    site(maker, "2099").run("sync", "--allow-removals").expect(0);
+  }
+
+  @Test
+  void aMisspeltRevocationIsJudgedThoughALaterCertificateCameFirst() throws IOException {
+    acme.file("part.csv", PARTS + "SHIM\n");
+    acme.file("revoked.csv", REVOKED + "SHIM,AS9010,2025-03-01\n").run("sync").expect(0);
+    shimCertificates("2026-01-01,2025-03-02").run("load").expect(0);
+    assertThat(site("acme", "2099").refusal("sync")).contains("ends nothing", "AS9010");
+  }
+
+  @Test
+  void aRevocationUnderAnAcceptedStandardHoldsUpNoCertificateToAnother() throws IOException {
+    acme.file("part.csv", PARTS + "SHIM-01\n").file("revoked.csv", SHIM_REVOKED);
+    acme.run("sync").expect(0);
+    acme.file("site_certificate.csv", SITES + "acme,NADCAP,1,Skycert,2024-01-01,2099-01-01\n");
+    acme.run("sync").expect(0);
+  }
+
+  @Test
+  void aRevokedCertificateDoesNotComeBackWithOnlyALaterDayOfIssue() throws IOException {
+    String revoked = "2099-01-01,2024-01-01";
+    String redated = "2099-01-01,2025-04-01";
+    acme.file("part.csv", PARTS + "SHIM\n").file("revoked.csv", REVOKED + "SHIM,AS9100,2025-03-01");
+    shimCertificates(revoked).run("sync").expect(0);
+    assertThat(shimCertificates(redated).refusal("sync"))
+        .contains("lift the revocation of SHIM", "--allow-removals");
+    shimCertificates(redated).run("sync", "--dry-run", "--allow-removals").expect(0);
+    shimCertificates(revoked, redated).run("sync", "--dry-run").expect(0);
+    shimCertificates("2099-04-01,2025-04-01").run("sync").expect(0);
+  }
+
+  private Workshop shimCertificates(String... lastAndFirstDays) throws IOException {
+    String line = "\nSHIM,AS9100,";
+    return acme.file(
+        "certificate.csv",
+        "part,standard,expires,issued" + line + String.join(line, lastAndFirstDays));
   }
 
   @Test

@@ -58,6 +58,43 @@ class SyncCommandTest {
   }
 
   @Test
+  void aNewLineDoesNotMakeUpForOneThatWasCutOff() throws IOException {
+    String cut = BOM + "HINGE,00417,acme,4\nDOOR,PIN,rivet-co,1\nDOOR,HINGE,acme,2";
+    assertThat(acme.file("bom.csv", cut).refusal("sync")).contains("inside the bill of DOOR");
+  }
+
+  @Test
+  void aFileThatIsNotGroupedByAssemblyBreaksOffInsideEveryBill() throws IOException {
+    String cut = BOM + "HINGE,00417,acme,4\nDOOR,HINGE,acme,2\nHINGE,LATCH,rivet-co,1";
+    assertThat(acme.file("bom.csv", cut).refusal("sync")).contains("inside the bill of DOOR");
+    acme.file("bom.csv", cut + "\nDOOR,LATCH,rivet-co,3").run("sync").expect(0);
+  }
+
+  @Test
+  void anIndentedBillWithNoLastLineBreakMayShortenAFinishedBill() throws IOException {
+    acme.file("bom.csv", BOM + "HINGE,PIN,rivet-co,1\n").run("load").expect(0);
+    String lines = "0,DOOR,acme,1\n1,HINGE,acme,2\n2,00417,acme,4\n1,LATCH,rivet-co,1";
+    acme.file("bom.csv", "level,part,supplier,quantity\n" + lines);
+    acme.map("bom.columns.level = level").run("sync").expect(0);
+    assertThat(acme.bill()).hasSize(3);
+  }
+
+  @Test
+  void anotherBillsNewLinesMakeUpForALargeLossOnlyIfThePartsMovedThere() throws IOException {
+    acme.file("bom.csv", DOOR + twelveLines("DOOR,BOLT")).run("sync").expect(0);
+    assertThat(acme.file("bom.csv", DOOR + twelveLines("HINGE,NUT")).refusal("sync"))
+        .contains("12 of the 15 rows");
+    acme.file("bom.csv", DOOR + twelveLines("HINGE,BOLT")).run("sync").expect(0);
+    acme.file("bom.csv", DOOR + twelveLines("HINGE,NUT")).run("sync").expect(0);
+  }
+
+  private static String twelveLines(String start) {
+    return IntStream.range(0, 12)
+        .mapToObj(number -> start + number + ",rivet-co,1\n")
+        .collect(Collectors.joining());
+  }
+
+  @Test
   void anIndentedBillBreaksOffInsideEveryAssemblyAboveItsLastLine() throws IOException {
     acme.file(
         "bom.csv", "level,part,supplier,quantity\n0,DOOR,acme,1\n1,HINGE,acme,2\n2,00417,acme,4");
