@@ -17,6 +17,6 @@ A number is wrong if the maker has no `part`, `raw`, `certificate` or bill for i
 ## What it costs, and leaves
 
 - A lookup or a few for each number that the origin asks directly. They are not in `facts_read`.
-- A query that is no walk is denied once its origin's own calls have named 5,000 wrong numbers at one maker. Numbers that another member's rule asks about too are forgiven ([B1153](bugs/B1153-wrong-bill-uses-up-the-guesses.md)). The refusal includes the forms of an origin that has narrowed its own `source`.
-- Each copy counts alone and in memory, so a sweeper has a budget at each, and another after a restart.
+- A query that is no walk is denied once its origin's own calls have named 5,000 wrong numbers at one maker. Numbers that came from bills are forgiven ([B1153](bugs/B1153-wrong-bill-uses-up-the-guesses.md)).
+- Each copy counts alone, so a sweeper has a budget at each. A restart renews one that is not used up.
 - A sweep that is loaded as a bill, one from an altered node, and one of serial numbers still succeed.

@@ -1,10 +1,8 @@
 # B1153: a supplier's wrong bill gets its customer denied for a day
 
-- Status: open
+- Status: mended
 - Promises: P70
-- Tests: SweepTest
-- Kind: operations
-- Symptom: A query that is no walk is denied at a maker for a day, if the asked peer's own bills have 5,000 numbers that the maker lacks, or a slow supplier's do.
+- Tests: SweepTest, caveats/wrong_bill_uses_up_the_guesses.py
 
 ## How it showed
 
@@ -18,6 +16,9 @@ A supplier's bill has 12,000 numbers that their maker does not know. The main au
 
 ## Fix
 
-In part. A wrong number that another member's rule asks about in the same query is forgiven, even if the origin's call came first. Each query and form above was then complete over a supplier's 12,000 wrong numbers. It costs a lookup or a few for each such call outside a walk.
+A wrong number that another member's rule asks about in the same query is forgiven, even if the origin's call came first.
+And before a call of its own, the origin tells the maker if the number is in its stored bills, or came from another member as a row of `source` (`BilledParts`). A guesser gains nothing, since the walk of such a bill was never counted.
 
-The origin's own wrong bill is still charged: no call says whether a rule or the query's text made it, so that needs a change of the wire. A supplier's is too, if 5,000 of the origin's calls overtake the supplier's.
+The first version also vouched for the origin's own rows of `source`. A query could then sweep by giving its generator that name. `SweepTest` has both forms of that.
+
+It costs a new entry in wire version 18, a lookup for each such call outside a walk, and 16 bytes for each row of `source`. The maker learns that the origin buys that part from it. An origin of 0.2.0 is charged as before.

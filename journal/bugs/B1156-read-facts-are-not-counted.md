@@ -1,10 +1,8 @@
 # B1156: `facts_read` leaves out facts that were read
 
-- Status: open
+- Status: mended
 - Promises: P28
 - Tests: NoninterferenceTest
-- Kind: answer
-- Symptom: `facts_read` leaves out a lookup of a part's suppliers in `bom`, since its count would tell which parts a member buys.
 
 ## How it showed
 
@@ -18,4 +16,6 @@ The fix of B622 counted every skip scan as no facts, and not only the two in the
 
 ## Fix
 
-In part. Only the skip scan of `bom` for a part's suppliers is left out, which is all that B622 needs. There P28 and P104 can't both hold: a true count tells a rival which parts a member buys, and the secret was put first.
+A query's own text now counts every fact that it reads, since it reads only what its asker may.
+
+One lookup is still left out: an installed rule's skip scan of `bom` for a part's suppliers. There the interface conflicts with itself. Section 2 counts every fact, and section 6 lets no rival learn which parts a member buys. The interface says that the later section wins.

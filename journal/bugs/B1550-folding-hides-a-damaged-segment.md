@@ -1,10 +1,8 @@
 # B1550: a full disclosure log forgets that a part of it was damaged
 
-- Status: open
+- Status: mended
 - Promises: P92
 - Tests: operations/folding_hides_a_damaged_segment.py
-- Kind: security
-- Symptom: Once a damaged part of a full disclosure log is folded into the totals, neither its entries nor a gap show.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ A rival reads a bill, and one bit of that segment goes bad. The log shows a gap,
 ## Cause
 
 That gap is made up by `DisclosureFiles.read`, and is never stored. `DisclosureTotals.add` takes the blocks before the damage, and ignores that bytes remain. By the code, one bad bit in the totals themselves drops every total at the next fold.
+
+## Fix
+
+Reading and folding load a segment in one way, which yields a gap for whatever can't be read. That holds for the totals too.

@@ -1,11 +1,8 @@
 # B1551: what a former copy disclosed is missing with no gap
 
-- Status: open
+- Status: mended
 - Promises: P92
 - Tests: operations/dropped_copy_leaves_no_gap.py
-- Kind: security
-- Symptom: After a second replica is dropped, or a copy is moved back to a node that held it, the disclosure logs lack what the former copy gave out, and show no gap.
-- Workaround: Save the former node's `data/disclosures/`.
 
 ## How it showed
 
@@ -16,3 +13,7 @@ An auditor reads at a second replica, which is then dropped. The logs of the two
 ## Cause
 
 `DisclosureLog.noteEarlierLogs` adds a gap only to a log that does not exist yet. A copy that stays, or returns, notes nothing when another leaves.
+
+## Fix
+
+Every copy's log gets one gap for each placement that takes the peer from a node. An empty file beside the log names that placement.

@@ -1,10 +1,8 @@
 # B1552: one bad bit in `owners.txt` lets the administrator take a peer
 
-- Status: open
+- Status: mended
 - Promises: P88, P78
 - Tests: operations/damaged_owners_name_gives_a_peer_away.py
-- Kind: security
-- Symptom: If a peer's name in a running node's `owners.txt` is damaged, that node believes another owner's key, whose holder can then make an owner's token.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ One bit turns `x` into `z` in the primary's file. The administrator runs `place 
 ## Cause
 
 `KnownOwners.read` mends a line only by the digests of the directory that is *offered*. If that changes the placement, the line passes for another peer's, and x for a new one. It is the mistake of [B1357](B1357-damaged-name-passes-on-rights.md) in the other file. The directory in force still has the digest.
+
+## Fix
+
+A line is also recognised by the digests of the directory in force, both at a running node and in `member install`.

@@ -1,11 +1,8 @@
 # B1553: `peerlog status` calls a member well whose nodes refuse the directory
 
-- Status: open
+- Status: mended
 - Promises: P108, P202
 - Tests: operations/status_of_a_node_that_refuses_the_directory.py
-- Kind: answer
-- Symptom: If a peer's nodes refuse the directory, as when the step with `owners.txt` is missed after `--new-owner`, no other member links to them, and `peerlog status` says that all is well.
-- Workaround: Read the nodes' logs after a change of the owner's key.
 
 ## How it showed
 
@@ -16,3 +13,7 @@ The owner of x has a new key, and its operator has yet to delete the line. Once 
 ## Cause
 
 `NodeFolder.offer` throws, and nothing remembers that. Unlike in [B1360](B1360-missed-rotation-is-called-well.md), the node has proof: a later directory that the authority has signed. By the code, every other peer on those nodes is cut off and called well too.
+
+## Fix
+
+A node remembers the latest signed directory that it has refused, logs why, and reports `directory_refused` until it takes one that is as new.

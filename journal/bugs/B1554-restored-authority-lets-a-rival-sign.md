@@ -1,11 +1,8 @@
 # B1554: a restored authority's folder lets a rival sign records as another member
 
-- Status: open
+- Status: mended
 - Promises: P111, P85
 - Tests: access/restored_authority_lets_a_rival_sign.py
-- Kind: security
-- Symptom: After the authority's folder is restored, `ca.pem` can lose its `unplaced-key` lines, and `verify --offline` then passes a record that a rival has signed as another member.
-- Workaround: Copy the latest `ca.pem` into the restored folder too.
 
 ## How it showed
 
@@ -17,3 +14,8 @@ With `--moved`, the backup has the rival's certificate, and acme has moved a cop
 ## Cause
 
 The lines are kept only in `ca.pem`. `AuthorityFolder.standbyKeys` makes them again only for a certificate that the folder has, with no standby's mark, and only if the peer has never moved. The certificate that is issued again has the mark, so its key gets no line, while the unmarked one stays valid.
+
+## Fix
+
+A certificate now carries the standby's mark for a peer that has yet to join, too. Its key then signs for that peer only if `ca.pem` says that it was placed, so a lost line refuses a record and passes none.
+An unmarked certificate of an earlier release is judged by the peer's whole history, and not only if the peer has never moved. A restored folder must have that certificate to judge it.

@@ -1,11 +1,8 @@
 # B1556: a restart forgets who was guessing part numbers
 
-- Status: open
+- Status: mended
 - Promises: P104, P108, P202
 - Tests: operations/restart_forgets_a_sweep.py
-- Kind: security
-- Symptom: After a maker's nodes restart, a member that was denied for guessing is let in again, and `peerlog status` no longer names it.
-- Workaround: Run `peerlog status` before a restart. After a crash, search the log for `seems to be guessing`.
 
 ## How it showed
 
@@ -16,3 +13,7 @@ A rival guesses 12,000 numbers, and is denied and named. The maker restarts its 
 ## Cause
 
 `GuessBudgets` is only in memory. [The decision](../sweeps.md) admits the new budget, but the manual does not.
+
+## Fix
+
+The budgets that are used up are saved beside the disclosure logs, and read at a start. One that is only partly used still begins again, which a guesser can't bring about.

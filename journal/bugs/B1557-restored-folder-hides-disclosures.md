@@ -1,11 +1,8 @@
 # B1557: a node that is rebuilt from a copy of its folder loses disclosures with no gap
 
-- Status: open
+- Status: mended
 - Promises: P92
 - Tests: operations/restored_folder_hides_disclosures.py
-- Kind: security
-- Symptom: If a node's folder was copied while it was stopped, and that copy is put back, the later disclosures are missing and no gap shows.
-- Workaround: Note the time of the copy and of the restore.
 
 ## How it showed
 
@@ -16,3 +13,7 @@ The folder is copied without `data/peers/`, as the runbook says. Later an audito
 ## Cause
 
 `.stopped` and `disclosures-run.txt` go back together, as [B1003](B1003-old-disk-hides-disclosures.md) admits. `ReachedFile.isOriginal` already tells a copied note from the node's own, and the same test would do here.
+
+## Fix
+
+The mark of a stop also has the time of change of `disclosures-run.txt`, which no copy keeps. So a folder that is moved to another disk, or given another owner, shows a gap too.

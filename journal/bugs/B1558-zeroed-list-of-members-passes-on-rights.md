@@ -1,10 +1,8 @@
 # B1558: a `members.txt` that reads as zeros passes a member's rights on
 
-- Status: open
+- Status: mended
 - Promises: P79, P88
 - Tests: operations/zeroed_list_of_members_passes_on_rights.py
-- Kind: security
-- Symptom: If a part of a node's `members.txt` is wiped, the node believes whichever owner's key the directory then has for the members in that part.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ The administrator gives y another owner's key, and the file is zeros at x's node
 ## Cause
 
 A line that is beyond reading is taken for some member's, so those that it covered pass for new. While the file has such a line, no member can be known to be new.
+
+## Fix
+
+If any line is damaged, no member counts as new. One whose line is beyond reading is denied what is exported to it by name, until the operator deletes the line that the node then writes for it. Public exports are not affected.

@@ -21,6 +21,8 @@ None. If the primary is lost, none is possible with two copies. The new primary 
 
 If the dismissed primary runs, a term in its signature would stop the replay, but not the lie. The host can send no farewell, and say that its copy is serving, which ends the wait. A successor that insisted on the farewell would wait for its owner after every replacement of a dead machine, against P47, and the owner's signature leads back to the first case. So the wire was left as it is.
 
+The [witnesses](../witnesses.md) of writes are no such third party. They hear only of versions that others have read, and a revocation is no version. The one safe default is to end every token whenever a primary is lost. That would stop every auditor and nightly job at each replacement of a machine, where the interface needs an operator only for two histories or two lost disks.
+
 ## Test
 
 `KeyringsTest.norOnceTheFormerOneIsLost` and `norByAnEarlierFarewellOfADismissedOne` are expected to fail.

@@ -22,3 +22,5 @@ The standard rules answer any member that names a part, and nothing counted wron
 In part. `SweepGuard` gives each member 5,000 wrong numbers a day at each copy, over all its queries, and then denies it and tells the maker. The first case now fails to read the bills. What an audit's walk reaches is not counted, so honest audits stay complete.
 
 The rest has no fix while audits are open to every member. A sweep that is loaded as a bill sends the maker exactly the calls of an honest audit of a wrong bill, and a sweep of serial numbers never misses. [The decision](../sweeps.md) has more.
+
+`SweepTest` shows why. Its honest audit and its sweep load the same kind of bill, of 12,000 and of 20,000 serial numbers, and ask the same query. The brief and the interface require the first to be complete, with all that is inside each part that exists.

@@ -22,3 +22,6 @@ A rival asks `status@acme` of a third party's fastener. `facts_read` is 1 if acm
 In part. A skip scan of `bom` for a part's suppliers counts as no facts. That is how those two rules look, so the count no longer shows what a member buys or how often it uses a part.
 
 Other reads of private facts still count, since the interface defines `facts_read` as all peers' stored facts fetched. Rounding would not help: a query can add known reads until the count tips over.
+
+The interface settles the conflict. Its definition in section 2 comes after the privacy of section 1, and before section 6, which covers only the standard rules. A count that left out every private relation would be 0 for every audit.
+Leaving out only the tables with a column that no rule exports would not do: with `ok(P, C) :- price(P, C), approved(P).`, the count still confirms a guess at an unapproved price.

@@ -2,9 +2,10 @@
 
 - Status: open
 - Promises: P79
-- Tests: caveats/go_between_leaks.py
+- Tests: PrivacyTest
 - Kind: security
-- Symptom: An unlisted member reads `.export … to` through a go-between.
+- Symptom: A member that is not listed can read what a listed one derives from `.export … to`, if the listed one exports that to it, and a listed origin's query passes through both.
+- Workaround: Export what you derive from such a relation only to its readers.
 
 ## How it showed
 
@@ -18,6 +19,13 @@ Only the origin and the last caller are checked. Fix: a go-between adds its own 
 
 ## Fix
 
-None was built. The exporter must know every peer between it and the origin, so each call would carry that set, and each go-between would key its tables by it. That is a new wire format, and loops would be walked once for each set.
+In part. The exporter now also checks the peer and the node that it would send the answers to ([B1624](B1624-exporter-answers-an-unlisted-peer.md)), which ends the case that first showed this. No row goes from an exporter to a member that it does not list.
 
-Without that, the exporter can check only a call's return address. This would stop the case, whose go-between makes a tail call, but not one that joins the answer first. Whether a call is denied would then depend on how a rule is planned.
+What is left is a listed member that takes the rows into a table of its own, and then answers others from that. It does so if its rule goes on after the call, if the call wants no column, or in a proof. No exporter can prevent that: a listed member may as well store the rows and export them.
+An honest one could be stopped from doing it by mistake. These designs were worked through, and not built:
+
+| design | why not |
+|---|---|
+| Each call lists the peers above it, and tables are keyed by that list | A subgoal is worked out once for each set of peers that leads to it, which is exponential on loops. The brief has each peer remember a subgoal once |
+| One bit says that a third peer is above | It denies a chain in which every peer is listed, which the interface allows |
+| Answers carry their list of readers from table to table | It could work. It needs a new wire format, shows the list to each reader, and must withdraw a table from callers that it has begun to answer. It would also deny the proof of an honest audit's row, wherever a tier in between is not listed |

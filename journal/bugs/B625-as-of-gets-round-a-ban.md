@@ -2,9 +2,10 @@
 
 - Status: open
 - Promises: P78, P110
-- Tests: caveats/as_of_gets_round_a_ban.py
+- Tests: caveats/as_of_gets_round_a_ban.py, caveats/slow_query_gets_round_a_ban.py
 - Kind: security
-- Symptom: An asker gets round a ban by choosing another peer's version.
+- Symptom: An asker gets round a ban that another peer holds, by reading that peer at an earlier version.
+- Workaround: Store a ban at the peer that holds the secret.
 
 ## How it showed
 
@@ -19,3 +20,5 @@ A reading of what the documents, the journal and the tests admitted found it at 
 ## Fix
 
 None. An honest query may reach `b` before the ban, and `acme` after the write. Its complete answer then has the row, and `as_of` must repeat that answer. The two peers can't tell such versions from chosen ones without keeping every query for 30 days, and a member could get the same row by holding a query open. A ban that guards a secret has to be stored at the peer that holds the secret.
+
+The second case shows that on real nodes, with no `as_of`: a query reads `b`, waits for a peer that is down, and then reads `acme`. The brief requires exactly that answer, the fixpoint over each peer's facts as of when it first received the query, and outranks the promises above. So no check of `as_of` could keep the row secret.

@@ -39,12 +39,19 @@ final class KnownMembers {
     Path file = nodeFolder.resolve(FILE);
     String saved = Files.exists(file) ? read(file) : "";
     Map<String, Known> known = new TreeMap<>();
+    boolean isDamaged = false;
     for (String line : saved.lines().filter(line -> !line.isBlank()).toList()) {
       String[] words = (line.strip() + "  ").split(" ", -1); // A damaged line matches no key.
-      known.put(words[0], new Known(words[1], words[2]));
+      isDamaged |= !line.strip().endsWith(hashOf(words[0]));
+      if (words[0].matches("[a-z0-9_-]+")) {
+        known.put(words[0], new Known(words[1], words[2]));
+      }
     }
     Set<String> unknown = new TreeSet<>();
     for (Placement placement : register.placements().values()) {
+      if (isDamaged) { // Any member's line may have been lost, so none can be known to be new.
+        known.putIfAbsent(placement.peer(), new Known("", ""));
+      }
       try {
         learn(placement, known, saved);
       } catch (TrustException e) {
@@ -87,16 +94,13 @@ final class KnownMembers {
     }
   }
 
-  /** Ends a member's line, so that the member does not pass for new if its name is damaged. */
+  /** Ends a member's line, so that damage to its name shows. */
   private static String hashOf(String member) {
     return Keys.sha256(member.getBytes(StandardCharsets.UTF_8));
   }
 
   private static void learn(Placement placement, Map<String, Known> known, String saved) {
     String digest = KnownOwners.digestOf(placement);
-    if (!known.containsKey(placement.peer()) && saved.contains(hashOf(placement.peer()))) {
-      known.put(placement.peer(), new Known("", ""));
-    }
     Known before = known.get(placement.peer());
     String owner = Keys.fingerprint(placement.owner());
     if (before != null && !before.digest.equals(digest) && !saved.contains(digest)) {

@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.InstantSource;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -48,9 +49,11 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
    * This file exists only between an orderly stop and the next start. It marks the stop and not the
    * run, because a full disk can keep a file from being made, but not from being removed. It names
    * the run, and so does a file outside the data folder, which does not go back with an old disk.
-   * It also lists the logs' sizes, since older files may be copied over them.
+   * It also has the files' state, since older files may be copied over them.
    */
   private static final String STOPPED = ".stopped";
+
+  private static final String GUESSERS = ".guessers";
 
   private final Path folder;
   private final Path lastRunFile;
@@ -68,6 +71,7 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
   private volatile boolean hasBegun;
 
   private boolean hasRunBefore;
+  private String savedGuessers = "";
 
   /**
    * @param lastRunFile outside the data folder
@@ -86,7 +90,11 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
             .register(metrics);
     var _ =
         writer.scheduleWithFixedDelay(
-            Failures.guarded(() -> books.values().forEach(Book::flush)),
+            Failures.guarded(
+                () -> {
+                  books.values().forEach(Book::flush);
+                  saveGuessers();
+                }),
             FLUSH_MILLIS,
             FLUSH_MILLIS,
             TimeUnit.MILLISECONDS);
@@ -109,6 +117,9 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
     try {
       boolean isNew = !Files.exists(folder) && !hasRunBefore;
       Durable.createFolder(folder);
+      if (Files.exists(folder.resolve(GUESSERS))) {
+        guesses.restore(new String(Files.readAllBytes(folder.resolve(GUESSERS)), UTF_8));
+      }
       boolean hasStopped = takeMarkOfStop();
       Durable.sync(Files.writeString(lastRunFile, run));
       if (isNew || hasStopped) {
@@ -138,17 +149,20 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
     Durable.sync(folder);
     String lastRun =
         Files.exists(lastRunFile) ? new String(Files.readAllBytes(lastRunFile), UTF_8) : "";
-    // An earlier release's mark has no sizes.
-    return stopped.equals(lastRun) || stopped.equals(lastRun + sizes());
+    // An earlier release's mark has only the run.
+    return stopped.equals(lastRun) || stopped.equals(lastRun + stateOfFiles());
   }
 
-  private String sizes() throws IOException {
+  /** No copy of a file keeps its time of change. */
+  private String stateOfFiles() throws IOException {
     try (Stream<Path> files = Files.walk(folder)) {
-      return files
-          .filter(file -> file.toString().endsWith(".log"))
-          .map(file -> folder.relativize(file) + " " + file.toFile().length() + "\n")
-          .sorted()
-          .collect(joining());
+      return Files.getAttribute(lastRunFile, "unix:ctime")
+          + "\n"
+          + files
+              .filter(file -> file.toString().endsWith(".log"))
+              .map(file -> folder.relativize(file) + " " + file.toFile().length() + "\n")
+              .sorted()
+              .collect(joining());
     } catch (UncheckedIOException e) {
       throw new IOException(e);
     }
@@ -179,6 +193,20 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
     return guesses;
   }
 
+  private void saveGuessers() {
+    String refusals = guesses.refusals();
+    try {
+      if (!refusals.equals(savedGuessers)) {
+        Path draft = Files.writeString(folder.resolve(GUESSERS + ".new"), refusals);
+        Durable.sync(draft);
+        Files.move(draft, folder.resolve(GUESSERS), StandardCopyOption.ATOMIC_MOVE);
+        savedGuessers = refusals;
+      }
+    } catch (IOException e) {
+      LOG.debug("can't save who is guessing part numbers; will retry", e);
+    }
+  }
+
   @Override
   public void record(Disclosure disclosure) {
     book(disclosure.peer()).add(disclosure, clock.millis());
@@ -205,6 +233,7 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
   @Override
   public void close() throws IOException {
     writer.close();
+    saveGuessers();
     boolean isWhole = hasBegun;
     for (Book book : books.values()) {
       synchronized (book.files) {
@@ -214,7 +243,7 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
       }
     }
     if (isWhole) {
-      Durable.sync(Files.writeString(folder.resolve(STOPPED), run + sizes()));
+      Durable.sync(Files.writeString(folder.resolve(STOPPED), run + stateOfFiles()));
       Durable.sync(folder);
     }
   }

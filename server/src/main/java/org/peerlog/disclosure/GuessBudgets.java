@@ -7,9 +7,11 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Guesses;
 import org.peerlog.value.Text;
+import org.peerlog.value.Value;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,6 +77,34 @@ public final class GuessBudgets implements Guesses {
         .map(Pair::asker)
         .sorted()
         .toList();
+  }
+
+  /** One line for each budget that is used up. */
+  String refusals() {
+    return budgets.entrySet().stream()
+        .filter(each -> each.getValue().isUsedUp)
+        .map(
+            each ->
+                each.getKey().asker
+                    + " "
+                    + each.getKey().maker
+                    + " "
+                    + each.getValue().untilMillis
+                    + "\n")
+        .sorted()
+        .collect(Collectors.joining());
+  }
+
+  /** Takes what {@link #refusals} gave, less any line that is damaged. */
+  void restore(String refusals) {
+    for (String line :
+        refusals.lines().filter(each -> each.matches("\\S+ \\S+ \\d{1,18}")).toList()) {
+      String[] words = line.split(" ", -1);
+      long until = Math.min(Long.parseLong(words[2]), clock.millis() + DAY_MILLIS);
+      budgets.put(
+          new Pair(Value.of(words[0]), Value.of(words[1])),
+          new Budget(until, new IntOpenHashSet(), /* isUsedUp= */ true));
+    }
   }
 
   private boolean isUsedUp(Pair pair) {
