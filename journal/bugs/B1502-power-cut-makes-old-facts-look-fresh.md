@@ -1,10 +1,8 @@
 # B1502: a power cut just after a load dates that load at the restart
 
-- Status: open
+- Status: mended
 - Promises: P148
 - Tests: caveats/power_cut_makes_old_facts_look_fresh.py
-- Kind: answer
-- Symptom: If a node loses power within about half a minute of a peer's last write, `written_at` gives the time of its restart.
 
 ## How it showed
 
@@ -15,4 +13,10 @@ Cut the primary's power 3 s after a load, and start it later. Every audit there 
 ## Cause
 
 Until the next entry, the last write's time is only in the file `served`, which is never synced. A copy that lacks it takes the moment at which it next serves (`RocksStore.noteServed`), and its partner sends times only with entries.
-Fix: sync that file with the copy's note, a second after the write, or take the partner's time at a meeting.
+
+## Fix
+
+That file is synced with the note, a second after the write, which costs a busy copy one more sync a second.
+
+A store that still opens with a write that has no time marks the time that it gives it, in the last digits, which rounding had left free. So the mark goes with every catch-up, and needs no format.
+`written_at` and `feed_stopped` then take the time of the write before, if there is one. That errs towards old, until the next write. `verify` still uses the later time, so no honest record is discredited.

@@ -1,10 +1,8 @@
 # B1503: once old versions expire, a restore that gave writes up counts as a load again
 
-- Status: open
+- Status: mended
 - Promises: P148
 - Tests: caveats/sweep_makes_restored_facts_look_fresh.py
-- Kind: answer
-- Symptom: If a peer is not written after a restore that gave writes up, `written_at` can give the time of that restore once the earlier versions have expired.
 
 ## How it showed
 
@@ -14,4 +12,8 @@ Do as in [B1303](B1303-restore-makes-old-facts-look-fresh.md), wait for `store.r
 
 ## Cause
 
-`Retention.forgetBefore` drops the times of all versions before the end of the skip, and the last write is one of those. `ServedTimes.millisOf` then finds the next time that it has. Fix: keep the times from `Log.lastWriteBy(oldest)` on.
+`Retention.forgetBefore` drops the times of all versions before the end of the skip, and the last write is one of those. `ServedTimes.millisOf` then finds the next time that it has.
+
+## Fix
+
+The sweep keeps the time of the last write up to the oldest version.

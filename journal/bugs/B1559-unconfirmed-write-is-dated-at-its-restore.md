@@ -1,11 +1,8 @@
 # B1559: a backup with an unconfirmed write makes old facts look freshly loaded
 
-- Status: open
+- Status: mended
 - Promises: P148, P202
 - Tests: operations/unconfirmed_write_is_dated_at_its_restore.py
-- Kind: answer
-- Symptom: If a backup's last write had got 503, it is dated at the restore, so `peerlog status` does not say that the feed has stopped.
-- Workaround: Run the feed after a restore.
 
 ## How it showed
 
@@ -17,3 +14,7 @@ The peer also skips a million versions though both node folders are the original
 ## Cause
 
 By the code, that write was never served, so the backup has no time for it, and `ServedTimes` gives it that of the restore. [B1303](B1303-restore-makes-old-facts-look-fresh.md) steps back only over skips. `written_at` has the same source.
+
+## Fix
+
+As for [B1502](B1502-power-cut-makes-old-facts-look-fresh.md), a write with no time of its own counts as no fresher than the one before it. Every restore now [skips](../skipped-versions.md), and the runbook says so.

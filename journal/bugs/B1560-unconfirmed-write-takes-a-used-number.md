@@ -1,11 +1,8 @@
 # B1560: a restored backup serves an unconfirmed write under an acknowledged write's number
 
-- Status: open
+- Status: mended
 - Promises: P7, P20, P21
-- Tests: operations/unconfirmed_write_takes_a_used_number.py
-- Kind: answer
-- Symptom: If a backup holds a write that got 503, and the peer then gave that number to another write, restoring the backup makes `as_of` at that version give another complete answer.
-- Workaround: Back up again once both copies serve, and restore no backup that was taken while one was down.
+- Tests: RetentionTest, operations/unconfirmed_write_takes_a_used_number.py
 
 ## How it showed
 
@@ -17,3 +14,9 @@ Version 2 was `acknowledged`, and is now `never confirmed`, both complete. Nothi
 ## Cause
 
 `SkippedVersions.skipThrough` skips only numbers above the log's end. The node's note has version 2 in another epoch, and the backup's mark says that only version 1 was confirmed, so both show that the entry is not the write that had this number. It could be dropped before the skip.
+
+## Fix
+
+A restore now always [skips](../skipped-versions.md), and a skip also hides the numbers of the last writes that no store or note knows to have reached two disks. Their facts stay, as a write that got 503 may, and are first served under the new number.
+
+If such a write had been confirmed after the backup, and was then followed by lost ones, its version is `version_gone` too.

@@ -1,11 +1,8 @@
 # B1561: restoring an old backup, and then a better one, undoes `forget`
 
-- Status: open
+- Status: mended
 - Promises: P109
 - Tests: operations/second_restore_brings_back_the_forgotten.py
-- Kind: security
-- Symptom: If a peer is restored from a backup that ends before the version named in `forget`, and then from a later one that is also from before that order, the forgotten versions can be read again.
-- Workaround: Forget again after each restore.
 
 ## How it showed
 
@@ -17,3 +14,7 @@ Shown in 2 of 2 runs. The control restores only the second, and passes.
 ## Cause
 
 By the code, `Forgetting.match` signs the order again with the skip's epoch at the first restore. At the second, version 3 is no skipped one and has its first epoch, so `isOwn` rejects the node's own note.
+
+## Fix
+
+A primary obeys the order in its own node's note without looking at its code. Codes are only for orders that a replica hands back.

@@ -58,8 +58,8 @@ final class Forgetting {
   void match(List<Forgotten> orders, boolean mustBelieve) {
     long before = store.forgotten().before();
     long noted = memory.lastOrderToForget().before();
-    if (SkippedVersions.isSkipped(noted, store)) {
-      before = noted; // Its code is of a write that has been given up.
+    if (noted <= store.lastVersion()) {
+      before = noted; // This node needs no code to believe itself.
     }
     for (Forgotten theirs : orders) {
       if (theirs.before() <= store.lastVersion() && (mustBelieve || isOwn(theirs))) {

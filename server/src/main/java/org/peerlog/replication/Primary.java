@@ -452,7 +452,7 @@ final class Primary extends Replicator {
     }
     store.abandonPrepared();
     if (mayHaveLostVersions()) {
-      SkippedVersions.skip(this);
+      SkippedVersions.skip(this, reconciliations(_ -> true));
       hasSkipped = true;
       reconciliations(_ -> true).forEach(this::catchUpAgain);
       partners.forEach(catchUp::pour);
@@ -547,14 +547,14 @@ final class Primary extends Replicator {
     if (hasSkipped || (isWhole() && host.assignment().moves().present().goOnFrom() == null)) {
       return false;
     }
-    long last = store.lastVersion();
-    boolean isOwnersChoice =
-        isRestored || any(each -> each.isPartnerRestored) || stamping.isOnOwnersWord();
     return isBeginningAfresh()
-        || (isOwnersChoice && !isAnyCopyServing())
-        || SkippedVersions.isSkipped(last, store)
-        || memory.reached().lastNumber() > last
-        || any(each -> each.partnerReached.lastNumber() > last);
+        || ((isRestore() || stamping.isOnOwnersWord()) && !isAnyCopyServing())
+        || SkippedVersions.isKnownBeyond(this, reconciliations(_ -> true));
+  }
+
+  /** Whether one of the stores that have met came from a backup. */
+  boolean isRestore() {
+    return isRestored || any(each -> each.isPartnerRestored);
   }
 
   /** The replica is told why, so that either copy's status can say. */

@@ -1,5 +1,7 @@
 package org.peerlog.replication;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.peerlog.store.Store;
 
 /**
@@ -29,11 +31,47 @@ final class SkippedVersions {
     return (place.epoch() & KIND_BITS) == END_OF_SKIP;
   }
 
-  static void skip(Primary primary) {
+  /** Whether a node knows of a higher number than the log has, or a skip was cut short. */
+  static boolean isKnownBeyond(Primary primary, List<Reconciliation> met) {
+    long last = primary.store.lastVersion();
+    return isSkipped(last, primary.store)
+        || notes(primary, met).anyMatch(note -> note.lastNumber() > last);
+  }
+
+  static void skip(Primary primary, List<Reconciliation> met) {
     long used = Math.max(primary.store.lastVersion(), primary.memory.reached().place().version());
     long name = (primary.host.random() >>> 4 | 1) << 2;
     var end = new Position(primary.host.unusedVersion(used + 1), name | END_OF_SKIP);
     primary.store.skipTo(
-        end.version(), end.epoch(), primary.codes.codeOfPresentAt(end), name | SKIPPED);
+        end.version(),
+        end.epoch(),
+        primary.codes.codeOfPresentAt(end),
+        name | SKIPPED,
+        lastConfirmed(primary, met));
+  }
+
+  /** A later write may never have reached two disks, and then a lost one has had its number. */
+  private static long lastConfirmed(Primary primary, List<Reconciliation> met) {
+    // A store that was filled from a restored one has adopted all that it was sent.
+    boolean isRestore = primary.isRestore();
+    long confirmed =
+        confirmedIn(primary.summary(), !isRestore || RestoredStore.isMarked(primary.store));
+    for (Reconciliation each : met) {
+      confirmed =
+          Math.max(confirmed, confirmedIn(each.partnersLog, !isRestore || each.isPartnerRestored));
+    }
+    for (Position noted : notes(primary, met).map(Reached::place).toList()) {
+      confirmed = noted.isIn(primary.store) ? Math.max(confirmed, noted.version()) : confirmed;
+    }
+    return Math.min(confirmed, primary.store.lastVersion());
+  }
+
+  private static long confirmedIn(LogSummary log, boolean countsAdopted) {
+    return countsAdopted && log.known().version() == 0 ? log.adopted() : log.known().version();
+  }
+
+  private static Stream<Reached> notes(Primary primary, List<Reconciliation> met) {
+    return Stream.concat(
+        Stream.of(primary.memory.reached()), met.stream().map(each -> each.partnerReached));
   }
 }

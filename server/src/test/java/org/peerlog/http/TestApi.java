@@ -48,6 +48,7 @@ import org.peerlog.engine.api.Verdict;
 import org.peerlog.http.exchange.HttpLimits;
 import org.peerlog.http.health.MachineState;
 import org.peerlog.memory.MemoryBudget;
+import org.peerlog.transport.LinkState;
 import org.peerlog.transport.Releases;
 
 /** The real server on a real port, in front of a fake copy and an engine that the test plays. */
@@ -130,7 +131,15 @@ final class TestApi implements AutoCloseable {
             new JsonMapper().readTree("{\"queries\": []}"),
             new Services.Host(
                 Releases.UNKNOWN,
-                () -> new MachineState(1, 1, Instant.MAX, null, 4, MachineState.Membership.CURRENT),
+                () ->
+                    new MachineState(
+                        1,
+                        1,
+                        Instant.MAX,
+                        null,
+                        4,
+                        MachineState.Membership.CURRENT,
+                        _ -> LinkState.UP),
                 () -> ""),
             () -> {
               throw new IllegalStateException("this node has no key");

@@ -304,9 +304,9 @@ final class SimulatedStore implements Store {
     return 0;
   }
 
-  /** Each version gets an entry with no name. */
+  /** Each version gets an entry with no name. No earlier one is hidden. */
   @Override
-  public void skipTo(long version, long epoch, long mac, long epochBetween) {
+  public void skipTo(long version, long epoch, long mac, long epochBetween, long lastReadable) {
     parts.clear();
     var all = new ArrayList<>(image.entries);
     while (all.size() + 1 < version) {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +13,7 @@ import org.peerlog.access.Token;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.replication.Status;
+import org.peerlog.transport.LinkState;
 
 /** The thresholds and the advice. The alert rules in packaging/monitoring have the same ones. */
 final class HealthChecks {
@@ -122,6 +124,25 @@ final class HealthChecks {
               node + " is not in the directory, so no member links to it",
               "Ask the administrator.");
     };
+  }
+
+  /**
+   * A failed link does not say which end is at fault, so the others are weighed.
+   *
+   * @param links to the nodes that hold only other members' peers
+   */
+  static Optional<Problem> ofLinks(String node, List<LinkState> links) {
+    int up = Collections.frequency(links, LinkState.UP);
+    int refused = Collections.frequency(links, LinkState.REFUSED);
+    boolean isAlone = up == 0 && !links.isEmpty() && !links.contains(LinkState.UNTRIED);
+    return isAlone || refused > up
+        ? problem(
+            "cut_off",
+            "%s has links to %d of the other members' %d nodes, and %d are refused"
+                .formatted(node, up, links.size(), refused),
+            "See its log, and \"When a link does not come up\" in docs/runbook.md. After a long"
+                + " absence, install the administrator's latest certificate and directory.")
+        : Optional.empty();
   }
 
   static List<Problem> ofMachine(String node, MachineState machine, Instant now) {

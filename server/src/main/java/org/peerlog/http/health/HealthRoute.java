@@ -28,6 +28,7 @@ import org.peerlog.replication.Status;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Snapshot;
+import org.peerlog.transport.LinkState;
 import org.peerlog.transport.Releases;
 import org.peerlog.value.Text;
 
@@ -91,13 +92,14 @@ public final class HealthRoute {
     HealthChecks.ofLostWrites(status).ifPresent(problems::add);
     problems.addAll(HealthChecks.ofReplicas(status, directory.get()));
     problems.addAll(HealthChecks.ofMachine(node.name(), state, now));
+    HealthChecks.ofLinks(node.name(), linksToOthers(call, state)).ifPresent(problems::add);
     if (keyrings.isCurrent(call.peer())) { // Until then, the caller's own may have been revoked.
       problems.addAll(
           HealthChecks.ofTokens(requireNonNull(keyrings.of(call.peer())).tokens(), now));
     }
     guesses.sweepersAt(call.peer()).forEach(member -> problems.add(sweepBy(member)));
     if (call.copy().open(new Pin.Latest()) instanceof Reading.Ready(Snapshot latest)) {
-      stoppedFeed(call, latest, now.minus(silence)).ifPresent(problems::add);
+      stoppedFeed(latest, now.minus(silence)).ifPresent(problems::add);
       StandardRelease.warning(latest.program())
           .map(warning -> new Problem("old_rules", warning, "Run `peerlog rules upgrade`."))
           .ifPresent(problems::add);
@@ -128,6 +130,15 @@ public final class HealthRoute {
     return reply;
   }
 
+  private List<LinkState> linksToOthers(Call call, MachineState state) {
+    return directory.get().peers().stream()
+        .flatMap(peer -> peer.nodes().stream())
+        .distinct()
+        .filter(other -> other != node.id() && !call.peer().livesOn(other))
+        .map(state.linkTo()::apply)
+        .toList();
+  }
+
   private static Problem sweepBy(Text member) {
     return new Problem(
         "numbers_guessed",
@@ -153,12 +164,9 @@ public final class HealthRoute {
   }
 
   /** Even a sync that changes nothing makes a version. */
-  private static Optional<Problem> stoppedFeed(Call call, Snapshot latest, Instant since) {
-    var then = new Pin.NotBefore(0, Math.max(0, since.toEpochMilli()));
-    boolean isSilent =
-        latest.version() > 0
-            && call.copy().open(then) instanceof Reading.Ready(Snapshot old)
-            && old.version() >= latest.lastWrite();
+  private static Optional<Problem> stoppedFeed(Snapshot latest, Instant since) {
+    long writtenAtMillis = latest.servedMillis();
+    boolean isSilent = writtenAtMillis > 0 && writtenAtMillis <= since.toEpochMilli();
     return isSilent
         ? Optional.of(
             new Problem(

@@ -1,7 +1,9 @@
 package org.peerlog.http.health;
 
 import java.time.Instant;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.transport.LinkState;
 
 /**
  * How a node's machine stands at one moment.
@@ -16,7 +18,8 @@ public record MachineState(
     Instant certificateExpiry,
     @Nullable Instant consoleExpiry,
     int diskFormat,
-    Membership membership) {
+    Membership membership,
+    IntFunction<LinkState> linkTo) {
   /** What the latest directory that a node has heard of makes of it. */
   public enum Membership {
     CURRENT,

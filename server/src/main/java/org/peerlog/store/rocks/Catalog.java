@@ -10,6 +10,7 @@ import org.peerlog.language.Program;
 import org.peerlog.language.ast.Declaration;
 import org.peerlog.store.Write;
 import org.peerlog.store.entry.FactRows;
+import org.peerlog.store.rocks.database.AtomicWrite;
 import org.peerlog.store.rocks.database.Database;
 import org.peerlog.store.rocks.database.MetadataKeys;
 import org.peerlog.store.rocks.facts.FactWriter;
@@ -37,7 +38,7 @@ final class Catalog {
           .build();
 
   private final Database database;
-  private final Object identity = new Object();
+  private volatile Object identity = new Object();
   private volatile Schema newest;
 
   Catalog(Database database) {
@@ -73,6 +74,24 @@ final class Catalog {
               return 0L;
             });
     return at(installed);
+  }
+
+  /** Gives the later versions rules that no release can read, so that none answers at them. */
+  void hideAfter(long version, AtomicWrite batch) {
+    batch.put(MetadataKeys.SCHEMA.at(version + 1), Schema.unreadable());
+    database.iterate(
+        iterator -> {
+          iterator.seek(MetadataKeys.SCHEMA.at(version + 1));
+          for (; Database.isAt(iterator, MetadataKeys.SCHEMA.prefix()); iterator.next()) {
+            batch.put(iterator.key(), Schema.unreadable());
+          }
+          return batch;
+        });
+  }
+
+  /** After {@link #hideAfter}, since what was parsed before may have been hidden. */
+  void forgetParsed() {
+    identity = new Object();
   }
 
   /** To be called once the schema is on disk, and before its version is shown. */

@@ -20,12 +20,16 @@ final class ServedTimes {
   /** Times are rounded up to this, so that a busy peer saves few. */
   private static final long STEP_MILLIS = 100;
 
+  /** Taken off the time of a write that was found with none, and so may be of any age. */
+  private static final long FOUND = 1;
+
   private record Served(long millis, long version) {}
 
   private final Database database;
   private final Log log;
   private volatile Served newest = new Served(0, 0);
   private volatile Served lastAsked = newest;
+  private long versionAtOpening;
 
   ServedTimes(Database database, Log log) {
     this.database = database;
@@ -34,6 +38,7 @@ final class ServedTimes {
 
   /** Takes what {@link #add} last returned, unless it is of another history. */
   void recover(byte[] saved, long lastVersion) {
+    versionAtOpening = lastVersion;
     if (saved.length == 3 * Long.BYTES) {
       ByteBuffer in = ByteBuffer.wrap(saved);
       var served = new Served(in.getLong(), in.getLong());
@@ -49,7 +54,8 @@ final class ServedTimes {
 
   /** Returns the bytes for the file. */
   byte[] add(long version, long nowMillis) {
-    newest = new Served((nowMillis / STEP_MILLIS + 1) * STEP_MILLIS, version);
+    long mark = log.lastWriteBy(version) <= versionAtOpening ? FOUND : 0;
+    newest = new Served((nowMillis / STEP_MILLIS + 1) * STEP_MILLIS - mark, version);
     return ByteBuffer.allocate(3 * Long.BYTES)
         .putLong(newest.millis)
         .putLong(version)
@@ -79,7 +85,10 @@ final class ServedTimes {
         });
   }
 
-  /** 0 if it is not known. A copy that has caught up has an earlier time from its partner. */
+  /**
+   * 0 if it is not known. A copy that has caught up has an earlier time from its partner. A write
+   * that was {@link #FOUND} counts as no fresher than the one before it.
+   */
   long millisOf(long version) {
     Served known = lastAsked;
     Served last = newest;
@@ -88,7 +97,11 @@ final class ServedTimes {
     }
     if (known.version != version) {
       boolean isFirst = versionServedBy(last.millis - 1) < version;
-      known = new Served(isFirst ? last.millis : firstMillisOf(version), version);
+      long millis = isFirst ? last.millis : firstMillisOf(version);
+      while (millis % STEP_MILLIS == STEP_MILLIS - FOUND && versionServedBy(millis - 1) > 0) {
+        millis = Math.min(millis - 1, firstMillisOf(versionServedBy(millis - 1)));
+      }
+      known = new Served(millis, version);
       lastAsked = known;
     }
     return known.millis;

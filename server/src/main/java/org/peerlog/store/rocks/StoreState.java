@@ -411,8 +411,7 @@ final class StoreState {
     progress = next;
   }
 
-  /** The versions between get rules that no release can read, so that none answers at them. */
-  void skipTo(long version, long epoch, long mac, long epochBetween) {
+  void skipTo(long version, long epoch, long mac, long epochBetween, long lastReadable) {
     long first = progress.lastVersion() + 1;
     check(first < version, "skipping from %s to %s", first, version);
     dropParts();
@@ -424,11 +423,12 @@ final class StoreState {
         batch -> {
           log.beginEpoch(batch, first, epochBetween);
           log.beginEpoch(batch, version, epoch);
-          batch.put(MetadataKeys.SCHEMA.at(first), Schema.unreadable());
+          catalog.hideAfter(lastReadable, batch);
           batch.put(MetadataKeys.SCHEMA.at(version), schema.encode());
         },
         next);
     catalog.installed(schema);
+    catalog.forgetParsed();
     feed.add(Map.of(), version);
     progress = next;
   }

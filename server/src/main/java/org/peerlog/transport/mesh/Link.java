@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.transport.Lane;
+import org.peerlog.transport.LinkState;
 import org.peerlog.transport.Links;
 import org.peerlog.transport.mesh.handshake.Candidate;
 import org.peerlog.transport.mesh.handshake.Dialler;
@@ -46,6 +47,7 @@ final class Link implements Dialler, Connection.Owner, IoThread.Watched {
   private volatile @Nullable Session session;
   private volatile boolean down;
   private volatile boolean dialling;
+  private volatile LinkState lastFailure = LinkState.UNTRIED;
   private @Nullable Offer accepted;
   private long losses;
   private boolean suspected;
@@ -251,6 +253,7 @@ final class Link implements Dialler, Connection.Owner, IoThread.Watched {
       return;
     }
     redial.succeeded();
+    lastFailure = LinkState.UNTRIED;
     lastRefusal = "";
     clear();
     if (down) {
@@ -294,6 +297,7 @@ final class Link implements Dialler, Connection.Owner, IoThread.Watched {
       lastRefusal = why;
       LOG.warn("No {} link to {}: {}", lane(), name(), why);
     }
+    lastFailure = refused ? LinkState.REFUSED : LinkState.OUT_OF_REACH;
     redial.failed(refused);
     if (isNeeded()) {
       lose(why);
@@ -390,6 +394,11 @@ final class Link implements Dialler, Connection.Owner, IoThread.Watched {
   /** From any thread. */
   boolean isLagging() {
     return session instanceof Session current && current.isLagging();
+  }
+
+  /** From any thread. */
+  LinkState state() {
+    return isUp() ? LinkState.UP : lastFailure;
   }
 
   boolean isUp() {

@@ -22,6 +22,7 @@ import org.peerlog.release.Release;
 import org.peerlog.transport.FrameQuota;
 import org.peerlog.transport.Jobs;
 import org.peerlog.transport.Lane;
+import org.peerlog.transport.LinkState;
 import org.peerlog.transport.Links;
 import org.peerlog.transport.mesh.handshake.Candidate;
 import org.peerlog.transport.mesh.handshake.Gossip;
@@ -78,6 +79,11 @@ public final class Mesh implements Jobs, AutoCloseable {
   /** May be used at once; what is sent waits for {@link #start}. */
   public Links links(Lane lane) {
     return lane(lane);
+  }
+
+  /** Of the query lane, on which every node is dialled. Any thread may call. */
+  public LinkState stateOf(int node) {
+    return lane(Lane.QUERY).link(node).state();
   }
 
   @Override

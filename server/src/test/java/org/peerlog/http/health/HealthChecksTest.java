@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -14,6 +15,7 @@ import org.peerlog.access.TwoCopies;
 import org.peerlog.replication.CopyRole;
 import org.peerlog.replication.CopyState;
 import org.peerlog.replication.Status;
+import org.peerlog.transport.LinkState;
 
 class HealthChecksTest {
   private static final Instant NOW = Instant.parse("2027-01-08T00:00:00Z");
@@ -28,6 +30,20 @@ class HealthChecksTest {
     assertThat(HealthChecks.ofReplicas(status, TwoCopies.DIRECTORY))
         .map(Problem::message)
         .containsExactly("the replica on n1 is out of step, and lacks 7 versions: out of reach");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "REFUSED REFUSED UP, true",
+    "OUT_OF_REACH OUT_OF_REACH, true",
+    "REFUSED UP, false",
+    "OUT_OF_REACH OUT_OF_REACH UP, false",
+    "OUT_OF_REACH UNTRIED, false"
+  })
+  void aNodeIsCutOffIfItReachesNoOtherMemberOrMostRefuseIt(String states, boolean isCutOff) {
+    List<LinkState> links = Stream.of(states.split(" ", -1)).map(LinkState::valueOf).toList();
+
+    assertThat(HealthChecks.ofLinks("n0", links).isPresent()).isEqualTo(isCutOff);
   }
 
   @ParameterizedTest
@@ -57,7 +73,8 @@ class HealthChecksTest {
             NOW.plus(Duration.ofDays(certificateDays)),
             NOW.plus(Duration.ofDays(consoleDays)),
             4,
-            MachineState.Membership.CURRENT);
+            MachineState.Membership.CURRENT,
+            _ -> LinkState.UP);
     assertThat(HealthChecks.ofMachine("n0", machine, NOW))
         .map(Problem::code)
         .isEqualTo(code.lines().toList());

@@ -57,7 +57,9 @@ class RetentionTest {
   void skippedVersionsStayUnreadableThroughARestartASweepAndATransfer() {
     write(store, add("e", List.<Value[]>of(row("x", "old"))));
     long end = 1L << 47;
-    store.skipTo(end, 6, 0, 4);
+    install(store, ".decl e(x: text, y: text). .index e(y).");
+    store.skipTo(end, 6, 0, 4, 2);
+    assertThat(store.snapshot(3, end)).isInstanceOf(Reading.VersionGone.class);
     write(store, add("e", List.<Value[]>of(row("x", "new"))));
     reopen();
     assertThat(Fixtures.read(Fixtures.at(store, 2), "e", "x")).hasSize(1);

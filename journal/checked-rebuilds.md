@@ -1,0 +1,40 @@
+# A rebuilt primary checks its replica
+
+`replication.EntryCodes` and `RebuildCheck` have the rule.
+
+## The problem
+
+A primary that had lost its data believed whatever facts its replica sent, if their versions and epochs were right. The replica is often on another company's machine ([B605](bugs/B605-rebuild-believes-forged-facts.md)).
+
+## The options
+
+| option | outcome |
+|---|---|
+| A code over each entry's payload | Not built. The sender can choose a checkpoint, which has no entries. |
+| A sum of all events ever written | Not built. Sweeps drop events, and a sender that may say what it has dropped can say anything. |
+| A sum of the facts, in the primary's note | Not built. The note is not synced, so it can be of another version than the replica has. |
+| **A keyed sum of the rules and facts, hidden in each entry's code** | Chosen. Every release already keeps those 64 bits, so there is no new format, and a replica of 0.2.0 can be checked too. |
+
+Half of the code still proves the place. The other half has 32 bits of the sum, which the primary brings up to date with each write. It looks up each row of a small write, and trusts a large one to list only changes.
+
+A primary that made the last write, or is shown its own code, asks for a checkpoint and takes no entries. It sums every index of that before it replaces its store. If the sum differs, or the code is not its own, it changes nothing, and its status prints the command by which the owner can believe the replica all the same. With three copies it turns to the other replica.
+
+A forgery passes once in about two billion tries. Each try is a whole transfer, while the peer takes no writes.
+
+## What was wrong at first
+
+- A replica could switch the check off, by claiming a placement that the directory had lost, or by naming a place that the owner had signed for long before. Nothing that it says now counts, and a signature counts once.
+- A node that was given a new key went on making codes with the old one until it restarted, and would then have disowned its last write. The key now changes with the placement.
+
+## What it costs
+
+- A primary on an old disk gets the whole store, where the log used to do.
+- The first write after an upgrade, a new key or a new primary reads every fact once.
+- A primary that goes back to 0.2.0 does not know its newer codes, and so believes its replica until its next write.
+
+## What is left
+
+**A primary with another key.** It has no secret that the host lacks. The former primary could sign a public hash instead, but the host need only leave that signature out: a new node can't know that the last write was not made by 0.2.0.
+Only the owner could tell it, in the placement. Nodes of 0.2.0 can't read a new form of that, so it can't be the default while members upgrade one at a time.
+
+**Earlier versions.** A host can alter or drop those, and keep the latest right. To check them needs the code of every retained version, which no store keeps and 0.2.0 would refuse in a checkpoint. The latest facts are not at risk, and `peerlog verify` shows an altered answer.
