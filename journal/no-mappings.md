@@ -12,7 +12,16 @@ In compiled code that was past our `catch`, and halted the node (B800). A page t
 
 ## Costs
 
-On a heap of 512 MiB, a million rows of 80 bytes took 4.6 s, and 26 s with `order by`. In 0.2.0 they took 2.7 s and 16 s. That is one run each, at different times on a very busy machine. The other costs were not measured.
+A spilled answer takes about twice as long. The query was `?- n(X), n(Y).` over 1,000 random texts of 40 characters: a million rows of 80 bytes, on heaps of 512 MiB.
+The two builds took turns, three times each, on new nodes and four idle cores of an AMD EPYC. These are the client's seconds, as the median and the range:
+
+| | 0.2.0 | 8402eae0 |
+|---|---|---|
+| in no order | 1.7 (1.4 to 1.8) | 3.8 (3.8 to 4.2) |
+| `order by Y, X` | 12.3 (10.6 to 12.5) | 22.1 (20.2 to 22.3) |
+
+So by proportion, the default deadline of 30 s now sorts about 1.3 million such rows, and not 2.4 million. The builds differ in more than this change, and no profile was taken. Sorting runs in memory and merging them would spare the read for each comparison; that was not tried.
+The other costs were not measured.
 
 - The system could evict mapped pages, and can't evict these. They were already counted in the node's budget, and are now all taken when a file is opened.
 - After a start, lookups use system calls until the background has read the file.

@@ -15,7 +15,8 @@ A proof is a second query. `POST /why` fills the row's values into the body, and
 - **The first derivation wins.** Tables compare rows without that column. A proof is built only from proofs that are already whole, so it is
   finite on any loop, and the tables end as they would without it. It is a proof, and not always the shortest.
 - **Nothing is forwarded or generalized while proving,** since each peer on the path must add its step. That is affordable because the row
-  binds every column, and a fully bound call has at most one answer. Variables that the row lacks (`_X`) are found first, by an ordinary query.
+  binds every column, and a fully bound call has at most one answer. Variables that the row lacks (`_X`) are found first, by an ordinary query,
+  and so are [those of the query's own rules](bugs/B1640-querys-rule-proves-every-answer.md).
 - **A step is withheld where it is made.** A call from the origin is `DIRECT`, and may show what the asker could read. Any other is `RELAYED`,
   and may show only what is exported to all. The callee decides which it is, from who is calling.
 - The search stops at the first proof. A 404 needs the whole search to complete.

@@ -2,9 +2,9 @@
 
 - Status: open
 - Promises: P74
-- Tests: promises/expiring_outgrows_its_memory.py
+- Tests: stress/expiring_asks_about_every_day.py, promises/expiring_outgrows_its_memory.py
 - Kind: operations
-- Symptom: If many makers' own rules read `today` for more than a certificate's last day, `expiring` can end with `limit` although its answer is small. On heaps of 384 MiB, 2,000 such parts and 13 days can be too many.
+- Symptom: If many makers' own rules read `today` for more than a certificate's last day, `expiring` can end with `limit` although its answer is small. On heaps of 384 MiB, 2,000 such parts and 90 days are too many.
 - Workaround: Ask for a shorter period, or give the asked node a larger heap.
 
 ## How it showed
@@ -20,3 +20,15 @@ The memory was not profiled. A maker could send only the days on which something
 ## What was mended
 
 The two kinds of rule in that run are no longer asked about each day: see [certificates by own rules](../expiring-own-certificates.md). Any other rule that reads `today`, such as a recall from next week, still is.
+
+## What is left
+
+`expiring_asks_about_every_day.py` shows it with one such rule. With a like rule, on heaps of 384 MiB, it was the asked node that ran out:
+
+| parts | 13 days | 90 days |
+|---|---|---|
+| 500 | 23,486 tuples | 141,296 tuples |
+| 2,000 | 93,896 tuples | `limit` |
+| 8,000 | `limit` | `limit` |
+
+Sending only the changes was not tried. It needs a new derived relation, which makers on 0.2.0 lack. And today a day with no row fails the part, where it would then pass it, so the changes would have to be counted.

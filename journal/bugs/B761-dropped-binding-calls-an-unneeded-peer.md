@@ -1,10 +1,8 @@
 # B761: a binding is dropped, so a query calls a peer that it does not need, and fails with it
 
-- Status: open
+- Status: mended
 - Promises: P29, P33, P34
-- Tests: engine/dropped_binding_calls_an_unneeded_peer.py
-- Kind: operations
-- Symptom: A binding is dropped, so a query calls a peer that it does not need, and fails with it.
+- Tests: UnneededCallsTest, PlannerTest, engine/dropped_binding_calls_an_unneeded_peer.py
 
 ## How it showed
 
@@ -18,6 +16,13 @@ Generalization.java:74 frees a column that the recursive rule only hands on. It 
 
 ## Fix
 
-In part. A right recursion frees a column only if the rules that end it call no other peer and compute nothing (`UnneededCallsTest`). Otherwise the closure is walked once for each value, which costs work. The standard rules end at home, so their plans are as before.
+A right recursion frees a column only if the rules that end it call no other peer and compute nothing (`UnneededCallsTest`). Otherwise the closure is walked once for each value, which costs work. The standard rules end at home, so their plans are as before.
 
-The case still fails, and its list is stored. By reading, `BodyOrder.callBefore` moves the call ahead of that scan, though the call leaves the peer. It should move only a call that stays at home.
+The case still failed, for a second cause: `BodyOrder.callBefore` moved the call ahead of the scan of `watched`, to make that scan a lookup.
+Now a call that leaves the peer is moved only if its callee would free the scan's values anyway, by the rule above.
+
+Moving no such call at all would have been simpler. But `?- part(P), source("K", P, _).` would then scan all parts, where it walks one product. `PlannerTest` has both orders.
+
+## Cost
+
+A scan that is written before any other call that leaves the peer now runs first, as written. If the scanned relation is large, write the call first.

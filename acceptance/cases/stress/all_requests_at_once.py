@@ -89,19 +89,21 @@ def hang_up(cluster, chance, peer, method, path, body, kind):
 
 
 def request(cluster, chance, label, about, seconds, peer, method, path, body, kind="application/json"):
-    """The lines of a reply of 200, or else none."""
+    """The lines of the reply, if it is a query's answer."""
     body = json.dumps(body).encode() if isinstance(body, dict) else body
     if chance.random() < 0.25:
         hang_up(cluster, chance, peer, method, path, body, kind)
         outcomes[label, "hung up"] += 1
         return []
     status, reply = send(cluster, peer, method, path, body, kind, timeout=seconds + SLACK_SECONDS)
-    lines = [json.loads(line) for line in reply.splitlines() if line.strip()] if status == 200 else []
+    is_answer = (path, status) == ("/query", 200)
+    lines = [json.loads(line) for line in reply.splitlines() if line.strip()] if is_answer else []
     missing = lines[-1].get("missing") if lines else None
     outcomes[label, missing[0]["reason"] if missing else str(status)] += 1
     if options.verbose:
-        print(time.strftime("%T"), label, about, peer, status, missing or ("" if lines else reply[:300]), flush=True)
-    if status in (0, 500) or (lines and path == "/query" and "status" not in lines[-1]):
+        detail = (missing or "") if status == 200 else reply[:300]
+        print(f"{time.strftime('%T')} {label} {about} {peer} {status} {detail}\n", end="", flush=True)
+    if status in (0, 500) or (is_answer and missing is None):
         fault(f"{label} of {about} at {peer} got {status} {reply[-200:]}")
     if status in (0, 429):
         time.sleep(1)
@@ -162,7 +164,8 @@ def upload(cluster, chance):
         for assembly, *line in rows:
             bills[assembly].append(line)
         parts = [{"id": assembly, "maker": peer, "bill": lines} for assembly, lines in bills.items()]
-        post("POST", "/import", {"products": [{"id": name("top"), "parts": parts}], "force": True, "dry_run": dry_run})
+        consents = {"force": True, "skip_check": ["assemblies"], "dry_run": dry_run}
+        post("POST", "/import", {"products": [{"id": name("top"), "parts": parts}]} | consents)
     else:
         post("POST", "/facts?allow_removals=true", {chance.choice(["add", "remove"]): {"bom": rows[:20_000]}})
 
@@ -214,7 +217,10 @@ with running([*SHAPES, "supplier", *FED], 3, "-Xmx512m") as nodes:
     def client(index):
         chance = random.Random(f"{options.seed}/{index}")
         while time.monotonic() < end and all(map(alive, started.values())):
-            (ask if index % 3 else upload)(nodes, chance)
+            try:
+                (ask if index % 3 else upload)(nodes, chance)
+            except ValueError as error:
+                fault(f"an answer could not be read: {error}")
 
     with ThreadPoolExecutor(options.clients) as pool:
         list(pool.map(client, range(options.clients)))
