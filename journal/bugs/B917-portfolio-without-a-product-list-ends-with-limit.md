@@ -2,9 +2,10 @@
 
 - Status: open
 - Promises: P144, P145
-- Tests: stress/portfolio_without_a_product_list_ends_with_limit.py
+- Tests: stress/portfolio_of_very_many_products_ends_with_limit.py
 - Kind: operations
-- Symptom: With no product.csv, a portfolio of small products ends with `limit`.
+- Symptom: A portfolio needs memory for its whole catalogue. On a heap of 512 MiB it ends with `limit` at 400,000 products. With no product.csv, each assembly that contains another counts too.
+- Workaround: List your products in product.csv, or give the node a larger heap.
 
 ## How it showed
 
@@ -17,3 +18,12 @@ A peer has 3,000 products of 102 parts each, no findings, and no `product` rows,
 `EvidenceQuery.within` tests the range after `catalogue`, so every slice derives the whole catalogue (standard.dl:171-173), with tables for every assembly. Smaller ranges save nothing. 400,000 listed products of two parts end with `limit` too (seen once). Put the range into the scan, before `goes_into_another` and `has_top`.
 
 That alone would not be enough, by a reading of the code: ranges are cut at products' names, so one range can still hold all the assemblies.
+
+## What is mended
+
+The case above: see [B1643](B1643-catalogue-climbs-from-every-assembly.md).
+
+## What is left
+
+Each slice still derives the whole catalogue, so the 400,000 listed products end with `limit`, in 3 of 3 runs. [Cutting ranges further](B1641-portfolio-gives-up-on-a-range-that-could-be-cut.md) did not help them.
+A fix must put the range into a copy of the peer's own rules for `catalogue`, and must stop `SlicePlanner` and `MergedFindings` from keeping every name. That was not tried.

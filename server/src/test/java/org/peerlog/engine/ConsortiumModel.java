@@ -219,7 +219,7 @@ final class ConsortiumModel {
   Forms forms() {
     Map<String, List<String>> programs = new HashMap<>();
     for (String member : MEMBERS) {
-      String rules = StandardRules.releases().get(withOlderRules.contains(member) ? 1 : 0);
+      String rules = StandardRules.releases().get(withOlderRules.contains(member) ? 2 : 0);
       if (member.equals(secretive)) {
         rules =
             rules.replace(

@@ -21,9 +21,12 @@ final class InlineResults {
   private static final int RESULT_BYTES = 160;
   private static final int VALUE_BYTES = 32;
 
+  /** After so many calls of one plan, it is cheaper to leave the rest to the tables unlisted. */
+  private static final int MOST_ABANDONED = 1024;
+
   private final MemoryAccount memory;
   private final Map<Call, Result> answers = new HashMap<>();
-  private final Set<Plan> abandoned = new HashSet<>();
+  private final Map<Plan, Set<Call>> abandoned = new HashMap<>();
 
   private record Call(Plan plan, List<Value> binding) {
     Call(Plan plan, Value[] frame) {
@@ -65,13 +68,16 @@ final class InlineResults {
     answers.put(call, new Result(found, lookups));
   }
 
-  /** Whether some binding could not be finished inline, so that no other need try. */
-  boolean wasAbandoned(Plan plan) {
-    return abandoned.contains(plan);
+  /** Whether that call could not be finished inline, or too many others of its plan. */
+  boolean wasAbandoned(Plan plan, Value[] frame) {
+    return abandoned.get(plan) instanceof Set<Call> calls
+        && (calls.size() >= MOST_ABANDONED || calls.contains(new Call(plan, frame)));
   }
 
-  void abandon(Plan plan) {
-    abandoned.add(plan);
+  void abandon(Plan plan, Value[] frame) {
+    var call = new Call(plan, frame);
+    memory.reserve(RESULT_BYTES + bytesOf(call.binding));
+    abandoned.computeIfAbsent(plan, _ -> new HashSet<>()).add(call);
   }
 
   private static long bytesOf(List<Value> values) {

@@ -197,9 +197,10 @@ class Interpreter {
     }
     Value[] frame = plan.newFrame(peer.name(), peer.query.today, target.arguments(), callerFrame);
     Page answers = remembered(plan, frame);
-    if (answers == null && (peer.inlineResults == null || !peer.inlineResults.wasAbandoned(plan))) {
+    if (answers == null
+        && (peer.inlineResults == null || !peer.inlineResults.wasAbandoned(plan, frame))) {
       int limit = isNested ? caller.fuelLimit : usage.fuel + peer.query.limits.inlineFuel();
-      answers = evaluate(new InlineCall(plan, frame, limit), frame, caller.plan);
+      answers = evaluate(new InlineCall(plan, frame, limit), frame, caller);
     }
     if (answers == null) {
       usage.isRepeatable = false;
@@ -234,7 +235,7 @@ class Interpreter {
     return peer.inlineResults == null ? null : peer.inlineResults.get(plan, frame, usage);
   }
 
-  private @Nullable Page evaluate(InlineCall call, Value[] frame, Plan caller) {
+  private @Nullable Page evaluate(InlineCall call, Value[] frame, Output caller) {
     int fuelBefore = usage.fuel;
     int ownReadsBefore = usage.ownReads.size();
     try {
@@ -243,12 +244,16 @@ class Interpreter {
       // The ordinary call will read the same facts again, and they are to be logged once.
       usage.ownReads.subList(ownReadsBefore, usage.ownReads.size()).clear();
       recent.clear();
-      peer.inlineResults().abandon(call.plan);
+      // A cheap call is not to blame if its caller's fuel ran out in it.
+      if (!(caller instanceof InlineCall)
+          || usage.fuel - fuelBefore > peer.query.limits.inlineFuel() / 2) {
+        peer.inlineResults().abandon(call.plan, frame);
+      }
       return null;
     }
     Page answers = call.answers();
     if (usage.fuel - fuelBefore > CHEAP_FUEL
-        && !FormRelations.asksOncePerPart(caller.goal().relation())) {
+        && !FormRelations.asksOncePerPart(caller.plan.goal().relation())) {
       peer.inlineResults().put(call.plan, frame, answers, /* lookups= */ null);
     } else if (recent.size() < RECENT_CALLS) {
       recent.add(call);
