@@ -23,4 +23,6 @@ with running(["acme", "beta"], 2, "-Xmx384m") as cluster:
     bill = [["JET", kit, "beta", 1] for kit in KITS]
     load(cluster, "acme", part=[["JET"]], site_certificate=[["acme", *SITE]], bom=bill)
     rows, verdict, seconds = answer = form(cluster, "acme", "expiring", 120_000, part="JET", days=90)
-conclude("complete with no rows, since nothing expires", (verdict["status"], rows) != ("complete", []) and told(*answer))
+conclude(
+    "complete with no rows, since nothing expires", (verdict["status"], rows) != ("complete", []) and told(*answer)
+)
