@@ -1,5 +1,7 @@
 """Release 0.2.0 imported GEARBOX as raw, and a revision stops calling it empty. Control: this release imported it."""
 
+import json
+
 from _documents import imports, part, product
 from _writes import Member, main, need, site
 
@@ -15,7 +17,8 @@ def case(acme: Member, trigger: bool) -> bool:
         need(imports(acme, product("DOOR", part("GEARBOX", "acme"), empty="GEARBOX")), "an import was refused")
     revision = product("DOOR", part("GEARBOX", "acme"))
     if not imports(acme, revision):
-        need(trigger and imports(acme, revision, "--force"), "an import was refused")
+        files = acme.files({"door.json": json.dumps(revision)})
+        need(trigger and acme.command("import", "--force", *files), "an import was refused")
     return not acme.passes("DOOR")
 
 
