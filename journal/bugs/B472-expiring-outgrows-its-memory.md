@@ -23,7 +23,7 @@ The two kinds of rule in that run are no longer asked about each day: see [certi
 
 ## What is left
 
-`expiring_asks_about_every_day.py` shows it with one such rule. With a like rule, on heaps of 384 MiB, it was the asked node that ran out:
+`expiring_asks_about_every_day.py` shows it with one such rule, and there the maker's node ran out. With a like rule, on heaps of 384 MiB, it was the asked node that ran out:
 
 | parts | 13 days | 90 days |
 |---|---|---|
