@@ -4,7 +4,7 @@
 - Promises: P14, P81, P194
 - Tests: none
 - Kind: tests
-- Symptom: The simulations miss four planted bugs, which only scripted tests catch.
+- Symptom: The simulations miss eight of 102 planted bugs. Scripted tests catch seven of those.
 
 ## How it showed
 
@@ -18,4 +18,19 @@ The simulations seldom draw several faults together. Fix: weight such draws, and
 
 ## What was mended
 
-The dropped bug is planted again, so `tools/plant-bugs` reports it for as long as it survives. All 102 edits still match the sources. The tool was not run, and the simulations' draws are unchanged.
+The dropped bug is planted again. `tools/plant-bugs` was run whole at 8402eae0, with 3,000 seeds for each. One edit no longer compiled, and was rewritten. The simulations found 94 of the 102.
+Each of the other eight was then planted under the short tests of its package:
+
+| planted bug | caught by |
+|---|---|
+| A report that rests on another version is accepted | `PinningTest` |
+| Answers that went to the origin's tables count as done | `WhereUsedTest` |
+| A replaced key is believed on its log | `MovesTest` |
+| A restarted primary takes one serving replica's word for the log | `ThreeCopiesTest` |
+| A replica that is behind keeps its version for the primary's readers | `ThreeCopiesTest` |
+| A primary opens an epoch without the replica that is whole | nothing; now `WholeReplicaTest` |
+| A replica stays whole in a new epoch | nothing; now `WholeReplicaTest` |
+| A replica stays whole when a second is added | nothing |
+
+The last also survives `WholeReplicaTest`, which aims at it. By the code it has become harmless, since a serving primary's greeting has the same effect as the line that it removes. That is not proved.
+The simulations' draws are unchanged, and the tool takes too long for CI.

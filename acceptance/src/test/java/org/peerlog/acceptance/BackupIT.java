@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.acceptance.harness.Launcher;
@@ -12,6 +13,7 @@ import org.peerlog.acceptance.harness.LocalCluster;
 import org.peerlog.acceptance.harness.LocalNode;
 import org.peerlog.client.Changes;
 import org.peerlog.client.PeerClient;
+import org.peerlog.client.Query;
 
 class BackupIT {
   @Test
@@ -56,7 +58,11 @@ class BackupIT {
       }
       cluster.up();
 
-      assertThat(acme.write(new Changes().add("part", "K-7740"))).isEqualTo(3);
+      long restored = acme.status().version();
+      assertThat(restored).isGreaterThan(System.currentTimeMillis());
+      assertThat(acme.write(new Changes().add("part", "K-7740"))).isEqualTo(restored + 1);
+      assertThat(acme.ask(Query.of("?- part(P).").asOf(Map.of("acme", 2L))).rows())
+          .containsExactly(List.of("K-7731"));
       assertThat(acme.ask("?- part(P).").rows())
           .containsExactlyInAnyOrder(List.of("K-7731"), List.of("K-7740"));
     }
