@@ -1,0 +1,18 @@
+# B1701: a primary that goes back to a snapshot from before its upgrade refuses its own writes
+
+- Status: open
+- Promises: P38, P45
+- Tests: operations/primary_goes_back_to_before_its_upgrade.py
+- Kind: operations
+- Symptom: If a primary's machine goes back to a snapshot with release 0.2.0, after a write under this release, it says that the replica has "no proof". The peer takes no writes.
+- Workaround: Set the primary's copy aside.
+
+## How it showed
+
+An independent test of the fix of B605 found it at 0266369f. It needs an upgrade that is undone with a snapshot.
+
+The replica goes on answering, with the write. Shown in 2 of 2 runs; the control, with no upgrade, catches up by itself.
+
+## Cause
+
+`EntryCodes` puts the sum in the high half of each code at once, before the upgrade is confirmed. Release 0.2.0 compares all 64 bits, and so takes those writes for another's.
