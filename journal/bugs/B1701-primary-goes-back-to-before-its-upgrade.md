@@ -16,3 +16,7 @@ The replica goes on answering, with the write. Shown in 2 of 2 runs; the control
 ## Cause
 
 `EntryCodes` puts the sum in the high half of each code at once, before the upgrade is confirmed. Release 0.2.0 compares all 64 bits, and so takes those writes for another's.
+
+## Why it is open
+
+It is a cost of [checked rebuilds](../checked-rebuilds.md), and 0.2.0 can't be changed. This release has no new disk format, so there is no confirmation to wait for. To add one would leave every peer open to a forged rebuild until its operator acted, which is worse: here nothing is lost or wrong, and the runbook of 0.2.0 has the step.

@@ -1,10 +1,8 @@
 # B1702: an old signature makes a peer skip versions when it has lost nothing
 
-- Status: open
+- Status: mended
 - Promises: P6
 - Tests: caveats/old_signature_skips_versions_again.py
-- Kind: operations
-- Symptom: If a peer's placement has `--go-on-from`, its version jumps again, with no write, whenever both nodes restart and the primary's disk is empty. The replica is also sent the whole store again.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ Shown in 2 of 2 runs. In the control, with no signature, the next write gets the
 ## Cause
 
 `Stamping.isOnOwnersWord` is true of any store without a stamp while the placement has that signature, also after the peer has gone on. `Primary.mayHaveLostVersions` now skips on that alone, if no copy is serving.
+
+## Fix
+
+A signature causes a skip only until the primary's node has served under that placement.

@@ -19,5 +19,7 @@ An honest machine beside a current disk says just what a thief says beside an ol
 
 The survivor's own note does not help, even after an orderly stop. A snapshot of that one machine has a matching note, and the peer would then answer from the past.
 
+A word in the placement that the old key is in good hands was considered, and not built. It needs a new option, and a form of placement that 0.2.0 can't read. It could not be the default, and an owner who thinks of it can as well keep the survivor running.
+
 ## Test
 `operator/replacement_beside_a_restart_waits.py` is expected to fail. The case of B172 used to demand that such a peer serves with no signature. That demand is now here, and that case has the owner sign before it tries the revoked token again. The case of B214 also signs before it tries the lost token.

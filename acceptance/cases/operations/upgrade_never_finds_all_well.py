@@ -1,12 +1,18 @@
 """B1555: the manual's rolling upgrade waits for `peerlog status` to say that all is well, which it never does.
 
-One node is upgraded, and the owner's tools are still those of 0.2.0, since they go last.
+It follows the manual's steps, in which the owner's tools are those of 0.2.0 until both nodes are upgraded.
 In the control the peer has no standard rules.
 """
 
+import re
+
 from _operations import Site, main
 from releases import RELEASE_0_2_0, launcher_of
-from world import NEW, RULES
+from world import NEW, RULES, eventually
+
+
+def problems(w: Site) -> set[str]:
+    return set(re.findall(r'"code" *: *"(\w+)"', w.show("status", "--format", "json").stdout))
 
 
 def case(trigger: bool) -> str | None:
@@ -14,15 +20,21 @@ def case(trigger: bool) -> str | None:
     with Site(launcher=old) as w:
         w.up()
         w.rules("n0", w.cli("rules", "standard").stdout if trigger else RULES)
-        w.stop("n0")
+        for node in ("n0", "n1"):
+            w.stop(node)
+            w.launcher = NEW
+            w.start(node)
+            w.launcher = old
+            w.need("n0", "n1")
+            if not eventually(lambda: problems(w) <= {"old_rules"}, 30):
+                return f"after {node}, status has {problems(w)}"
+            if trigger and "tools of release" not in w.show("status", "--format", "json").stdout:
+                return "the advice does not say which release must run it"
         w.launcher = NEW
-        w.start("n0")
-        w.launcher = old
-        w.need("n0", "n1")
-        if "rules upgrade" in w.show("status").stdout:
+        if trigger:
             w.show("rules", "upgrade")
-        is_stuck = "old_rules" in w.show("status", "--format", "json").stdout
-        return "status still fails after its own advice was followed" if is_stuck else None
+        is_well = eventually(lambda: w.show("status").returncode == 0, 30)
+        return None if is_well else "status still fails after its own advice was followed"
 
 
 main(case)

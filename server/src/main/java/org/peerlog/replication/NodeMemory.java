@@ -31,6 +31,11 @@ final class NodeMemory {
     return reached;
   }
 
+  /** Whether the copy has served under the present placement, whose signature is then used up. */
+  boolean hasGoneOn() {
+    return record.inStepAtMillis() == moves().placedAtMillis();
+  }
+
   Standing standing() {
     if (reached.place().version() > 0) {
       return Standing.WRITTEN; // Whatever has become of the record.

@@ -547,8 +547,9 @@ final class Primary extends Replicator {
     if (hasSkipped || (isWhole() && host.assignment().moves().present().goOnFrom() == null)) {
       return false;
     }
+    boolean isSigned = stamping.isOnOwnersWord() && !memory.hasGoneOn();
     return isBeginningAfresh()
-        || ((isRestore() || stamping.isOnOwnersWord()) && !isAnyCopyServing())
+        || ((isRestore() || isSigned) && !isAnyCopyServing())
         || SkippedVersions.isKnownBeyond(this, reconciliations(_ -> true));
   }
 

@@ -48,9 +48,8 @@ record RebuildCheck(Primary primary, Reconciliation with) {
             Wait.command(primary.peer.toString(), primary.host.assignment(), false, end));
   }
 
-  /** A signature counts only until the peer has gone on. */
   boolean isSignedFor() {
-    return primary.memory.record().inStepAtMillis() != moves().placedAtMillis()
+    return !primary.memory.hasGoneOn()
         && with.partnersLog.end().place().equals(moves().present().goOnFrom());
   }
 

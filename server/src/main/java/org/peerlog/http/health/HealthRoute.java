@@ -101,7 +101,13 @@ public final class HealthRoute {
     if (call.copy().open(new Pin.Latest()) instanceof Reading.Ready(Snapshot latest)) {
       stoppedFeed(latest, now.minus(silence)).ifPresent(problems::add);
       StandardRelease.warning(latest.program())
-          .map(warning -> new Problem("old_rules", warning, "Run `peerlog rules upgrade`."))
+          .map(
+              warning ->
+                  new Problem(
+                      "old_rules",
+                      warning,
+                      "Run `peerlog rules upgrade` with the tools of release %s, once all the peer's nodes have that."
+                          .formatted(Release.CURRENT.name())))
           .ifPresent(problems::add);
     }
 

@@ -27,9 +27,11 @@ import org.peerlog.language.error.InvalidException;
 import org.peerlog.store.Entry;
 import org.peerlog.store.FactHasher;
 import org.peerlog.store.Reading;
+import org.peerlog.store.Reception;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.Store;
 import org.peerlog.store.StoreSettings;
+import org.peerlog.store.Transfer;
 import org.peerlog.store.Write;
 import org.peerlog.value.Value;
 
@@ -179,7 +181,12 @@ class ModelTest {
       if (versions.size() % 4 == 0) {
         Fixtures.restore(receiver, store);
       } else {
-        Fixtures.replace(receiver, store, 1 << versions.size() % 16);
+        var hasher = new FactHasher(1, 2);
+        try (Transfer transfer = store.transfer();
+            Reception reception = receiver.receive()) {
+          Fixtures.send(transfer, reception, 1 << versions.size() % 16);
+          reception.commit(arrived -> assertThat(arrived.sum(hasher)).isEqualTo(store.sum(hasher)));
+        }
       }
       store.close();
       store = receiver;

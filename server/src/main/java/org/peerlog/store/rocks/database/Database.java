@@ -357,7 +357,8 @@ public final class Database implements AutoCloseable {
     }
   }
 
-  private void findLongKeys() throws RocksDBException {
+  /** At opening, and after tables have been added by other means than a write. */
+  void findLongKeys() throws RocksDBException {
     try (RocksIterator iterator = db.newIterator(longFamily(), tuning.readsOnce())) {
       for (iterator.seekToFirst(); isValid(iterator); ) {
         iterator.seek(MetadataKeys.space(noteLongKey(iterator.key()) + 1));

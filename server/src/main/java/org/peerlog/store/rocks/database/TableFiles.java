@@ -139,6 +139,7 @@ public final class TableFiles implements AutoCloseable {
         db -> {
           both.getFirst().ingest(db, db.getDefaultColumnFamily());
           both.getLast().ingest(db, database.longFamily());
+          database.findLongKeys();
           return db;
         });
     StoreFolder.delete(folder);
