@@ -22,7 +22,10 @@ def case(trigger):
         w.need("n0", "n1")
         if not trigger:
             latest = (w.auth / "directory.txt").read_text()
-            need(eventually(lambda: all((w.dir(n) / "directory.txt").read_text() == latest for n in ("n0", "n1")), 30), "x has not heard")
+            need(
+                eventually(lambda: all((w.dir(n) / "directory.txt").read_text() == latest for n in ("n0", "n1")), 30),
+                "x has not heard",
+            )
         rows = eventually(lambda: w.ask("gone", "?- price@x(C).")[1], 20)
         print("expected no rows; got", rows)
         if rows:

@@ -18,6 +18,7 @@ import org.peerlog.cli.InProcessCluster.Result;
 import org.peerlog.cli.output.CapturedScreen;
 import org.peerlog.client.Changes;
 import org.peerlog.client.Check;
+import org.peerlog.client.InstallFlag;
 import org.peerlog.client.Load;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.Section;
@@ -83,7 +84,7 @@ class ReimportTest extends ImportFixture {
 
   @Test
   void rulesThatRecordNoDocumentsStillTakeImports() throws IOException {
-    acme.installRules(RULES.replace("imported(", "earlier("));
+    acme.installRules(RULES.replace("imported(", "earlier("), InstallFlag.WIDEN);
     try {
       imports(product("A", part("GEAR", rivet())));
       imports(product("A", part("GEAR", rivet()).times(2)));
@@ -92,7 +93,7 @@ class ReimportTest extends ImportFixture {
       imports(revised, "--force");
       assertThat(rows("bom")).containsOnly("A GEAR acme 1", "GEAR SHIM acme 1");
     } finally {
-      acme.installRules(RULES);
+      acme.installRules(RULES, InstallFlag.WIDEN);
     }
   }
 
