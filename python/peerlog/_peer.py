@@ -117,10 +117,13 @@ class Peer:
                 raise ValueError(f"there is no file or DataFrame to {mode}")
             parts += open_parts("map", mapping or [], cleanup) + open_parts("table", tables, cleanup)
             reply = self._copies.write(f"/files?{urlencode(address, safe=',')}", timeout, files=parts)
-        return read_report(reply, self._ask_makers(reply.get("maker_queries", [])))
+        warnings = self._ask_makers(reply.get("maker_queries", []), reply.get("more_bought_parts", False))
+        return read_report(reply, warnings)
 
-    def _ask_makers(self, queries: list[str]) -> Iterator[str]:
+    def _ask_makers(self, queries: list[str], has_more_parts: bool) -> Iterator[str]:
         """Warns of bought parts that their makers do not list. Only a dry run comes with such queries."""
+        if has_more_parts:
+            yield "there are too many bought parts to ask their makers about all; use peerlog sync --dry-run"
         try:
             for query in queries:
                 answer = self.query(query, allow_incomplete=True)

@@ -2,9 +2,10 @@
 
 /**
  * `reasons` is empty or absent, and so is `supplier`, in an earlier release's record.
+ * `productsHash` stands for the products where their list is not kept.
  *
  * @typedef {{part: string, maker: string, status: string, result: string, products: string[],
- *     supplier?: string, reasons?: string, note?: string}} Finding
+ *     supplier?: string, reasons?: string, note?: string, productsHash?: number}} Finding
  * @typedef {Finding & {kind: "new" | "changed" | "out of sight" | "accepted" | "resolved"}} Change
  * @typedef {{columns: string[] | null, rows: unknown[][]}} Rows
  */
@@ -32,9 +33,20 @@ export function findingsOf(answer) {
       const products = Array.from(listed.matchAll(PRODUCT), ([, name]) =>
         name.startsWith('"') ? JSON.parse(name) : name,
       );
-      return { part, maker, status, result, products, supplier, reasons, note };
+      const productsHash = products.reduce((sum, name) => sum + hashOf(name), 0);
+      return { part, maker, status, result, products, supplier, reasons, note, productsHash };
     },
   );
+}
+
+/**
+ * @param {string} name
+ * @returns {number} its FNV-1a hash
+ */
+function hashOf(name) {
+  let hash = 0x811c9dc5;
+  for (let i = 0; i < name.length; i++) hash = Math.imul(hash ^ name.charCodeAt(i), 0x01000193);
+  return hash;
 }
 
 /**
@@ -96,7 +108,7 @@ export function changesBetween(earlier, later) {
     const old = before.get(key);
     if (old?.result !== row.result)
       changes.push({ ...row, kind: row.result === "finding" ? "new" : "accepted" });
-    else if (old.status !== row.status || (hasReasons && old.reasons !== row.reasons))
+    else if (old.status !== row.status || (hasReasons && old.reasons !== row.reasons) || hasOtherProducts(old, row))
       changes.push({ ...row, kind: "changed" });
   }
   const isBillLost = [...now].some(([key, row]) => hasLostItsBill(before.get(key), row));
@@ -104,6 +116,15 @@ export function changesBetween(earlier, later) {
     if (!now.has(key)) changes.push({ ...row, kind: isBillLost ? "out of sight" : "resolved" });
   const order = ["new", "changed", "out of sight", "accepted", "resolved"];
   return changes.sort((a, b) => order.indexOf(a.kind) - order.indexOf(b.kind));
+}
+
+/**
+ * @param {Finding} old has no hash if an earlier release kept it
+ * @param {Finding} row
+ * @returns {boolean}
+ */
+function hasOtherProducts(old, row) {
+  return old.productsHash !== undefined && old.productsHash !== row.productsHash;
 }
 
 /**
@@ -138,7 +159,10 @@ function byKey(rows, hasSuppliers) {
   const worst = new Map();
   for (const row of rows.toSorted((a, b) => (a.status < b.status ? -1 : 1))) {
     const key = partKey(row) + (hasSuppliers ? row.supplier : "");
-    if (worst.get(key)?.result !== "finding") worst.set(key, row);
+    const other = worst.get(key);
+    if (other?.result === row.result && row.productsHash !== undefined)
+      worst.set(key, { ...other, productsHash: other.productsHash + row.productsHash });
+    else if (other?.result !== "finding") worst.set(key, row);
   }
   return worst;
 }
