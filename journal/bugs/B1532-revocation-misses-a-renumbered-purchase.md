@@ -1,11 +1,8 @@
 # B1532: a revocation misses a non-member's renumbered part, if it is loaded by itself
 
-- Status: open
+- Status: mended
 - Promises: P136, P160, P168
 - Tests: audits/revocation_misses_a_renumbered_purchase.py
-- Kind: false-pass
-- Symptom: A non-member's part stays accepted after you revoke it under your own number, if the table of parts renumbers it and the revocation is not in the bill's command.
-- Workaround: Name the supplier in the table of parts.
 
 ## How it showed
 
@@ -15,3 +12,8 @@ The other order fails too, with no row in `part`: 500130 is revoked, the table t
 ## Cause
 
 `CrossReference.refuseTwoNames` (B675) compares only what one command reads. The node sees the revocation end the buyer's own cover of a number that no bill uses.
+
+## Fix
+
+As for B1520, the node is told of the renumbering, also for each purchase from a non-member. `RenumberedParts` refuses whichever comes second, the revocation or the renumbered line.
+Those pairs take the request's memory, some tens of bytes each.

@@ -1,10 +1,8 @@
 # B1533: stray quotes still swallow a row of product.csv
 
-- Status: open
+- Status: mended
 - Promises: P153, P157, P144
-- Tests: audits/stray_quotes_swallow_a_product.py
-- Kind: false-pass
-- Symptom: Two stray quotes swallow a row of a file of texts without a word, if a space follows its comma or it lacks its last field. The portfolio then passes without that product.
+- Tests: audits/stray_quotes_swallow_a_product.py, DoubtfulLinesTest
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the feeds found it at 8402eae0. product.csv has `DOOR,"Bi
 ## Cause
 
 The mend of B1331, `CsvFile.isProse`, passes over such a cell. For the others, `hasInnerLine` needs two lines of the full width.
+
+## Fix
+
+Where a lost row could pass an audit, a later line of the cell counts as a row if it begins with something like a part's number and a separator, whatever its width. That is one word, in capitals or with a digit.

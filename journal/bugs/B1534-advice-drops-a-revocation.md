@@ -1,10 +1,8 @@
 # B1534: a refusal's advice drops a revocation that still counts
 
-- Status: open
+- Status: mended
 - Promises: P140, P157
 - Tests: audits/advice_drops_a_revocation.py
-- Kind: false-pass
-- Symptom: If revoked.csv also gives the revoked certificate's past `Expiry date`, the refusal advises a mapping that leaves the revocation out, and the site certificate passes the part.
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the feeds found it at 8402eae0. The first sync is refused
 ## Cause
 
 `Validity.doubt` gives the same advice for every relation, though to leave a revocation out can only make a part pass.
+
+## Fix
+
+For a revocation, the only advice is to ignore the column.

@@ -1,10 +1,8 @@
 # B1535: a component whose contents are called unknown passes on its last version's bill
 
-- Status: open
+- Status: mended
 - Promises: P178, P179
 - Tests: audits/unknown_contents_pass_on_an_old_bill.py
-- Kind: false-pass
-- Symptom: If a revised document calls a component's contents unknown and lists none, the component passes on the bill that the earlier document gave, with no note.
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the feeds found it at 8402eae0. DOOR's first document has
 ## Cause
 
 `BillOfMaterials` marks the part as incomplete, but the node heeds that only for a raw part (`RawParts.update`), or one whose bill is given (`ImportPlan.check`).
+
+## Fix
+
+The import is refused as incomplete if only these products' earlier documents gave the bill. One that files or the part's own document gave stays.

@@ -1,10 +1,8 @@
 # B1536: an address is taken for a stray quote if its first line ends with a comma
 
-- Status: open
+- Status: mended
 - Promises: P154
 - Tests: audits/address_line_ends_with_a_comma.py
-- Kind: operations
-- Symptom: A rightly quoted address of two lines is refused in a file of two columns, if its first line ends with a comma.
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the feeds found it at 8402eae0. It is B1331 with `1 Main 
 ## Cause
 
 `CsvFile.isProse` wants a space after each separator, and a line break will not do.
+
+## Fix
+
+A line break will do, if some other separator has its space.

@@ -1,11 +1,8 @@
 # B1537: a sync of bills erases the rows of coming_line.csv without a word
 
-- Status: open
+- Status: mended
 - Promises: P153, P162, P147
-- Tests: audits/sync_erases_loaded_coming_lines.py
-- Kind: false-pass
-- Symptom: Rows that you loaded into `coming_line` yourself are erased without a word by the next sync of bills, and `expiring` is then clean.
-- Workaround: Give coming_line.csv to every sync of bills.
+- Tests: audits/sync_erases_loaded_coming_lines.py, ComingLinesTest
 
 ## How it showed
 
@@ -14,3 +11,7 @@ An independent test of the feeds found it at 8402eae0. standard-rules.md lists `
 ## Cause
 
 The mend of B1329, `OutdatedComingLines`, removes every row, and `LoadReport` names only the relations that the client sent.
+
+## Fix
+
+Bills with no first days can't say that a line is cancelled. So their sync needs `--allow-removals` to remove a coming line that they lack. A member that takes `valid_from` out of its mapping is refused once.

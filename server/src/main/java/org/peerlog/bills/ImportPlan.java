@@ -136,6 +136,16 @@ public final class ImportPlan {
                 id ->
                     !given.giversOf(id).contains(id)
                         && stored.billOf(id).allMatch(given::isOnlyOurs)));
+    remarks.object(
+        Check.INCOMPLETE,
+        "The documents call the contents of these parts incomplete or unknown, and an audit would"
+            + " read the bills that only their earlier revisions gave: %s. Say what is in them.",
+        request
+            .parts()
+            .filter(part -> part.isIncomplete() && !given.gives(part.id()))
+            .map(Import.Part::id)
+            .distinct()
+            .filter(id -> stored.hasBill(id) && stored.billOf(id).allMatch(given::isOnlyOurs)));
     new NewNumbers(request, given, stored, remarks).check();
     checkUnknownMakers();
     Set<String> everReached = new ChargedNames();

@@ -25,8 +25,9 @@ public final class SectionOptions {
   public static final String INDENTED = "indented";
 
   /**
-   * Numbers that the file's bills or revocations have kept, each followed by one under which that
-   * part may be bought, with tabs between them all. Its section has no rows.
+   * The buyer's numbers in the file's assemblies, revocations and purchases from non-members, each
+   * followed by one under which that part may be bought, with tabs between them all. Its section
+   * has no rows.
    */
   public static final String RENUMBERED = "renumbered";
 

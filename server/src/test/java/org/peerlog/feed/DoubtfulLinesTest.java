@@ -81,6 +81,8 @@ class DoubtfulLinesTest {
           certificate | '' | Result is | CERT,Result~A,ROW,OK~B,ROW,NOK~C,ROW,
           certificate | '' | may not be valid today | CERT,Ausgestellt am~A,ROW,2027-01-05
           bom | '' | may not be valid today | BILL,Effectivity~A,P,acme,1,001-050
+          product | '' | closed on a later one | id,name,note~DOOR,door,"new~HATCH,hatch 24"
+          product | '' | closed on a later one | id,name,note~DOOR,"Big door~HATCH,hatch 24",x
           certificate | '' | Date of termination is | CERT,Date of termination~A,ROW,2025-01-01
           certificate | '' | Ended on is | CERT,Ended on~A,ROW,2025-01-01
           certificate | '' | Remarks is | CERT,Remarks~A,ROW,Cancelled at client request
@@ -127,6 +129,7 @@ class DoubtfulLinesTest {
           certificate | '' | 1 | CERT,Next audit,Review due,Printed~A,ROW,2028-01-01,2028-01-01,2027-01-04
           certificate | '' | 1 | CERT,issued,Wiedervorlage~A,ROW,2026-01-01,2028-01-01
           bom | '' | 1 | BILL,Effectivity~A,P,acme,1,ALL
+          product | '' | 1 | id,name~DOOR,"Cargo door~Steel, painted"
           certificate | '' | 1 | CERT,Description,Remarks~A,ROW,Suspended clip,Renewal pending
           certificate | '' | 1 | CERT,Order,Valid to~A,ROW,20450101,2099-01-01
           raw | '' | 1 | part,Blocked stock,Purchased~A,12,X

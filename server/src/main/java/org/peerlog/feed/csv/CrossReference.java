@@ -99,6 +99,10 @@ final class CrossReference {
     return !parts.isEmpty();
   }
 
+  boolean isMember(Value supplier) {
+    return members.contains(supplier);
+  }
+
   boolean isAnotherMember(Value supplier) {
     return !supplier.equals(self) && members.contains(supplier);
   }

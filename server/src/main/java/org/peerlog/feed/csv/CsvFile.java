@@ -281,17 +281,22 @@ final class CsvFile implements Closeable {
    *
    * @param isFreeText the places at which any text may stand, unless its quotes are ditto marks
    * @param isRow sees each of the lines as the current row, as does {@code mayEndEarly}
+   * @param isEvidentRow likewise, for a later line that is a row whatever its width and spaces
    */
   boolean hasInnerLine(
-      IntPredicate isFreeText, BooleanSupplier isRow, BooleanSupplier mayEndEarly) {
+      IntPredicate isFreeText,
+      BooleanSupplier isRow,
+      BooleanSupplier mayEndEarly,
+      BooleanSupplier isEvidentRow) {
     List<byte[]> row = fields;
     try {
       for (int place = 0; place < row.size() && !input.isFrame(); place++) {
-        if (!quoted.get(place) || !hasLineBreak(row.get(place)) || isProse(row.get(place))) {
+        if (!quoted.get(place) || !hasLineBreak(row.get(place))) {
           continue;
         }
         String[] lines = new String(row.get(place), UTF_8).split("\r\n?|\n", -1);
         boolean isDitto = lines[0].isEmpty() || lines[0].charAt(0) == separator;
+        boolean isProse = isProse(row.get(place));
         int wholeLines = 0;
         boolean hasRow = false;
         for (int i = 0; i < lines.length && (isDitto || !isFreeText.test(place)); i++) {
@@ -308,7 +313,8 @@ final class CsvFile implements Closeable {
               readsAsRow
                   || width() == row.size()
                   || (i == 0 && width() > 1 && mayEndEarly.getAsBoolean());
-          if (isWhole && ++wholeLines > 1 && hasRow) {
+          if ((isWhole && ++wholeLines > 1 && hasRow && !isProse)
+              || (i > 0 && lines[i].indexOf(separator) > 0 && isEvidentRow.getAsBoolean())) {
             return true;
           }
         }
@@ -319,12 +325,15 @@ final class CsvFile implements Closeable {
     }
   }
 
-  /** Whether a space follows each of its separators, as in an address and not in the file. */
+  /**
+   * Whether a space or a line break follows each of its separators, as in an address and not in the
+   * file.
+   */
   private boolean isProse(byte[] field) {
     String[] pieces = new String(field, UTF_8).split(Pattern.quote(String.valueOf(separator)), -1);
     return !hasSpacedField
-        && pieces.length > 1
-        && Stream.of(pieces).skip(1).allMatch(piece -> piece.startsWith(" "));
+        && Stream.of(pieces).skip(1).anyMatch(piece -> piece.startsWith(" "))
+        && Stream.of(pieces).skip(1).allMatch(piece -> piece.matches("(?s)[ \\r\\n].*"));
   }
 
   private static boolean hasLineBreak(byte[] field) {

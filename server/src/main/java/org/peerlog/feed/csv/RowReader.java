@@ -11,6 +11,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.client.StandardRules;
@@ -38,6 +40,9 @@ final class RowReader {
 
   /** The lists in which a row too few passes nothing. */
   private static final Set<String> SAFE_TO_LOSE = Set.of("part", "raw", "outside", "standard");
+
+  private static final Predicate<String> LIKE_A_NUMBER =
+      Pattern.compile("[^\\s\\p{Ll}]+|(?=.*\\d)\\S+").asMatchPredicate();
 
   private final String relation;
   private final Layout layout;
@@ -144,7 +149,8 @@ final class RowReader {
       }
       leftOut.add(csv.line(), "the title \"%.40s\"".formatted(csv.text(0)));
     }
-    if (csv.hasInnerLine(used::get, () -> isSwallowedRow(csv.namedWidth()), () -> false)) {
+    if (csv.hasInnerLine(
+        used::get, () -> isSwallowedRow(csv.namedWidth()), () -> false, () -> false)) {
       throw new BadFileException(file, csv.line(), SWALLOWED_ROWS);
     }
   }
@@ -259,10 +265,12 @@ final class RowReader {
 
   void refuseSwallowedRows() {
     int fullWidth = Math.min(csv.width(), csv.namedWidth());
+    byte[] first = csv.field(0);
     if (csv.hasInnerLine(
         place -> !isStandard && used.get(place),
         () -> isSwallowedRow(fullWidth),
-        () -> layout.isRagged() || isSkipped())) {
+        () -> layout.isRagged() || isSkipped(),
+        () -> beginsLikeItsRow(first))) {
       throw new BadFieldException(SWALLOWED_ROWS);
     }
   }
@@ -300,6 +308,18 @@ final class RowReader {
     }
     unread.check();
     return false;
+  }
+
+  /**
+   * Where a lost row could pass an audit: whether an inner line begins with a part's number too.
+   */
+  private boolean beginsLikeItsRow(byte[] rowsFirstField) {
+    return isStandard
+        && !SAFE_TO_LOSE.contains(relation)
+        && used.get(0)
+        && likeness().compareTo(Likeness.TEXTS) >= 0
+        && LIKE_A_NUMBER.test(new String(rowsFirstField, UTF_8))
+        && LIKE_A_NUMBER.test(csv.text(0));
   }
 
   private boolean isSwallowedRow(int fullWidth) {

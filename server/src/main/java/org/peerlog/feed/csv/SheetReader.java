@@ -161,11 +161,13 @@ final class SheetReader {
   private void storedUnder(Value written, Value number) {
     if (tables.hasParts()) {
       tables.storedUnder(written, number);
-      for (Value other : tables.otherNumbers(written, number).toList()) {
-        String pair = number + "\t" + other;
-        Fuel.spend(0, renumbered.add(pair) ? ALIAS_BYTES + 2L * pair.length() : 0);
-      }
+      tables.otherNumbers(written, number).forEach(other -> noteRenumbered(number, other));
     }
+  }
+
+  private void noteRenumbered(Value buyers, Value makers) {
+    String pair = buyers + "\t" + makers;
+    Fuel.spend(0, renumbered.add(pair) ? ALIAS_BYTES + 2L * pair.length() : 0);
   }
 
   private void readIndented(IndentedBills bills, ComingLines coming) throws IOException {
@@ -280,6 +282,12 @@ final class SheetReader {
       Value written = row[part];
       row[part] =
           supplier >= 0 ? tables.numberAt(row[supplier], written) : tables.ownNumber(written);
+      if (assembly >= 0
+          && supplier >= 0
+          && !written.equals(row[part])
+          && !tables.isMember(row[supplier])) {
+        noteRenumbered(written, row[part]);
+      }
       if (sheet.relation().equals("revoked")) {
         storedUnder(written, row[part]);
       } else if (sheet.layout().repeated().equals("one") && tables.hasAliases(row[part])) {

@@ -47,6 +47,7 @@ final class Validity {
   private final Layout layout;
   private final Date today;
   private final boolean isApproval;
+  private final boolean isRevocation;
   private final List<Bound> bounds = new ArrayList<>();
 
   private final List<Integer> perhapsStarts = new ArrayList<>();
@@ -70,6 +71,7 @@ final class Validity {
     this.hasIssued = isApproval && csv.find(layout.columns().getOrDefault("issued", "issued")) >= 0;
     List<String> names = sheet.columns().stream().map(Column::name).toList();
     this.lastDay = isApproval ? Math.max(names.indexOf("expires"), names.indexOf("until")) : -1;
+    this.isRevocation = sheet.relation().equals("revoked");
     this.today = today;
   }
 
@@ -165,6 +167,12 @@ final class Validity {
 
   private BadFieldException doubt(int place, String role, String effect) {
     String column = csv.nameOf(place);
+    if (isRevocation) {
+      return new BadFieldException(
+          ("%s is \"%s\", but a revocation counts until its part is certified anew; say ignore ="
+                  + " [\"%s\"] in the mapping file")
+              .formatted(column, csv.value(place), column));
+    }
     return new BadFieldException(
         ("%s is \"%s\", so this line may %s; in the mapping file, say either"
                 + " columns.%s = \"%s\" or ignore = [\"%s\"]")

@@ -45,11 +45,17 @@ final class BoughtPartCheck implements GateCheck {
     var bills = new KeyGroups(write.after.all(BOM));
     var products = new KeyGroups(write.after.all(PRODUCT));
     var coming = new KeyGroups(write.addedComingLines());
+    var renumbered = new RenumberedParts(write);
     while (numbers.hasNext()) {
       byte[] key = numbers.key();
       StagedRow number = numbers.takeFirst();
       if ((bills.has(key) || coming.has(key)) && !products.has(key)) {
-        checkBill(write, number.row()[0], number.origin(), notes);
+        Value assembly = number.row()[0];
+        StagedRow named =
+            write.after.find(BOM, 1, assembly, line -> !line.row()[0].equals(assembly));
+        if ((named == null ? renumbered.purchaseOf(key) : named) instanceof StagedRow use) {
+          checkBill(write, assembly, number.origin(), use, notes);
+        }
       }
     }
   }
@@ -85,13 +91,10 @@ final class BoughtPartCheck implements GateCheck {
   }
 
   private static void checkBill(
-      Proposal write, Value number, @Nullable Origin origin, LoadNotes notes) {
+      Proposal write, Value number, @Nullable Origin origin, StagedRow use, LoadNotes notes) {
     PeerState after = write.after;
     Predicate<Value[]> isBought = line -> write.request.isAnotherMember(line[2]);
-    StagedRow named = after.find(BOM, 1, number, line -> !line.row()[0].equals(number));
-    StagedRow use = named == null ? write.renumberedPurchase(number) : named;
-    if (use == null
-        || !isBought.test(use.row())
+    if (!isBought.test(use.row())
         || (!after.has(BOM, number) && after.has(COMING_LINE, 1, number, isBought.negate()))
         || after.usesOwn(number)
         || after.has(PRODUCT, number)

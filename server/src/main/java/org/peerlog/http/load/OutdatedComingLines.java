@@ -12,7 +12,8 @@ import org.peerlog.store.load.Staging;
 final class OutdatedComingLines {
   private OutdatedComingLines() {}
 
-  static void stage(LoadRequest request, Staging attempt, Comparison lines) {
+  /** Returns whether the upload is such a sync. */
+  static boolean stage(LoadRequest request, Staging attempt, Comparison lines) {
     boolean syncsBills =
         request.options().way() == WayIn.SECTIONS
             && request.sections().stream()
@@ -30,6 +31,23 @@ final class OutdatedComingLines {
           attempt.begin(new Section(COMING_LINE, Section.Mode.REMOVE));
         }
         attempt.add(stored.row(), 0);
+      }
+      return true;
+    }
+    return false;
+  }
+
+  /** Such files can't say that a line is cancelled, so one that they lack is a removal to allow. */
+  static void check(LoadRequest request, Comparison staged, LoadNotes notes) {
+    var lines = new KeyGroups(staged.after(BOM), LineUnits.KEY);
+    for (RowCursor gone = staged.removed(COMING_LINE); !request.allowsRemovals() && gone.next(); ) {
+      if (!lines.has(gone.sortKey(LineUnits.KEY))) {
+        notes.needs("allow_removals");
+        notes.problem(
+            request.firstSectionOf(BOM),
+            ("this would remove the coming line of %s in %s, since the bills have no first days;"
+                    + " map columns.valid_from, or give coming_line.csv too")
+                .formatted(request.quote(gone.row()[1], null), request.quote(gone.row()[0], null)));
       }
     }
   }

@@ -51,6 +51,7 @@ final class RevocationCheck implements GateCheck {
     var touched = new TouchedParts(write);
     if (!touched.isEmpty() && (write.after.hasRules(REVOKED) || write.after.all(REVOKED).next())) {
       new Run(write, touched, notes).checkAll();
+      new RenumberedParts(write).refuseMissedRevocations(notes);
     }
   }
 
@@ -143,16 +144,6 @@ final class RevocationCheck implements GateCheck {
               describe(revocation, origin)
                   + " ends nothing, since that part is bought from a member, and audits ask that"
                   + " member about it; only its maker can revoke it");
-        } else if (isJudged
-            && write.renumberedPurchase(part) instanceof StagedRow line
-            && !now.isInUse()
-            && !(was.isInUse() && endsAny(was, revocation))) {
-          notes.problem(
-              origin,
-              ("%s ends nothing, since your bills have that part as \"%s\". Only a member can"
-                   + " revoke its own part; for a non-member's, name the supplier in the table of"
-                   + " parts")
-                  .formatted(describe(revocation, origin), write.quote(line.row()[1], origin)));
         } else if (isJudged && !now.isKnown() && !was.isKnown()) {
           unknown.add(part, origin);
           continue;

@@ -10,6 +10,8 @@ final class UploadMerge implements Merge {
   /** Of the latest attempt. */
   private @Nullable ImportedRows imported;
 
+  private boolean dropsComingLines;
+
   @Override
   public void merge(LoadRequest request, Staging attempt, Snapshot before) {
     imported = ImportedRows.merge(request, attempt, before);
@@ -19,7 +21,7 @@ final class UploadMerge implements Merge {
   public void complete(LoadRequest request, Staging attempt, Comparison soFar) {
     if (request.options().way() != WayIn.FACTS) {
       LineUnits.stage(request, attempt, soFar);
-      OutdatedComingLines.stage(request, attempt, soFar);
+      dropsComingLines = OutdatedComingLines.stage(request, attempt, soFar);
     }
     DecomposedParts.respellRevocations(attempt, soFar);
   }
@@ -29,6 +31,9 @@ final class UploadMerge implements Merge {
     RemovalGuard.check(request, staged, notes);
     if (imported != null) {
       imported.check(staged, notes);
+    }
+    if (dropsComingLines) {
+      OutdatedComingLines.check(request, staged, notes);
     }
     LineUnits.refuseIfLost(request, staged, notes);
   }

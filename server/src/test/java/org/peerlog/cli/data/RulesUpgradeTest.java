@@ -39,7 +39,8 @@ class RulesUpgradeTest {
     cluster =
         new InProcessCluster(
             scratch.resolve("cluster"),
-            List.of("old", "narrow", "own", "rival", "kept", "edited", "deleted", "closed"));
+            List.of(
+                "old", "narrow", "own", "rival", "kept", "edited", "deleted", "closed", "busy"));
     cluster.owner("rival").installRules(NEW);
   }
 
@@ -199,6 +200,16 @@ class RulesUpgradeTest {
     cluster.run("deleted", "rules", "install", file, "--discard-own-rules").expect(0);
     assertThat(peer.rules()).isEqualTo(NEW);
     cluster.run("deleted", "rules", "install", file).expect(0);
+  }
+
+  @Test
+  void rulesReplaceThoseThatWereReadAtAnyVersionAndNoOthers() throws Exception {
+    PeerClient peer = member("busy", NEW + OWN);
+    long version = peer.status().version();
+    peer.awaitEarlierWrites();
+    assertThatThrownBy(() -> peer.replaceRules(NEW, NEW + "accepted(iso)."))
+        .hasMessageContaining("the rules have changed");
+    assertThat(peer.replaceRules(NEW + OWN, NEW + OWN + "accepted(iso).")).isEqualTo(version + 1);
   }
 
   @Test

@@ -46,8 +46,24 @@ class ComingLinesTest {
     assertThat(notedWith("1,PIN,rivet-co,1,2090-01-01,,\n")).hasSize(1);
     acme.file("bom.csv", DOOR).run("load").expect(0);
     assertThat(acme.rows(NOTED)).hasSize(1);
-    acme.file("bom.csv", DOOR).run("sync").expect(0);
+    assertThat(acme.file("bom.csv", DOOR).refusal("sync")).contains("coming line of PIN in DOOR");
+    acme.file("bom.csv", DOOR + "DOOR,PIN,rivet-co,1\n").run("sync", "--dry-run").expect(0);
+    acme.file("bom.csv", DOOR).run("sync", "--allow-removals").expect(0);
     assertThat(acme.rows(NOTED)).isEmpty();
+  }
+
+  @Test
+  void aComingLineMayBeInsideAMembersPartOnlyIfThatIsToBeMadeHere() throws IOException {
+    String bill =
+        """
+        assembly,part,supplier,quantity,From
+        DOOR,LATCH,rivet-co,1,
+        LATCH,00417,acme,1,2090-01-01
+        """;
+    String mapping = "bom.columns.valid_from = From";
+    assertThat(acme.file("bom.csv", bill).map(mapping).refusal("sync")).contains("is bought from");
+    acme.file("bom.csv", bill + "DOOR,LATCH,acme,1,2090-01-01\n").map(mapping);
+    acme.run("sync").expect(0);
   }
 
   private List<String> notedWith(String lines) throws IOException {

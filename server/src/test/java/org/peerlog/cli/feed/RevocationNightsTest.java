@@ -82,6 +82,26 @@ class RevocationNightsTest {
     shimCertificates("2099-04-01,2025-04-01").run("sync").expect(0);
   }
 
+  @Test
+  void aRevokedPartIsNotRenumberedWithoutItsRevocation() throws IOException {
+    revokeShim("Alder", "2099");
+    acme.write("makers.csv", "part,supplier,maker_part\nSHIM-01,Alder,A-77\n");
+    String bill = DOOR + "DOOR,SHIM-01,Alder,1\n";
+    assertThat(acme.file("bom.csv", bill).map("parts.file = makers.csv").refusal("sync"))
+        .contains("the revocation of SHIM-01 ends nothing", "A-77");
+    acme.file("bom.csv", bill).file("revoked.csv", SHIM_REVOKED).map("parts.file = makers.csv");
+    acme.run("sync", "--allow-removals").expect(0);
+    assertThat(acme.rows("?- revoked(P, _, _).")).containsOnly("A-77");
+  }
+
+  @Test
+  void aRenumberedPartThatIsAlsoMadeHereHasItsOwnBillAndRevocation() throws IOException {
+    acme.write("makers.csv", "part,maker_part\nHINGE,PIN\n");
+    acme.file("bom.csv", DOOR + "DOOR,HINGE,rivet-co,1\n").map("parts.file = makers.csv");
+    acme.file("revoked.csv", REVOKED + "HINGE,AS9100,2025-03-01\n").run("sync").expect(0);
+    assertThat(acme.audit("DOOR")).containsEntry("HINGE", "revoked on 2025-03-01");
+  }
+
   private Workshop shimCertificates(String... lastAndFirstDays) throws IOException {
     String line = "\nSHIM,AS9100,";
     return acme.file(
