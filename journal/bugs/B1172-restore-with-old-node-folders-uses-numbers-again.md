@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P7, P20, P21
-- Tests: LostWritesTest, ReachedFileTest, caveats/restore_with_old_node_folders_uses_numbers_again.py
+- Tests: LostWritesTest, caveats/restore_with_old_node_folders_uses_numbers_again.py
 
 ## How it showed
 
@@ -24,3 +24,5 @@ A note ends with the identity of its own file, which a copy lacks. If only a res
 | Skip after every restore | It works, but the ordinary restore, beside nodes that know how far the peer got, then pays for a million empty entries too |
 
 An image of a whole disk keeps its files' identities, and is [a machine that went back](../witnesses.md#what-cant-be-detected). A second restore from the same backups skips to the same number.
+
+That fix has been replaced by [numbers from the clock](../skipped-versions.md), which mend those too.

@@ -1,15 +1,17 @@
 package org.peerlog.disclosure;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.InstantSource;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -47,12 +49,15 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
    * This file exists only between an orderly stop and the next start. It marks the stop and not the
    * run, because a full disk can keep a file from being made, but not from being removed. It names
    * the run, and so does a file outside the data folder, which does not go back with an old disk.
+   * It also has the files' state, since older files may be copied over them.
    */
   private static final String STOPPED = ".stopped";
 
+  private static final String GUESSERS = ".guessers";
+
   private final Path folder;
   private final Path lastRunFile;
-  private final byte[] run = (UUID.randomUUID() + "\n").getBytes(UTF_8);
+  private final String run = UUID.randomUUID() + "\n";
   private final long budgetBytes;
   private final InstantSource clock;
   private final Counter lost;
@@ -66,6 +71,7 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
   private volatile boolean hasBegun;
 
   private boolean hasRunBefore;
+  private String savedGuessers = "";
 
   /**
    * @param lastRunFile outside the data folder
@@ -84,7 +90,11 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
             .register(metrics);
     var _ =
         writer.scheduleWithFixedDelay(
-            Failures.guarded(() -> books.values().forEach(Book::flush)),
+            Failures.guarded(
+                () -> {
+                  books.values().forEach(Book::flush);
+                  saveGuessers();
+                }),
             FLUSH_MILLIS,
             FLUSH_MILLIS,
             TimeUnit.MILLISECONDS);
@@ -107,8 +117,11 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
     try {
       boolean isNew = !Files.exists(folder) && !hasRunBefore;
       Durable.createFolder(folder);
+      if (Files.exists(folder.resolve(GUESSERS))) {
+        guesses.restore(new String(Files.readAllBytes(folder.resolve(GUESSERS)), UTF_8));
+      }
       boolean hasStopped = takeMarkOfStop();
-      Durable.sync(Files.write(lastRunFile, run));
+      Durable.sync(Files.writeString(lastRunFile, run));
       if (isNew || hasStopped) {
         return;
       }
@@ -131,23 +144,67 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
     if (!Files.exists(mark)) {
       return false;
     }
-    byte[] stopped = Files.readAllBytes(mark);
+    String stopped = new String(Files.readAllBytes(mark), UTF_8);
     Files.delete(mark);
     Durable.sync(folder);
-    return Arrays.equals(
-        stopped, Files.exists(lastRunFile) ? Files.readAllBytes(lastRunFile) : new byte[0]);
+    String lastRun =
+        Files.exists(lastRunFile) ? new String(Files.readAllBytes(lastRunFile), UTF_8) : "";
+    // An earlier release's mark has only the run.
+    return stopped.equals(lastRun) || stopped.equals(lastRun + stateOfFiles());
   }
 
-  /** For a peer that has been on other nodes, which keep what they logged. A new log says so. */
-  public void noteEarlierLogs(Text peer) {
-    if (!books.containsKey(peer) && !Files.exists(folder.resolve(peer.toString()))) {
-      books.computeIfAbsent(peer, Book::new).addGap(clock.millis());
+  /** No copy of a file keeps its time of change. */
+  private String stateOfFiles() throws IOException {
+    try (Stream<Path> files = Files.walk(folder)) {
+      return Files.getAttribute(lastRunFile, "unix:ctime")
+          + "\n"
+          + files
+              .filter(file -> file.toString().endsWith(".log"))
+              .map(file -> folder.relativize(file) + " " + file.toFile().length() + "\n")
+              .sorted()
+              .collect(joining());
+    } catch (UncheckedIOException e) {
+      throw new IOException(e);
+    }
+  }
+
+  /**
+   * For a peer that has left other nodes, which keep what they logged. Its log here gets one gap
+   * for each such move.
+   *
+   * @param leftAtMillis the time of the last placement that took it from a node
+   */
+  public synchronized void noteEarlierLogs(Text peer, long leftAtMillis) {
+    Path mark = folder.resolve(peer.toString()).resolve("left-" + leftAtMillis);
+    if (Files.exists(mark)) {
+      return;
+    }
+    books.computeIfAbsent(peer, Book::new).addGap(clock.millis());
+    try { // If a crash loses that gap, the next start adds one.
+      Durable.createFolder(folder.resolve(peer.toString()));
+      Files.createFile(mark);
+    } catch (IOException e) {
+      LOG.warn("the disclosure log of {} may show a gap twice: {}", peer, e.toString());
     }
   }
 
   @Override
   public GuessBudgets guesses() {
     return guesses;
+  }
+
+  private void saveGuessers() {
+    String refusals = guesses.refusals();
+    try {
+      if (!refusals.equals(savedGuessers)) {
+        Path draft = Files.writeString(folder.resolve(GUESSERS + ".new"), refusals);
+        Durable.sync(draft);
+        Files.move(draft, folder.resolve(GUESSERS), StandardCopyOption.ATOMIC_MOVE);
+        savedGuessers = refusals;
+      }
+    } catch (IOException e) {
+      LOG.debug("can't save who is guessing part numbers; will retry", e);
+    }
   }
 
   @Override
@@ -176,6 +233,7 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
   @Override
   public void close() throws IOException {
     writer.close();
+    saveGuessers();
     boolean isWhole = hasBegun;
     for (Book book : books.values()) {
       synchronized (book.files) {
@@ -185,7 +243,7 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
       }
     }
     if (isWhole) {
-      Durable.sync(Files.write(folder.resolve(STOPPED), run));
+      Durable.sync(Files.writeString(folder.resolve(STOPPED), run + stateOfFiles()));
       Durable.sync(folder);
     }
   }

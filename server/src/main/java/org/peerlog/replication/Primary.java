@@ -7,13 +7,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.directory.LogPlace;
 import org.peerlog.directory.Moves;
 import org.peerlog.replication.Reconciliation.Phase;
 import org.peerlog.replication.ReplicationMessage.Confirm;
 import org.peerlog.replication.ReplicationMessage.Welcome;
 import org.peerlog.store.ConflictException;
-import org.peerlog.store.Entry;
 import org.peerlog.store.Forgotten;
 import org.peerlog.store.Store;
 import org.peerlog.store.Write;
@@ -43,11 +41,6 @@ final class Primary extends Replicator {
    */
   private static final int MOST_RETRIES_FOR_A_PART = 10;
 
-  /**
-   * In units of {@link ReplicationLimits#unknownVersions}, since each version takes time to skip.
-   */
-  private static final int MOST_CLAIMED_SKIPS = 10;
-
   private final Pipeline pipeline;
   private final WriteWindows windows;
   private final Forgetting forgetting;
@@ -69,12 +62,18 @@ final class Primary extends Replicator {
   /** Whether two of the copies that are being matched had every write between them. */
   private boolean isVouchedFor;
 
-  /** Where the log ended when it first matched a replica's. Negative until then. */
-  private long lastUnskipped = -1;
+  /** Whether this store came from a backup, and has opened no epoch since. */
+  private boolean isRestored;
+
+  /** Whether the log has skipped versions for the epoch that is about to open. */
+  private boolean hasSkipped;
+
+  private Runnable onSounded = () -> {};
 
   Primary(Text peer, Store store, ReplicatorHost host, ReplicationLimits limits) {
     super(peer, CopyRole.PRIMARY, store, host, limits);
-    pipeline = new Pipeline(store, limits, this::later, this::addMac);
+    pipeline = new Pipeline(store, limits, this::later, codes, this::canReplicasTryEntries);
+    isRestored = RestoredStore.isMarked(store);
     windows = new WriteWindows(host);
     forgetting = new Forgetting(store, memory, host, this::broadcast, this::later);
   }
@@ -90,6 +89,7 @@ final class Primary extends Replicator {
   @Override
   void greeted(Partner partner, long reconciliationId, ReplicationMessage message) {
     if (message instanceof ReplicationMessage.Knock) {
+      partner.hasSentOtherFacts = false;
       seek(partner);
     }
   }
@@ -138,7 +138,10 @@ final class Primary extends Replicator {
   /** The longest log first, so that the other is compared with the one that is kept. */
   private void compareLogs() {
     List<Reconciliation> due = reconciliations(each -> each.unjudged != null);
-    due.sort(Comparator.comparingLong(each -> -each.partnersEnd().version()));
+    due.sort(
+        Comparator.<Reconciliation, Boolean>comparing(
+                each -> new RebuildCheck(this, each).hasFailed())
+            .thenComparingLong(each -> -each.partnersEnd().version()));
     for (Reconciliation current : due) {
       // A checkpoint would undo the parts.
       if (hasMetEnough()
@@ -166,6 +169,23 @@ final class Primary extends Replicator {
         && any(each -> each.isPartnerStamped);
   }
 
+  /** An idle link is silent, so each is asked to repeat what it shows. */
+  @Override
+  public void soundReplicas(Runnable onceAllHaveAnswered) {
+    onSounded = onceAllHaveAnswered;
+    for (Reconciliation each : reconciliations(Reconciliation::isPaired)) {
+      each.owesSignOfLife = true;
+      send(each, new ReplicationMessage.Show(readable()));
+    }
+    endSounding();
+  }
+
+  private void endSounding() {
+    if (!any(each -> each.owesSignOfLife)) {
+      later(onSounded);
+    }
+  }
+
   @Override
   public void retire() {
     if (hasThreeCopies && isWhole() && !hasStopped()) {
@@ -176,7 +196,8 @@ final class Primary extends Replicator {
           .filter(
               each -> host.wireVersion(each.partner.node) >= ReplicationMessage.FIRST_WITH_RETIRED)
           .min(
-              Comparator.<Reconciliation, Boolean>comparing(each -> each.partner.isSuspected)
+              Comparator.<Reconciliation, Boolean>comparing(each -> each.owesSignOfLife)
+                  .thenComparing(each -> each.partner.isSuspected)
                   .thenComparingLong(each -> -each.shown))
           .ifPresent(chosen -> send(chosen, retired));
     }
@@ -185,7 +206,9 @@ final class Primary extends Replicator {
   private void compareLogs(Reconciliation current) {
     isVouchedFor |= LogChoice.areTwoWholeTogether(this);
 
-    LogChoice choice = LogChoice.of(this, requireNonNull(current.unjudged), !pipeline.isEmpty());
+    var check = new RebuildCheck(this, current);
+    LogChoice choice =
+        LogChoice.of(this, requireNonNull(current.unjudged), check, !pipeline.isEmpty());
     current.unjudged = null;
     isEmptied = choice == LogChoice.EMPTIED;
     if (choice != LogChoice.SEND && !current.ownEndAtStart.equals(Position.endOf(store))) {
@@ -196,14 +219,8 @@ final class Primary extends Replicator {
     }
     switch (choice) {
       case SEND -> catchUp.feed(current);
-      case FETCH -> fetch(current);
-      case UNPROVEN ->
-          leave(
-              current.partner,
-              ("the replica claims versions up to %d, with no proof that this node wrote them, and"
-                      + " this copy is at version %d. Neither has been changed. Keep both folders,"
-                      + " and see the runbook")
-                  .formatted(current.partnersEnd().version(), store.lastVersion()));
+      case FETCH -> fetch(current, check);
+      case UNPROVEN -> leave(current.partner, check.describeRefusal());
       case EMPTIED, CONFLICT -> {
         send(current, new ReplicationMessage.Conflict());
         enterConflict(current);
@@ -211,18 +228,19 @@ final class Primary extends Replicator {
     }
   }
 
-  private void fetch(Reconciliation current) {
+  private void fetch(Reconciliation current, RebuildCheck check) {
     for (Reconciliation other : reconciliations(each -> each != current && each.unjudged == null)) {
       leave(other.partner, "the primary is catching up from the other replica");
     }
     catchUp.expect(current.partnersLog);
     current.takesLog = true;
     catchUp.offerToResume(current);
-    send(current, new ReplicationMessage.Fetch(Position.endOf(store)));
-  }
-
-  private Entry addMac(Entry entry) {
-    return entry.withMac(host.mac(entry.version(), entry.epoch()));
+    Position after = Position.endOf(store);
+    if (check.isNeeded()) {
+      current.catchUpReceiver.insistOn(check);
+      after = RebuildCheck.NOWHERE;
+    }
+    send(current, new ReplicationMessage.Fetch(after));
   }
 
   private void confirmed(Reconciliation current, Position end) {
@@ -256,6 +274,10 @@ final class Primary extends Replicator {
       throw new MalformedException("the replica shows version " + version + ", unasked");
     }
     current.shown = version;
+    if (current.owesSignOfLife) {
+      current.owesSignOfLife = false;
+      endSounding();
+    }
     // A replica that lacks entries which the log has dropped needs a whole checkpoint.
     long needed = version;
     for (Partner partner : partners) {
@@ -269,6 +291,12 @@ final class Primary extends Replicator {
       store.noteServed(version);
       pipeline.settle(version);
     }
+  }
+
+  private boolean canReplicasTryEntries() {
+    return following.stream()
+        .allMatch(
+            each -> host.wireVersion(each.partner.node) >= ReplicationMessage.FIRST_WITH_TRIALS);
   }
 
   private void countTakenParts() {
@@ -404,7 +432,7 @@ final class Primary extends Replicator {
     } else if (current.feed == null
         ? current.partnersEnd().equals(Position.endOf(store))
         : current.feed.hasSentAll()) {
-      if (!waitsFor(current, describeLoss(List.of(current)))) {
+      if (!givesWayTo(current)) {
         join(current);
       }
     } else if (current.feed == null) {
@@ -418,13 +446,14 @@ final class Primary extends Replicator {
         || any(each -> each.isReceiving() || each.unjudged != null)
         || (!isWhole() && !current.partnersLog.isWhole() && any(each -> each.partnersLog.isWhole()))
         || !end.equals(current.partnersEnd())
+        || (isWhole() && givesWayTo(current))
         || awaitsRollCall(current)) {
       return;
     }
     store.abandonPrepared();
-    // A replica's word moves a serving primary only once the owner has given writes up.
-    boolean maySkip = !isWhole() || host.assignment().moves().present().goOnFrom() != null;
-    if (maySkip && SkippedVersions.skipThrough(spentVersion(), store, host)) {
+    if (mayHaveLostVersions()) {
+      SkippedVersions.skip(this, reconciliations(_ -> true));
+      hasSkipped = true;
       reconciliations(_ -> true).forEach(this::catchUpAgain);
       partners.forEach(catchUp::pour);
       return;
@@ -458,17 +487,23 @@ final class Primary extends Replicator {
   private boolean awaitsRollCall(Reconciliation current) {
     callRoll();
     String wait = isStampedByReplica() ? null : stamping.describeWait(partnersLogs());
-    if (!isWhole()) {
-      memory.noteSpent(stamping.highestVersionHeard());
-    }
-    List<Reconciliation> met = isWhole() ? List.of(current) : reconciliations(_ -> true);
-    return waitsFor(current, wait == null ? describeLoss(met) : wait);
+    return waitsFor(
+        current, wait == null && !isWhole() ? describeLoss(reconciliations(_ -> true)) : wait);
   }
 
   /**
-   * Null unless these replicas' nodes or this one remember a write that the log lacks. A replica's
-   * word keeps only its own meeting waiting, so it can't stop a primary that serves.
+   * Stops serving if that replica's node remembers a lost write. Its host gains nothing by a lie,
+   * since it could as well claim another history.
    */
+  private boolean givesWayTo(Reconciliation current) {
+    boolean isLost = describeLoss(List.of(current)) != null;
+    if (isLost) {
+      doubtOwnDisk();
+    }
+    return isLost;
+  }
+
+  /** Null unless these replicas' nodes or this one remember a write that the log lacks. */
   private @Nullable String describeLoss(List<Reconciliation> met) {
     Moves moves = host.assignment().moves();
     List<Reached> notes = new ArrayList<>(List.of(memory.reached()));
@@ -503,40 +538,23 @@ final class Primary extends Replicator {
     return isServing() || isVouchedFor || any(each -> each.partnersLog.isWhole());
   }
 
-  /** The last number that may have been given to a write. Others' word counts only so far. */
-  private long spentVersion() {
-    Reached own = memory.reached();
-    long claimed = Math.max(own.spentVersion(), own.lastNumber(store, limits.unknownVersions()));
-    for (Reconciliation each : reconciliations(_ -> true)) {
-      claimed = Math.max(claimed, each.partnerReached.lastNumber(store, limits.unknownVersions()));
+  /**
+   * Whether a write that the log lacks may have had the next number. Notes can be as old as a
+   * backup, so their silence proves nothing.
+   */
+  private boolean mayHaveLostVersions() {
+    // A replica's word moves a serving primary only once the owner has given writes up.
+    if (hasSkipped || (isWhole() && host.assignment().moves().present().goOnFrom() == null)) {
+      return false;
     }
-    if (stamping.isOnOwnersWord()
-        && !knowsHowFarThePeerGot()
-        && host.assignment().moves().present().goOnFrom() instanceof LogPlace signed) {
-      claimed = Math.max(claimed, signed.version() + limits.unknownVersions());
-    }
-    if (lastUnskipped < 0) {
-      lastUnskipped = store.lastVersion();
-    }
-    if (isRestoredBesideOldNote()) {
-      claimed =
-          Math.max(
-              claimed, Math.max(lastUnskipped, own.place().version()) + limits.unknownVersions());
-    }
-    long believed = lastUnskipped + MOST_CLAIMED_SKIPS * limits.unknownVersions();
-    return Math.max(own.place().version(), Math.min(claimed, believed));
+    return isBeginningAfresh()
+        || ((isRestore() || stamping.isOnOwnersWord()) && !isAnyCopyServing())
+        || SkippedVersions.isKnownBeyond(this, reconciliations(_ -> true));
   }
 
-  /**
-   * Whether only a backup is left of a peer that has served on these nodes, and this node's folder
-   * is from a backup too.
-   */
-  private boolean isRestoredBesideOldNote() {
-    return (RestoredStore.isMarked(store) || any(each -> each.isPartnerRestored))
-        && (!host.isNoteOriginal() || memory.reached().place().version() < lastUnskipped)
-        && epochs.known().equals(Position.START)
-        && !any(each -> !each.partnersLog.known().equals(Position.START))
-        && (memory.reached().isKnown() || any(each -> each.partnerReached.isKnown()));
+  /** Whether one of the stores that have met came from a backup. */
+  boolean isRestore() {
+    return isRestored || any(each -> each.isPartnerRestored);
   }
 
   /** The replica is told why, so that either copy's status can say. */
@@ -552,6 +570,8 @@ final class Primary extends Replicator {
   private void open(Reconciliation current) {
     openEpoch(current);
     epoch = current.id;
+    isRestored = false;
+    hasSkipped = false;
     follow(current);
   }
 
@@ -628,7 +648,7 @@ final class Primary extends Replicator {
   private boolean holdsUpParts(Reconciliation current) {
     int retries = current.partner.isSuspected ? 1 : MOST_RETRIES_FOR_A_PART;
     return current.partner.quietTicks >= retries * limits.retryTicks()
-        && current.backlog.parts() > 0
+        && (current.backlog.parts() > 0 || windows.awaitsRoomTo(current.partner.node))
         && any(other -> other.phase == Phase.OPEN && other.backlog.parts() == 0);
   }
 

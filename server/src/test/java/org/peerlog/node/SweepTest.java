@@ -45,12 +45,16 @@ class SweepTest {
             "b",
             "c",
             "d",
+            "e",
+            "crafty",
             "patient",
             "buyer",
             "sly",
             "careless",
             "customer",
             "sloppy",
+            "slow",
+            "hasty",
             "stockist",
             "fitter");
     var bills = new Changes().add("outside", "Stickwell");
@@ -74,6 +78,7 @@ class SweepTest {
           a | ?- n(K), component@acme(K, P, _, _, _).
           b | w(P, M) :- n(K), source@acme(K, P, M). ?- w(P, M), status@M(P, S).
           c | w(K, acme) :- n(K). ?- w(K, M), makes@M(K).
+          e | source("T", K, acme) :- n(K). ?- source("T", K, M), component@M(K, P, _, _, _), P != "".
           d | ?- n(K), form__on_day__component@acme(K, P, _, _, _, today).
           """)
   void aSweepFailsAndShowsToTheMaker(String member, String sweep) throws Exception {
@@ -81,6 +86,16 @@ class SweepTest {
     assertThat(answer.rows()).hasSizeLessThan(50);
     assertThat(answer.outcome().toString()).contains("denied", "too many part numbers");
     assertThat(health()).contains("\"" + member + " has asked for");
+  }
+
+  @Test
+  void soDoesOneThatTheAskersOwnRuleForSourceMakesUp() throws Exception {
+    PeerClient crafty = consortium.cluster.owner("crafty");
+    crafty.installRules(
+        NUMBERS + "source(top, K, acme) :- n(K). source(top, K, M) :- source@acme(x, K, M).");
+    Answer answer = crafty.ask("?- source(top, K, M), component@M(K, P, _, _, _), P != none.");
+    assertThat(answer.rows()).hasSizeLessThan(50);
+    assertThat(answer.outcome().toString()).contains("too many part numbers");
   }
 
   @Test
@@ -151,9 +166,22 @@ class SweepTest {
   }
 
   @Test
-  @KnownBug(id = "B1153", cause = "a maker cannot tell the origin's rules from its query")
   void theOriginsOwnWrongBillIsNotChargedToAQueryThatIsNoWalk() throws Exception {
     assertThat(withBillOf("sloppy", 6000).ask(UNCERTIFIED.formatted("sloppy")).outcome())
+        .isInstanceOf(Outcome.Complete.class);
+  }
+
+  /** The supplier's own calls never reach the maker, so the origin's overtake them all. */
+  @Test
+  void norIsThatOfASlowSupplier() throws Exception {
+    var listed = new Changes();
+    for (int i = 0; i < 6000; i++) {
+      listed.add("source", "TOP", number(i), "acme");
+    }
+    PeerClient supplier = consortium.cluster.owner("slow");
+    supplier.installRules(".decl source(a: text, p: text, m: text). .export source.");
+    supplier.write(listed);
+    assertThat(consortium.cluster.auditor("hasty").ask(UNCERTIFIED.formatted("slow")).outcome())
         .isInstanceOf(Outcome.Complete.class);
   }
 

@@ -136,7 +136,7 @@ final class Retention {
     } finally {
       writing.unlock();
     }
-    Schema schema = state.catalog().at(oldest);
+    Schema schema = state.catalog().lastBy(oldest);
     // Ids rise, so the indexes that no retained schema has are the gaps in the oldest one's.
     int unused = 1;
     for (int id : schema.indexes().stream().mapToInt(StoredIndex::id).sorted().toArray()) {
@@ -154,7 +154,7 @@ final class Retention {
         > WORTH_MERGING_BYTES) {
       database.compactions().mergeAll();
     }
-    state.servedTimes().forgetBefore(oldest);
+    state.servedTimes().forgetBefore(state.log().lastWriteBy(oldest));
     // Last, so that a sweep that was interrupted is repeated.
     database.clear(MetadataKeys.MARK.at(0), MetadataKeys.MARK.at(oldest + 1));
   }

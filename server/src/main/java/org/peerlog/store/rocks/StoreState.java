@@ -11,6 +11,7 @@ import org.peerlog.language.Program;
 import org.peerlog.language.error.InvalidException;
 import org.peerlog.store.DiskReserve;
 import org.peerlog.store.Entry;
+import org.peerlog.store.FactHasher;
 import org.peerlog.store.Part;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.UnreadableException;
@@ -230,6 +231,10 @@ final class StoreState {
     return new RocksSnapshot(this, version, schema, current);
   }
 
+  FactSums sums(FactHasher hasher) {
+    return new FactSums(database, catalog.newest(), progress.lastVersion(), hasher);
+  }
+
   void checkReadable(long version) {
     database.checkOpen();
     if (version < oldestVersion) {
@@ -357,9 +362,14 @@ final class StoreState {
 
   void appendPart(Part part) {
     Schema schema = catalog.newest();
+    Change change = Change.decode(part.payload(), schema.program());
+    if (change instanceof Change.Rules(Program tried)) {
+      database.requireRoom(DiskReserve.WRITE, catalog.bytesToBuild(tried));
+      return;
+    }
     if (part.version() != progress.lastVersion() + 1
         || (part.index() != 0 && !unfinished.isContinuedBy(part))
-        || !(Change.decode(part.payload(), schema.program()) instanceof Change.Facts facts)
+        || !(change instanceof Change.Facts facts)
         || facts.bytesToSave(schema.program()) > Write.MOST_BYTES_TO_SAVE) {
       throw new MalformedException(
           "part %d of version %d is out of place".formatted(part.index(), part.version()));
@@ -398,6 +408,28 @@ final class StoreState {
     feed.addLarge(keysOfParts, entry.version());
     keysOfParts = new WrittenKeys();
     hashIndexes.wroteMuch();
+    progress = next;
+  }
+
+  void skipTo(long version, long epoch, long mac, long epochBetween, long lastReadable) {
+    long first = progress.lastVersion() + 1;
+    check(first < version, "skipping from %s to %s", first, version);
+    dropParts();
+
+    Schema schema = catalog.newest().followedBy(catalog.newest().program(), version);
+    Progress next = progress.skippedTo(version, mac);
+    write(
+        List.of(),
+        batch -> {
+          log.beginEpoch(batch, first, epochBetween);
+          log.beginEpoch(batch, version, epoch);
+          catalog.hideAfter(lastReadable, batch);
+          batch.put(MetadataKeys.SCHEMA.at(version), schema.encode());
+        },
+        next);
+    catalog.installed(schema);
+    catalog.forgetParsed();
+    feed.add(Map.of(), version);
     progress = next;
   }
 
