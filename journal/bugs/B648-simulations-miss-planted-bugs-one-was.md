@@ -4,7 +4,7 @@
 - Promises: P14, P81, P194
 - Tests: none
 - Kind: tests
-- Symptom: The simulations miss eight of 102 planted bugs. Scripted tests catch seven of those.
+- Symptom: The simulations miss eight of 104 planted bugs. Scripted tests catch seven of those.
 
 ## How it showed
 
@@ -18,7 +18,7 @@ The simulations seldom draw several faults together. Fix: weight such draws, and
 
 ## What was mended
 
-The dropped bug is planted again. `tools/plant-bugs` was run whole at 8402eae0, with 3,000 seeds for each. One edit no longer compiled, and was rewritten. The simulations found 94 of the 102.
+The dropped bug is planted again. `tools/plant-bugs` was run whole at 8402eae0, with 3,000 seeds for each. One edit no longer compiled, and was rewritten. The simulations found 96 of the 104.
 Each of the other eight was then planted under the short tests of its package:
 
 | planted bug | caught by |
