@@ -1,0 +1,16 @@
+"""A certificate has `Double-ended stud` under `Nomenclature`. Control: `Threaded stud`."""
+
+from _week import HEADERS, Week, certificate, main
+
+
+def case(w: Week, trigger: bool) -> bool:
+    """PIN passes."""
+    w.sync("acme", part=["PIN"], raw=["PIN"])
+    column = "Nomenclature"
+    field = "Double-ended stud" if trigger else "Threaded stud"
+    text = f"{HEADERS['certificate']},{column}\n{certificate('PIN')},{field}\n"
+    w.run("acme", "sync", w.file("certificate.csv", text))
+    return w.audit("PIN") == 0
+
+
+main(case)

@@ -1,0 +1,15 @@
+# B1723: certificates marked `failed` count, if fewer than half say `OK`
+
+- Status: open
+- Promises: P155, P157
+- Tests: audits/most_remarks_say_failed.py
+- Kind: false-pass
+- Symptom: Under `Remarks` or `Notes`, a certificate marked `failed` or `NOK` counts, if fewer than half of the rows say `OK`.
+
+## How it showed
+
+An independent test of the mends to the feeds found it at cf64033d. `sync` takes `OK`, `failed`, `failed` under `Audit notes`, and those parts pass. A dry run also takes `OK`, `NOK` and a blank under `Remarks`. 8402eae0 refuses both.
+
+## Cause
+
+The mend of B1598 lets `OK` set rows apart only in a majority, and blanks count against it. `StateWords` knows neither `failed` nor `NOK`.

@@ -1,0 +1,16 @@
+# B1725: a stock is imported as a line's quantity
+
+- Status: open
+- Promises: P75, P173
+- Tests: audits/stock_is_imported_as_a_quantity.py
+- Kind: answer
+- Symptom: An import takes a property such as `erp:warehouse:quantity` for the line's quantity, so totals are wrong.
+
+## How it showed
+
+An independent test of the mends to the feeds found it at cf64033d. The line gets 5000, as it does from `erp:on-hand:qty`, `erp:purchase-order:quantity`, `erp:packaging:quantity` and `erp:min_order:qty`. 0.2.0 and 8402eae0 store 1. `stock:quantity` is misread at 8402eae0 too.
+Beside `erp:quantity`, such a property now refuses the document, and no option lifts that.
+
+## Cause
+
+The mend of B1530 allows any prefix but for eight exact inner names.

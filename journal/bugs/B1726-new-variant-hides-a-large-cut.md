@@ -1,0 +1,15 @@
+# B1726: a new product with the same parts hides a large cut
+
+- Status: open
+- Promises: P210, P158
+- Tests: audits/new_variant_hides_a_large_cut.py
+- Kind: false-pass
+- Symptom: An export that lost most of a bill is taken, and that product passes, if another product gains the same parts that night.
+
+## How it showed
+
+An independent test of the mends to the feeds found it at cf64033d. DOOR loses 13 of the 15 lines of `bom`, on the night that its variant AFT-DOOR first comes. `sync` exits with 0, and DOOR passes. 0.2.0 and 8402eae0 take it too.
+
+## Cause
+
+The mend of B1590 counts a part as moved if any bill gains it, even one that the shortened assembly does not reach.

@@ -1,0 +1,16 @@
+# B1731: a title above a list of products is refused
+
+- Status: open
+- Promises: P154
+- Tests: audits/title_above_products_is_refused.py
+- Kind: operations
+- Symptom: A title directly above the header of `product.csv` is refused if any column happens to be in order, as one with a single value may be.
+- Workaround: Add an empty line below the title.
+
+## How it showed
+
+An independent test of the mends to the feeds found it at cf64033d. `Acme Aerospace Ltd` is refused above `id,Family`, where every family is `K7`. So is `Exported on 9 January` above `ID` and sorted numbers from `K-7731`. 0.2.0 and 8402eae0 take both.
+
+## Cause
+
+The mend of B1591 asks whether any column is sorted. A title's blank comes first in every column, and equal values are in order, however long the file is.

@@ -1,0 +1,16 @@
+# B1732: a tool that writes `null` for unset fields can't import a sub-assembly
+
+- Status: open
+- Promises: P173
+- Tests: audits/null_manufacturer_is_refused.py
+- Kind: operations
+- Symptom: An import needs `--skip-check makers` if your own sub-assembly has `"manufacturer": null`.
+- Workaround: Leave such fields out.
+
+## How it showed
+
+An independent test of the mends to the feeds found it at cf64033d. A part with a null supplier that is nested in a non-member's part is refused too. 0.2.0 and 8402eae0 take both.
+
+## Cause
+
+The mend of B1528 takes every null for a blank name, though many programs write one for each field that is not set.

@@ -1,0 +1,15 @@
+# B1734: an old, true revocation refuses a new supplier
+
+- Status: open
+- Promises: P153, P160
+- Tests: audits/old_revocation_refuses_a_new_supplier.py
+- Kind: operations
+- Symptom: A new supplier with a site certificate needs `--skip-check revocations`, if the part once lost a certificate to a standard that you do not accept.
+
+## How it showed
+
+An independent test of the mends to the feeds found it at cf64033d. PIN's ISO9001 certificate is revoked, and later leaves the register for one to AS9100. The night that moves PIN to a certified supplier is refused. 0.2.0 and 8402eae0 take it.
+
+## Cause
+
+The mend of B1487 judges a stored revocation again, though it has ended a certificate before.

@@ -1,0 +1,15 @@
+# B1736: `load` lifts a revocation by a later day of issue
+
+- Status: open
+- Promises: P136, P158
+- Tests: audits/load_lifts_a_revocation.py
+- Kind: false-pass
+- Symptom: A revoked part passes again if `load` brings its certificate with only a later `issued`, though `sync` refuses that file.
+
+## How it showed
+
+An independent test of the mends to the feeds found it at cf64033d. It is B1595 for a member whose job runs `load`. The command exits with 0, and the part passes. 0.2.0 and 8402eae0 do the same.
+
+## Cause
+
+`LiftedRevocationCheck.isOnlyRedated` takes a row beside the old one for a reissue. After `load` the old row always stays, even if the file lacks it.
