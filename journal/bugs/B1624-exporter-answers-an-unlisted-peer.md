@@ -14,4 +14,4 @@ A tail call passes on its caller's return address. The exporter checked the orig
 
 ## Fix
 
-For a relation that is not public, the address must be that of a listed peer or of the exporter, at one of that peer's nodes. An audit's address is the origin's, so it is not affected. A query that sent such rows to an unlisted peer is now `denied`.
+For a relation that is not public, the address must be that of a listed peer or of the exporter, at one of that peer's nodes. Under the standard rules an audit's address is the origin's. A tier whose own rule goes on after calling `source` [must be listed](B1750-middle-tiers-rule-denies-an-audit.md). A query that sent such rows to an unlisted peer is now `denied`.

@@ -1,11 +1,8 @@
 # B1750: a middle tier's own rule for `source` gets an honest audit denied
 
-- Status: open
+- Status: mended
 - Promises: P33, P45, P79
 - Tests: access/middle_tiers_rule_denies_an_audit.py
-- Kind: operations
-- Symptom: A maker that exports its bills to its auditors and direct buyers denies their audit, if a tier between them has a rule that goes on after calling `source`.
-- Workaround: List that tier too. The verdict names it.
 
 ## How it showed
 
@@ -16,3 +13,7 @@ With the filter, `quantities` still completes, and a row that the query is denie
 ## Cause
 
 That fix takes an audit's return address to be the origin's. It is the middle tier's if that tier's call is no tail call.
+
+## Fix
+
+The denial is right, and the manual was wrong. That tier would be sent the maker's rows, which is the leak of B1624, and the interface lets nothing leak through a go-between. The manual now says to list such a tier, and the verdict names it. The case checks both.

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.peerlog.language.Program;
 import org.peerlog.language.RuleChanges;
+import org.peerlog.language.StandardRelease;
 import org.peerlog.language.ast.Export;
 import org.peerlog.language.ast.Literal;
 import org.peerlog.language.ast.Modes;
@@ -16,12 +17,7 @@ import org.peerlog.language.ast.Relation;
 import org.peerlog.language.ast.Rule;
 import org.peerlog.language.ast.Term;
 
-/**
- * Finds the relations of a new program that let more be read than the installed one does.
- *
- * <p>Invariant: any other relation gains only rows that its readers could work out already, or that
- * a load of facts could add too.
- */
+/** Finds the relations of a new program that let more be read than the installed one does. */
 public final class Widening {
   private static final Export ANYONE = new Export.Public();
 
@@ -41,6 +37,13 @@ public final class Widening {
     for (Relation now : next.relations()) {
       now.rules().forEach(rule -> rule.body().forEach(each -> noteUse(now.name(), each)));
       noteChanges(now);
+    }
+    if (StandardRelease.storesUnits(next)) { // The forms show these to whoever reads a bill.
+      for (String shown : List.of(StandardRelease.UNITS, "bill_unit", StandardRelease.DIVISORS)) {
+        consequences
+            .computeIfAbsent(gainOf(shown), _ -> new ArrayList<>())
+            .add(gainOf("component"));
+      }
     }
     while (narrowed.poll() instanceof Effect cause) {
       consequences.getOrDefault(cause, List.of()).forEach(each -> narrow(each, audienceOf(cause)));

@@ -425,7 +425,7 @@ public final class AuthorityFolder {
         if (next.placements().containsKey(peer)
             && removed.lastPlacement(peer).isEmpty()
             && (!last.placements().containsKey(peer)
-                || (!standby.includes(peer) && next.movesOf(peer).wasNeverOn(key)))) {
+                || (!standby.namesOwnerOf(peer) && next.movesOf(peer).wasNeverOn(key)))) {
           lines.add(Standby.unplacedLine(key, peer));
         }
       }

@@ -72,6 +72,11 @@ public record Standby(Map<String, String> owners) {
     return owners.containsKey(peer);
   }
 
+  /** Whether it was issued for that peer after the peer had joined. */
+  public boolean namesOwnerOf(String peer) {
+    return !owners.getOrDefault(peer, NO_OWNER).equals(NO_OWNER);
+  }
+
   /** Whether the placement's key is that of its peer's owner, as the authority knew it. */
   public boolean isByOwner(Placement placement) {
     return ownerOf(placement).equals(owners.get(placement.peer()));
