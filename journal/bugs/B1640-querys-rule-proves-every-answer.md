@@ -7,7 +7,7 @@
 ## How it showed
 
 It is the part of [B762](B762-small-proof-ends-with-limit.md) that an independent test of the engine showed: `why` gave 503 for a proof of 17 kB.
-Reading the code for the fix found a second way. For `?- flaw(300, K), link(_, _), link(_, _), link(_, _), link(_, _).` the answer is quick, and `why` fails.
+Reading the code for the fix found a second way. If a goal's hidden variables have billions of combinations and the first will do, `why` still misses its deadline.
 
 ## Cause
 

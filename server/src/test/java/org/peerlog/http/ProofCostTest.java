@@ -89,8 +89,10 @@ class ProofCostTest {
 
   @Test
   void theSearchForHiddenValuesEndsAtTheFirst() throws IOException {
-    Query query = query("?- flaw(300, K), link(_, _), link(_, _), link(_, _), link(_, _).");
-    assertThat(rowsOf(query)).containsExactly(List.of("crack"));
+    Query query =
+        query(
+            "?- flaw(300, K), link(_A, _), link(_B, _), link(_C, _), link(_D, _),"
+                + " _A + _B + _C + _D = 0.");
     assertThat(flawsIn(acme.why(query, List.of("crack")))).containsExactly("crack");
   }
 
