@@ -14,4 +14,4 @@ An independent test of the feeds found it at 8402eae0. PIN has `acme:erp:quantit
 
 ## Fix
 
-Any prefix is allowed, unless one of its inner names is for a stock, an order, a pack, a lot or a price.
+A longer prefix is allowed if it ends in a name such as `erp` or `bom`. A first fix allowed nearly any, and so took a warehouse's stock for the line's quantity.

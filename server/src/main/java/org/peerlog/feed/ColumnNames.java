@@ -7,7 +7,8 @@ import java.util.regex.Pattern;
 public final class ColumnNames {
   private static final Pattern GAP = Pattern.compile("(?U)[\\s_-]+");
   private static final Pattern REMARK_OR_MARK = Pattern.compile("(?<=\\S)\\s?\\([^()]*\\)|\\P{L}");
-  private static final Pattern WORD_END = Pattern.compile("\\P{L}+|(?<=\\p{Ll})(?=\\p{Lu})");
+  private static final Pattern WORD_END =
+      Pattern.compile("(?:(?<=\\S)\\s?\\([^()]*\\)|\\P{L})++|(?<=\\p{Ll})(?=\\p{Lu})");
 
   private ColumnNames() {}
 
@@ -20,7 +21,7 @@ public final class ColumnNames {
         .toLowerCase(Locale.ROOT);
   }
 
-  /** Its words, with a space between them, as in {@code date voided} for {@code DateVoided}. */
+  /** Its words, less any remark in brackets, as in {@code date voided} for {@code DateVoided}. */
   public static String words(String name) {
     return WORD_END.matcher(name).replaceAll(" ").strip().toLowerCase(Locale.ROOT);
   }

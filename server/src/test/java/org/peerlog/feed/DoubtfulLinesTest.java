@@ -81,6 +81,15 @@ class DoubtfulLinesTest {
           certificate | '' | Result is | CERT,Result~A,ROW,OK~B,ROW,NOK~C,ROW,
           certificate | '' | may not be valid today | CERT,Ausgestellt am~A,ROW,2027-01-05
           bom | '' | may not be valid today | BILL,Effectivity~A,P,acme,1,001-050
+          certificate | '' | is "X" | CERT,Withdrawn (do not use)~A,ROW,X
+          certificate | '' | is "Yes" | CERT,Suspended for non-conformance~A,ROW,Yes
+          certificate | '' | is "N" | CERT,Active (N = expired)~A,ROW,N
+          certificate | '' | is "No" | CERT,Valid (not expired)~A,ROW,No
+          certificate | '' | is "No" | CERT,Not revoked~A,ROW,No
+          certificate | '' | may not be valid today | CERT,Planned start date~A,ROW,2027-01-05
+          certificate | '' | may not be valid today | CERT,Plant valid from~A,ROW,2027-01-05
+          raw | '' | Notes is | part,Notes~A,OK~B,bad~C,bad
+          certificate | '' | is "N" | CERT,Plant (in scope)~A,ROW,Y~B,ROW,N
           product | '' | closed on a later one | id,name,note~DOOR,door,"new~HATCH,hatch 24"
           product | '' | closed on a later one | id,name,note~DOOR,"Big door~HATCH,hatch 24",x
           certificate | '' | Date of termination is | CERT,Date of termination~A,ROW,2025-01-01
@@ -129,6 +138,8 @@ class DoubtfulLinesTest {
           certificate | '' | 1 | CERT,Next audit,Review due,Printed~A,ROW,2028-01-01,2028-01-01,2027-01-04
           certificate | '' | 1 | CERT,issued,Wiedervorlage~A,ROW,2026-01-01,2028-01-01
           bom | '' | 1 | BILL,Effectivity~A,P,acme,1,ALL
+          certificate | '' | 1 | CERT,Item,Certification end~A,ROW,Double-ended stud,2099-01-01
+          product | '' | 2 | Exported on 5 January~id,Plant~DOOR,Wichita~WING,Wichita
           product | '' | 1 | id,name~DOOR,"Cargo door~Steel, painted"
           certificate | '' | 1 | CERT,Description,Remarks~A,ROW,Suspended clip,Renewal pending
           certificate | '' | 1 | CERT,Order,Valid to~A,ROW,20450101,2099-01-01

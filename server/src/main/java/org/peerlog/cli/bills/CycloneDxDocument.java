@@ -41,7 +41,7 @@ final class CycloneDxDocument {
       List.of(
           Pattern.compile("(?i)cdx:device:quantity"),
           Pattern.compile(
-              "(?i)(?!.*:(stock|inventory|order|pack(age)?|lot|batch|price):)(.*:)?(quantity|qty)"));
+              "(?i)([^:]*:|.*:(erp|mrp|plm|bom|device|component|line):)?(quantity|qty)"));
 
   /** The unit in {@code erp:weight:unit} is not that of the quantity. */
   private static final Pattern OTHER_MEASURE =

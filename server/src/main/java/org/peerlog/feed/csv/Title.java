@@ -92,6 +92,8 @@ final class Title {
     return from.size() > 2
         && (isSortedBy(Line::key)
             || IntStream.range(0, line.starts.size())
+                .filter(
+                    place -> rows.stream().map(row -> row.starts.get(place)).distinct().count() > 1)
                 .anyMatch(place -> isSortedBy(each -> each.starts.get(place))));
   }
 

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.peerlog.feed.ColumnNames;
 import org.peerlog.memory.Fuel;
@@ -43,7 +44,8 @@ final class UnreadColumns {
           words(
               ".*(terminated|terminationda|date(of)?termination|voided).*|void(date)?|(is)?(expired|lapsed|b?locked)(on)?"));
 
-  private static final Predicate<String> NEGATED = mentioning("not|non|never|nicht");
+  private static final Pattern NEGATED_WORD =
+      Pattern.compile("\\b(not|non|never|no longer|nicht) \\S+");
   private static final Predicate<String> LIKE_A_DAY = words(".*\\d[-./ ]\\w+[-./ ]\\d.*|\\d{8}");
 
   /** Under these names, {@code N}, {@code NO} and {@code 0} are codes and not flags. */
@@ -88,13 +90,15 @@ final class UnreadColumns {
     /** How many more fields say that their rows are in force than do not. */
     private long majority;
 
+    private boolean hasOtherSingleWord;
+
     /**
      * @param mayAllBeWithdrawn whether nothing says which of a flag's values is the good one
      */
-    Marks(int place, String name, boolean mayAllBeWithdrawn) {
+    Marks(int place, String column, boolean mayAllBeWithdrawn) {
       this.place = place;
-      this.areCodes = CODES.test(name);
-      this.areRemarks = REMARKS.test(name);
+      this.areCodes = CODES.test(ColumnNames.letters(column)) && !column.contains("(");
+      this.areRemarks = REMARKS.test(ColumnNames.letters(column));
       this.mayAllBeWithdrawn = mayAllBeWithdrawn;
     }
 
@@ -104,6 +108,7 @@ final class UnreadColumns {
         mark = Mark.OTHER;
       }
       seen.add(mark);
+      hasOtherSingleWord |= mark == Mark.OTHER && !field.contains(" ");
       majority += mark == Mark.STATE_IN_FORCE ? 1 : -1;
       if (firstFlagLine == 0 && (mark == Mark.UNSET || (mark == Mark.SET && !field.equals("1")))) {
         firstFlagLine = line;
@@ -126,7 +131,7 @@ final class UnreadColumns {
     /** Among other numbers, 0 and 1 are no flags. */
     boolean setRowsApart() {
       if (seen.contains(Mark.STATE_IN_FORCE)
-          && (!areRemarks || majority >= 0 || seen.contains(Mark.UNSET))
+          && (!areRemarks || majority >= 0 || hasOtherSingleWord || seen.contains(Mark.UNSET))
           && Stream.of(Mark.UNSET, Mark.ZERO, Mark.NUMBER, Mark.OTHER).anyMatch(seen::contains)) {
         return true;
       }
@@ -187,8 +192,7 @@ final class UnreadColumns {
     boolean namesAnEnd = grants && MENTIONS_AN_END.test(words);
     boolean namesForce = MENTIONS_FORCE.test(words) && !namesAnEnd;
     if ((grants ? END_OF_A_GRANT : END).test(name) || (namesAnEnd && sheet.hasApprovals())) {
-      boolean isInverted = NEGATED.test(words) && !MENTIONS_FORCE.test(words);
-      watches.add(new Watch(place, (isInverted ? YES : NO).or(NOTHING), skip));
+      watches.add(new Watch(place, harmlessUnderAnEnd(words), skip));
       return true;
     }
     boolean isState = STATE.test(name);
@@ -206,9 +210,20 @@ final class UnreadColumns {
     }
     if (grants) {
       marks.add(
-          new Marks(place, name, sheet.hasApprovals() && !hasSkips && !isState && !namesForce));
+          new Marks(place, column, sheet.hasApprovals() && !hasSkips && !isState && !namesForce));
     }
     return isState;
+  }
+
+  /** Only a negation that stands just before a word turns that word round. */
+  private static Predicate<String> harmlessUnderAnEnd(String words) {
+    String affirmed = NEGATED_WORD.matcher(words).replaceAll("");
+    boolean deniesForce = MENTIONS_FORCE.test(words) && !MENTIONS_FORCE.test(affirmed);
+    boolean affirmsAnEnd =
+        MENTIONS_AN_END.test(affirmed) || END_OF_A_GRANT.test(ColumnNames.letters(affirmed));
+    return deniesForce || (affirmsAnEnd && !MENTIONS_FORCE.test(affirmed))
+        ? NO.or(NOTHING)
+        : NOTHING;
   }
 
   /**

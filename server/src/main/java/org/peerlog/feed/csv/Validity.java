@@ -33,12 +33,14 @@ final class Validity {
 
   /** Such a column may also hold a name or a place, so only a later day in it matters. */
   private static final Predicate<String> PERHAPS_A_START =
-      words(".*(issue|since|from|begin|start|effective|notbefore|asof|certification).*");
+      words(
+          "(?!.*(next|renew|reissu|recert|audit|surveil))"
+              + ".*((issue|since|from|begin|start|effective|notbefore|asof).*|certification(date)?)");
 
-  /** A later day under such a name is no start. */
+  /** Under any other name that is like these, a later day is no start. */
   private static final Predicate<String> PLAN =
       words(
-          ".*(next|renew|reissu|recert|audit|surveil|review|inspect|remind|follow|due|plan|expir|until).*");
+          ".*(next|renew|reissu|recert|audit|surveil|review|inspect|remind|follow|due|plan(?!t)).*");
 
   private static final Predicate<String> UNBOUNDED =
       words("all|always|unlimited|indefinite(ly)?|permanent");
@@ -84,10 +86,10 @@ final class Validity {
     String name = ColumnNames.letters(csv.nameOf(place));
     boolean isStart = START.matcher(name).matches() && !name.equals("valid");
     boolean isEnd = END.matcher(name).matches();
-    if (isApproval && !isStart && !isEnd && !PLAN.test(name)) {
+    if (isApproval && !isStart && !isEnd) {
       if (PERHAPS_A_START.test(name)) {
         perhapsStarts.add(place);
-      } else if (!hasIssued) {
+      } else if (!hasIssued && !PLAN.test(name)) {
         perhapsIssued.add(place);
       }
     }
