@@ -11,20 +11,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a query is refused only by a {@link SlowStart}, or if admission keeps refusing its
  * token, or the loop has kept meeting late queries, many of them and for some time. So a pause
- * alone refuses none, and nor does a node's slow first query. A lag may only mean that the loop is
- * short of CPU, so a light load that admission takes is read for as long as a refusal could wait.
+ * alone refuses none, and nor does a node's slow first query.
  */
 final class Crowd implements UnreadRefusals.Policy {
   /** A query needs several rounds of the loop, and its reply may wait as long in each. */
   static final long LATE_MILLIS = 300;
 
-  /** A refusal that is made unread is written at once, so this leaves time for it. */
-  private static final long LAST_CHANCE_MILLIS = 750;
-
-  /** A loop that has lagged even further refuses until it is back at this. */
-  private static final long CAUGHT_UP_MILLIS = 500;
-
-  /** Even a new JVM on a shared core reads queries that come so far apart, though it lags. */
+  /** Queries that come so far apart may be a light load that has waited behind a pause. */
   private static final long LIGHT_GAP_MILLIS = 8;
 
   private static final int FEW_QUERIES = 32;
@@ -52,12 +45,7 @@ final class Crowd implements UnreadRefusals.Policy {
   private long lastLateAt;
   private long firstCameAt;
   private long lastCameAt;
-
-  /** The gaps between a crowd's waves must not make it pass for a light load. */
-  private boolean wasDense;
-
   private long lastsUntil = Long.MIN_VALUE;
-  private long admissionRefusesUntil = Long.MIN_VALUE;
 
   /**
    * @param connections how many clients have one open
@@ -75,7 +63,6 @@ final class Crowd implements UnreadRefusals.Policy {
     }
     if (isInACrowd(sender, waitedMillis, now)) {
       lastsUntil = now + RETURN_MILLIS;
-      wasDense = !isSparse();
       return true;
     }
     return refusedTokens.refuses(sender, now);
@@ -92,7 +79,6 @@ final class Crowd implements UnreadRefusals.Policy {
   @Override
   public void wasRefused(int sender, long now) {
     refusedTokens.wasRefused(sender, now);
-    admissionRefusesUntil = now + RETURN_MILLIS;
   }
 
   @Override
@@ -110,7 +96,6 @@ final class Crowd implements UnreadRefusals.Policy {
       Arrays.fill(lateBySender, 0);
       late = 0;
       senders = 0;
-      wasDense = false;
     }
     lastLateAt = now;
     firstCameAt = late == 0 ? cameAt : Math.min(firstCameAt, cameAt);
@@ -118,7 +103,7 @@ final class Crowd implements UnreadRefusals.Policy {
     behindSince = late++ == 0 ? now : behindSince;
     int own = ++lateBySender[Math.floorMod(sender, lateBySender.length)];
     senders += own == 1 ? 1 : 0;
-    return isFarBehind(now) && !isModest(own) && waitedMillis > toleratedMillis(now);
+    return isFarBehind(now) && !isModest(own);
   }
 
   /** In a dense crowd of a few tokens, reading a few queries of each would take over a second. */
@@ -129,15 +114,8 @@ final class Crowd implements UnreadRefusals.Policy {
             && (isSparse() || 2 * own * senders < late));
   }
 
-  private long toleratedMillis(long now) {
-    if (now < admissionRefusesUntil || !isSparse()) {
-      return LATE_MILLIS;
-    }
-    return now < lastsUntil ? CAUGHT_UP_MILLIS : LAST_CHANCE_MILLIS;
-  }
-
   private boolean isSparse() {
-    return !wasDense && late <= FEW_OF_ONE_SENDER + (lastCameAt - firstCameAt) / LIGHT_GAP_MILLIS;
+    return late <= FEW_OF_ONE_SENDER + (lastCameAt - firstCameAt) / LIGHT_GAP_MILLIS;
   }
 
   /** A new JVM can't afford to count a crowd by reading it, so its connections stand for it. */

@@ -137,28 +137,6 @@ class CrowdTest {
     assertThat(refused).isZero();
   }
 
-  /** As at the former node of a move, which is asked a hundred times a second. */
-  @Test
-  void norIsALightLoadThatKeepsASlowLoopHalfASecondBehind() {
-    connections = 60;
-    serve(now - 500, 1000, 10, 10, query -> query % 12);
-    assertThat(refused).isZero();
-  }
-
-  @Test
-  void butItIsIfAdmissionRefusesQueriesToo() {
-    crowd.wasRefused(MODEST, (long) now);
-    serve(now - 500, 100, 10, 10, query -> query % 12);
-    assertThat(refused).isPositive();
-  }
-
-  @Test
-  void aLoopThatIsTooSlowEvenForALightLoadStillRefusesWithinASecond() {
-    connections = 60;
-    serve(1000, 10, 20, query -> query % 12);
-    assertThat(longestWait).isLessThan(800);
-  }
-
   @Test
   void aNewNodeReadsOnlyAFewOfACrowdThatSharesAFewTokens() {
     connections = 60;
