@@ -74,3 +74,8 @@ Of a burst that needs two thirds of its deadline, 2% to 17% is now refused, so `
 ## Slow start
 
 [Slow start](../slow-start.md) mends most of the late refusals after a restart under a crowd. That note has what is left.
+
+## Surges
+
+An origin in [a surge](../surges.md) runs only as many queries with short deadlines as it has shown that it can finish. That note has the traces, the runs and what is left.
+`AdmissionsTest.noQueryWithAFewSecondsIsLateInASurgeThatSlowsOtherNodes`, `aRestartedNodeRunsSoFewOfACrowdAtOnceThatTheyFinish` and `CrowdTest.aNewNodeReadsOnlyAFewOfACrowdThatSharesAFewTokens` failed without it.

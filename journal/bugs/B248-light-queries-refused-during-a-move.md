@@ -29,3 +29,8 @@ That run is now this bug's case, where these refusals have no cap. Every other v
 That is weaker than before, and the strict run should return.
 
 [A lower priority for the compiler, and reused threads](../first-seconds.md), were not enough: on a busy machine, five runs had 30, 38, 40, 66 and 91 refusals. Only running without the optimizing compiler ended them.
+
+## A longer wait did not help
+
+Reading a light load until it had waited 0.75 s left 37 and 77 refusals, and was undone. The loop really is short of CPU in the move's first seconds, so no threshold that keeps a refusal prompt can end them.
+With two event loops, one run had none. [The note on surges](../surges.md#what-failed) has the runs.
