@@ -218,6 +218,8 @@ def entries(batch):
             site = r.long()
         elif kind == 4 and subject == 1:
             yield "request", r.long(), r.varint(), r.varint(), r.varint(), r.list(r.long)
+        elif kind == 4 and subject == 7:
+            yield "billed", r.varint(), r.varint(), r.row()
         elif kind == 4:
             yield "reply", r.long(), r.varint(), r.long(), r.varint(), r.list(lambda: [r.varint() for _ in range(5)])
         elif kind == 5:
