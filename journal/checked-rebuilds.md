@@ -28,7 +28,7 @@ A forgery passes once in about two billion tries. Each try is a whole transfer, 
 
 ## What it costs
 
-- A primary on an old disk gets the whole store, where the log used to do.
+- A primary on an old disk gets the whole store, where the log used to do, and [needs room for it](bugs/B1703-old-primary-without-room-for-a-checkpoint.md).
 - The first write after an upgrade, a new key or a new primary reads every fact once.
 - A primary that goes back to 0.2.0 does not know its newer codes, and so believes its replica until its next write.
 

@@ -16,3 +16,7 @@ The store has about 60 MB of facts, and 50 MiB are free. The same fault passes a
 ## Cause
 
 `Primary.fetch` now insists on a checkpoint, which is built beside the old store. [The journal](../checked-rebuilds.md#what-it-costs) admits the transfer, but not that it may never end.
+
+## A possible fix
+
+Not built. A primary whose store ends in its own sum could check each entry before it appends it, with `Store.changesOfSum`. It would have to turn to a checkpoint where an entry was made by 0.2.0 or by another primary. It would also have to refuse a row that is not encoded as it would encode it, since the lookup goes by values and the store by bytes.
