@@ -28,9 +28,10 @@ A forgery passes once in about two billion tries. Each try is a whole transfer, 
 
 ## What it costs
 
+- A load of 2 million facts cost the primary 20 s of CPU, both with this and at 8402eae0. That is one run each, side by side on a busy machine. Small writes, which look each row up, were not measured.
 - A primary on an old disk gets the whole store, where the log used to do, and [needs room for it](bugs/B1703-old-primary-without-room-for-a-checkpoint.md).
 - The first write after an upgrade, a new key or a new primary reads every fact once.
-- A primary that goes back to 0.2.0 does not know its newer codes, and so believes its replica until its next write.
+- A primary that goes back to 0.2.0 does not know its newer codes, and so believes its replica until its next write. On an old disk it [refuses them](bugs/B1701-primary-goes-back-to-before-its-upgrade.md).
 
 ## What is left
 
