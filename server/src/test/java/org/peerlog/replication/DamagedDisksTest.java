@@ -106,6 +106,17 @@ class DamagedDisksTest {
   }
 
   @Test
+  void norDoesAPrimaryWhoseCheckedRebuildWasCutShort() {
+    pair.save("a long write", "another one", "and a third");
+    pair.restart(pair.primary, Image.EMPTY);
+    pair.runUntil(() -> Pair.isSending(pair.replica, ReplicationMessage.Piece.class));
+    pair.runUntil(() -> !pair.primary.inFlight.isEmpty());
+    assertThat(pair.primary.store().lastVersion()).isZero();
+    pair.restartBoth(pair.primary.disk(), Image.EMPTY);
+    assertNeitherServes();
+  }
+
+  @Test
   void norIfItsSourceWasKilledBeforeItCouldNoteItsLastWrites() {
     pair.save("a long write", "another one", "and a third");
     pair.restartBoth(pair.primary.disk(), Image.EMPTY);

@@ -145,7 +145,7 @@ class LostWritesTest {
     pair.restartBoth(pair.primary.disk(), pair.replica.disk());
     pair.settle();
     assertNoLoss();
-    assertThat(pair.replica.status().version()).isGreaterThanOrEqualTo(4);
+    assertThat(pair.replica.status().version() == 4).isNotEqualTo(haveBothGoneBack);
     assertThat(SkippedVersions.isSkipped(4, pair.replica.store())).isEqualTo(haveBothGoneBack);
     assertThat(SkippedVersions.isSkipped(5, pair.replica.store())).isEqualTo(haveBothGoneBack);
   }

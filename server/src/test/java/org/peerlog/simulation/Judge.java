@@ -251,10 +251,10 @@ record Judge(
       case UNKNOWN_PEER ->
           consortium.flaws.strangers()
               && missing.detail().contains("only its owner may see")
-              && (peer.equals(audit.question.origin())
-                  || versions(peer).stream()
-                      .map(PeerState::program)
-                      .anyMatch(dependencies(audit)::mayLeave));
+              && versions(peer).stream()
+                  .anyMatch(
+                      state ->
+                          dependencies(audit).mayCall(state.program(), Value.of(Workload.GHOST)));
       case NO_MODE -> !versions(peer).stream().map(PeerState::program).allMatch(patterns::allFit);
       case UNKNOWN_RELATION ->
           dependencies(audit).calls().stream()

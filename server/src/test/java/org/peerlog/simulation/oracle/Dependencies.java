@@ -9,10 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.peerlog.language.Program;
 import org.peerlog.language.Query;
 import org.peerlog.language.ast.Literal;
 import org.peerlog.language.ast.Relation;
+import org.peerlog.language.ast.Term;
+import org.peerlog.value.Value;
 
 /** The relations that a query may need, going by name alone, with all peers' rules as one. */
 public final class Dependencies {
@@ -39,15 +42,17 @@ public final class Dependencies {
     return calls;
   }
 
-  /** Whether a rule of that program, for a relation that the query may need, calls a peer. */
-  public boolean mayLeave(Program program) {
-    List<Call> made = new ArrayList<>();
-    for (Call call : calls) {
-      if (program.relation(call.relation()) instanceof Relation relation) {
-        relation.rules().forEach(rule -> collect(rule.body(), false, made::add));
-      }
-    }
-    return made.stream().anyMatch(Call::remote);
+  /** Whether a rule of that program, which the query may need, could call that name. */
+  public boolean mayCall(Program program, Value name) {
+    return calls.stream()
+        .flatMap(call -> Stream.ofNullable(program.relation(call.relation())))
+        .flatMap(relation -> relation.rules().stream())
+        .flatMap(rule -> rule.body().stream())
+        .flatMap(Literal::atoms)
+        .anyMatch(
+            atom ->
+                atom.peer() instanceof Term.Variable
+                    || new Term.Constant(name).equals(atom.peer()));
   }
 
   public boolean isStratified() {
