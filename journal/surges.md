@@ -32,15 +32,19 @@ Trained nodes, ten on four cores, on a machine whose other cores were busy and w
 | | A | 71005 | 94 of 232, of which 82 before the first kill | too few proofs |
 | | B | 71009 | 5 of 106 | too few proofs |
 | | B, with two event loops | 71011 | 9 of 66 | one `vacuous` |
+| | **shipped** | 71015 | 173 of 241 | too few proofs |
 | `storm` | 8402eae0 | 71002 | 39 of 4,476 | 1 of P50 |
 | | A | 71006 | 6 of 5,537 | 2 of P50 |
+| | **shipped** | 71014 | 4 of 4,137 | 2 missed in the warm-up |
 | `overload` | 8402eae0, traced | 71004 | 71 of 9,033 | |
 | | A | 71007 | 1 of 8,347, which passes | |
+| | **shipped** | 71013 | 1 of 5,047 | 1 of P52 |
 | `hog` | A | 71008 | 328 of 4,293, all in the flood's first second | |
 | | B, with two event loops, for 10 s | 71008 | none of 667 | 5 bystanders refused |
 | | C | 71012 | 76 of 2,674 | 2 missed in the warm-up |
 
-The shipped build has not run these four. None of these runs broke P35. `hog` was not run at 8402eae0.
+So `storm` and `overload` gain, and **`restart` shows no gain**. Most of its misses come as a node begins to listen, before any work of its own could starve it.
+None of these runs broke P35. `hog` was not run at 8402eae0.
 
 | CI's scenarios and seeds, on six cores | build | violations |
 |---|---|---|
@@ -72,11 +76,12 @@ So few runs can't show that the shipped build is no worse.
 
 - In a surge, nearly every query that allows under 6.4 s is refused while more patient ones keep the origin full. Before, that line was 3.2 s.
 - A surge outlasts its cause by 3 s. At a busy node where it still refuses a third of the queries, that can be 15 s.
+  That probably explains the violation of P52 above, which was not traced: one light query was refused 2.4 s after a burst had ended. Ending a surge at an idle node is the thing to try.
 - At three and ten times the capacity, A answered 101% and 112% of the capacity that was measured before them, and 8402eae0 answered 71% and 121%.
 
 ## What is left
 
-- **P49 does not hold** in a node's first two seconds of listening, or in the first second of a crowd. The loop is then short of CPU even for refusals.
+- **P49 does not hold** in a node's first seconds of listening, or in the first second of a crowd. The loop is then short of CPU even for refusals.
 - A crowd of one member's tokens begins no surge, except at a restarted node.
 - **Two event loops on a small node** are the next thing to try, since Linux shares a core among threads. They also double the bounds on handshakes, on parsing and on reading a flood, so they need the tests of abuse.
 - Rehearsing whole requests before a new node listens, and a higher priority for the loop, were not tried. The first lengthens every start, and the second needs a privilege.
