@@ -1,10 +1,8 @@
 # B1725: a stock is imported as a line's quantity
 
-- Status: open
+- Status: mended
 - Promises: P75, P173
 - Tests: audits/stock_is_imported_as_a_quantity.py
-- Kind: answer
-- Symptom: An import takes a property such as `erp:warehouse:quantity` for the line's quantity, so totals are wrong.
 
 ## How it showed
 
@@ -14,3 +12,7 @@ Beside `erp:quantity`, such a property now refuses the document, and no option l
 ## Cause
 
 The mend of B1530 allows any prefix but for eight exact inner names.
+
+## Fix
+
+A longer prefix is read only if it ends in a name such as `erp` or `bom`, as [B1530](B1530-quantity-in-a-longer-namespace.md) says. A prefix of one name is still taken for a tool's, even in `stock:quantity`.

@@ -1,10 +1,8 @@
 # B1726: a new product with the same parts hides a large cut
 
-- Status: open
+- Status: mended
 - Promises: P210, P158
 - Tests: audits/new_variant_hides_a_large_cut.py
-- Kind: false-pass
-- Symptom: An export that lost most of a bill is taken, and that product passes, if another product gains the same parts that night.
 
 ## How it showed
 
@@ -13,3 +11,8 @@ An independent test of the mends to the feeds found it at cf64033d. DOOR loses 1
 ## Cause
 
 The mend of B1590 counts a part as moved if any bill gains it, even one that the shortened assembly does not reach.
+
+## Fix
+
+A part has moved only if its new line is in the shortened bill, or in one that this reaches.
+So moving over a tenth of all lines, and at least ten, up or sideways now needs `--allow-removals`.

@@ -1,11 +1,8 @@
 # B1727: a whole file with no last line break can't change a supplier
 
-- Status: open
+- Status: mended
 - Promises: P153, P154
-- Tests: audits/new_supplier_needs_a_last_line_break.py
-- Kind: operations
-- Symptom: A `bom` file with no last line break is refused when a line changes its supplier, in its last bill or, if it is sorted by part, in any bill.
-- Workaround: End the last line.
+- Tests: audits/new_supplier_needs_a_last_line_break.py, audits/cut_takes_a_second_source.py
 
 ## How it showed
 
@@ -14,3 +11,9 @@ An independent test of the mends to the feeds found it at cf64033d. The same fil
 ## Cause
 
 Since the mend of B1485, `ShortBillCheck.brokenOffBill` counts a line as gone though its part stays in the bill. In a file that is not grouped it counts every bill, even one that the file never names.
+
+## Fix
+
+A line has not gone if its part gains as many lines in that bill as it loses. That does not hold for the part of the file's last line, since the cut may be in its supplier's name, or just before its second source.
+A cut is still missed if all that it takes is a part's old source, on the night that a new one comes further up the file.
+[B1781](B1781-unended-file-holds-up-another.md) has the bills of other files.

@@ -14,3 +14,7 @@ An independent test of the mends to the feeds found it at cf64033d. A part with 
 ## Cause
 
 The mend of B1528 takes every null for a blank name, though many programs write one for each field that is not set.
+
+## Why it is open
+
+A bought sub-assembly whose maker is an empty field of a database is written in just the same way. To take the null for "ours" would let it pass on the member's site certificate, as in B1528. No mend was tried.

@@ -15,3 +15,7 @@ It is refused too on a folder where 0.2.0 synced the line in grams and then impo
 ## Cause
 
 The mend of B1594 takes a unit for the document's if no other source is recorded for the line.
+
+## Why it is open
+
+Nothing records who gave a unit, so the stored rows are the same as in B1594, where keeping it gives wrong totals. A mend needs a new kind of row in `imported`. None was tried.

@@ -13,3 +13,7 @@ An independent test of the mends to the feeds found it at cf64033d. PIN's ISO900
 ## Cause
 
 The mend of B1487 judges a stored revocation again, though it has ended a certificate before.
+
+## Why it is open
+
+Once the old certificate has left the register, nothing shows that the revocation ever ended one. It then looks like the misspelt one of B1487, which would let the part pass on the site's certificate. A mend needs that history to be stored. None was tried.

@@ -1,10 +1,8 @@
 # B1736: `load` lifts a revocation by a later day of issue
 
-- Status: open
+- Status: mended
 - Promises: P136, P158
 - Tests: audits/load_lifts_a_revocation.py
-- Kind: false-pass
-- Symptom: A revoked part passes again if `load` brings its certificate with only a later `issued`, though `sync` refuses that file.
 
 ## How it showed
 
@@ -13,3 +11,8 @@ An independent test of the mends to the feeds found it at cf64033d. It is B1595 
 ## Cause
 
 `LiftedRevocationCheck.isOnlyRedated` takes a row beside the old one for a reissue. After `load` the old row always stays, even if the file lacks it.
+
+## Fix
+
+In an upload, only an old row that the files give too marks a reissue. So a `load` of a true reissue with the same last day needs the old row beside it.
+A write of single facts is judged as before.

@@ -1,10 +1,8 @@
 # B1737: a renumbering lifts a revocation, if the maker's number is in use already
 
-- Status: open
+- Status: mended
 - Promises: P136, P160, P168
 - Tests: audits/renumbering_onto_a_used_number.py
-- Kind: false-pass
-- Symptom: A revoked part of a non-member is accepted again, if the table of parts gives it a number that another bill has already.
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the mends to the feeds found it at 402c8f99. DOOR fails, 
 ## Cause
 
 In the mend of B1532, `RenumberedParts.isNewMiss` asks whether the maker's number comes into use, and not whether the revoked one goes out of it.
+
+## Fix
+
+The write is also refused if it takes the revoked number out of use.

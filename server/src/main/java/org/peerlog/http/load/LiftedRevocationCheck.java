@@ -1,6 +1,7 @@
 package org.peerlog.http.load;
 
 import static org.peerlog.http.load.StandardTables.BOM;
+import static org.peerlog.http.load.StandardTables.CERTIFICATE;
 import static org.peerlog.http.load.StandardTables.REVOKED;
 import static org.peerlog.http.load.StandardTables.SITE_CERTIFICATE;
 
@@ -9,10 +10,12 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.peerlog.client.Check;
 import org.peerlog.feed.Spelling;
 import org.peerlog.store.Snapshot;
+import org.peerlog.store.load.RowCursor;
 import org.peerlog.store.load.RowSorter;
 import org.peerlog.value.Date;
 import org.peerlog.value.Value;
@@ -76,7 +79,7 @@ final class LiftedRevocationCheck implements GateCheck {
       } else if (isKept && isOnlyRedated(write, revocation, was, now)) {
         notes.needs(consent(write));
         notes.problem(
-            write.originOf(part, StandardTables.CERTIFICATE),
+            write.originOf(part, CERTIFICATE),
             ("this would lift the revocation of %s on %s, by moving its certificate's day of issue"
                     + " past that; if a new certificate was issued, keep the old one's row too")
                 .formatted(write.quote(part), write.quote(revocation.day())));
@@ -88,18 +91,38 @@ final class LiftedRevocationCheck implements GateCheck {
   private static boolean isOnlyRedated(
       Proposal write, Coverage.Revocation revocation, Coverage was, Coverage now) {
     for (Coverage.Certificate added : Coverage.without(now.held, was.held)) {
-      for (Coverage.Certificate gone : Coverage.without(was.endedBy(revocation), now.granted())) {
+      for (Coverage.Certificate gone : was.endedBy(revocation)) {
         if (added.lastsTo(write.today)
             && added.from().compareTo(revocation.day()) > 0
             && !gone.from().equals(Coverage.UNDATED)
             && gone.from().compareTo(revocation.day()) <= 0
             && added.standard().equals(gone.standard())
-            && added.until().equals(gone.until())) {
+            && added.until().equals(gone.until())
+            && (!now.granted().contains(gone) || isLeftOutOfFiles(write, now.part, gone))) {
           return true;
         }
       }
     }
     return false;
+  }
+
+  /** A load keeps a stored row that its files lack, so that row is no sign of a reissue. */
+  private static boolean isLeftOutOfFiles(Proposal write, Value part, Coverage.Certificate old) {
+    Predicate<Value[]> isItsRow =
+        row ->
+            row[0].equals(part)
+                && List.of(row).containsAll(List.of(old.standard(), old.from(), old.until()));
+    if (write.request.options().way() == WayIn.FACTS
+        || write.originOf(part, CERTIFICATE) == null
+        || !write.before.has(CERTIFICATE, 0, part, isItsRow)) {
+      return false;
+    }
+    for (RowCursor given = write.staged.given(CERTIFICATE); given.next(); ) {
+      if (isItsRow.test(given.row())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** A part or a certificate that comes back in another spelling has not gone. */

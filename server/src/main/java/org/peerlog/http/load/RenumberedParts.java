@@ -76,6 +76,7 @@ final class RenumberedParts {
     if (!write.after.usesOwn(number)) {
       return isNewlyRevoked && !write.before.isInUse(part);
     }
-    return (isNewlyRevoked || !write.before.usesOwn(number)) && !write.after.has(REVOKED, number);
+    boolean isNewlyRenumbered = write.before.isInUse(part) || !write.before.usesOwn(number);
+    return (isNewlyRevoked || isNewlyRenumbered) && !write.after.has(REVOKED, number);
   }
 }

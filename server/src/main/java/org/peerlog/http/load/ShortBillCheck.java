@@ -2,7 +2,11 @@ package org.peerlog.http.load;
 
 import static org.peerlog.http.load.StandardTables.BOM;
 
+import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.feed.Identifiers;
 import org.peerlog.feed.SectionOptions;
@@ -24,6 +28,7 @@ import org.peerlog.value.Value;
  */
 final class ShortBillCheck implements GateCheck {
   private static final int FEWEST_LINES = 10;
+  private static final int ASSEMBLY_AND_PART = 2;
 
   @Override
   public List<String> tables() {
@@ -65,10 +70,12 @@ final class ShortBillCheck implements GateCheck {
     }
     Value last = Value.of(Identifiers.normalized(number));
     Value other = null;
+    var staying = new KeyGroups(changesOfSupplier(write, end), ASSEMBLY_AND_PART);
     var lines = new KeyGroups(write.after.all(BOM), LineUnits.KEY);
     var bills = new KeyGroups(write.after.all(BOM));
     for (RowCursor removed = write.staged.removed(BOM); removed.next(); ) {
-      if (!lines.has(removed.sortKey(LineUnits.KEY))) {
+      if (!lines.has(removed.sortKey(LineUnits.KEY))
+          && !staying.has(removed.sortKey(ASSEMBLY_AND_PART))) {
         if (removed.row()[0].equals(last)) {
           return number;
         }
@@ -76,6 +83,34 @@ final class ShortBillCheck implements GateCheck {
       }
     }
     return other == null || isGrouped(write, end) ? null : write.quote(other);
+  }
+
+  /**
+   * New lines whose part has no fewer suppliers in its bill than before. The part of the file's
+   * last line is not among them, since the cut may be in that line, or just before its second
+   * source.
+   */
+  private static RowCursor changesOfSupplier(Proposal write, Section end) {
+    List<Value> unfinished = List.of();
+    long lastLine = 0;
+    for (RowCursor lines = write.staged.given(BOM); lines.next(); ) {
+      if (lines.origin() instanceof Origin(int section, long line)
+          && line > lastLine
+          && write.request.sections().get(section).source().equals(end.source())) {
+        lastLine = line;
+        unfinished = List.of(lines.row()[0], lines.row()[1]);
+      }
+    }
+    RowSorter changes = write.staged.newSorter();
+    var removed = new KeyGroups(write.staged.removed(BOM), ASSEMBLY_AND_PART);
+    for (var added = new KeyGroups(write.staged.added(BOM), ASSEMBLY_AND_PART); added.hasNext(); ) {
+      Value[] pair = {added.peek()[0], added.peek()[1]};
+      long lost = removed.has(added.key()) ? removed.skip() : 0;
+      if (added.skip() >= lost && lost > 0 && !List.of(pair).equals(unfinished)) {
+        changes.add(pair, null);
+      }
+    }
+    return changes.sorted();
   }
 
   /** Whether the section's file finishes each bill before it begins the next. */
@@ -115,16 +150,18 @@ final class ShortBillCheck implements GateCheck {
   }
 
   /**
-   * Such a bill can still pass, so another's new line makes up only for a part that moves there.
+   * Such a bill can still pass, so another's new line makes up only for a part that it still holds.
    */
   private static long lossOfShortenedBills(Proposal write) {
     RowSorter gone = write.staged.newSorter();
+    var memory = new RowMemory();
+    var changed = new KeyGroups(write.staged.added(BOM), ASSEMBLY_AND_PART);
     var bills = new KeyGroups(write.after.all(BOM));
     for (RowCursor removed = write.staged.removed(BOM); removed.next(); ) {
       Value[] line = removed.row();
       if (bills.has(removed.sortKey(1))
-          && !(write.after.find(BOM, 1, line[1], _ -> true) instanceof StagedRow use
-              && use.origin() != null)) {
+          && !changed.has(removed.sortKey(ASSEMBLY_AND_PART))
+          && !movesIntoASubAssembly(write, line, memory)) {
         gone.add(line, null);
       }
     }
@@ -135,6 +172,42 @@ final class ShortBillCheck implements GateCheck {
       lost += Math.max(0, shortened.skip() - gained);
     }
     return lost;
+  }
+
+  /** Whether the part of a removed line has a new one, in a bill that its assembly reaches. */
+  private static boolean movesIntoASubAssembly(Proposal write, Value[] line, RowMemory memory) {
+    Set<Value> above = new HashSet<>();
+    var next = new ArrayDeque<Value>();
+    Consumer<StagedRow> climb =
+        use -> {
+          if (above.add(use.row()[0])) {
+            memory.hold(above.size() * RowMemory.bytesOf(line));
+            next.add(use.row()[0]);
+          }
+        };
+    var _ =
+        write.after.find(
+            BOM,
+            1,
+            line[1],
+            use -> {
+              if (use.origin() != null) {
+                climb.accept(use);
+              }
+              return use.origin() == null; // New lines come first.
+            });
+    while (!above.contains(line[0]) && next.poll() instanceof Value assembly) {
+      write.after.forEach(
+          BOM,
+          1,
+          assembly,
+          use -> {
+            if (!write.request.isAnotherMember(use.row()[2])) {
+              climb.accept(use);
+            }
+          });
+    }
+    return above.contains(line[0]);
   }
 
   private static boolean refuseLargeLoss(Proposal write, LoadNotes notes) {
