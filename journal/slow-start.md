@@ -50,6 +50,6 @@ Turning huge pages off shortened the pauses in one run. It was not taken, since 
 ## What is left
 
 - **The promise still does not hold.** It allows one miss in a thousand, and one pause of a second makes fifty.
-- Hardly any of that crowd is answered for ten seconds, with or without these changes. Few cold queries end within 0.75 s. Running only one or two at a time lets a few more end, and [is now done](surges.md).
+- Hardly any of that crowd is answered for ten seconds, with or without these changes. Few cold queries end within 0.75 s. Running only one or two at a time [was tried, and undone](surges.md).
 - Nothing here was run with TLS for clients, whose handshakes are not rehearsed.
 - A light load on 100 new machines has too few connections at each node to begin a slow start. Its late refusals were not traced.

@@ -11,7 +11,9 @@ We logged each withdrawal and each request's time unread, sampled the event loop
 3. **`Crowd` read eight late queries of each of eight tokens.** A node with a few tokens so read about 40, at up to 20 ms each, and made its first unread refusal after 1.08 s.
 4. **A new connection must be set up before it can be refused.** Of 600 that came to one node in 0.2 s, the second 256 were first looked at after 1.04 s.
 
-## What was chosen
+## What was built, and undone
+
+**None of this is in the product.** It closed no bug, and it [refused a light load after a brief crowd](bugs/B1770-light-load-refused-after-a-brief-crowd.md). Its last form is commit 2aa6435a.
 
 For the first two, an origin counts its refusals and its answers (`Surge`). In a surge, a query that allows under 6.4 s is refused at once unless the open queries would end in 0.3 s at the recent pace.
 If it starts and has not ended at 0.75 s, it is withdrawn. For the third, those eight are read only if late queries came over 8 ms apart, or the token has under half of an equal share. The fourth is not mended.
@@ -23,7 +25,7 @@ Trained nodes, ten on four cores, on a machine whose other cores were busy and w
 - **A:** any 32 refused or open queries begin a surge, and [a light load may lie unread for longer](#what-failed).
 - **B:** A, with the change to `Crowd`, and a bound on how long a surge lives on its own refusals.
 - **C:** B, but only refusals of several members count, and they must be a third of all replies.
-- **Shipped:** C, without the longer wait.
+- **D:** C, without the longer wait.
 
 | scenario | build | seed | admitted queries that missed, in the crowds | other violations |
 |---|---|---|---|---|
@@ -32,13 +34,13 @@ Trained nodes, ten on four cores, on a machine whose other cores were busy and w
 | | A | 71005 | 94 of 232, of which 82 before the first kill | too few proofs |
 | | B | 71009 | 5 of 106 | too few proofs |
 | | B, with two event loops | 71011 | 9 of 66 | one `vacuous` |
-| | **shipped** | 71015 | 173 of 241 | too few proofs |
+| | D | 71015 | 173 of 241 | too few proofs |
 | `storm` | 8402eae0 | 71002 | 39 of 4,476 | 1 of P50 |
 | | A | 71006 | 6 of 5,537 | 2 of P50 |
-| | **shipped** | 71014 | 4 of 4,137 | 2 missed in the warm-up |
+| | D | 71014 | 4 of 4,137 | 2 missed in the warm-up |
 | `overload` | 8402eae0, traced | 71004 | 71 of 9,033 | |
 | | A | 71007 | 1 of 8,347, which passes | |
-| | **shipped** | 71013 | 1 of 5,047 | 1 of P52 |
+| | D | 71013 | 1 of 5,047 | 1 of P52 |
 | `hog` | A | 71008 | 328 of 4,293, all in the flood's first second | |
 | | B, with two event loops, for 10 s | 71008 | none of 667 | 5 bystanders refused |
 | | C | 71012 | 76 of 2,674 | 2 missed in the warm-up |
@@ -51,8 +53,8 @@ None of these runs broke P35. `hog` was not run at 8402eae0.
 | `crash` | B | 8 late refusals, 5 slow failovers, 3 misses and 1 slow recovery, all within the caps |
 | `disk` | B | none |
 | `upgrade` | C | none |
-| `crash` | shipped | 8 late refusals, 5 slow failovers, 2 misses and 3 slow recoveries, all within the caps |
-| `disk` | shipped | none |
+| `crash` | D | 8 late refusals, 5 slow failovers, 2 misses and 3 slow recoveries, all within the caps |
+| `disk` | D | none |
 
 ## What failed
 
@@ -67,12 +69,12 @@ None of these runs broke P35. `hog` was not run at 8402eae0.
 | with no unread refusals | 0*, in a run whose longest wait was 0.26 s | |
 | the longer wait | 37 (B), 77 (C) | 97* (A) |
 | the same, and two event loops | 0* (B), with a longest wait of 0.32 s | 119* (B), none begun by a crowd |
-| shipped | 72 | |
+| D | 72 | |
 
 A star marks a run that ended after the second move. In the last run every refusal took over 0.3 s, as those of `Crowd` do, so we take none for a surge's. [Earlier runs](first-seconds.md) of nearly the code of 8402eae0 had 30 to 91.
-So few runs can't show that the shipped build is no worse.
+So few runs can't show that D is no worse.
 
-## Costs
+## What it cost
 
 - In a surge, nearly every query that allows under 6.4 s is refused while more patient ones keep the origin full. Before, that line was 3.2 s.
 - A surge outlasts its cause by 3 s. At a busy node where it still refuses a third of the queries, that can be 15 s.

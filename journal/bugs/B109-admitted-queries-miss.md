@@ -77,5 +77,4 @@ Of a burst that needs two thirds of its deadline, 2% to 17% is now refused, so `
 
 ## Surges
 
-An origin in [a surge](../surges.md) runs only as many queries with short deadlines as it has shown that it can finish. That note has the traces, the runs and what is left.
-`AdmissionsTest.noQueryWithAFewSecondsIsLateInASurgeThatSlowsOtherNodes`, `aRestartedNodeRunsSoFewOfACrowdAtOnceThatTheyFinish` and `CrowdTest.aNewNodeReadsOnlyAFewOfACrowdThatSharesAFewTokens` failed without it.
+One attempt let an origin in [a surge](../surges.md) run only as many queries with short deadlines as it had shown that it could finish. It helped `overload` and `storm`, but not `restart`, and refused light loads, so it was undone.

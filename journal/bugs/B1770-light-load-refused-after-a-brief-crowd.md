@@ -1,11 +1,8 @@
 # B1770: a light load is refused after a brief crowd
 
-- Status: open
+- Status: mended
 - Promises: P52, P132
 - Tests: overload/light_load_after_a_brief_crowd.py
-- Kind: overload
-- Symptom: For up to 15 s after a brief crowd has gone, a nearly idle node refuses most of each small burst of queries that allow under 6.4 s.
-- Workaround: Allow 7 s or more.
 
 ## How it showed
 
@@ -26,3 +23,7 @@ A surge admits only as many such queries as there are workers, and three tenths 
 `Surge.refused` lets these refusals prolong the surge if the workers were busy for one review of the book, about 50 ms, in the last 3 s. This load meets that test.
 
 The case starts counting 6 s after the crowd, so it does not show the refusals of a surge's first 3 s.
+
+## Fix
+
+The change was undone, since even without that prolonging it refused light queries.

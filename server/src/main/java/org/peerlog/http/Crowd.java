@@ -17,9 +17,6 @@ final class Crowd implements UnreadRefusals.Policy {
   /** A query needs several rounds of the loop, and its reply may wait as long in each. */
   static final long LATE_MILLIS = 300;
 
-  /** Queries that come so far apart may be a light load that has waited behind a pause. */
-  private static final long LIGHT_GAP_MILLIS = 8;
-
   private static final int FEW_QUERIES = 32;
 
   /** So few senders, with so few late queries each, are not what keeps the loop behind. */
@@ -43,8 +40,6 @@ final class Crowd implements UnreadRefusals.Policy {
   private int senders;
   private long behindSince;
   private long lastLateAt;
-  private long firstCameAt;
-  private long lastCameAt;
   private long lastsUntil = Long.MIN_VALUE;
 
   /**
@@ -90,32 +85,19 @@ final class Crowd implements UnreadRefusals.Policy {
     if (waitedMillis <= LATE_MILLIS) {
       return false;
     }
-    long cameAt = now - waitedMillis;
     // If this one was waiting already at the last, the loop has only stalled, and not caught up.
-    if (late > 0 && cameAt > Math.max(lastLateAt, lastsUntil)) {
+    if (late > 0 && now - waitedMillis > Math.max(lastLateAt, lastsUntil)) {
       Arrays.fill(lateBySender, 0);
       late = 0;
       senders = 0;
     }
     lastLateAt = now;
-    firstCameAt = late == 0 ? cameAt : Math.min(firstCameAt, cameAt);
-    lastCameAt = late == 0 ? cameAt : Math.max(lastCameAt, cameAt);
     behindSince = late++ == 0 ? now : behindSince;
     int own = ++lateBySender[Math.floorMod(sender, lateBySender.length)];
     senders += own == 1 ? 1 : 0;
-    return isFarBehind(now) && !isModest(own);
-  }
-
-  /** In a dense crowd of a few tokens, reading a few queries of each would take over a second. */
-  private boolean isModest(int own) {
-    return 4L * own * senders < late
-        || (senders <= FEW_SENDERS
-            && own <= FEW_OF_ONE_SENDER
-            && (isSparse() || 2 * own * senders < late));
-  }
-
-  private boolean isSparse() {
-    return late <= FEW_OF_ONE_SENDER + (lastCameAt - firstCameAt) / LIGHT_GAP_MILLIS;
+    boolean isModest =
+        4L * own * senders < late || (senders <= FEW_SENDERS && own <= FEW_OF_ONE_SENDER);
+    return isFarBehind(now) && !isModest;
   }
 
   /** A new JVM can't afford to count a crowd by reading it, so its connections stand for it. */

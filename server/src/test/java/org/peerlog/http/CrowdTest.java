@@ -137,13 +137,6 @@ class CrowdTest {
     assertThat(refused).isZero();
   }
 
-  @Test
-  void aNewNodeReadsOnlyAFewOfACrowdThatSharesAFewTokens() {
-    connections = 60;
-    serve(60, 3, 25, query -> query % 5);
-    assertThat(longestWait).isLessThan(700);
-  }
-
   /** Returns the time spent reading the queries of 100 tokens, all of which are refused. */
   private double flood(long millis) {
     double reading = 0;

@@ -16,9 +16,9 @@ class SlowStartTest {
   private int refused;
 
   @Test
-  void aCrowdOfAFewTokensLeavesALoopWithNoSlowStartAboutASecondBehind() {
+  void aCrowdOfAFewTokensLeavesALoopWithNoSlowStartOverASecondBehind() {
     serve(new Crowd(() -> connections, null), 3000, 5);
-    assertThat(longestWait).isGreaterThan(900);
+    assertThat(longestWait).isGreaterThan(1000);
   }
 
   @Test

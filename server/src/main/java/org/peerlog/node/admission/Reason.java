@@ -6,8 +6,6 @@ enum Reason {
   BACKLOG,
   /** Its origin has just started, among busy nodes, and an earlier query there is slow. */
   COLD,
-  /** It allows only a few seconds, and its origin is in a {@link Surge}. */
-  SURGE,
   /** Its origin has no place for it. */
   ORIGIN_FULL,
   /** A keeper has no place for it, or has just had none for another. */

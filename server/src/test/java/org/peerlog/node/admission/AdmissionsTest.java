@@ -409,58 +409,6 @@ class AdmissionsTest {
     assertThat(afterwards.wasServed()).isTrue();
   }
 
-  /** The nodes that they need slow down as they fill, which no price here shows. */
-  @Test
-  void noQueryWithAFewSecondsIsLateInASurgeThatSlowsOtherNodes() {
-    warmUp();
-    offer(25, 5000);
-    clients.clear();
-    for (int i = 0; i < 1000; i++, pass(4)) {
-      ask(ofSeveralMembers(i), 5000, /* distance= */ running.size() < 8 ? 0 : 5000);
-    }
-    pass(DEADLINE);
-    assertThat(clients)
-        .anyMatch(Client::wasServed)
-        .allMatch(client -> client.wasRefusedPromptly() || client.wasServed());
-  }
-
-  @Test
-  void aRestartedNodeRunsSoFewOfACrowdAtOnceThatTheyFinish() {
-    isShared = true;
-    serviceMillis = 250;
-    for (int i = 0; i < 1000; i++, pass(10)) {
-      admissions.noteColdCrowd();
-      ask(ofSeveralMembers(i), 6000, 0);
-    }
-    pass(DEADLINE);
-    assertThat(clients).filteredOn(Client::wasServed).hasSizeGreaterThan(30);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"0, 8000", "16, 17000"})
-  void aSurgeDoesNotLiveOnItsOwnRefusals(long workMillis, long endsWithinMillis) {
-    warmUp();
-    for (int i = 0; i < 750; i++, pass(4)) {
-      ask(ofSeveralMembers(i), DEADLINE, 0);
-    }
-    serviceMillis = workMillis;
-    long endsBy = now + endsWithinMillis;
-    for (int i = 0; now < endsBy + 5000; i++, pass(20)) {
-      ask(ofSeveralMembers(i), 6000, /* distance= */ 800);
-    }
-    pass(DEADLINE);
-    assertThat(clients).filteredOn(each -> each.askedAt > endsBy).allMatch(Client::wasServed);
-  }
-
-  @Test
-  void oneMembersFloodBeginsNoSurge() {
-    var surge = new Surge(1, 0);
-    for (long at = 0; at < 1000; at++) {
-      surge.refused(Reason.ORIGIN_FULL, /* member= */ 1, /* open= */ 100, /* isBusy= */ true, at);
-    }
-    assertThat(surge.isOn(1000)).isFalse();
-  }
-
   @Test
   void aLateTickStillRefusesAQueryThatWasNotWaitingForAPeer() {
     Client client = ask("auditor", 2000, /* distance= */ DEADLINE);
@@ -663,10 +611,6 @@ class AdmissionsTest {
       }
     }
     assertThat(clients).allMatch(client -> client.refusals == 0);
-  }
-
-  private static Asker ofSeveralMembers(int query) {
-    return new Asker(query % 5, "auditor " + query % 50);
   }
 
   private void warmUp() {
