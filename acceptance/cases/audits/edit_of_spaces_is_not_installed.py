@@ -7,7 +7,8 @@ def case(w: Week, trigger: bool) -> bool:
     """the edited rules are installed, and PIN passes."""
     name = "EN9100" if trigger else "EN-9100"
     w.sync("acme", part=["PIN"], raw=["PIN"], certificate=[certificate("PIN", name)])
-    done = w.install("acme", edited(standard_rules(), "EN 9100", name), must=False)
+    rules = w.file("rules.dl", edited(standard_rules(), "EN 9100", name))
+    done = w.run("acme", "rules", "install", "--widen", rules)
     return done.returncode == 0 and w.audit("PIN") == 0
 
 
