@@ -1,10 +1,8 @@
 # B1720: a certificate marked under `Withdrawn (do not use)` counts
 
-- Status: open
+- Status: mended
 - Promises: P155, P157
-- Tests: audits/any_negation_turns_a_flag_round.py
-- Kind: false-pass
-- Symptom: A certificate counts though it is marked as withdrawn or suspended, if that column's name has "not" or "non" anywhere in it.
+- Tests: audits/any_negation_turns_a_flag_round.py, DoubtfulLinesTest
 
 ## How it showed
 
@@ -14,3 +12,7 @@ An independent test of the mends to the feeds found it at cf64033d. `sync` takes
 ## Cause
 
 Since the mend of B1526 and B1592, `UnreadColumns.watch` turns a flag round for a negation anywhere in its name. It then returns before the column's marks are compared.
+
+## Fix
+
+A negation turns only the word after it round. Under a name such as `Not revoked`, any mark is refused until the mapping says what it means.

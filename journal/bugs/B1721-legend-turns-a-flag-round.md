@@ -1,10 +1,8 @@
 # B1721: a certificate with `N` under `Active (N = expired)` counts
 
-- Status: open
+- Status: mended
 - Promises: P155, P157
-- Tests: audits/legend_turns_a_flag_round.py
-- Kind: false-pass
-- Symptom: A certificate counts though it is marked as not active or not valid, if that column's name also has a word such as "expired".
+- Tests: audits/legend_turns_a_flag_round.py, DoubtfulLinesTest
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the mends to the feeds found it at cf64033d. `sync` exits
 ## Cause
 
 Since the mend of B1526, a word of ending anywhere in a name, even in brackets, makes `UnreadColumns.watch` take "no" for the good value.
+
+## Fix
+
+A remark in brackets is no longer read as part of a column's name.

@@ -1,10 +1,8 @@
 # B1722: a certificate counts before its `Planned start date`
 
-- Status: open
+- Status: mended
 - Promises: P155, P157
-- Tests: audits/planned_start_is_ignored.py
-- Kind: false-pass
-- Symptom: A certificate counts before its first day, if that column's name has "plan", "plant" or "inspection" in it.
+- Tests: audits/planned_start_is_ignored.py, DoubtfulLinesTest
 
 ## How it showed
 
@@ -14,3 +12,7 @@ Both take one under `Renewal effective from`, and `20270208` under `Ausgestellt 
 ## Cause
 
 The mend of B1525 added `plan` and `inspect` to `Validity.PLAN`. That matches inside words, and outranks a word of starting.
+
+## Fix
+
+A word of starting outranks `plan` and `inspect`. `effective` and `valid from` also outrank `renewal`, and `ausgestellt` is a word of starting.

@@ -1,10 +1,8 @@
 # B1723: certificates marked `failed` count, if fewer than half say `OK`
 
-- Status: open
+- Status: mended
 - Promises: P155, P157
-- Tests: audits/most_remarks_say_failed.py
-- Kind: false-pass
-- Symptom: Under `Remarks` or `Notes`, a certificate marked `failed` or `NOK` counts, if fewer than half of the rows say `OK`.
+- Tests: audits/most_remarks_say_failed.py, DoubtfulLinesTest
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the mends to the feeds found it at cf64033d. `sync` takes
 ## Cause
 
 The mend of B1598 lets `OK` set rows apart only in a majority, and blanks count against it. `StateWords` knows neither `failed` nor `NOK`.
+
+## Fix
+
+Beside `OK`, any other remark of one word sets its row apart. `failed` is now a word that ends a row.

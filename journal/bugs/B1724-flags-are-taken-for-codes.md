@@ -1,10 +1,8 @@
 # B1724: flags under `Plant (in scope)` are taken for codes
 
-- Status: open
+- Status: mended
 - Promises: P155, P157
-- Tests: audits/flags_are_taken_for_codes.py
-- Kind: false-pass
-- Symptom: A certificate marked `N` beside others marked `Y` counts, under a name such as `Plant (in scope)` or `Revision (current)`.
+- Tests: audits/flags_are_taken_for_codes.py, DoubtfulLinesTest
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the mends to the feeds found it at cf64033d. `sync` exits
 ## Cause
 
 The mend of B1327 matches `UnreadColumns.CODES` against the name less its brackets, and needs no value that is not a flag.
+
+## Fix
+
+A name with brackets is never that of a column of codes.

@@ -1,10 +1,10 @@
-# B1728: a certificate of a `Double-ended stud` is refused
+# B1728: a certificate is refused for a harmless remark
 
 - Status: open
 - Promises: P154, P155
-- Tests: audits/double_ended_stud_is_refused.py
+- Tests: audits/double_ended_stud_is_refused.py, DoubtfulLinesTest
 - Kind: operations
-- Symptom: A file of certificates or waivers is refused for a word such as "ended" or "expired" in a part's name, a remark or a heading.
+- Symptom: A file of certificates or waivers is refused for a harmless remark with a word such as "expired", as in `Replaces expired certificate 4411`.
 - Workaround: `ignore` that column in the mapping file.
 
 ## How it showed
@@ -15,3 +15,8 @@ So are a past day under `Last audit ended`, 3 under `Rejected lots`, and in `raw
 ## Cause
 
 The mend of B1526 looks for the words anywhere, even after a hyphen, in every column but those with eight names.
+
+## Partial fix
+
+The names of parts, `Last audit ended` and small counts under names such as `Blocked stock` are now taken; DoubtfulLinesTest has them.
+Remarks stay refused. `Granted since the certificate expired` and `Not granted since the certificate expired` share their words, so a rule on words that takes the first risks a false pass (B1526).

@@ -1,11 +1,8 @@
 # B1729: certificates with `No` under `ITAR` are refused
 
-- Status: open
+- Status: mended
 - Promises: P154, P155
-- Tests: audits/harmless_flag_is_refused.py
-- Kind: operations
-- Symptom: A file of certificates is refused for an extra column that says Yes, or No, on every row.
-- Workaround: `ignore` that column in the mapping file.
+- Tests: audits/harmless_flag_is_refused.py, DoubtfulLinesTest
 
 ## How it showed
 
@@ -14,3 +11,8 @@ An independent test of the mends to the feeds found it at cf64033d. `Yes` under 
 ## Cause
 
 The mend of B1592 refuses every column of flags whose name it does not know.
+
+## Fix
+
+`UnreadColumns.PROPERTIES` lists whole names of flags that withdraw nothing, such as `ITAR`, `Safety critical` and `Copy on file`. Those columns are ignored and named.
+A flag under an unknown name is still refused, on purpose: by its values alone it can't be told from `X` under `SPERR` (B1592).

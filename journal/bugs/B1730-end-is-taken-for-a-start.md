@@ -1,11 +1,8 @@
 # B1730: `Certification end` is taken for a first day
 
-- Status: open
+- Status: mended
 - Promises: P154, P155
-- Tests: audits/end_is_taken_for_a_start.py
-- Kind: operations
-- Symptom: A file of certificates or waivers is refused for a later day under a name such as `Certification end` or `Warning date`.
-- Workaround: `ignore` that column in the mapping file.
+- Tests: audits/end_is_taken_for_a_start.py, DoubtfulLinesTest
 
 ## How it showed
 
@@ -14,3 +11,8 @@ An independent test of the mends to the feeds found it at cf64033d. `Certificati
 ## Cause
 
 Since the mend of B1525, `Validity.PERHAPS_A_START` matches `certification` anywhere, and `PLAN` has no word for an end.
+
+## Fix
+
+`certification` suggests a start only at the end of a name, or before `date`. A closure, a warning and a day to notify on are no start.
+In a file with no `issued`, a `Contract end` or `Certification end` between today and the row's last day is still refused, on purpose: it may end the row early.

@@ -2,9 +2,9 @@
 
 - Status: open
 - Promises: P154
-- Tests: audits/title_above_products_is_refused.py
+- Tests: audits/title_above_products_is_refused.py, DoubtfulLinesTest
 - Kind: operations
-- Symptom: A title directly above the header of `product.csv` is refused if any column happens to be in order, as one with a single value may be.
+- Symptom: A title directly above the header of a sorted `product.csv` is refused, if it would sort before the first row.
 - Workaround: Add an empty line below the title.
 
 ## How it showed
@@ -14,3 +14,8 @@ An independent test of the mends to the feeds found it at cf64033d. `Acme Aerosp
 ## Cause
 
 The mend of B1591 asks whether any column is sorted. A title's blank comes first in every column, and equal values are in order, however long the file is.
+
+## Partial fix
+
+A column with a single value no longer counts as sorted.
+`Exported on 9 January` above sorted numbers stays refused. A product `AFT CARGO DOOR` would be sorted to the same place, and losing it is a false pass (B1591).

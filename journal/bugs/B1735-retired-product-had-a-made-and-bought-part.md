@@ -1,11 +1,8 @@
 # B1735: retiring a product is refused, if it had your own make of a part that you also buy
 
-- Status: open
+- Status: mended
 - Promises: P153, P160, P168
 - Tests: audits/retired_product_had_a_made_and_bought_part.py
-- Kind: operations
-- Symptom: Once no product uses your own make of a part that you also buy under a member's number, every `sync` that still has its bill is refused.
-- Workaround: Leave that bill out.
 
 ## How it showed
 
@@ -14,3 +11,7 @@ An independent test of the mends to the feeds found it at cf64033d. The table of
 ## Cause
 
 The mend of B1520 sends the other numbers even of a part that the table says the member makes: `CrossReference.otherNumbers` lacks the test that `storedUnder` has.
+
+## Fix
+
+If the table of parts says that the member makes a part under that very number, its bill is that of the own make, and its other numbers are not sent. A revocation still sends them.

@@ -14,3 +14,7 @@ An independent test of the mends to the feeds found it at 402c8f99. 8402eae0 tak
 ## Cause
 
 The mend of B1533 takes any word in capitals before a separator for a part's number, even in prose.
+
+## Why it stays open
+
+`DOOR,"CARGO DOOR` above `STEEL, PAINTED"` has the same shape as `DOOR,"BIG DOOR` above `HATCH, REAR"`, and `A320, A321"` as `K320, M24"`. A rule on the file alone that takes the first of each pair loses a product in the second, which is a false pass. Telling them apart needs the stored list of parts, which the reader lacks.

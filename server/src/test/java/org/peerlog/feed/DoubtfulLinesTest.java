@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.peerlog.KnownBug;
 import org.peerlog.client.StandardRules;
 import org.peerlog.feed.csv.Feed;
 import org.peerlog.feed.csv.FeedFiles;
@@ -98,6 +99,27 @@ class DoubtfulLinesTest {
           raw | '' | Rejected on is | part,Rejected on~A,2025-01-01
           certificate | '' | may not be valid today | CERT,Issue Date UTC~A,ROW,12/25/2098
           certificate | '' | may end before its last day | CERT,Valid to~A,ROW,2027-02-01
+          product | '' | closed on a later one | No,id,name,note~1,DOOR,door,"new~2,HATCH,hatch 24"
+          product | '' | closed on a later one | No,id,name,note~1,DOOR,door,"new~,HATCH,hatch"
+          product | '' | closed on a later one | No,id,name~1,DOOR,"Big door~2, HATCH, hatch 24"
+          product | '' | closed on a later one | id,name~DOOR,"Big door~AFT DOOR, door 24"
+          product | '' | closed on a later one | id,name,note~AFT DOOR,door,"new~HATCH,hatch 24"
+          product | '' | closed on a later one | id,name,note~Main door,"Big door~Aft door,door 24",x
+          certificate | '' | is "X" | CERT,Cancelled / not renewed~A,ROW,X
+          certificate | '' | Not revoked is | CERT,Not revoked~A,ROW,X~B,ROW,
+          certificate | '' | Not blocked is | CERT,Not blocked~A,ROW,X~B,ROW,
+          certificate | '' | is "0" | CERT,Status (0 = blocked)~A,ROW,0
+          certificate | '' | may not be valid today | CERT,Plant effective date~A,ROW,2027-02-08
+          certificate | '' | may not be valid today | CERT,Planned issue date~A,ROW,2027-02-08
+          certificate | '' | may not be valid today | CERT,Inspection certificate issued~A,ROW,2027-02-08
+          certificate | '' | may not be valid today | CERT,Renewal effective from~A,ROW,2027-02-08
+          certificate | '' | may not be valid today | CERT,Ausgestellt am~A,ROW,20270208
+          certificate | '' | Remarks is | CERT,Remarks~A,ROW,OK~B,ROW,NOK~C,ROW,
+          certificate | '' | (current) is | CERT,Revision (current)~A,ROW,X~B,ROW,
+          certificate | '' | ITAR is | CERT,ITAR~A,ROW,Suspended
+          certificate | '' | ITAR hold is | CERT,ITAR hold~A,ROW,Yes
+          certificate | '' | Blocked stock is | CERT,Blocked stock~A,ROW,X
+          raw | '' | Blocked stock is | part,Blocked stock~A,X
           """)
   void aFileWithTwoReadingsIsRefused(String relation, String keys, String cause, String text)
       throws IOException {
@@ -144,6 +166,15 @@ class DoubtfulLinesTest {
           certificate | '' | 1 | CERT,Description,Remarks~A,ROW,Suspended clip,Renewal pending
           certificate | '' | 1 | CERT,Order,Valid to~A,ROW,20450101,2099-01-01
           raw | '' | 1 | part,Blocked stock,Purchased~A,12,X
+          product | '' | 1 | No,id,name~1,DOOR,"CARGO DOOR~STEEL, PAINTED"
+          product | '' | 1 | id,name~DOOR,"CARGO DOOR~STAINLESS STEEL, PAINTED"
+          certificate | '' | 2 | CERT,ITAR,Copy on file,Safety critical~A,ROW,No,Yes,N~B,ROW,No,Yes,Y
+          certificate | '' | 1 | CERT,Material text,PARTNAME,Item~A,ROW,Locked nut,Open-ended spacer,Wire-locked nut
+          certificate | '' | 1 | CERT,Last audit ended,Rejected lots~A,ROW,2026-01-01,3
+          raw | '' | 2 | part,Blocked stock,Rejected qty~A,1,1~B,0,
+          certificate | '' | 1 | CERT,Suspended for non-conformance~A,ROW,No
+          certificate | '' | 1 | CERT,Certification valid to,Certification cycle end~A,ROW,2099-01-01,2099-01-01
+          certificate | '' | 1 | CERT,Target closure,Warning date,Notify on~A,ROW,2028-01-01,2028-01-01,2028-01-01
           """)
   void anOrdinaryFileGivesItsRows(String relation, String keys, int count, String text)
       throws IOException {
@@ -157,6 +188,19 @@ class DoubtfulLinesTest {
     assertThat(read("bom", "", "BILL~A,P,acme,1\32")).isTrue();
     assertThat(rows).isEqualTo(2);
     assertThat(read("bom", "", "BILL~A,P,acme,1~\32~A,Q,acme,1~")).isFalse();
+  }
+
+  @Test
+  @KnownBug(id = "B1728", cause = "any remark that mentions an end is refused")
+  void aRemarkOnAnEarlierCertificateIsIgnored() throws IOException {
+    assertThat(read("certificate", "", "CERT,Remarks~A,ROW,Replaces expired certificate 4411"))
+        .isTrue();
+  }
+
+  @Test
+  @KnownBug(id = "B1731", cause = "the title stands where sorting would put a product")
+  void aTitleMayStandAboveSortedProducts() throws IOException {
+    assertThat(read("product", "", "Exported on 9 January~ID~K-7731~K-7732")).isTrue();
   }
 
   private boolean read(String relation, String keys, String text) throws IOException {

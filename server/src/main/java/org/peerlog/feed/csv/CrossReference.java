@@ -166,6 +166,11 @@ final class CrossReference {
     }
   }
 
+  /** Whether the table says that we make a part under this very number. */
+  boolean isOwnMake(Value part) {
+    return parts.getOrDefault(part, List.of()).contains(new Source(self, part));
+  }
+
   /** The numbers that the table gives a part, if it is stored under none of them. */
   Stream<Value> otherNumbers(Value part, Value stored) {
     return stored.equals(part)

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -287,7 +288,7 @@ final class CsvFile implements Closeable {
       IntPredicate isFreeText,
       BooleanSupplier isRow,
       BooleanSupplier mayEndEarly,
-      BooleanSupplier isEvidentRow) {
+      Predicate<String> isEvidentRow) {
     List<byte[]> row = fields;
     try {
       for (int place = 0; place < row.size() && !input.isFrame(); place++) {
@@ -314,7 +315,7 @@ final class CsvFile implements Closeable {
                   || width() == row.size()
                   || (i == 0 && width() > 1 && mayEndEarly.getAsBoolean());
           if ((isWhole && ++wholeLines > 1 && hasRow && !isProse)
-              || (i > 0 && lines[i].indexOf(separator) > 0 && isEvidentRow.getAsBoolean())) {
+              || (i > 0 && lines[i].indexOf(separator) >= 0 && isEvidentRow.test(lines[i]))) {
             return true;
           }
         }

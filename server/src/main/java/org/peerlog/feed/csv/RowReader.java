@@ -14,6 +14,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.client.StandardRules;
 import org.peerlog.feed.ColumnNames;
@@ -150,7 +151,7 @@ final class RowReader {
       leftOut.add(csv.line(), "the title \"%.40s\"".formatted(csv.text(0)));
     }
     if (csv.hasInnerLine(
-        used::get, () -> isSwallowedRow(csv.namedWidth()), () -> false, () -> false)) {
+        used::get, () -> isSwallowedRow(csv.namedWidth()), () -> false, _ -> false)) {
       throw new BadFileException(file, csv.line(), SWALLOWED_ROWS);
     }
   }
@@ -265,12 +266,16 @@ final class RowReader {
 
   void refuseSwallowedRows() {
     int fullWidth = Math.min(csv.width(), csv.namedWidth());
+    int keyPlace = columns.size() == 1 && has(0) ? places[0] : 0;
+    byte[] key = csv.field(keyPlace);
     byte[] first = csv.field(0);
     if (csv.hasInnerLine(
         place -> !isStandard && used.get(place),
         () -> isSwallowedRow(fullWidth),
         () -> layout.isRagged() || isSkipped(),
-        () -> beginsLikeItsRow(first))) {
+        line ->
+            isLikeItsRow(line, 0, new String(first, UTF_8))
+                || isLikeItsRow(line, keyPlace, new String(key, UTF_8)))) {
       throw new BadFieldException(SWALLOWED_ROWS);
     }
   }
@@ -310,16 +315,25 @@ final class RowReader {
     return false;
   }
 
-  /**
-   * Where a lost row could pass an audit: whether an inner line begins with a part's number too.
-   */
-  private boolean beginsLikeItsRow(byte[] rowsFirstField) {
-    return isStandard
-        && !SAFE_TO_LOSE.contains(relation)
-        && used.get(0)
-        && likeness().compareTo(Likeness.TEXTS) >= 0
-        && LIKE_A_NUMBER.test(new String(rowsFirstField, UTF_8))
-        && LIKE_A_NUMBER.test(csv.text(0));
+  /** Where a lost row could pass an audit: whether an inner line has a part's number too. */
+  private boolean isLikeItsRow(String line, int keyPlace, String rowsKey) {
+    if (!isStandard
+        || SAFE_TO_LOSE.contains(relation)
+        || !used.get(keyPlace)
+        || likeness().compareTo(Likeness.TEXTS) < 0) {
+      return false;
+    }
+    String key = csv.text(keyPlace);
+    if (keyPlace == 0 && LIKE_A_NUMBER.test(rowsKey) && LIKE_A_NUMBER.test(key)) {
+      return true;
+    }
+    // A list of names has no day or quantity to tell a row by. Prose may show one of these signs.
+    boolean isSpeltAlike =
+        LIKE_A_NUMBER.test(key.replace(" ", "")) || !LIKE_A_NUMBER.test(rowsKey.replace(" ", ""));
+    boolean isUnspaced = !line.startsWith(" ", line.indexOf(csv.separator()) + 1);
+    boolean endsInInches = Character.isDigit(line.charAt(line.length() - 1));
+    return columns.size() == 1
+        && Stream.of(isSpeltAlike, isUnspaced, endsInInches).filter(sign -> sign).count() > 1;
   }
 
   private boolean isSwallowedRow(int fullWidth) {

@@ -154,7 +154,9 @@ final class SheetReader {
 
   private Value assemblyNumber(Value written) {
     Value number = tables.number(written);
-    storedUnder(written, number);
+    if (!tables.isOwnMake(written)) {
+      storedUnder(written, number);
+    }
     return number;
   }
 

@@ -19,8 +19,9 @@ final class StateWords {
 
   /** These may also describe a part. */
   private static final String STOPPED =
-      "suspended|expired|lapsed|voided|terminated|cancell?ed|(?<!(double|single|open).)ended|failed|do"
-          + " not use|inactive|invalid|rejected|b?locked|on hold|(not|non|no longer|nicht) ("
+      "suspended|expired|lapsed|voided|terminated|cancell?ed|(?<!(double|single|open|audit).)ended|failed|do"
+          + " not use|inactive|invalid|rejected|blocked|(?<!wire-)locked|on hold|(not|non|no"
+          + " longer|nicht) ("
           + GOOD
           + ")|ung.ltig|inaktiv|abgelaufen|ausgesetzt|gesperrt|suspend(u|id[oa])|annul.";
 

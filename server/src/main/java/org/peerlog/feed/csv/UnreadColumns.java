@@ -57,7 +57,21 @@ final class UnreadColumns {
   private static final Predicate<String> REMARKS =
       words(".*(remark|comment|note|bemerkung)(s|en)?");
   private static final Predicate<String> DESCRIPTION =
-      mentioning("name|desc|description|designation|title|scope|bezeichnung|benennung");
+      mentioning(
+          "name|desc|description|designation|nomenclature|title|scope|bezeichnung|benennung"
+              + "|(part|item|material|product)(name|desc|description)|material ?text");
+
+  /** Flags that say what a part is like, or how its papers are kept. No value withdraws a row. */
+  private static final Predicate<String> PROPERTIES =
+      words(
+          "(is)?((itar|ear|export)(controlled)?|dualuse|(safety|flight)?critical|seriali[sz]ed"
+              + "|hazmat|hazardous|copyonfile)");
+
+  /** A number under such a name counts pieces, and is no flag. */
+  private static final Predicate<String> TALLIES =
+      words("(blocked|rejected)(stock|qty|quantity|lots|pieces)");
+
+  private static final Predicate<String> COUNT = words("\\d{1,4}");
   private static final Predicate<String> BASE = words("per|(bom)?base(quantity|qty)|basismenge");
   private static final Predicate<String> ONE = words("|1([.,]0{1,2}|[.,]0{4,})?");
   private static final Map<String, Predicate<String>> OTHER_NAMES =
@@ -97,7 +111,9 @@ final class UnreadColumns {
      */
     Marks(int place, String column, boolean mayAllBeWithdrawn) {
       this.place = place;
-      this.areCodes = CODES.test(ColumnNames.letters(column)) && !column.contains("(");
+      this.areCodes =
+          CODES.or(PROPERTIES).or(TALLIES).test(ColumnNames.letters(column))
+              && !column.contains("(");
       this.areRemarks = REMARKS.test(ColumnNames.letters(column));
       this.mayAllBeWithdrawn = mayAllBeWithdrawn;
     }
@@ -190,9 +206,10 @@ final class UnreadColumns {
     }
     String words = ColumnNames.words(column);
     boolean namesAnEnd = grants && MENTIONS_AN_END.test(words);
+    Predicate<String> isCount = TALLIES.test(name) && !column.contains("(") ? COUNT : _ -> false;
     boolean namesForce = MENTIONS_FORCE.test(words) && !namesAnEnd;
     if ((grants ? END_OF_A_GRANT : END).test(name) || (namesAnEnd && sheet.hasApprovals())) {
-      watches.add(new Watch(place, harmlessUnderAnEnd(words), skip));
+      watches.add(new Watch(place, harmlessUnderAnEnd(words).or(isCount), skip));
       return true;
     }
     boolean isState = STATE.test(name);
@@ -204,7 +221,7 @@ final class UnreadColumns {
       watches.add(new Watch(place, (isFlag ? ENDED.or(NO) : ENDED).negate(), skip));
     }
     if (namesAnEnd) { // In a list of parts, it may be a stock that is blocked.
-      watches.add(new Watch(place, YES.or(LIKE_A_DAY).negate(), skip));
+      watches.add(new Watch(place, YES.or(LIKE_A_DAY).negate().or(isCount), skip));
     } else if (sheet.hasApprovals() && !DESCRIPTION.test(words)) {
       watches.add(new Watch(place, MENTIONS_AN_END.negate(), skip));
     }

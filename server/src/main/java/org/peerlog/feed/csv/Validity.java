@@ -34,13 +34,13 @@ final class Validity {
   /** Such a column may also hold a name or a place, so only a later day in it matters. */
   private static final Predicate<String> PERHAPS_A_START =
       words(
-          "(?!.*(next|renew|reissu|recert|audit|surveil))"
-              + ".*((issue|since|from|begin|start|effective|notbefore|asof).*|certification(date)?)");
+          "(?!.*next).*(effective|validfrom).*|(?!.*(next|renew|reissu|recert|audit|surveil))"
+              + ".*((issue|ausgestellt|since|from|begin|start|effective|notbefore|asof).*|certification(date)?)");
 
   /** Under any other name that is like these, a later day is no start. */
   private static final Predicate<String> PLAN =
       words(
-          ".*(next|renew|reissu|recert|audit|surveil|review|inspect|remind|follow|due|plan(?!t)).*");
+          ".*(next|renew|reissu|recert|audit|surveil|review|inspect|remind|warn|notify|closure|follow|due|plan(?!t)).*");
 
   private static final Predicate<String> UNBOUNDED =
       words("all|always|unlimited|indefinite(ly)?|permanent");
