@@ -23,7 +23,18 @@ def bursts(seconds: range, size: float) -> list[Ask]:
 scratch = Path(tempfile.mkdtemp())
 (scratch / "peers").write_text("".join(f"p{i}\n" for i in range(8)))
 subprocess.run(
-    [default_launcher(), "cluster", "init", scratch / "c", "--peers", scratch / "peers", "--nodes", "2", "--base-port", str(free_ports(8))],
+    [
+        default_launcher(),
+        "cluster",
+        "init",
+        scratch / "c",
+        "--peers",
+        scratch / "peers",
+        "--nodes",
+        "2",
+        "--base-port",
+        str(free_ports(8)),
+    ],
     check=True,
     stdout=subprocess.DEVNULL,
 )
