@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P155, P157
-- Tests: audits/date_of_termination_is_ignored.py, DoubtfulLinesTest
+- Tests: audits/double_ended_stud_is_refused.py, audits/date_of_termination_is_ignored.py, DoubtfulLinesTest
 
 ## How it showed
 

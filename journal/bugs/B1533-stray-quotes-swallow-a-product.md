@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P153, P157, P144
-- Tests: audits/stray_quotes_swallow_a_product.py, DoubtfulLinesTest
+- Tests: audits/stray_quotes_behind_a_row_number.py, audits/stray_quotes_swallow_a_product.py, DoubtfulLinesTest
 
 ## How it showed
 

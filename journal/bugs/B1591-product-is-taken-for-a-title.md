@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P153, P157
-- Tests: DoubtfulLinesTest
+- Tests: audits/title_above_products_is_refused.py, DoubtfulLinesTest
 
 ## How it showed
 

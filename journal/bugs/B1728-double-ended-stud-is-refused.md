@@ -2,7 +2,7 @@
 
 - Status: open
 - Promises: P154, P155
-- Tests: audits/double_ended_stud_is_refused.py, DoubtfulLinesTest
+- Tests: DoubtfulLinesTest
 - Kind: operations
 - Symptom: A file of certificates or waivers is refused for a harmless remark with a word such as "expired", as in `Replaces expired certificate 4411`.
 - Workaround: `ignore` that column in the mapping file.

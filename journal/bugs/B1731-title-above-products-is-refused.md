@@ -2,7 +2,7 @@
 
 - Status: open
 - Promises: P154
-- Tests: audits/title_above_products_is_refused.py, DoubtfulLinesTest
+- Tests: DoubtfulLinesTest
 - Kind: operations
 - Symptom: A title directly above the header of a sorted `product.csv` is refused, if it would sort before the first row.
 - Workaround: Add an empty line below the title.

@@ -1,8 +1,10 @@
 # B1738: stray quotes swallow a product, if its number is not in the first column
 
-- Status: mended
+- Status: open
 - Promises: P153, P157, P144
-- Tests: audits/stray_quotes_behind_a_row_number.py, DoubtfulLinesTest
+- Tests: DoubtfulLinesTest
+- Kind: false-pass
+- Symptom: Two stray quotes swallow a row of product.csv, if that row reads as prose, as `AFT DOOR, rear` does.
 
 ## How it showed
 
@@ -14,5 +16,5 @@ An independent test of the mends to the feeds found it at 402c8f99. It is B1533 
 
 ## Fix
 
-In a list of products, a later line of a quoted cell is judged by the column that has the product's number. It is a row if it shows two of three signs: that field is spelt like a number, no space follows the first separator, and the line ends in a digit, as before an inch mark.
+In part. In a list of products, a later line of a quoted cell is judged by the column that has the product's number. It is a row if it shows two of three signs: that field is spelt like a number, no space follows the first separator, and the line ends in a digit, as before an inch mark.
 A line with one sign, such as `AFT DOOR, rear`, can't be told from `STAINLESS STEEL, painted`, and is read as prose.

@@ -4,7 +4,7 @@
 - Promises: P210, P158
 - Tests: caveats/export_cut_short.py
 - Kind: false-pass
-- Symptom: An export that was cut short by under ten lines, or under a tenth, makes a failing product pass, if the cut is at the end of a line, or takes only lines that stood apart from the rest of their bills.
+- Symptom: An export that was cut short by under ten lines, or under a tenth, makes a failing product pass, if the cut is at the end of a line, or takes only lines that stood apart from the rest of their bills, or only the old source of a part that has gained a new one.
 
 ## How it showed
 

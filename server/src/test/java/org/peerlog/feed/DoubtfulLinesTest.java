@@ -198,6 +198,12 @@ class DoubtfulLinesTest {
   }
 
   @Test
+  @KnownBug(id = "B1738", cause = "the swallowed row reads as prose")
+  void strayQuotesSwallowNoProductWhoseRowReadsAsProse() throws IOException {
+    assertThat(read("product", "", "id,name~DOOR,\"Big door~AFT DOOR, rear\"")).isFalse();
+  }
+
+  @Test
   @KnownBug(id = "B1731", cause = "the title stands where sorting would put a product")
   void aTitleMayStandAboveSortedProducts() throws IOException {
     assertThat(read("product", "", "Exported on 9 January~ID~K-7731~K-7732")).isTrue();
