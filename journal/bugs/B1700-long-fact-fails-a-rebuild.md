@@ -6,7 +6,7 @@
 
 ## How it showed
 
-An independent test of the fix of B605 found it at 0266369f, with random writes. It needs plain use, and one lost disk.
+An independent test of the fix of B605 found it at fe93e1c4, with random writes. It needs plain use, and one lost disk.
 
 Write one fact with a first column of 260 bytes, or a later one of 3,000. Empty the primary. Shown for each of 7 such facts; 7 shorter ones pass.
 

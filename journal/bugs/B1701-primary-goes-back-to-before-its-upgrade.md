@@ -9,7 +9,7 @@
 
 ## How it showed
 
-An independent test of the fix of B605 found it at 0266369f. It needs an upgrade that is undone with a snapshot.
+An independent test of the fix of B605 found it at fe93e1c4. It needs an upgrade that is undone with a snapshot.
 
 The replica goes on answering, with the write. Shown in 2 of 2 runs; the control, with no upgrade, catches up by itself.
 

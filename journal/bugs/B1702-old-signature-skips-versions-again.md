@@ -6,7 +6,7 @@
 
 ## How it showed
 
-An independent test of the fix of B1570 found it at 0266369f. It needs an earlier restore, and then one lost disk with a restart of both nodes.
+An independent test of the fix of B1570 found it at fe93e1c4. It needs an earlier restore, and then one lost disk with a restart of both nodes.
 
 Shown in 2 of 2 runs. In the control, with no signature, the next write gets the next number.
 

@@ -9,7 +9,7 @@
 
 ## How it showed
 
-An independent test of the fix of B605 found it at 76af506a. It needs an ordinary fault, and a disk that is over half full.
+An independent test of the fix of B605 found it at b99a48ff. It needs an ordinary fault, and a disk that is over half full.
 
 The store has about 60 MB of facts, and 50 MiB are free. The same fault passes at the replica, and at a primary of 0.2.0.
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-An independent test of the mends to the feeds found it at cf64033d. `sync` takes `X` under `Withdrawn (do not use)`, and the part passes. A dry run also takes `Yes` under `Suspended for non-conformance`, and `X` under `Cancelled / not renewed`. 0.2.0 and 8402eae0 refuse all three.
+An independent test of the mends to the feeds found it at f6ec40e1. `sync` takes `X` under `Withdrawn (do not use)`, and the part passes. A dry run also takes `Yes` under `Suspended for non-conformance`, and `X` under `Cancelled / not renewed`. 0.2.0 and 8402eae0 refuse all three.
 `No` under `Suspended for non-conformance` is now refused. A blank beside `X` under `Not revoked` or `Not blocked` is now taken.
 
 ## Cause

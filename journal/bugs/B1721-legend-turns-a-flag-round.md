@@ -6,7 +6,7 @@
 
 ## How it showed
 
-An independent test of the mends to the feeds found it at cf64033d. `sync` exits with 0, and the part passes. A dry run also takes `No` under `Valid (not expired)` and `0` under `Status (0 = blocked)`. 8402eae0 refuses all three.
+An independent test of the mends to the feeds found it at f6ec40e1. `sync` exits with 0, and the part passes. A dry run also takes `No` under `Valid (not expired)` and `0` under `Status (0 = blocked)`. 8402eae0 refuses all three.
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-An independent test of the mends to the feeds found it at cf64033d. `sync` exits with 0, and the part passes 30 days early. A dry run also takes a later day under `Plant valid from`, `Plant effective date`, `Planned issue date` and `Inspection certificate issued`. 8402eae0 refuses all five.
+An independent test of the mends to the feeds found it at f6ec40e1. `sync` exits with 0, and the part passes 30 days early. A dry run also takes a later day under `Plant valid from`, `Plant effective date`, `Planned issue date` and `Inspection certificate issued`. 8402eae0 refuses all five.
 Both take one under `Renewal effective from`, and `20270208` under `Ausgestellt am`.
 
 ## Cause

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-An independent test of the mends to the feeds found it at cf64033d. `sync` takes `OK`, `failed`, `failed` under `Audit notes`, and those parts pass. A dry run also takes `OK`, `NOK` and a blank under `Remarks`. 8402eae0 refuses both.
+An independent test of the mends to the feeds found it at f6ec40e1. `sync` takes `OK`, `failed`, `failed` under `Audit notes`, and those parts pass. A dry run also takes `OK`, `NOK` and a blank under `Remarks`. 8402eae0 refuses both.
 
 ## Cause
 

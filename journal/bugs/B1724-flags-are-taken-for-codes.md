@@ -6,7 +6,7 @@
 
 ## How it showed
 
-An independent test of the mends to the feeds found it at cf64033d. `sync` exits with 0, and the part marked `N` passes. A dry run also takes `X` beside a blank under `Revision (current)`. 8402eae0 refuses both.
+An independent test of the mends to the feeds found it at f6ec40e1. `sync` exits with 0, and the part marked `N` passes. A dry run also takes `X` beside a blank under `Revision (current)`. 8402eae0 refuses both.
 
 ## Cause
 

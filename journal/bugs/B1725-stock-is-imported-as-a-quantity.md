@@ -6,7 +6,7 @@
 
 ## How it showed
 
-An independent test of the mends to the feeds found it at cf64033d. The line gets 5000, as it does from `erp:on-hand:qty`, `erp:purchase-order:quantity`, `erp:packaging:quantity` and `erp:min_order:qty`. 0.2.0 and 8402eae0 store 1. `stock:quantity` is misread at 8402eae0 too.
+An independent test of the mends to the feeds found it at f6ec40e1. The line gets 5000, as it does from `erp:on-hand:qty`, `erp:purchase-order:quantity`, `erp:packaging:quantity` and `erp:min_order:qty`. 0.2.0 and 8402eae0 store 1. `stock:quantity` is misread at 8402eae0 too.
 Beside `erp:quantity`, such a property now refuses the document, and no option lifts that.
 
 ## Cause

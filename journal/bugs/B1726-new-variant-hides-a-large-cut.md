@@ -6,7 +6,7 @@
 
 ## How it showed
 
-An independent test of the mends to the feeds found it at cf64033d. DOOR loses 13 of the 15 lines of `bom`, on the night that its variant AFT-DOOR first comes. `sync` exits with 0, and DOOR passes. 0.2.0 and 8402eae0 take it too.
+An independent test of the mends to the feeds found it at f6ec40e1. DOOR loses 13 of the 15 lines of `bom`, on the night that its variant AFT-DOOR first comes. `sync` exits with 0, and DOOR passes. 0.2.0 and 8402eae0 take it too.
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-An independent test of the mends to the feeds found it at cf64033d. The same file with a line break is taken. Beside such a file, a line can't be deleted from another file's bill either. 0.2.0 and 8402eae0 take all these nights.
+An independent test of the mends to the feeds found it at f6ec40e1. The same file with a line break is taken. Beside such a file, a line can't be deleted from another file's bill either. 0.2.0 and 8402eae0 take all these nights.
 
 ## Cause
 

@@ -9,7 +9,7 @@
 
 ## How it showed
 
-An independent test of the mends to the feeds found it at cf64033d. Also refused: `Wire-locked nut` under `Material text`, `Open-ended spacer` under `PARTNAME`, a renewal's remark `Replaces expired certificate 4411`, and a waiver's `Granted since the certificate expired`.
+An independent test of the mends to the feeds found it at f6ec40e1. Also refused: `Wire-locked nut` under `Material text`, `Open-ended spacer` under `PARTNAME`, a renewal's remark `Replaces expired certificate 4411`, and a waiver's `Granted since the certificate expired`.
 So are a past day under `Last audit ended`, 3 under `Rejected lots`, and in `raw` a count of 1 under `Blocked stock` or `Rejected qty`. 0.2.0 and 8402eae0 take them all.
 
 ## Cause

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-An independent test of the mends to the feeds found it at cf64033d. `Yes` under `Copy on file` and `N` under `Safety critical` are refused too. 0.2.0 and 8402eae0 take them.
+An independent test of the mends to the feeds found it at f6ec40e1. `Yes` under `Copy on file` and `N` under `Safety critical` are refused too. 0.2.0 and 8402eae0 take them.
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-An independent test of the mends to the feeds found it at cf64033d. `Certification valid to` and `Certification cycle end` are refused too. In a file with no `issued`, which is every file of waivers, so are `Target closure`, `Contract end`, `Warning date` and `Notify on`. 0.2.0 and 8402eae0 take them all.
+An independent test of the mends to the feeds found it at f6ec40e1. `Certification valid to` and `Certification cycle end` are refused too. In a file with no `issued`, which is every file of waivers, so are `Target closure`, `Contract end`, `Warning date` and `Notify on`. 0.2.0 and 8402eae0 take them all.
 
 ## Cause
 

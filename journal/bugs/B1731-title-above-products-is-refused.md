@@ -9,7 +9,7 @@
 
 ## How it showed
 
-An independent test of the mends to the feeds found it at cf64033d. `Acme Aerospace Ltd` is refused above `id,Family`, where every family is `K7`. So is `Exported on 9 January` above `ID` and sorted numbers from `K-7731`. 0.2.0 and 8402eae0 take both.
+An independent test of the mends to the feeds found it at f6ec40e1. `Acme Aerospace Ltd` is refused above `id,Family`, where every family is `K7`. So is `Exported on 9 January` above `ID` and sorted numbers from `K-7731`. 0.2.0 and 8402eae0 take both.
 
 ## Cause
 

@@ -9,7 +9,7 @@
 
 ## How it showed
 
-An independent test of the mends to the feeds found it at cf64033d. A part with a null supplier that is nested in a non-member's part is refused too. 0.2.0 and 8402eae0 take both.
+An independent test of the mends to the feeds found it at f6ec40e1. A part with a null supplier that is nested in a non-member's part is refused too. 0.2.0 and 8402eae0 take both.
 
 ## Cause
 

@@ -9,7 +9,7 @@
 
 ## How it showed
 
-An independent test of the mends to the feeds found it at cf64033d. The document has never had a unit. After a row of `bom_unit` is written, its next import is refused, and the refusal offers to count pieces. 0.2.0 and 8402eae0 keep the unit.
+An independent test of the mends to the feeds found it at f6ec40e1. The document has never had a unit. After a row of `bom_unit` is written, its next import is refused, and the refusal offers to count pieces. 0.2.0 and 8402eae0 keep the unit.
 It is refused too on a folder where 0.2.0 synced the line in grams and then imported the document, until that file is synced again.
 
 ## Cause

@@ -8,7 +8,7 @@
 
 ## How it showed
 
-An independent test of the mends to the feeds found it at cf64033d. PIN's ISO9001 certificate is revoked, and later leaves the register for one to AS9100. The night that moves PIN to a certified supplier is refused. 0.2.0 and 8402eae0 take it.
+An independent test of the mends to the feeds found it at f6ec40e1. PIN's ISO9001 certificate is revoked, and later leaves the register for one to AS9100. The night that moves PIN to a certified supplier is refused. 0.2.0 and 8402eae0 take it.
 
 ## Cause
 

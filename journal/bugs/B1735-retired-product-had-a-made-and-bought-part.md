@@ -6,7 +6,7 @@
 
 ## How it showed
 
-An independent test of the mends to the feeds found it at cf64033d. The table of parts gives LATCH two sources: `self`, and rivet-co as RC-1. DOOR, which had the own one, is retired. That night and the next are refused. 0.2.0 and 8402eae0 take them.
+An independent test of the mends to the feeds found it at f6ec40e1. The table of parts gives LATCH two sources: `self`, and rivet-co as RC-1. DOOR, which had the own one, is retired. That night and the next are refused. 0.2.0 and 8402eae0 take them.
 
 ## Cause
 

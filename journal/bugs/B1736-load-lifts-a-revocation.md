@@ -6,7 +6,7 @@
 
 ## How it showed
 
-An independent test of the mends to the feeds found it at cf64033d. It is B1595 for a member whose job runs `load`. The command exits with 0, and the part passes. 0.2.0 and 8402eae0 do the same.
+An independent test of the mends to the feeds found it at f6ec40e1. It is B1595 for a member whose job runs `load`. The command exits with 0, and the part passes. 0.2.0 and 8402eae0 do the same.
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-An independent test of the mends to the feeds found it at 402c8f99. DOOR fails, since 500130 is revoked. WING buys the same part as A-77. The table then turns 500130 into A-77: `sync` exits with 0, and DOOR passes. 0.2.0 and 8402eae0 do the same.
+An independent test of the mends to the feeds found it at fef4809f. DOOR fails, since 500130 is revoked. WING buys the same part as A-77. The table then turns 500130 into A-77: `sync` exits with 0, and DOOR passes. 0.2.0 and 8402eae0 do the same.
 
 ## Cause
 

@@ -8,7 +8,7 @@
 
 ## How it showed
 
-An independent test of the mends to the feeds found it at 402c8f99. It is B1533 with a row number in front, or with the product `AFT DOOR`. The file is taken, and the portfolio lacks that product. 0.2.0 and 8402eae0 take it too.
+An independent test of the mends to the feeds found it at fef4809f. It is B1533 with a row number in front, or with the product `AFT DOOR`. The file is taken, and the portfolio lacks that product. 0.2.0 and 8402eae0 take it too.
 
 ## Cause
 

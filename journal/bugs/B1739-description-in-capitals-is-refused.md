@@ -9,7 +9,7 @@
 
 ## How it showed
 
-An independent test of the mends to the feeds found it at 402c8f99. 8402eae0 takes both files, though 0.2.0 does not. `Steel, painted` is taken.
+An independent test of the mends to the feeds found it at fef4809f. 8402eae0 takes both files, though 0.2.0 does not. `Steel, painted` is taken.
 
 ## Cause
 

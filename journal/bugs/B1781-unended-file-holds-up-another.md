@@ -9,7 +9,7 @@
 
 ## How it showed
 
-An independent test of the mends to the feeds found it at cf64033d, with B1727.
+An independent test of the mends to the feeds found it at f6ec40e1, with B1727.
 
 ## Cause
 
