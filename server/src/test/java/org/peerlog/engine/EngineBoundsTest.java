@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -376,10 +377,12 @@ class EngineBoundsTest {
         List.of());
   }
 
+  /** The engines run on this thread. Its CPU time leaves out other tests' use of the cores. */
   private static Duration timeOf(Runnable work) {
-    long began = System.nanoTime();
+    var threads = ManagementFactory.getThreadMXBean();
+    long began = threads.getCurrentThreadCpuTime();
     work.run();
-    return Duration.ofNanos(System.nanoTime() - began);
+    return Duration.ofNanos(threads.getCurrentThreadCpuTime() - began);
   }
 
   private void inject(int from, int to, Message message) {
