@@ -14,4 +14,4 @@ The mend of B1329, `OutdatedComingLines`, removes every row, and `LoadReport` na
 
 ## Fix
 
-Bills with no first days can't say that a line is cancelled. So their sync needs `--allow-removals` to remove a coming line that they lack. A member that takes `valid_from` out of its mapping is refused once.
+Bills with no first days can't say that a line is cancelled. So their sync needs `--allow-removals` to remove a coming line that they lack. Without that option it stays, with a warning (B1780).

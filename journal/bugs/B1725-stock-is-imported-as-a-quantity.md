@@ -15,4 +15,4 @@ The mend of B1530 allows any prefix but for eight exact inner names.
 
 ## Fix
 
-A longer prefix is read only if it ends in a name such as `erp` or `bom`, as [B1530](B1530-quantity-in-a-longer-namespace.md) says. A prefix of one name is still taken for a tool's, even in `stock:quantity`.
+A longer prefix is read only if it ends in a name such as `erp` or `bom`, as [B1530](B1530-quantity-in-a-longer-namespace.md) says. B1783 replaces that rule.

@@ -15,4 +15,3 @@ An independent test of the mends to the feeds found it at f6ec40e1. It is B1595 
 ## Fix
 
 In an upload, only an old row that the files give too marks a reissue. So a `load` of a true reissue with the same last day needs the old row beside it.
-A write of single facts is judged as before.

@@ -1,10 +1,8 @@
 # B1782: a write of single facts lifts a revocation by a later day of issue
 
-- Status: open
+- Status: mended
 - Promises: P136, P158
-- Tests: audits/single_fact_lifts_a_revocation.py
-- Kind: false-pass
-- Symptom: A revoked part passes again if `POST /facts` adds its certificate with only a later `issued`, though a load of that row is refused.
+- Tests: audits/single_fact_lifts_a_revocation.py, RevocationNightsTest
 
 ## How it showed
 
@@ -12,4 +10,9 @@ The mend of B1736 left it.
 
 ## Cause
 
-`LiftedRevocationCheck` tells a true reissue by the old row beside it in the files. A write of single facts has no files, so it is always taken for one. No mend was tried.
+`LiftedRevocationCheck` tells a true reissue by the old row beside it in the files. A write of single facts has no files, so it is always taken for one.
+
+## Fix
+
+One rule holds for every way in: a reissue with the same last day needs the old row in the same write. Otherwise the write needs `allow_removals`.
+A program that adds such a reissue alone must now send both rows. If an earlier write has removed the old row, the new one counts at every door, as P136 says.

@@ -1,11 +1,8 @@
 # B1820: a revocation ends nothing, if its certificate's day of issue moves on the same night
 
-- Status: open
+- Status: mended
 - Promises: P136, P158, P160
 - Tests: audits/revocation_comes_with_a_later_issue.py
-- Kind: false-pass
-- Symptom: A revoked part passes, if the `sync` or `load` that brings the revocation also gives its certificate a later `issued`, with the same last day.
-- Workaround: Load the revocations first, in a command of their own.
 
 ## How it showed
 
@@ -15,3 +12,7 @@ Both commands exit with 0 and no warning, and the part passes. If the revocation
 ## Cause
 
 `LiftedRevocationCheck.checkPart` looks only at the revocations that were stored before the write. `RevocationCheck` takes the new one for sound, since it ends the certificate as that was before the write.
+
+## Fix
+
+The test for a moved day of issue runs over the revocations that the write leaves, new ones too.

@@ -1,11 +1,8 @@
 # B1822: the table of parts moves a part away from its revocation
 
-- Status: open
+- Status: mended
 - Promises: P136, P160, P168
-- Tests: audits/table_moves_a_part_from_its_revocation.py
-- Kind: false-pass
-- Symptom: A revoked part passes on a site certificate, if the table of parts gives it another number and the bills are synced without `revoked.csv`.
-- Workaround: Sync the revocations in the same command as the bills.
+- Tests: audits/table_moves_a_part_from_its_revocation.py, RevocationNightsTest
 
 ## How it showed
 
@@ -20,3 +17,10 @@ With `revoked.csv` in the command, the revocation follows the part, or the comma
 ## Cause
 
 `SheetReader.finish` tells the node only of non-members' numbers, and `RenumberedParts.purchaseOf` passes over the member's own lines. The pairs have the buyer's number, but not the maker's earlier one, under which the revocation is stored. `refuseMissedRevocations` is silent while any bill uses the revoked number.
+
+## Fix
+
+`LeftBehindRevocationCheck` judges bills that are read with a table of parts, and each stored revocation that the upload does not give again. It refuses if the table's number for that part gains a place in the bills, or if the revoked number loses a place while any other gains one. The pairs now cover the member's own parts and assemblies too.
+With the revocations in the same command, they follow the table, and no option is needed.
+
+It costs that file on a night when a revoked part is truly replaced. Bills that are read with no table are not judged, since those are the very rows of a replacement.

@@ -1,11 +1,8 @@
 # B1827: a second source under `Supplier 2` is not audited
 
-- Status: open
+- Status: mended
 - Promises: P155, P157
-- Tests: audits/second_source_in_a_column.py
-- Kind: false-pass
-- Symptom: A product passes though its bill names an uncertified second source in a column such as `Supplier 2`. The command only says that it ignores the column.
-- Workaround: Give each source a line of its own.
+- Tests: audits/second_source_in_a_column.py, DoubtfulLinesTest
 
 ## How it showed
 
@@ -14,3 +11,8 @@ An independent test of the feeds found it at fae2f5a7. The second source is list
 ## Cause
 
 `RowReader.watch` looks for another column of suppliers only if the file has no `supplier`.
+
+## Fix
+
+A bill is refused if it has a value in a column that is named like its supplier's or part's, with a number or a word such as `Alternate`. The refusal advises a line for each source, or `ignore`.
+`Supplier name` and `Manufacturer` are not refused, since most exports repeat the one source so.

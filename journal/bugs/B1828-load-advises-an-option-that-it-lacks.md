@@ -1,11 +1,8 @@
 # B1828: `load` advises `--allow-removals`, which it lacks
 
-- Status: open
+- Status: mended
 - Promises: P156, P161
 - Tests: audits/load_advises_an_option_that_it_lacks.py
-- Kind: operations
-- Symptom: `load` refuses a revoked certificate's reissue with the same last day, and advises `--allow-removals`, which only `sync` takes.
-- Workaround: Put the old certificate's row in the file too.
 
 ## How it showed
 
@@ -14,3 +11,7 @@ An independent test of the mends to the feeds found it at fae2f5a7. The refusal 
 ## Cause
 
 Since the mend of B1736, `LiftedRevocationCheck` refuses a load too, and its `consent` is the same for every upload.
+
+## Fix
+
+Only `sync` names that option. The refusal itself says to give the old row too, which `load` can do.

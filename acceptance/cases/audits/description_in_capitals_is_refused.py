@@ -1,4 +1,4 @@
-"""A product's name has the second line `STEEL, PAINTED`. Control: `Steel, painted`."""
+"""A product's name has the second line `STEEL, PAINTED`. Control: `STEEL`."""
 
 from _week import Week, main
 
@@ -6,7 +6,7 @@ from _week import Week, main
 def case(w: Week, trigger: bool) -> bool:
     """the file is saved."""
     w.sync("acme", part=["DOOR"])
-    finish = "STEEL, PAINTED" if trigger else "Steel, painted"
+    finish = "STEEL, PAINTED" if trigger else "STEEL"
     return w.run("acme", "sync", w.file("product.csv", f'id,name\nDOOR,"CARGO DOOR\n{finish}"\n')).returncode == 0
 
 

@@ -1,10 +1,8 @@
 package org.peerlog.bills;
 
-import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -147,7 +145,8 @@ public final class ImportPlan {
             .distinct()
             .filter(id -> stored.hasBill(id) && stored.billOf(id).allMatch(given::isOnlyOurs)));
     new NewNumbers(request, given, stored, remarks).check();
-    checkUnknownMakers();
+    new UnknownMakers(request, given, lines, stored, provenance)
+        .update(tables.hasRawIn(rules) ? raw : null, remarks);
     Set<String> everReached = new ChargedNames();
     remarks.object(
         Check.EXCLUDED,
@@ -156,30 +155,6 @@ public final class ImportPlan {
         request.products().stream()
             .filter(product -> !product.excluded().isEmpty())
             .flatMap(product -> excludedButKept(product, everReached).stream()));
-  }
-
-  /** Such a part is a finding, unless it meets a bill or a row of {@code raw} by its number. */
-  private void checkUnknownMakers() {
-    Set<String> couldPass =
-        request
-            .parts()
-            .filter(Import.Part::isMakerUnknown)
-            .map(Import.Part::id)
-            .filter(id -> lines.hasBillAfter(id) || (tables.hasRawIn(rules) && raw.isRawAfter(id)))
-            .collect(toCollection(ChargedNames::new));
-    remarks.object(
-        Check.MAKERS,
-        "The maker of these is blank or NOASSERTION, and they could pass as your own parts with"
-            + " those numbers: %s. Name their makers.",
-        given
-            .lines()
-            .filter(line -> given.isOwn(line) && couldPass.contains(line.part()))
-            .filter(line -> !isStoredInAnyQuantity(line))
-            .map(Line::part));
-  }
-
-  private boolean isStoredInAnyQuantity(Line line) {
-    return stored.rows(tables.links(), Arrays.copyOf(stored.row(line), 3)).findAny().isPresent();
   }
 
   private String withItsOtherSources(Line line) {

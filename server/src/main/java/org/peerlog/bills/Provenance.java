@@ -38,6 +38,9 @@ public final class Provenance {
   /** The statement of a document that gives its product no line, or whose lines force replaced. */
   public static final String DESCRIBED = "is described";
 
+  /** The statement that a part's maker is blank, so that it is the peer's only by default. */
+  static final String MAKER_UNKNOWN = "has no known maker";
+
   /** Marks a product whose document's statements are recorded. Release 0.2.0 kept only lines. */
   public static final String HAS_STATEMENTS = "has its statements recorded";
 

@@ -29,8 +29,8 @@
  *   <li>{@code --skip-check excluded}: A component that the document excludes would stay in the
  *       product, through a bill that the document does not give.
  *   <li>{@code --skip-check makers}: A component names no maker, and only a member's part leads to
- *       it, or you buy that number. Or its supplier is blank or {@code NOASSERTION}, and it could
- *       pass.
+ *       it, or you buy that number. Or its supplier is blank or {@code NOASSERTION}, here or in an
+ *       earlier document, and it could pass.
  *   <li>{@code --skip-check names}: A name is damaged: it ends in an invisible character, say, or a
  *       spreadsheet has rounded it.
  * </ul>

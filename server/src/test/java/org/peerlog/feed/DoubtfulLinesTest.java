@@ -120,6 +120,25 @@ class DoubtfulLinesTest {
           certificate | '' | ITAR hold is | CERT,ITAR hold~A,ROW,Yes
           certificate | '' | Blocked stock is | CERT,Blocked stock~A,ROW,X
           raw | '' | Blocked stock is | part,Blocked stock~A,X
+          certificate | '' | is "1" | CERT,Status (0 = valid)~A,ROW,1
+          certificate | '' | is "1" | CERT,Current status (1 = Blocked)~A,ROW,1
+          raw | '' | (withdrawn) is | part,Date (withdrawn)~A,2025-01-01
+          certificate | '' | end before its last day | CERT,Ablaufdatum~A,ROW,3.1.2027
+          certificate | '' | end before its last day | CERT,ActualEndDate~A,ROW,4/5/2027
+          certificate | '' | end before its last day | CERT,Date (expiry)~A,ROW,2026-01-01
+          bom | '' | second source | BILL,Alt. vendor no~A,P,acme,1,4711
+          bom | '' | second source | BILL,Alternate part~A,P,acme,1,Q
+          bom | columns.supplier = LIFNR1 | second source | assembly,part,LIFNR1,quantity,LIFNR2~A,P,acme,1,Birch
+          product | '' | multiline = true | id,name~DOOR,"Cargo door~Steel, painted"
+          product | '' | multiline = true | No,id,name~1,DOOR,"CARGO DOOR~STEEL, PAINTED"
+          product | '' | multiline = true | id,name~DOOR,"CARGO DOOR~STAINLESS STEEL, PAINTED"
+          product | '' | closed on a later one | name,id,note~"Big door, DOOR~hatch", HATCH,x
+          product | '' | closed on a later one | id,name,"note~HATCH, hatch"~DOOR,door,x
+          bom | '' | closed on a later one | BILL,Name~A,P,acme,1,"big~aft door, pin, acme, 1, pin"
+          revoked | '' | closed on a later one | part,standard,day,note~A,AS9100,2025-01-01,"see~aft door, AS9100, 2025-01-01, it"
+          bom | '' | closed on a later one | "All bills~BILL,Name~A,P,acme,1,2"~BILL,Name~A,Q,acme,1,q
+          product | '' | closed on a later one | Products,"new~id,name~HATCH,24"~~id,name~DOOR,door
+          part | '' | closed on a later one | "Parts~id~PIPE 2"~id~DOOR
           """)
   void aFileWithTwoReadingsIsRefused(String relation, String keys, String cause, String text)
       throws IOException {
@@ -162,12 +181,22 @@ class DoubtfulLinesTest {
           bom | '' | 1 | BILL,Effectivity~A,P,acme,1,ALL
           certificate | '' | 1 | CERT,Item,Certification end~A,ROW,Double-ended stud,2099-01-01
           product | '' | 2 | Exported on 5 January~id,Plant~DOOR,Wichita~WING,Wichita
-          product | '' | 1 | id,name~DOOR,"Cargo door~Steel, painted"
+          product | multiline = true | 1 | id,name~DOOR,"Cargo door~Steel, painted"
+          product | '' | 1 | id,name,note~DOOR,"Cargo door, left~Steel",x
+          certificate | '' | 1 | CERT,Active (N = expired),Date (withdrawn),Status (valid/suspended)~A,ROW,Y,,Valid
+          certificate | 'only { "Code (2 = suspended)" = [1] }' | 1 | CERT,Code (2 = suspended)~A,ROW,1~B,ROW,2
+          certificate | '' | 1 | CERT,Previous expiry date,Audit end,Sent to,End user,Expiry~A,ROW,2026-01-01,2026-01-01,2026-01-01,Keelworks,2099-01-01
+          bom | '' | 1 | BILL,Supplier name,Supplier 2,Second source,Description 2,Alternative BOM~A,P,acme,1,Acme Ltd,,No,zinc,01
+          product | '' | 1 | name,id~"Cargo door~Steel",DOOR
+          product | '' | 1 | "Acme Ltd~1 Main St, Springfield"~~id~DOOR
+          bom | '' | 1 | BILL,Name~A,P,acme,1,"BOLT~M6, ZINC"
+          bom | '' | 1 | assembly,part,Name,supplier,quantity~A,P,"Bolt~steel, zinc, plated",acme,1
+          bom | '' | 1 | Name,BILL~"Bolt M6x1,5~steel",A,P,acme,1
           certificate | '' | 1 | CERT,Description,Remarks~A,ROW,Suspended clip,Renewal pending
           certificate | '' | 1 | CERT,Order,Valid to~A,ROW,20450101,2099-01-01
           raw | '' | 1 | part,Blocked stock,Purchased~A,12,X
-          product | '' | 1 | No,id,name~1,DOOR,"CARGO DOOR~STEEL, PAINTED"
-          product | '' | 1 | id,name~DOOR,"CARGO DOOR~STAINLESS STEEL, PAINTED"
+          product | multiline = true | 1 | No,id,name~1,DOOR,"CARGO DOOR~STEEL, PAINTED"
+          product | multiline = true | 1 | id,name~DOOR,"CARGO DOOR~STAINLESS STEEL, PAINTED"
           certificate | '' | 2 | CERT,ITAR,Copy on file,Safety critical~A,ROW,No,Yes,N~B,ROW,No,Yes,Y
           certificate | '' | 1 | CERT,Material text,PARTNAME,Item~A,ROW,Locked nut,Open-ended spacer,Wire-locked nut
           certificate | '' | 1 | CERT,Last audit ended,Rejected lots~A,ROW,2026-01-01,3
@@ -198,7 +227,6 @@ class DoubtfulLinesTest {
   }
 
   @Test
-  @KnownBug(id = "B1738", cause = "the swallowed row reads as prose")
   void strayQuotesSwallowNoProductWhoseRowReadsAsProse() throws IOException {
     assertThat(read("product", "", "id,name~DOOR,\"Big door~AFT DOOR, rear\"")).isFalse();
   }

@@ -10,6 +10,7 @@ import java.net.URISyntaxException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -35,13 +36,6 @@ final class CycloneDxDocument {
       return !aggregate.equals("complete") && !aggregate.equals("not_specified");
     }
   }
-
-  /** The one in CycloneDX's own list of properties for hardware, or else a tool's. */
-  private static final List<Pattern> QUANTITIES =
-      List.of(
-          Pattern.compile("(?i)cdx:device:quantity"),
-          Pattern.compile(
-              "(?i)([^:]*:|.*:(erp|mrp|plm|bom|device|component|line):)?(quantity|qty)"));
 
   /** The unit in {@code erp:weight:unit} is not that of the quantity. */
   private static final Pattern OTHER_MEASURE =
@@ -72,6 +66,7 @@ final class CycloneDxDocument {
 
   private final String name;
   private final JsonNode bom;
+  private final QuantityProperties quantities;
   private final String linkToSelf;
   private final Set<String> nonParts = new HashSet<>();
   private final Set<String> onlyInsideExcluded = new HashSet<>();
@@ -79,9 +74,10 @@ final class CycloneDxDocument {
   private final List<Entry> entries;
   private final List<Composition> compositions;
 
-  private CycloneDxDocument(String name, JsonNode bom) {
+  private CycloneDxDocument(String name, JsonNode bom, QuantityProperties quantities) {
     this.name = name;
     this.bom = bom;
+    this.quantities = quantities;
     checkFields(bom, "the document", DOCUMENT_FIELDS);
     linkToSelf =
         "urn:cdx:%s/%s#"
@@ -98,8 +94,8 @@ final class CycloneDxDocument {
   /**
    * @param bom in the shape that it has in JSON
    */
-  static Document read(String name, JsonNode bom) {
-    return new CycloneDxDocument(name, bom).read();
+  static Document read(String name, JsonNode bom, QuantityProperties quantities) {
+    return new CycloneDxDocument(name, bom, quantities).read();
   }
 
   private Document read() {
@@ -260,20 +256,13 @@ final class CycloneDxDocument {
         partsIn(node));
   }
 
-  /** Several that differ are joined, and so are no number. */
   private @Nullable String quantity(JsonNode component) {
-    return QUANTITIES.stream()
-        .map(
-            pattern ->
-                list(component, "properties")
-                    .filter(property -> pattern.matcher(nameOf(property)).matches())
-                    .map(property -> tidy(text(property, "value")))
-                    .distinct()
-                    .toList())
-        .filter(values -> !values.isEmpty())
-        .map(values -> String.join(" and ", values))
-        .findFirst()
-        .orElse(null);
+    return quantities.of(
+        "%s: '%s'".formatted(name, tidy(text(component, "name"))),
+        list(component, "properties")
+            .filter(each -> quantities.mayBeOne(nameOf(each)))
+            .map(each -> Map.entry(nameOf(each), tidy(text(each, "value"))))
+            .toList());
   }
 
   /** CycloneDX has no field for it, so tools use a property of their own, like {@code erp:uom}. */

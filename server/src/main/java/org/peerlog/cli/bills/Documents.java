@@ -26,14 +26,14 @@ final class Documents {
 
   private Documents() {}
 
-  static Document read(String name, byte[] bytes) {
+  static Document read(String name, byte[] bytes, QuantityProperties quantities) {
     int start = 0;
     while (start < bytes.length && (bytes[start] <= ' ')) {
       start++; // White space, or a byte that is no ASCII character.
     }
     int first = start < bytes.length ? bytes[start] : 0;
     if (first == '<') {
-      return CycloneDxDocument.read(name, xml(name, bytes));
+      return CycloneDxDocument.read(name, xml(name, bytes), quantities);
     }
     if (first == 0) {
       throw Failure.badInput(name + " is empty");
@@ -50,7 +50,7 @@ final class Documents {
     }
     return json.has("spdxVersion") || json.has("SPDXID")
         ? SpdxBill.read(name, (ObjectNode) json)
-        : CycloneDxDocument.read(name, json);
+        : CycloneDxDocument.read(name, json, quantities);
   }
 
   private static JsonNode json(String name, byte[] bytes) {

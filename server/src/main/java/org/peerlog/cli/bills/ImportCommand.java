@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.bills.Import.Part;
 import org.peerlog.bills.Import.Product;
 import org.peerlog.bills.Line;
@@ -74,6 +75,13 @@ public final class ImportCommand implements Callable<Integer> {
   boolean withGroups;
 
   @Option(
+      names = "--quantity",
+      paramLabel = "PROPERTY",
+      order = 2,
+      description = "The CycloneDX property that has a line's quantity.")
+  @Nullable String quantityProperty;
+
+  @Option(
       names = "--parts",
       paramLabel = "RELATION",
       order = 3,
@@ -125,12 +133,13 @@ public final class ImportCommand implements Callable<Integer> {
         new BillOfMaterials(
             new Naming(peer.peer(), members, isStandard, peersBySupplier, withVersions, withGroups),
             skipped);
+    var quantities = new QuantityProperties(quantityProperty);
     for (Path file : files) {
       boolean isInput = file.toString().equals("-");
       bill.add(
           isInput
-              ? Documents.read("input", System.in.readAllBytes())
-              : Documents.read(file.toString(), bytesOf(file)));
+              ? Documents.read("input", System.in.readAllBytes(), quantities)
+              : Documents.read(file.toString(), bytesOf(file), quantities));
     }
     bill.finish();
     bill.remarks().objections().forEach(Screen::note);

@@ -230,6 +230,13 @@ final class SpdxBill {
   }
 
   private void add(Link link) {
+    if (link.to.equals(NONE)) {
+      // To have no static link, say, is not to be empty.
+      if (link.kind == RelationshipType.CONTAINS || link.kind == RelationshipType.DEPENDS_ON) {
+        statedEmpty.add(link.from);
+      }
+      return;
+    }
     switch (link.kind) {
       case DESCRIBES -> describe(link.from, link.to);
       case DESCRIBED_BY -> describe(link.to, link.from);
@@ -264,9 +271,7 @@ final class SpdxBill {
   }
 
   private void link(String assembly, String part, BiConsumer<String, String> how) {
-    if (part.equals(NONE)) {
-      statedEmpty.add(assembly);
-    } else if (!List.of(DOCUMENT, NONE, SpdxLinks.UNKNOWN).contains(assembly)) {
+    if (!List.of(DOCUMENT, SpdxLinks.UNKNOWN).contains(assembly)) {
       how.accept(assembly, part);
     }
   }

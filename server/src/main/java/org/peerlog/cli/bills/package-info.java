@@ -15,8 +15,8 @@
  *       all that goes into them, unless a link of the kinds above leads there from another package
  *       or file.
  *   <li>"contains nothing". CycloneDX: an empty entry in {@code dependencies}, or a {@code
- *       complete} composition, unless the component links to a {@code bom} of its own. SPDX: such a
- *       link to {@code NONE}.
+ *       complete} composition, unless the component links to a {@code bom} of its own. SPDX: {@code
+ *       CONTAINS} or {@code DEPENDS_ON} {@code NONE}.
  *   <li>"incomplete". CycloneDX: a composition that is {@code incomplete} or {@code unknown}; or
  *       {@code vulnerabilities}, unless a composition calls the product {@code complete}. SPDX:
  *       such a link to {@code NOASSERTION}, or into another document.

@@ -236,7 +236,9 @@ abstract class FeedCommand implements Callable<Integer> {
     long mistakes = refusal.problems().size() + refusal.moreProblems();
     if (refusal.needs().equals("allow_removals")) {
       return Failure.badInput(
-          "nothing was changed. If the files are whole, give --allow-removals.");
+          this instanceof SyncCommand
+              ? "nothing was changed. If the files are whole, give --allow-removals."
+              : "nothing was changed.");
     }
     if (mistakes > 0) {
       String option = refusal.needs().replace('_', '-').replace('=', ' ');

@@ -15,8 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntPredicate;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -275,66 +274,47 @@ final class CsvFile implements Closeable {
     return (end < 2 ? 0 : (field[end - 2] & 0xDF) << Byte.SIZE) | (field[end - 1] & 0xDF);
   }
 
+  /** Whether quotes make one field of several of the file's lines. */
+  boolean spansLines(int place) {
+    return quoted.get(place) && !input.isFrame() && hasLineBreak(field(place));
+  }
+
   /**
-   * Whether this one row also reads as several lines of the file, of which one is a row. Two stray
-   * quotes in one column, as in {@code "big bolt} and later {@code 1/2"}, make one field of all the
-   * lines between them.
+   * The lines that the current row would be if a field's quotes were plain text.
    *
-   * @param isFreeText the places at which any text may stand, unless its quotes are ditto marks
-   * @param isRow sees each of the lines as the current row, as does {@code mayEndEarly}
-   * @param isEvidentRow likewise, for a later line that is a row whatever its width and spaces
+   * @param judge sees each of them as the current row, and gets its share of the field
    */
-  boolean hasInnerLine(
-      IntPredicate isFreeText,
-      BooleanSupplier isRow,
-      BooleanSupplier mayEndEarly,
-      Predicate<String> isEvidentRow) {
+  <T> List<T> withoutQuotes(int place, Function<String, T> judge) {
     List<byte[]> row = fields;
+    String[] pieces = new String(row.get(place), UTF_8).split("\r\n?|\n", -1);
+    List<T> lines = new ArrayList<>();
     try {
-      for (int place = 0; place < row.size() && !input.isFrame(); place++) {
-        if (!quoted.get(place) || !hasLineBreak(row.get(place))) {
-          continue;
-        }
-        String[] lines = new String(row.get(place), UTF_8).split("\r\n?|\n", -1);
-        boolean isDitto = lines[0].isEmpty() || lines[0].charAt(0) == separator;
-        boolean isProse = isProse(row.get(place));
-        int wholeLines = 0;
-        boolean hasRow = false;
-        for (int i = 0; i < lines.length && (isDitto || !isFreeText.test(place)); i++) {
-          fields =
-              Stream.of(lines[i].split(Pattern.quote(String.valueOf(separator)), -1))
-                  .map(field -> field.getBytes(UTF_8))
-                  .collect(Collectors.toCollection(ArrayList::new));
-          fields.addAll(0, i == 0 ? row.subList(0, place) : List.of());
-          fields.addAll(i == lines.length - 1 ? row.subList(place + 1, row.size()) : List.of());
-          Fuel.spend(fields.size(), 0);
-          boolean readsAsRow = isRow.getAsBoolean();
-          hasRow |= readsAsRow;
-          boolean isWhole =
-              readsAsRow
-                  || width() == row.size()
-                  || (i == 0 && width() > 1 && mayEndEarly.getAsBoolean());
-          if ((isWhole && ++wholeLines > 1 && hasRow && !isProse)
-              || (i > 0 && lines[i].indexOf(separator) >= 0 && isEvidentRow.test(lines[i]))) {
-            return true;
-          }
-        }
+      for (int i = 0; i < pieces.length; i++) {
+        fields =
+            Stream.of(pieces[i].split(Pattern.quote(String.valueOf(separator)), -1))
+                .map(field -> field.getBytes(UTF_8))
+                .collect(Collectors.toCollection(ArrayList::new));
+        fields.addAll(0, i == 0 ? row.subList(0, place) : List.of());
+        fields.addAll(i == pieces.length - 1 ? row.subList(place + 1, row.size()) : List.of());
+        Fuel.spend(fields.size(), 0);
+        lines.add(judge.apply(pieces[i]));
       }
-      return false;
+      return lines;
     } finally {
       fields = row;
     }
   }
 
-  /**
-   * Whether a space or a line break follows each of its separators, as in an address and not in the
-   * file.
-   */
-  private boolean isProse(byte[] field) {
-    String[] pieces = new String(field, UTF_8).split(Pattern.quote(String.valueOf(separator)), -1);
-    return !hasSpacedField
-        && Stream.of(pieces).skip(1).anyMatch(piece -> piece.startsWith(" "))
+  /** Whether a space or a line break follows each of a field's separators, as in an address. */
+  boolean isProse(int place) {
+    String[] pieces =
+        new String(field(place), UTF_8).split(Pattern.quote(String.valueOf(separator)), -1);
+    return Stream.of(pieces).skip(1).anyMatch(piece -> piece.startsWith(" "))
         && Stream.of(pieces).skip(1).allMatch(piece -> piece.matches("(?s)[ \\r\\n].*"));
+  }
+
+  boolean hasSpacedField() {
+    return hasSpacedField;
   }
 
   private static boolean hasLineBreak(byte[] field) {

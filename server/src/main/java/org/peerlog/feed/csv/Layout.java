@@ -9,6 +9,7 @@ import java.util.Set;
  * What the mapping file says of one relation's files.
  *
  * @param separators those to try on the header
+ * @param isMultiline whether a quoted field of several lines is never a pair of stray quotes
  * @param header the columns' names, for a file that has none; otherwise empty
  * @param columns the file's name for each column that it calls otherwise, or that has a role
  * @param defaults the values of columns that are absent or blank
@@ -27,6 +28,7 @@ record Layout(
     DateStyle dates,
     boolean trims,
     boolean isRagged,
+    boolean isMultiline,
     List<String> header,
     Map<String, String> columns,
     Map<String, String> defaults,

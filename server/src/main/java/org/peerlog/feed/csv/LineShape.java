@@ -25,6 +25,11 @@ final class LineShape {
     this.namedWidth = csv.namedWidth();
   }
 
+  /** Whether the line reaches every column that it must. */
+  boolean isLongEnough() {
+    return isRagged || csv.width() >= needed.length();
+  }
+
   void check() {
     int width = csv.width();
     if (width > namedWidth && mayBeShifted(width)) {

@@ -37,7 +37,7 @@ final class Mapping {
       ConfigFactory.parseString(
           """
           encoding = UTF-8, separator = ",;\\t", numbers = "", dates = "", trim = false
-          ragged = false, blank = []
+          ragged = false, multiline = false, blank = []
           """);
 
   private static final Config SECTION_DEFAULTS =
@@ -175,6 +175,7 @@ final class Mapping {
             "made of d, M and yyyy, such as \"M/d/yyyy\""),
         section.getBoolean("trim"),
         section.getBoolean("ragged"),
+        section.getBoolean("multiline"),
         section.getStringList("header"),
         entries(section.getConfig("columns"), Mapping::text),
         entries(section.getConfig("defaults"), Mapping::text),

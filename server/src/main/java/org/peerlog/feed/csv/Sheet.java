@@ -13,6 +13,11 @@ record Sheet(Input input, String relation, List<Column> columns, Layout layout) 
         && !names.contains(Layout.UNIT);
   }
 
+  /** Whether it is a list in which a row too few passes nothing. */
+  boolean isLossSafe() {
+    return List.of("part", "raw", "outside", "standard").contains(relation);
+  }
+
   /** Whether its rows are certificates or waivers. */
   boolean hasApprovals() {
     return List.of("certificate", "site_certificate", "waiver").contains(relation);

@@ -29,6 +29,7 @@ final class SheetReader {
 
   private final Sheet sheet;
   private final RowReader reader;
+  private final RowValues values;
   private final UnitSections sink;
   private final CrossReference tables;
   private final @Nullable IndentedBills bills;
@@ -74,6 +75,7 @@ final class SheetReader {
     this.tables = tables;
     this.sheet = sheet;
     this.reader = reader;
+    this.values = reader.values();
     this.bills = bills;
     List<String> names = sheet.columns().stream().map(Column::name).toList();
     boolean isKnown = bills != null || StandardRules.RELATIONS.contains(sheet.relation());
@@ -102,7 +104,9 @@ final class SheetReader {
       bills.endFile();
     }
     sink.flush();
-    sink.sendRenumbered(renumbered);
+    if (!renumbered.isEmpty() || (tables.hasParts() && sheet.relation().equals("bom"))) {
+      sink.sendRenumbered(renumbered);
+    }
     if (reader.lacksLineEnd() && sheet.relation().equals("bom")) {
       for (Value number : unfinished.values()) {
         sink.endInside(number);
@@ -112,10 +116,10 @@ final class SheetReader {
 
   private void readFlat(ComingLines coming) throws IOException {
     if (reader.isLeftOut()) {
-      noteIfComing(() -> tables.number(reader.valueOf(assembly)), reader.comingStart(), coming);
+      noteIfComing(() -> tables.number(values.valueOf(assembly)), reader.comingStart(), coming);
       return;
     }
-    @Nullable Value[] row = reader.values();
+    @Nullable Value[] row = values.all();
     if (assembly >= 0) {
       Value number = assemblyNumber(orFallback(row, assembly));
       row[assembly] = number;
@@ -131,9 +135,9 @@ final class SheetReader {
     if (!coming.areStored() || supplier < 0 || day == null) {
       return null;
     }
-    Value number = reader.valueOf(part);
-    Value vendor = reader.valueOf(supplier);
-    if (vendor.equals(reader.fallback(supplier))
+    Value number = values.valueOf(part);
+    Value vendor = values.valueOf(supplier);
+    if (vendor.equals(values.fallback(supplier))
         && tables.supplierOf(number) instanceof Value listed) {
       vendor = listed;
     }
@@ -154,6 +158,9 @@ final class SheetReader {
 
   private Value assemblyNumber(Value written) {
     Value number = tables.number(written);
+    if (!number.equals(written)) {
+      noteRenumbered(written, number);
+    }
     if (!tables.isOwnMake(written)) {
       storedUnder(written, number);
     }
@@ -182,9 +189,9 @@ final class SheetReader {
       }
       throw e;
     }
-    if (depth == 1 && !hasProductLine && !reader.valueOf(assembly).equals(CrossReference.BLANK)) {
-      writtenAt.put(0, reader.valueOf(assembly));
-      bills.enterProduct(assemblyNumber(reader.valueOf(assembly)), reader.line());
+    if (depth == 1 && !hasProductLine && !values.valueOf(assembly).equals(CrossReference.BLANK)) {
+      writtenAt.put(0, values.valueOf(assembly));
+      bills.enterProduct(assemblyNumber(values.valueOf(assembly)), reader.line());
     }
     hasProductLine |= depth == 0;
     boolean isInsideLeftOut = bills.enter(depth, reader.line());
@@ -204,18 +211,18 @@ final class SheetReader {
     if (reader.isLeftOut()) {
       if (depth
           == 0) { // A product's own row is in no bill, so it stands for all the lines below it.
-        noteIfComing(() -> tables.number(reader.valueOf(part)), reader.comingStart(), coming);
+        noteIfComing(() -> tables.number(values.valueOf(part)), reader.comingStart(), coming);
       } else {
         noteIfComingAt(depth, requireNonNull(bills.parent()), reader.comingStart(), coming);
       }
       return;
     }
     if (depth == 0) {
-      bills.keep(assemblyNumber(reader.valueOf(part)));
-      productsBase = reader.baseQuantity();
+      bills.keep(assemblyNumber(values.valueOf(part)));
+      productsBase = values.baseQuantity();
       return;
     }
-    reader.takeBlankPerFor(depth == 1 ? productsBase : BigDecimal.ONE);
+    values.takeBlankPerFor(depth == 1 ? productsBase : BigDecimal.ONE);
     if (boughtAt.get(depth - 1)) {
       throw new BadFieldException(
           ("this line is inside \"%s\", which you buy from a member, so audits never read it; move"
@@ -223,7 +230,7 @@ final class SheetReader {
                   + " skip_inside_members_parts = true in the mapping file")
               .formatted(bills.parent()));
     }
-    @Nullable Value[] given = reader.values();
+    @Nullable Value[] given = values.all();
     given[assembly] = bills.parent();
     Value[] row = finish(given);
     bills.add(reader.line(), row, unit());
@@ -238,19 +245,19 @@ final class SheetReader {
 
   /** A line may name its product or its assembly, but no other than its level gives it. */
   private void checkOwnAssembly(int depth) {
-    if (!reader.has(assembly)) {
+    if (!values.has(assembly)) {
       return;
     }
-    writtenAt.put(depth, reader.valueOf(part));
-    Value named = reader.valueOf(assembly);
+    writtenAt.put(depth, values.valueOf(part));
+    Value named = values.valueOf(assembly);
     if (depth > 0
-        && !named.equals(reader.fallback(assembly))
+        && !named.equals(values.fallback(assembly))
         && !named.equals(writtenAt.get(depth - 1))
         && !named.equals(writtenAt.get(0))) {
       throw new BadFieldException(
           ("%s is \"%s\", but the line's level puts it in \"%s\"; if each line names its assembly,"
                   + " take the levels out of the mapping file's columns")
-              .formatted(reader.nameOf(assembly), named, writtenAt.get(depth - 1)));
+              .formatted(values.nameOf(assembly), named, writtenAt.get(depth - 1)));
     }
   }
 
@@ -287,7 +294,7 @@ final class SheetReader {
       if (assembly >= 0
           && supplier >= 0
           && !written.equals(row[part])
-          && !tables.isMember(row[supplier])) {
+          && !tables.isAnotherMember(row[supplier])) {
         noteRenumbered(written, row[part]);
       }
       if (sheet.relation().equals("revoked")) {
@@ -302,18 +309,18 @@ final class SheetReader {
     if (divisors.areStored()
         && assembly >= 0
         && part >= 0
-        && reader.divisorIfRounded() instanceof Value divisor) {
+        && values.divisorIfRounded() instanceof Value divisor) {
       divisors.accept(reader.line(), new Value[] {row[assembly], row[part], divisor});
     }
     return row;
   }
 
   private String unit() {
-    return reader.unit() instanceof String unit ? UnitNames.canonical(unit) : "";
+    return values.unit() instanceof String unit ? UnitNames.canonical(unit) : "";
   }
 
   private Value orFallback(@Nullable Value[] row, int column) {
-    return row[column] instanceof Value value ? value : reader.fallback(column);
+    return row[column] instanceof Value value ? value : values.fallback(column);
   }
 
   private static int firstOf(List<String> names, String... wanted) {

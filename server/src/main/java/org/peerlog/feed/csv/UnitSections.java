@@ -90,15 +90,16 @@ final class UnitSections {
 
   /** See {@link SectionOptions#RENUMBERED}. */
   void sendRenumbered(Collection<String> pairs) throws IOException {
-    var some = new StringJoiner("\t");
-    for (Iterator<String> rest = pairs.iterator(); rest.hasNext(); ) {
-      if (some.add(rest.next()).length() > OPTION_CHARACTERS || !rest.hasNext()) {
-        Map<String, String> all = new HashMap<>(options);
-        all.put(SectionOptions.RENUMBERED, some.toString());
-        var _ = start(all);
-        some = new StringJoiner("\t");
+    Iterator<String> rest = pairs.iterator();
+    do {
+      var some = new StringJoiner("\t");
+      while (rest.hasNext() && some.length() <= OPTION_CHARACTERS) {
+        some.add(rest.next());
       }
-    }
+      Map<String, String> all = new HashMap<>(options);
+      all.put(SectionOptions.RENUMBERED, some.toString());
+      var _ = start(all);
+    } while (rest.hasNext());
   }
 
   private RowSink start(Map<String, String> all) throws IOException {

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.peerlog.feed.ColumnNames;
@@ -79,9 +80,17 @@ final class UnreadColumns {
           "supplier", words(".*(vendor|manufacturer|maker|lieferant|hersteller).*"),
           "quantity", words(".*(qty|menge).*"));
 
+  private static final Predicate<String> SOURCE =
+      words(
+          "(supplier|vendor|source|manufacturer|maker|lieferant|hersteller|part|component)(name|id|no|number|code)?");
+  private static final Pattern ANOTHER =
+      Pattern.compile(
+          "(?i)^(alt(ernat(e|ive))?|second(ary)?|2nd|backup|substitute)[\\s._-]*|[\\s_#-]*\\(?([2-9]|alt(ernat(e|ive))?)\\)?$");
+
   private final CsvFile csv;
   private final Sheet sheet;
   private final List<Watch> watches = new ArrayList<>();
+  private final List<Integer> alternatives = new ArrayList<>();
   private final List<Marks> marks = new ArrayList<>();
 
   /**
@@ -204,9 +213,16 @@ final class UnreadColumns {
       watches.add(new Watch(place, ONE, _ -> "columns.per = \"%s\"".formatted(column)));
       return true;
     }
+    Matcher another = ANOTHER.matcher(column);
+    if (!grants && another.find() && namesASource(another.replaceAll(""))) {
+      alternatives.add(place);
+    }
     String words = ColumnNames.words(column);
     boolean namesAnEnd = grants && MENTIONS_AN_END.test(words);
     Predicate<String> isCount = TALLIES.test(name) && !column.contains("(") ? COUNT : _ -> false;
+    if (grants) {
+      watchUnderALegend(place, column);
+    }
     boolean namesForce = MENTIONS_FORCE.test(words) && !namesAnEnd;
     if ((grants ? END_OF_A_GRANT : END).test(name) || (namesAnEnd && sheet.hasApprovals())) {
       watches.add(new Watch(place, harmlessUnderAnEnd(words).or(isCount), skip));
@@ -230,6 +246,35 @@ final class UnreadColumns {
           new Marks(place, column, sheet.hasApprovals() && !hasSkips && !isState && !namesForce));
     }
     return isState;
+  }
+
+  /** Also as the file calls the line's own part or supplier. */
+  private boolean namesASource(String column) {
+    String name = ColumnNames.letters(column);
+    return SOURCE.test(name)
+        || Stream.of("part", "supplier")
+            .flatMap(own -> Stream.ofNullable(sheet.layout().columns().get(own)))
+            .anyMatch(own -> ColumnNames.letters(own).equals(name));
+  }
+
+  /**
+   * Brackets that speak of an end, or explain codes, may turn any flag round. They are not read, so
+   * a field under them must say in words that its row is in force.
+   */
+  private void watchUnderALegend(int place, String column) {
+    int start = column.indexOf('(');
+    String legend = start < 0 ? "" : column.substring(start);
+    if (MENTIONS_AN_END.or(END_OF_A_GRANT).test(legend)
+        || (legend.contains("=") && MENTIONS_FORCE.test(legend))) {
+      String name = ColumnNames.words(column);
+      Predicate<String> answer =
+          IN_FORCE.test(name) ? YES : MENTIONS_AN_END.test(name) ? NO : _ -> false;
+      watches.add(
+          new Watch(
+              place,
+              NOTHING.or(IN_FORCE).or(answer),
+              _ -> "only { \"%s\" = [...] }".formatted(column)));
+    }
   }
 
   /** Only a negation that stands just before a word turns that word round. */
@@ -263,11 +308,19 @@ final class UnreadColumns {
 
   /** Refuses the current row if one of the columns may change its meaning. */
   void check() {
-    Fuel.spend(watches.size() + marks.size(), 0);
+    Fuel.spend(watches.size() + alternatives.size() + marks.size(), 0);
     for (Watch watch : watches) {
       String field = csv.value(watch.place);
       if (!watch.isHarmless.test(field)) {
         throw new BadFieldException(doubt(watch.place, field, watch.use.apply(field)));
+      }
+    }
+    for (int place : alternatives) {
+      if (!NOTHING.or(NO).test(csv.value(place))) {
+        throw new BadFieldException(
+            ("%s is \"%s\", which may be a second source that audits would miss; give it a line of"
+                    + " its own, or say ignore = [\"%1$s\"] in the mapping file")
+                .formatted(csv.nameOf(place), csv.value(place)));
       }
     }
     marks.forEach(each -> each.add(csv.line(), csv.value(each.place)));

@@ -1,6 +1,7 @@
 package org.peerlog.feed.csv;
 
 import static java.util.Objects.requireNonNull;
+import static org.peerlog.feed.csv.StateWords.mentioning;
 import static org.peerlog.feed.csv.StateWords.words;
 
 import java.time.LocalDate;
@@ -37,6 +38,13 @@ final class Validity {
           "(?!.*next).*(effective|validfrom).*|(?!.*(next|renew|reissu|recert|audit|surveil))"
               + ".*((issue|ausgestellt|since|from|begin|start|effective|notbefore|asof).*|certification(date)?)");
 
+  /** Of a name's words. Only a day in such a column matters. */
+  private static final Predicate<String> PERHAPS_AN_END =
+      mentioning(
+              "end(s|e|ing|date)?|\\w*(expir|lapse|ablauf)\\w*|exp|until|till|thru|bis|(valid\\w*|effective)"
+                  + " (to|through)")
+          .and(mentioning("previous|prev|prior|former|old|original").negate());
+
   /** Under any other name that is like these, a later day is no start. */
   private static final Predicate<String> PLAN =
       words(
@@ -53,6 +61,7 @@ final class Validity {
   private final List<Bound> bounds = new ArrayList<>();
 
   private final List<Integer> perhapsStarts = new ArrayList<>();
+  private final List<Integer> perhapsEnds = new ArrayList<>();
 
   /** If an approval's file has no {@code issued}, any unread column may be that. */
   private final List<Integer> perhapsIssued = new ArrayList<>();
@@ -87,6 +96,10 @@ final class Validity {
     boolean isStart = START.matcher(name).matches() && !name.equals("valid");
     boolean isEnd = END.matcher(name).matches();
     if (isApproval && !isStart && !isEnd) {
+      if (PERHAPS_AN_END.test(ColumnNames.words(csv.nameOf(place).replaceAll("[()]", " ")))
+          && !PLAN.test(name)) {
+        perhapsEnds.add(place);
+      }
       if (PERHAPS_A_START.test(name)) {
         perhapsStarts.add(place);
       } else if (!hasIssued && !PLAN.test(name)) {
@@ -122,11 +135,8 @@ final class Validity {
       }
     }
     for (int place : perhapsStarts) {
-      for (DateStyle style : dayAt(place) == null ? ambiguousStyles : List.of(layout.dates())) {
-        if (style.tryToRead(csv.value(place)) instanceof Date day
-            && !admits(Layout.VALID_FROM, day, today)) {
-          throw doubt(place, Layout.VALID_FROM);
-        }
+      if (mayBeADay(place, day -> !admits(Layout.VALID_FROM, day, today))) {
+        throw doubt(place, Layout.VALID_FROM);
       }
     }
     return null;
@@ -151,6 +161,12 @@ final class Validity {
             bound.role.equals(Layout.VALID_TO)
                 ? end
                 : Date.of(LocalDate.ofEpochDay(end.epochDay() - 1L));
+      }
+    }
+    for (int place : perhapsEnds) {
+      if (row[lastDay].compareTo(today) >= 0
+          && mayBeADay(place, day -> day.compareTo(row[lastDay]) < 0)) {
+        throw doubt(place, Layout.VALID_TO, "end before its last day");
       }
     }
     for (int place : perhapsIssued) {
@@ -179,6 +195,14 @@ final class Validity {
         ("%s is \"%s\", so this line may %s; in the mapping file, say either"
                 + " columns.%s = \"%s\" or ignore = [\"%s\"]")
             .formatted(column, csv.value(place), effect, role, column, column));
+  }
+
+  /** Whether any reading of an unread column's field is such a day. */
+  private boolean mayBeADay(int place, Predicate<Date> test) {
+    return (dayAt(place) == null ? ambiguousStyles : List.of(layout.dates()))
+        .stream()
+            .anyMatch(
+                style -> style.tryToRead(csv.value(place)) instanceof Date day && test.test(day));
   }
 
   private @Nullable Date dayAt(int place) {

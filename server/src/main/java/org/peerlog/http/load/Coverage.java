@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.evaluation.LocalQueries.Answers;
 import org.peerlog.feed.Spelling;
@@ -79,6 +80,11 @@ final class Coverage {
       granted = heldIn(withOnly(List.of()));
     }
     return granted;
+  }
+
+  /** Those of {@link #granted} that some of a relation's rows give without its others. */
+  Set<Certificate> grantedWithOnly(String relation, Predicate<Value[]> rows) {
+    return heldIn(new SupposedFacts(withOnly(List.of()), relation, rows, List.of()));
   }
 
   /** Those of {@link #granted} that this one would end by itself. */

@@ -10,12 +10,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.peerlog.client.Check;
 import org.peerlog.feed.Spelling;
 import org.peerlog.store.Snapshot;
-import org.peerlog.store.load.RowCursor;
 import org.peerlog.store.load.RowSorter;
 import org.peerlog.value.Date;
 import org.peerlog.value.Value;
@@ -53,6 +51,10 @@ final class LiftedRevocationCheck implements GateCheck {
         Value[] pair = each.takeFirst().row();
         checkSpelling(write, pair[0], pair[1], notes);
       }
+      RowSorter pairsAfter = touched.besideRevoked(write.after, touched.isEveryPart());
+      for (var parts = new KeyGroups(pairsAfter.sorted()); parts.hasNext(); ) {
+        checkDaysOfIssue(write, parts.takeFirst().row()[0], notes);
+      }
     } catch (PeerState.UnansweredException e) {
       notes.needs(consent(write));
       throw e;
@@ -76,12 +78,21 @@ final class LiftedRevocationCheck implements GateCheck {
           ? isIgnored(write, revocation, was, now)
           : stillCounts(write, revocation, was, now)) {
         refuse(write, isKept ? "lift" : "remove", revocation, notes);
-      } else if (isKept && isOnlyRedated(write, revocation, was, now)) {
+      }
+    }
+  }
+
+  /** The revocation may come with the very write that moves the day. */
+  private static void checkDaysOfIssue(Proposal write, Value part, LoadNotes notes) {
+    var was = new Coverage(write.before, part);
+    var now = new Coverage(write.after, part);
+    for (Coverage.Revocation revocation : now.revocations) {
+      if (isOnlyRedated(write, revocation, was, now)) {
         notes.needs(consent(write));
         notes.problem(
             write.originOf(part, CERTIFICATE),
             ("this would lift the revocation of %s on %s, by moving its certificate's day of issue"
-                    + " past that; if a new certificate was issued, keep the old one's row too")
+                    + " past that; if a new certificate was issued, give the old one's row too")
                 .formatted(write.quote(part), write.quote(revocation.day())));
       }
     }
@@ -98,7 +109,7 @@ final class LiftedRevocationCheck implements GateCheck {
             && gone.from().compareTo(revocation.day()) <= 0
             && added.standard().equals(gone.standard())
             && added.until().equals(gone.until())
-            && (!now.granted().contains(gone) || isLeftOutOfFiles(write, now.part, gone))) {
+            && (!now.granted().contains(gone) || isLeftOut(write, now, gone, added))) {
           return true;
         }
       }
@@ -106,23 +117,19 @@ final class LiftedRevocationCheck implements GateCheck {
     return false;
   }
 
-  /** A load keeps a stored row that its files lack, so that row is no sign of a reissue. */
-  private static boolean isLeftOutOfFiles(Proposal write, Value part, Coverage.Certificate old) {
-    Predicate<Value[]> isItsRow =
-        row ->
-            row[0].equals(part)
-                && List.of(row).containsAll(List.of(old.standard(), old.from(), old.until()));
-    if (write.request.options().way() == WayIn.FACTS
-        || write.originOf(part, CERTIFICATE) == null
-        || !write.before.has(CERTIFICATE, 0, part, isItsRow)) {
-      return false;
-    }
-    for (RowCursor given = write.staged.given(CERTIFICATE); given.next(); ) {
-      if (isItsRow.test(given.row())) {
-        return false;
-      }
-    }
-    return true;
+  /**
+   * A write that only adds keeps the stored rows that it lacks, so they are no sign of a reissue.
+   * Each of its relations is judged as if it were synced.
+   */
+  private static boolean isLeftOut(
+      Proposal write, Coverage now, Coverage.Certificate old, Coverage.Certificate added) {
+    return write.staged.relations().stream()
+        .filter(AuditInputs.of(write.after.rules())::includes)
+        .filter(write.staged::changes)
+        .map(
+            relation ->
+                now.grantedWithOnly(relation, row -> write.staged.given(relation).finds(row)))
+        .anyMatch(granted -> granted.contains(added) && !granted.contains(old));
   }
 
   /** A part or a certificate that comes back in another spelling has not gone. */

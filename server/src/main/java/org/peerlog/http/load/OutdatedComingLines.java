@@ -3,12 +3,17 @@ package org.peerlog.http.load;
 import static org.peerlog.http.load.StandardTables.BOM;
 import static org.peerlog.http.load.StandardTables.COMING_LINE;
 
+import org.peerlog.bills.Edits;
 import org.peerlog.store.load.Comparison;
 import org.peerlog.store.load.RowCursor;
 import org.peerlog.store.load.Section;
 import org.peerlog.store.load.Staging;
 
-/** Removes an earlier file's coming lines when all bills are synced from files with no dates. */
+/**
+ * What a sync of all bills from files with no first days does to the stored coming lines. Such
+ * files can't say that a line is cancelled, so one that they lack stays, unless removals are
+ * allowed.
+ */
 final class OutdatedComingLines {
   private OutdatedComingLines() {}
 
@@ -25,30 +30,26 @@ final class OutdatedComingLines {
     if (syncsBills
         && !attempt.relations().contains(COMING_LINE)
         && attempt.program().relation("bill_changes") != null) {
-      RowCursor stored = lines.snapshotBefore().all(COMING_LINE);
-      for (boolean isFirst = true; stored.next(); isFirst = false) {
-        if (isFirst) {
-          attempt.begin(new Section(COMING_LINE, Section.Mode.REMOVE));
+      var inBills = new KeyGroups(lines.after(BOM), LineUnits.KEY);
+      var edits = new Edits(attempt);
+      for (RowCursor stored = lines.snapshotBefore().all(COMING_LINE); stored.next(); ) {
+        if (request.allowsRemovals() || inBills.has(stored.sortKey(LineUnits.KEY))) {
+          edits.remove(COMING_LINE, stored.row());
         }
-        attempt.add(stored.row(), 0);
       }
+      edits.stage();
       return true;
     }
     return false;
   }
 
-  /** Such files can't say that a line is cancelled, so one that they lack is a removal to allow. */
-  static void check(LoadRequest request, Comparison staged, LoadNotes notes) {
-    var lines = new KeyGroups(staged.after(BOM), LineUnits.KEY);
-    for (RowCursor gone = staged.removed(COMING_LINE); !request.allowsRemovals() && gone.next(); ) {
-      if (!lines.has(gone.sortKey(LineUnits.KEY))) {
-        notes.needs("allow_removals");
-        notes.problem(
-            request.firstSectionOf(BOM),
-            ("this would remove the coming line of %s in %s, since the bills have no first days;"
-                    + " map columns.valid_from, or give coming_line.csv too")
-                .formatted(request.quote(gone.row()[1], null), request.quote(gone.row()[0], null)));
-      }
+  static void warnOfThoseThatStay(LoadRequest request, Comparison staged, LoadNotes notes) {
+    for (RowCursor kept = staged.after(COMING_LINE); kept.next(); ) {
+      notes.warning(
+          request.firstSectionOf(BOM),
+          ("the coming line of %s in %s stays, since these bills give no first days; if it is"
+                  + " cancelled, sync once with removals allowed")
+              .formatted(request.quote(kept.row()[1], null), request.quote(kept.row()[0], null)));
     }
   }
 }

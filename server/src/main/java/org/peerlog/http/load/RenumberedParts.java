@@ -20,6 +20,11 @@ final class RenumberedParts {
 
   RenumberedParts(Proposal write) {
     this.write = write;
+    pairs = pairsOf(write);
+  }
+
+  /** By the buyer's number. */
+  static KeyGroups pairsOf(Proposal write) {
     RowSorter all = write.staged.newSorter();
     for (Section section : write.request.sections()) {
       String[] names =
@@ -28,7 +33,7 @@ final class RenumberedParts {
         all.add(new Value[] {Value.of(names[i - 1]), Value.of(names[i])}, null);
       }
     }
-    pairs = new KeyGroups(all.sorted());
+    return new KeyGroups(all.sorted());
   }
 
   /**

@@ -29,6 +29,7 @@ final class SlipGate {
           new AssemblyCheck(),
           new BoughtPartCheck(),
           new RevocationCheck(),
+          new LeftBehindRevocationCheck(),
           new SupplierCheck(),
           new UnknownSupplierCheck(),
           new WaiverCheck());

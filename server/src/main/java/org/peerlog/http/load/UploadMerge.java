@@ -10,7 +10,7 @@ final class UploadMerge implements Merge {
   /** Of the latest attempt. */
   private @Nullable ImportedRows imported;
 
-  private boolean dropsComingLines;
+  private boolean lacksFirstDays;
 
   @Override
   public void merge(LoadRequest request, Staging attempt, Snapshot before) {
@@ -21,7 +21,7 @@ final class UploadMerge implements Merge {
   public void complete(LoadRequest request, Staging attempt, Comparison soFar) {
     if (request.options().way() != WayIn.FACTS) {
       LineUnits.stage(request, attempt, soFar);
-      dropsComingLines = OutdatedComingLines.stage(request, attempt, soFar);
+      lacksFirstDays = OutdatedComingLines.stage(request, attempt, soFar);
     }
     DecomposedParts.respellRevocations(attempt, soFar);
   }
@@ -32,8 +32,8 @@ final class UploadMerge implements Merge {
     if (imported != null) {
       imported.check(staged, notes);
     }
-    if (dropsComingLines) {
-      OutdatedComingLines.check(request, staged, notes);
+    if (lacksFirstDays) {
+      OutdatedComingLines.warnOfThoseThatStay(request, staged, notes);
     }
     LineUnits.refuseIfLost(request, staged, notes);
   }

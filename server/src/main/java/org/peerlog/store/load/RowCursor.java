@@ -38,6 +38,11 @@ public final class RowCursor {
     return next();
   }
 
+  /** Whether a cursor that has not moved yet has this very row. */
+  public boolean finds(Value[] row) {
+    return nextFrom(SortKeys.leading(SortKeys.of(row, 0), row.length)) && Arrays.equals(row(), row);
+  }
+
   /** Moves to the next row, if there is one. */
   public boolean next() {
     key = keys.peek();

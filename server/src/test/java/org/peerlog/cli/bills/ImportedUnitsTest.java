@@ -95,6 +95,20 @@ class ImportedUnitsTest extends ImportFixture {
   }
 
   @Test
+  void aQuantityUnderAnUnknownPrefixIsReadOnlyIfItIsChosen() throws IOException {
+    Json rivets = part("RIVET").from("Rivet Co").property("stock:quantity", "5000");
+    Json document = product("A", rivets.property("acme:sap:qty", "12"));
+    assertThat(refuses(document))
+        .contains("--quantity 'stock:quantity'", "--quantity cdx:device:quantity");
+    imports(document, "--quantity", "cdx:device:quantity");
+    assertThat(rows("bom")).containsOnly("A RIVET rivet-co 1");
+    imports(document, "--quantity", "acme:sap:qty");
+    assertThat(rows("bom")).containsOnly("A RIVET rivet-co 12");
+    imports(product("A", rivets.property("erp:quantity", "7")));
+    assertThat(rows("bom")).containsOnly("A RIVET rivet-co 7");
+  }
+
+  @Test
   void propertiesThatGiveTwoUnitsAreRefused() throws IOException {
     assertThat(refuses(product("A", rivets(5, "g").property("erp:unit", "kg"))))
         .contains("the units g and kg");

@@ -16,7 +16,7 @@ final class ReadBills {
   }
 
   void read(String name, String text) {
-    bill.add(Documents.read(name, text.getBytes(UTF_8)));
+    bill.add(Documents.read(name, text.getBytes(UTF_8), new QuantityProperties(null)));
   }
 
   void finish() {

@@ -115,6 +115,29 @@ class SourcesTest extends ImportFixture {
   }
 
   @Test
+  void aBlankSupplierBorrowsNothingFromALaterDocument() throws IOException {
+    Json door = product("DOOR", part("SHIM").from(""));
+    Json wing = product("WING", part("SHIM")).dependency("SHIM");
+    imports(door);
+    imports(door);
+    assertThat(refuses(wing, "--force")).contains("numbers: SHIM", "--skip-check makers");
+    assertThat(refuses(wing, door)).contains("numbers: SHIM");
+    assertThat(refuses(product("SHIM", pin()))).contains("numbers: SHIM");
+    imports(wing, product("DOOR", part("SHIM")));
+    assertThat(rows("imported")).noneMatch(row -> row.contains("no known maker"));
+  }
+
+  @Test
+  void aBlankSupplierIsRememberedForAsLongAsItsLineStays() throws IOException {
+    Json wing = product("WING", part("SHIM")).dependency("SHIM");
+    imports(product("DOOR", part("HINGE", part("SHIM").from(""))));
+    imports(product("DOOR", part("HINGE")));
+    assertThat(refuses(wing, "--force")).contains("--skip-check makers");
+    imports(product("DOOR", pin()));
+    imports(wing);
+  }
+
+  @Test
   void whatIsBelowAnAssemblyThatIsOnlyNamedStaysRaw() throws IOException {
     imports(product("DOOR", part("HINGE", part("SHIM"))).dependency("SHIM"));
     imports(product("DOOR", part("HINGE")));

@@ -162,6 +162,19 @@ class SpdxBillTest {
     assertThat(bill.raw()).containsOnly("PIN");
   }
 
+  @Test
+  void toLackOneKindOfLinkIsNotToBeEmptyOrToBeATool() {
+    read(
+        "",
+        DESCRIBES,
+        "PIN STATIC_LINK NONE",
+        "PIN HAS_PREREQUISITE NONE",
+        "PIN TEST_OF NONE",
+        "HINGE DEPENDS_ON NONE");
+    assertThat(bill.raw()).containsOnly("HINGE");
+    assertThat(bill.lines()).contains("DOOR PIN acme 1");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"NOASSERTION", "DocumentRef-other:SPDXRef-CAM"})
   void aLinkToWhatIsNotKnownMakesABillIncomplete(String unknown) {

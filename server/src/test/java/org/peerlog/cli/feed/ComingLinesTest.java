@@ -42,14 +42,23 @@ class ComingLinesTest {
   }
 
   @Test
-  void aSyncOfBillsWithNoDatesRemovesThemAndALoadDoesNot() throws IOException {
+  void aSyncOfBillsWithNoDatesRemovesThemOnlyIfItMay() throws IOException {
     assertThat(notedWith("1,PIN,rivet-co,1,2090-01-01,,\n")).hasSize(1);
     acme.file("bom.csv", DOOR).run("load").expect(0);
     assertThat(acme.rows(NOTED)).hasSize(1);
-    assertThat(acme.file("bom.csv", DOOR).refusal("sync")).contains("coming line of PIN in DOOR");
+    assertThat(acme.file("bom.csv", DOOR).run("sync").expect(0).err())
+        .contains("coming line of PIN in DOOR stays");
+    assertThat(acme.rows(NOTED)).hasSize(1);
     acme.file("bom.csv", DOOR + "DOOR,PIN,rivet-co,1\n").run("sync", "--dry-run").expect(0);
     acme.file("bom.csv", DOOR).run("sync", "--allow-removals").expect(0);
     assertThat(acme.rows(NOTED)).isEmpty();
+  }
+
+  @Test
+  void aComingLineGoesOnceBillsWithNoDatesHaveIt() throws IOException {
+    assertThat(notedWith("1,PIN,rivet-co,1,2090-01-01,,\n1,NUT,acme,1,2090-01-01,,\n")).hasSize(2);
+    acme.file("bom.csv", DOOR + "DOOR,PIN,rivet-co,1\n").run("sync").expect(0);
+    assertThat(acme.rows("?- coming_line(\"DOOR\", P, _, _), P != \"HINGE\".")).containsOnly("NUT");
   }
 
   @Test

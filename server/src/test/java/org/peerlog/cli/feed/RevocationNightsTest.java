@@ -1,6 +1,7 @@
 package org.peerlog.cli.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerlog.cli.feed.Workshop.DOOR;
 import static org.peerlog.cli.feed.Workshop.PARTS;
 import static org.peerlog.cli.feed.Workshop.REVOKED;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.peerlog.client.Changes;
 
 /** Revocations whose parts and certificates change on other nights than they do. */
 class RevocationNightsTest {
@@ -83,6 +85,18 @@ class RevocationNightsTest {
   }
 
   @Test
+  void singleFactsReissueARevokedCertificateOnlyBesideItsOldRow() throws IOException {
+    acme.file("part.csv", PARTS + "SHIM\n").file("revoked.csv", REVOKED + "SHIM,AS9100,2025-03-01");
+    shimCertificates("2099-01-01,2024-01-01").run("sync").expect(0);
+    var changes = new Changes().add("certificate", "SHIM", "AS9100", "2099-01-01", "2025-04-01");
+    assertThatThrownBy(() -> acme.owner("acme").write(changes))
+        .hasMessageContainingAll("lift the revocation of SHIM", "?allow_removals=true");
+    acme.owner("acme")
+        .write(changes.add("certificate", "SHIM", "AS9100", "2099-01-01", "2024-01-01"));
+    assertThat(acme.rows("?- status(\"SHIM\", S).")).containsOnly("certified");
+  }
+
+  @Test
   void aRevokedPartIsNotRenumberedWithoutItsRevocation() throws IOException {
     revokeShim("Alder", "2099");
     acme.write("makers.csv", "part,supplier,maker_part\nSHIM-01,Alder,A-77\n");
@@ -92,6 +106,22 @@ class RevocationNightsTest {
     acme.file("bom.csv", bill).file("revoked.csv", SHIM_REVOKED).map("parts.file = makers.csv");
     acme.run("sync", "--allow-removals").expect(0);
     assertThat(acme.rows("?- revoked(P, _, _).")).containsOnly("A-77");
+  }
+
+  @Test
+  void aRevokedPartLeavesBillsWithATableOfPartsOnlyAloneOrBesideItsRevocation() throws IOException {
+    revokeShim("Alder", "2099");
+    acme.write("makers.csv", "part,supplier,maker_part\nBOLT,Alder,B-12\n");
+    String mapping = "parts.file = makers.csv";
+    String replaced = DOOR + "DOOR,SHIM-02,Alder,1\n";
+    assertThat(acme.file("bom.csv", replaced).map(mapping).refusal("sync"))
+        .contains("the revocation of SHIM-01", "sync the revocations with the bills");
+    acme.file("bom.csv", replaced).run("sync", "--dry-run").expect(0);
+    acme.file("bom.csv", DOOR).map(mapping).run("sync", "--dry-run").expect(0);
+    acme.file("bom.csv", DOOR + "DOOR,SHIM-01,Alder,2\nDOOR,BOLT,Alder,1\n").map(mapping);
+    acme.run("sync").expect(0);
+    acme.file("bom.csv", replaced).file("revoked.csv", SHIM_REVOKED).map(mapping);
+    acme.run("sync").expect(0);
   }
 
   @Test
