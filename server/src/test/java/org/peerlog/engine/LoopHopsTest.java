@@ -94,6 +94,18 @@ class LoopHopsTest {
     assertThat(steps(AUDIT, LOOP)).isEqualTo(learnt);
   }
 
+  /** The news has gone round by then, and the links are waiting to see whether more comes. */
+  @Test
+  void nodesThatStopKeepWhatTheyHaveJustLearnt() {
+    assertThat(steps(AUDIT, LOOP)).isGreaterThan(LOOP);
+    peers.pass(450);
+    assertThat(peers.hints(2).links()).isEmpty();
+
+    IntStream.range(0, 2 * peers.count()).mapToObj(peers::node).forEach(Engine::stop);
+    peers.withPaths(PathSettings.of(1 << 20, PathSettings.USUAL_DEEP));
+    assertThat(steps(AUDIT, LOOP)).isLessThanOrEqualTo(14);
+  }
+
   @Test
   void aLoopIsLearntWhileOneOfItsNodesIsNeverIdle() {
     peers = loop(new EngineLimits(128, 65_536, 1 << 20, 8 << 10, 0, 32_768, 400));

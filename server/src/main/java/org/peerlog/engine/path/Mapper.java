@@ -126,6 +126,16 @@ public final class Mapper {
     }
   }
 
+  /** No more news will come, so the candidates that were waiting for it become links as they are. */
+  public void stop() {
+    logIfDue(Long.MAX_VALUE);
+    for (Candidate candidate : settlesAt.keySet()) {
+      if (candidate.link(hints.period()) instanceof Link link) {
+        hints.keep(link);
+      }
+    }
+  }
+
   private long nextSettlesAt() {
     return settlesAt.isEmpty() ? Long.MAX_VALUE : settlesAt.firstEntry().getValue();
   }
@@ -270,7 +280,7 @@ public final class Mapper {
   }
 
   /** Logs the visits so far, if that is due by this time. */
-  public void logIfDue(long millis) {
+  private void logIfDue(long millis) {
     if (logAt <= millis) {
       unlogged.forEach(
           (each, visits) ->
