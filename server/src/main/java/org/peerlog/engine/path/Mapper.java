@@ -126,7 +126,9 @@ public final class Mapper {
     }
   }
 
-  /** No more news will come, so the candidates that were waiting for it become links as they are. */
+  /**
+   * No more news will come, so the candidates that were waiting for it become links as they are.
+   */
   public void stop() {
     logIfDue(Long.MAX_VALUE);
     for (Candidate candidate : settlesAt.keySet()) {
