@@ -11,10 +11,10 @@ CI failed once in `LongLoopIT`: after a restart, the audit at p44 took 21 hops, 
 ## Cause
 
 The first guess was a race, on cold nodes, between the real chain and the checks of its links. But one cluster took 17 to 21 hops in each of six restarts, and two others 9 to 11. So the cause was in `data/paths`.
-The slow cluster's files lacked nine links that lay close together, and each missing link costs about one hop.
+In the slow cluster, the node that was stopped first lacked five of its links. Each missing link costs about two hops.
 
 A candidate becomes a link only once it has heard nothing for 500 ms. The news goes round a loop backwards, so the links settle one after another. The test goes on as soon as an audit takes 20 hops, when a dozen may still be waiting.
-It then stops the nodes, and `Engine.stop` dropped those candidates. The quicker the machine, the more were dropped. `engine.path`, `HintsFile` and the test were as in 0.2.0, so that release has the same fault.
+It then stops the nodes, and `Engine.stop` dropped those candidates. `engine.path`, `HintsFile` and the test were as in 0.2.0, so that release has the same fault.
 
 ## Fix
 
@@ -27,7 +27,7 @@ The test's steps were repeated with no pause between audits, and with all three 
 | before | 20 | 14 | 13 |
 | after | 16 | 0 | 13 |
 
-That machine was slow to stop its nodes, so no more than four links went missing. Of 61 restarts of newly taught loops before the fix, none went over the limit, and only the cluster above came near it. So the figures show the cause gone, and not a lower rate of failures.
+No more than four links went missing in those runs. Of 61 restarts of newly taught loops before the fix, none went over the limit, and only the cluster above came near it. So the figures show the cause gone, and not a lower rate of failures.
 
 ## Test
 
