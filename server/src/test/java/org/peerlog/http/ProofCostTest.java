@@ -88,6 +88,14 @@ class ProofCostTest {
   }
 
   @Test
+  void unusedColumnsMultiplyNeitherTheAnswerNorItsProof() throws IOException {
+    Query query = query("?- flaw(300, K), link(_, _), link(_, _), link(_, _), link(_, _).");
+    assertThat(rowsOf(query)).containsExactly(List.of("crack"));
+    assertThat(flawsIn(acme.why(query, List.of("crack")))).containsExactly("crack");
+  }
+
+  /** Its answer would take billions of steps, so only its proof is asked for. */
+  @Test
   void theSearchForHiddenValuesEndsAtTheFirst() throws IOException {
     Query query =
         query(
