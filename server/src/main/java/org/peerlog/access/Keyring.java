@@ -131,6 +131,16 @@ public final class Keyring {
         .toList();
   }
 
+  /** At a replica: those that it refuses, and that its primary last listed as live. */
+  public List<Token> revokedOnlyHere(long nowMillis) {
+    return primarysList instanceof SignedTokens list
+        ? list.tokens().stream()
+            .filter(token -> token.isLive(nowMillis))
+            .filter(token -> byHash.get(token.sha256()) instanceof Token here && here.revoked())
+            .toList()
+        : List.of();
+  }
+
   /** All that this copy tells others: its tokens, and then as many tombstones as have room. */
   List<Token> list() {
     Stream<Token> tombstones =

@@ -11,6 +11,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.time.InstantSource;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -54,6 +56,11 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
   private static final String STOPPED = ".stopped";
 
   private static final String GUESSERS = ".guessers";
+
+  /**
+   * A file system that keeps no time of creation gives that of modification, which is set to this.
+   */
+  private static final FileTime NO_TIME = FileTime.fromMillis(0);
 
   private final Path folder;
   private final Path lastRunFile;
@@ -121,7 +128,8 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
         guesses.restore(new String(Files.readAllBytes(folder.resolve(GUESSERS)), UTF_8));
       }
       boolean hasStopped = takeMarkOfStop();
-      Durable.sync(Files.writeString(lastRunFile, run));
+      Files.deleteIfExists(lastRunFile); // So that each run's has another time of creation.
+      Durable.sync(Files.setLastModifiedTime(Files.writeString(lastRunFile, run), NO_TIME));
       if (isNew || hasStopped) {
         return;
       }
@@ -153,10 +161,13 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
     return stopped.equals(lastRun) || stopped.equals(lastRun + stateOfFiles());
   }
 
-  /** No copy of a file keeps its time of change. */
+  /**
+   * No copy of a file keeps its time of creation. Nor that of change, but {@code chmod} moves it.
+   */
   private String stateOfFiles() throws IOException {
+    FileTime created = Files.readAttributes(lastRunFile, BasicFileAttributes.class).creationTime();
     try (Stream<Path> files = Files.walk(folder)) {
-      return Files.getAttribute(lastRunFile, "unix:ctime")
+      return (created.equals(NO_TIME) ? Files.getAttribute(lastRunFile, "unix:ctime") : created)
           + "\n"
           + files
               .filter(file -> file.toString().endsWith(".log"))

@@ -6,7 +6,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.peerlog.client.StandardRules;
 import org.peerlog.language.Program;
 import org.peerlog.language.RuleChanges;
 import org.peerlog.language.StandardRelease;
@@ -24,6 +26,9 @@ public final class Widening {
   /** That a relation gains rows, or that it loses some. */
   private record Effect(String relation, boolean isGain) {}
 
+  /** Members change what its relations hold in ordinary use, so those count as no guards. */
+  private static final Program STANDARD = Program.parse(StandardRules.text());
+
   private final Program installed;
 
   /** Who may see each effect without learning a secret. Anyone, if it is absent. */
@@ -32,11 +37,23 @@ public final class Widening {
   private final Map<Effect, List<Effect>> consequences = new HashMap<>();
   private final ArrayDeque<Effect> narrowed = new ArrayDeque<>();
 
+  /** What the install does to the member's own relations, by more than a load could. */
+  private final Set<Effect> ownEffects = new HashSet<>();
+
   private Widening(Program installed, Program next) {
     this.installed = installed;
     for (Relation now : next.relations()) {
       now.rules().forEach(rule -> rule.body().forEach(each -> noteUse(now.name(), each)));
       noteChanges(now);
+    }
+    followOwnEffects();
+    for (Relation now : next.relations()) {
+      if (isOwn(now.name())) {
+        for (Rule rule : now.rules()) {
+          judgeGuards(rule, gainOf(now.name()));
+          judgeGuards(rule, lossOf(now.name()));
+        }
+      }
     }
     if (StandardRelease.storesUnits(next)) { // The forms show these to whoever reads a bill.
       for (String shown : List.of(StandardRelease.UNITS, "bill_unit", StandardRelease.DIVISORS)) {
@@ -80,14 +97,17 @@ public final class Widening {
     for (Literal.Atom atom : literal.atoms().toList()) {
       for (Effect cause : List.of(gainOf(atom.relation()), lossOf(atom.relation()))) {
         List<Effect> effects = consequences.computeIfAbsent(cause, _ -> new ArrayList<>());
-        if (!(literal instanceof Literal.Negation)) {
-          effects.add(new Effect(caller, cause.isGain));
-        }
-        if (!(literal instanceof Literal.Atom)) {
-          effects.add(new Effect(caller, !cause.isGain));
-        }
+        Stream.of(gainOf(caller), lossOf(caller))
+            .filter(effect -> leadsTo(cause, literal, effect))
+            .forEach(effects::add);
       }
     }
+  }
+
+  private static boolean leadsTo(Effect cause, Literal through, Effect effect) {
+    return cause.isGain == effect.isGain
+        ? !(through instanceof Literal.Negation)
+        : !(through instanceof Literal.Atom);
   }
 
   private void noteChanges(Relation now) {
@@ -111,6 +131,50 @@ public final class Widening {
         narrow(lossOf(now.name()), was.export());
       }
     }
+    if (was != null && isOwn(now.name())) {
+      boolean changesAFact =
+          was.declaration() == null && changes.mayLoseRows() && !changes.added().isEmpty();
+      if (changesAFact || !changes.added().stream().allMatch(Widening::isFact)) {
+        ownEffects.add(gainOf(now.name()));
+      }
+      if (changes.mayLoseRows()) {
+        ownEffects.add(lossOf(now.name()));
+      }
+    }
+  }
+
+  private void followOwnEffects() {
+    var waiting = new ArrayDeque<>(ownEffects);
+    while (waiting.poll() instanceof Effect cause) {
+      for (Effect each : consequences.getOrDefault(cause, List.of())) {
+        if (isOwn(each.relation) && ownEffects.add(each)) {
+          waiting.add(each);
+        }
+      }
+    }
+  }
+
+  /** A rule whose guard has changed shows other rows of the rest that it reads. */
+  private void judgeGuards(Rule rule, Effect effect) {
+    Set<String> guards = new HashSet<>();
+    for (Literal literal : rule.body()) {
+      literal
+          .atoms()
+          .flatMap(atom -> Stream.of(gainOf(atom.relation()), lossOf(atom.relation())))
+          .filter(cause -> ownEffects.contains(cause) && leadsTo(cause, literal, effect))
+          .forEach(cause -> guards.add(cause.relation));
+    }
+    guards.remove(effect.relation); // Recursion guards nothing.
+    if (!guards.isEmpty()) {
+      rule.body().stream()
+          .flatMap(Literal::atoms)
+          .filter(atom -> guards.size() > 1 || !guards.contains(atom.relation()))
+          .forEach(atom -> narrow(effect, readersOfAll(atom)));
+    }
+  }
+
+  private static boolean isOwn(String relation) {
+    return STANDARD.relation(relation) == null;
   }
 
   private static boolean isFact(Rule rule) {

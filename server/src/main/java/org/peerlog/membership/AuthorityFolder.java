@@ -185,6 +185,7 @@ public final class AuthorityFolder {
   public void rotateKey() {
     locked(
         before -> {
+          issued.checkLatestAreListed(before.register());
           if (before.authorities().isRotating()) {
             if (notReissued(before.register()).isEmpty()) {
               throw new ConfigException(

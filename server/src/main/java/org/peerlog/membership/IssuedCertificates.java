@@ -104,6 +104,30 @@ record IssuedCertificates(Path folder) {
         });
   }
 
+  /** A restored folder may have an earlier certificate, whose key must not be certified again. */
+  void checkLatestAreListed(Register register) {
+    List<String> outdated =
+        register.nodes().stream()
+            .filter(node -> !hasCertificateOf(node, register))
+            .map(node -> node.address().name())
+            .toList();
+    if (!outdated.isEmpty()) {
+      throw new ConfigException(
+          ("%s lacks the present certificate of %s, so it may be from a backup. First give each"
+                  + " such node's latest request.pem to `peerlog authority admit` again.")
+              .formatted(folder, String.join(", ", outdated)));
+    }
+  }
+
+  private boolean hasCertificateOf(Register.Node node, Register register) {
+    if (!Files.exists(fileOf(node.address().name()))) {
+      return false;
+    }
+    X509Certificate last = latest(node.address().name());
+    return isBorneOut(last, register)
+        && Claims.of(last).peers().containsAll(register.peersOn(node.address().id()));
+  }
+
   private static boolean isBorneOut(X509Certificate issued, Register register) {
     return register
         .node(Claims.of(issued).node())

@@ -1,6 +1,7 @@
 package org.peerlog.disclosure;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.peerlog.access.TwoCopies.ACME;
 import static org.peerlog.access.TwoCopies.SMELT;
 
@@ -10,6 +11,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -190,6 +194,50 @@ class DisclosureLogTest {
       log.begin(List.of(ACME.name()));
     }
     Files.write(folder.resolve(".stopped"), oldMark);
+
+    try (var log = open(1 << 30)) {
+      log.begin(List.of(ACME.name()));
+      assertThat(readAll(log, 10)).containsExactly(new Disclosed.Gap(42, 0));
+    }
+  }
+
+  @Test
+  void aChangeOfPermissionsLeavesNoGap() throws IOException {
+    try (var log = open(1 << 30)) {
+      log.begin(List.of(ACME.name()));
+      record(log, 0, 1);
+    }
+    Path run = folder.resolve("run");
+    var times = Files.readAttributes(run, BasicFileAttributes.class);
+    assumeTrue(times.creationTime().toMillis() > 0, "this file system keeps no time of creation");
+    Object changed = Files.getAttribute(run, "unix:ctime");
+    while (changed.equals(Files.getAttribute(run, "unix:ctime"))) {
+      Files.setPosixFilePermissions(run, PosixFilePermissions.fromString("rw-------"));
+    }
+    try (var log = open(1 << 30)) {
+      log.begin(List.of(ACME.name()));
+      assertThat(readAll(log, 10)).containsExactly(entry(0));
+    }
+  }
+
+  @Test
+  void bothNotesOfAnEarlierRunLeaveAGapIfTheyAreCopiedBackInPlace() throws IOException {
+    try (var log = open(1 << 30)) {
+      log.begin(List.of(ACME.name()));
+    }
+    byte[] oldMark = Files.readAllBytes(folder.resolve(".stopped"));
+    byte[] oldRun = Files.readAllBytes(folder.resolve("run"));
+    FileTime modified = Files.getLastModifiedTime(folder.resolve("run"));
+    Object changed = Files.getAttribute(folder.resolve("run"), "unix:ctime");
+    Path tick = folder.resolve("tick"); // The file system's clock must have moved on.
+    while (changed.equals(Files.getAttribute(Files.writeString(tick, "x"), "unix:ctime"))) {
+      Thread.onSpinWait();
+    }
+    try (var log = open(1 << 30)) {
+      log.begin(List.of(ACME.name()));
+    }
+    Files.write(folder.resolve(".stopped"), oldMark);
+    Files.setLastModifiedTime(Files.write(folder.resolve("run"), oldRun), modified);
 
     try (var log = open(1 << 30)) {
       log.begin(List.of(ACME.name()));

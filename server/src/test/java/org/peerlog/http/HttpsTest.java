@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.KnownBug;
 import org.peerlog.client.Http;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.config.TextFiles;
@@ -80,6 +81,21 @@ class HttpsTest {
 
       admin.retireFormerKey();
       assertThatThrownBy(() -> health("https", port, authority)).isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  @KnownBug(id = "B1882", cause = "only a new trust file tells a client of a removal")
+  void soDoesAClientWithAnEarlierOne(@TempDir Path folder) throws Exception {
+    int port = TestMesh.freePorts(1);
+    new ClusterInit(folder, List.of("acme"), ClusterInit.loopback(3), 7400).run();
+    Path client = Files.createDirectory(folder.resolve("client"));
+    Files.copy(folder.resolve("authority/ca.pem"), client.resolve("ca.pem"));
+    try (var api = new TestApi(folder.resolve("api"), TestApi.ROOMY);
+        var server = new ApiServer(api.services, TestApi.ROOMY)) {
+      server.listen("127.0.0.1", port, NodeFolder.open(folder.resolve("nodes/n2")).credentials());
+      AuthorityFolder.open(folder.resolve("authority")).removeNode("n2");
+      assertThatThrownBy(() -> health("https", port, client)).hasStackTraceContaining("revoked");
     }
   }
 

@@ -35,6 +35,13 @@ class WideningTest {
           r(C) :- price(P, C), h(P). h(a).           | r(C) :- price(P, C), h(P). h(P) :- part(P).
           r(C) :- price(P, C), not h(P). h(a). h(b). | r(C) :- price(P, C), not h(P). h(a).
           r(C) :- price(P, C), not h(P). h(P) :- part(P), not g(P). g(a). | r(C) :- price(P, C), not h(P). h(P) :- part(P), not g(P). g(P) :- part(P).
+          r(P, C) :- price(P, C), not hidden(P, _). hidden(P, C) :- price(P, C), C > 5. | r(P, C) :- price(P, C), not hidden(P, _).
+          r(C) :- price(P, C), hidden(P, _).         | r(C) :- price(P, C), hidden(P, _). hidden(P, 0) :- wish@rival(P).
+          r(C) :- price(P, C), h(P). .export h. .mode h(+). h(a). | r(C) :- price(P, C), h(P). .export h. .mode h(+). h(_P).
+          r(C) :- price(_, C), h(M), C < M. h(5).    | r(C) :- price(_, C), h(M), C < M. h(5000).
+          r(C) :- price(_, C), g(M), C < M. g(M) :- h(M). h(5). | r(C) :- price(_, C), g(M), C < M. g(M) :- h(M). h(5000).
+          r(P) :- part(P), not g(P). g(P) :- price(P, C), h(M), C > M. h(5). | r(P) :- part(P), not g(P). g(P) :- price(P, C), h(M), C > M. h(6).
+          r(N) :- N = sum { C, P : price(P, C), h(P) }. h(a). | r(N) :- N = sum { C, P : price(P, C), h(P) }. h(b).
           """)
   void rulesThatShowMoreOfAPrivateRelationWidenIt(String before, String after) {
     assertThat(widened(TABLES + before, TABLES + after)).containsExactly("r");
@@ -54,6 +61,11 @@ class WideningTest {
           r(a).                                     | r(a). own(P) :- price(P, _).
           r(C) :- price(P, C), h(P). h(a). h(b).    | r(C) :- price(P, C), h(P). h(a).
           r(C) :- price(P, C), not h(P). h(a).      | r(C) :- price(P, C), not h(P). h(a). h(P) :- part(P).
+          r(C) :- price(P, C), h(P). h(a).          | r(C) :- price(P, C), h(P). h(a). h(b).
+          r(C) :- price(P, C), not hidden(P, _).    | r(C) :- price(P, C), not hidden(P, _). hidden(P, 0) :- part(P).
+          r(P) :- part(P), h(P). h(a).              | r(P) :- part(P), h(P). h(b).
+          r(P) :- r(Q), price(P, _), P = Q.         | r(P) :- r(Q), price(P, _), P = Q. r(P) :- part(P).
+          r(a). own(C) :- price(P, C), h(P). h(a).  | r(a). own(C) :- price(P, C), h(P). h(b).
           """)
   void othersDoNot(String before, String after) {
     assertThat(widened(TABLES + before, TABLES + after)).isEmpty();
@@ -76,6 +88,26 @@ class WideningTest {
   void soItIsWithAdditionsToTheStandardRules(boolean widens, String own) {
     assertThat(widened(StandardRules.text(), StandardRules.text() + own).isEmpty())
         .isNotEqualTo(widens);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          accepted("ISO 9001").                       | accepted("ISO 14001").
+          revoked(P, "AS9100", D) :- recall(P, D).    | ''
+          recall(P, D) :- recalled@lab(P, D). revoked(P, "AS9100", D) :- recall(P, D), part(P). | revoked(P, "AS9100", D) :- recall(P, D), part(P).
+          ''                                          | certificate(P, S, U, F) :- granted@lab(P, S, F, U).
+          """)
+  void changesToWhatTheStandardRulesJudgeNeedNoFlag(String before, String after) {
+    String rest =
+        StandardRules.text()
+            + """
+            .decl recall(part: text, day: date). .decl price(p: text, c: int).
+            .export offer. offer(P, C) :- price(P, C), certified(P).
+            """;
+    assertThat(widened(rest + before, rest + after)).isEmpty();
   }
 
   private static List<String> widened(String before, String after) {

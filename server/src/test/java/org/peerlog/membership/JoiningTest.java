@@ -681,6 +681,42 @@ class JoiningTest {
     assertThat(restored.directory().serial()).isEqualTo(admin.directory().serial() + 2);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"new key", "new node", "new peer"})
+  void aRestoredAuthorityRotatesOnlyOnceItHasEachNodesPresentCertificate(String change)
+      throws IOException {
+    AuthorityFolder restored = copyOfAuthority();
+    String node = change.equals("new node") ? "b1" : "a2";
+    JoinRequest present =
+        switch (change) {
+          case "new key" -> request("x2", node, "acme");
+          case "new node" -> request(node, node, "bolt");
+          default -> request(node, node, "acme", "bolt");
+        };
+    admin.admit(
+        List.of(present),
+        change.equals("new key") ? List.of(sign("acme", "a1", "x2")) : List.of(),
+        Set.of(Allowance.NEW_KEY),
+        AuthorityFolder.CERTIFICATE_LIFETIME);
+    if (change.equals("new peer")) {
+      JoinRequest partner = request("b1", "b1", "bolt");
+      admit(false, partner);
+      place("bolt", "b1", node);
+      Files.copy(admin.issuedFile("b1"), restored.issuedFile("b1"));
+    }
+    Files.writeString(restored.directoryFile(), Files.readString(admin.directoryFile()));
+
+    assertThatThrownBy(restored::rotateKey).hasMessageContaining("certificate of " + node + ",");
+    assertThat(restored.directory().serial()).isEqualTo(admin.directory().serial());
+
+    admin = restored;
+    admit(false, present);
+    restored.rotateKey();
+    assertThat(restored.issued(node).getPublicKey()).isEqualTo(present.key());
+    assertThat(Claims.of(restored.issued(node))).isEqualTo(present.claims());
+    restored.retireFormerKey();
+  }
+
   @Test
   void aMovedAuthorityNeedsItsAdministratorsWordOnce() throws IOException {
     AuthorityFolder moved = copyOfAuthority();

@@ -170,6 +170,16 @@ class NoninterferenceTest {
         .contains("\"asker\":\"nightly\",\"relation\":\"price\",\"bindings\":2,\"tuples\":1");
   }
 
+  @Test
+  void soIsAGuessThatItSaves() throws Exception {
+    String loader = newLoader(one, "bold");
+    assertThat(one.send("acme", loader, "POST /facts/price", "part,cents\nPIN,150\n"))
+        .startsWith("200")
+        .contains("\"added\":0");
+    assertThat(one.cluster.owner("acme").get("/disclosures").toString())
+        .contains("\"asker\":\"bold\",\"relation\":\"price\",\"bindings\":1,\"tuples\":1");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -194,6 +204,25 @@ class NoninterferenceTest {
     assertThat(one.send("acme", loader, request + "?dry_run=true", lines.replace(';', '\n') + "\n"))
         .matches("(?s)(200|400) .*")
         .doesNotContain("HIDDEN-JET", "hiddenforge", "Stickwell", "PIN");
+  }
+
+  @Test
+  @KnownBug(id = "B1881", cause = "a load's counts are exact")
+  void aLoadersDryRunGetsTheSameCounts() throws Exception {
+    String request = "POST /facts/price?dry_run=true";
+    String guess = "part,cents\nPIN,150\n";
+    String added = "(?s).*?(\"added\":\\d+).*";
+    assertThat(one.send("acme", newLoader(one, "shy"), request, guess).replaceAll(added, "$1"))
+        .isEqualTo(
+            other.send("acme", newLoader(other, "shy"), request, guess).replaceAll(added, "$1"));
+  }
+
+  private static String newLoader(LocalConsortium at, String name) throws Exception {
+    return at.cluster
+        .owner("acme")
+        .createToken(name, "loader", Duration.ofDays(1))
+        .path("token")
+        .asText();
   }
 
   /** The reply to a rival's auditor, less what depends on timing. */

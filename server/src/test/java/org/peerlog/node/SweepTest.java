@@ -56,7 +56,9 @@ class SweepTest {
             "slow",
             "hasty",
             "stockist",
-            "fitter");
+            "fitter",
+            "discreet",
+            "newcomer");
     var bills = new Changes().add("outside", "Stickwell");
     for (int i = 0; i < 500; i++) {
       bills.add("part", number(197 * i)).add("bom", number(197 * i), "SECRET-" + i, "Stickwell", 1);
@@ -129,6 +131,16 @@ class SweepTest {
     List<List<Object>> rows = withBillOf("sly", 20_000).ask(AUDIT).rows();
     assertThat(rows.stream().filter(row -> row.toString().contains("SECRET")).count())
         .isLessThan(50);
+  }
+
+  @Test
+  @KnownBug(id = "B1883", cause = "the origin tells the maker which numbers are in its bills")
+  void aMakerCannotTellWhetherNumbersAreInABillThatTheQueryDoesNotRead() throws Exception {
+    String sixThousand = NUMBERS + "?- n(K), K < \"K-06000\", makes@acme(K).";
+    var _ = withBillOf("discreet", 6000).ask(sixThousand);
+    var _ = consortium.cluster.auditor("newcomer").ask(sixThousand);
+    assertThat(health().contains("\"discreet has asked"))
+        .isEqualTo(health().contains("\"newcomer has asked"));
   }
 
   @Test

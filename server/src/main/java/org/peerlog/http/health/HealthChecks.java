@@ -200,6 +200,20 @@ final class HealthChecks {
         .toList();
   }
 
+  /** The primary does not take a replica's word for a revocation. */
+  static List<Problem> ofRevocations(List<Token> revokedOnlyAtReplica) {
+    return revokedOnlyAtReplica.stream()
+        .limit(MOST_TOKENS_NAMED)
+        .map(
+            token ->
+                new Problem(
+                    "revocation_unfinished",
+                    "the %s token of %s is revoked at a replica, but the primary may still take it"
+                        .formatted(token.role().code(), token.name()),
+                    "Run `peerlog token revoke %s` again.".formatted(token.id())))
+        .toList();
+  }
+
   private static String expiry(Instant end, Instant now) {
     return (end.isAfter(now) ? " expires at " : " expired at ")
         + end.truncatedTo(ChronoUnit.SECONDS);

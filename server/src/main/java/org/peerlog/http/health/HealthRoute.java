@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.peerlog.access.Keyring;
 import org.peerlog.access.Keyrings;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.NodeAddress;
@@ -94,8 +95,11 @@ public final class HealthRoute {
     problems.addAll(HealthChecks.ofMachine(node.name(), state, now));
     HealthChecks.ofLinks(node.name(), linksToOthers(call, state)).ifPresent(problems::add);
     if (keyrings.isCurrent(call.peer())) { // Until then, the caller's own may have been revoked.
-      problems.addAll(
-          HealthChecks.ofTokens(requireNonNull(keyrings.of(call.peer())).tokens(), now));
+      Keyring keyring = requireNonNull(keyrings.of(call.peer()));
+      problems.addAll(HealthChecks.ofTokens(keyring.tokens(), now));
+      if (call.peer().primary() != node.id()) {
+        problems.addAll(HealthChecks.ofRevocations(keyring.revokedOnlyHere(now.toEpochMilli())));
+      }
     }
     guesses.sweepersAt(call.peer()).forEach(member -> problems.add(sweepBy(member)));
     if (call.copy().open(new Pin.Latest()) instanceof Reading.Ready(Snapshot latest)) {
