@@ -21,4 +21,4 @@ And before a call of its own, the origin tells the maker if the number is in its
 
 The first version also vouched for the origin's own rows of `source`. A query could then sweep by giving its generator that name. `SweepTest` has both forms of that.
 
-It costs a new entry in wire version 18, a lookup for each such call outside a walk, and 16 bytes for each row of `source`. The maker learns that the origin buys that part from it. An origin of 0.2.0 is charged as before.
+It costs a new entry in wire version 18, a lookup for each such call outside a walk, and 16 bytes for each row of `source`. The maker learns that the origin buys that part from it ([B1883](B1883-maker-learns-what-a-bill-names.md)). An origin of 0.2.0 is charged as before.

@@ -16,4 +16,4 @@ The folder is copied without `data/peers/`, as the runbook says. Later an audito
 
 ## Fix
 
-The mark of a stop also has the time of change of `disclosures-run.txt`, which no copy keeps. So a folder that is moved to another disk, or given another owner, shows a gap too.
+The mark of a stop also has the time of change of `disclosures-run.txt`, which no copy keeps. So a folder that is moved to another disk shows a gap too. [B1889](B1889-chmod-adds-a-gap.md) put the time of creation in its place.

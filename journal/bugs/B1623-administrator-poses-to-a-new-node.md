@@ -18,3 +18,5 @@ SECURITY.md gave it as a limit at 8402eae0. On real nodes, x denies the false ac
 ## Fix
 
 None was built. The owner's placement could carry the keys that its nodes know, and the digest of the placement before it. That is a new format, which every node of 0.2.0 would refuse along with the whole directory. A member that has only just joined has nobody but the administrator to ask, in any design.
+
+The peer's other copy could also send a newcomer the keys that it knows, and the newcomer deny any name on which the two differ. That needs a new frame, and the newcomer would have to deny every listed reader until it had come, so also for as long as its partner runs 0.2.0. It was not built either.

@@ -24,3 +24,5 @@ In part. `SweepGuard` gives each member 5,000 wrong numbers a day at each copy, 
 The rest has no fix while audits are open to every member. A sweep that is loaded as a bill sends the maker exactly the calls of an honest audit of a wrong bill, and a sweep of serial numbers never misses. [The decision](../sweeps.md) has more.
 
 `SweepTest` shows why. Its honest audit and its sweep load the same kind of bill, of 12,000 and of 20,000 serial numbers, and ask the same query. The brief and the interface require the first to be complete, with all that is inside each part that exists.
+
+Such a sweep could at least be shown, by counting the wrong numbers that a walk reaches. But the maker's `peerlog status` would then fail each day for a customer's honest wrong bill, which the maker can't mend, and `SweepTest` forbids that.

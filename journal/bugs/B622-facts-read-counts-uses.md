@@ -4,7 +4,7 @@
 - Promises: P78, P104
 - Tests: NoninterferenceTest
 - Kind: security
-- Symptom: A verdict's `facts_read` counts the private facts that a rule fetched, so it can tell how many match a value.
+- Symptom: A verdict's `facts_read` counts the private facts that a rule fetched, so it can tell how many match a value. So can an answer's time.
 - Workaround: Store the rows that you export, where their number of sources is a secret.
 
 ## How it showed
@@ -25,3 +25,5 @@ Other reads of private facts still count, since the interface defines `facts_rea
 
 The interface settles the conflict. Its definition in section 2 comes after the privacy of section 1, and before section 6, which covers only the standard rules. A count that left out every private relation would be 0 for every audit.
 Leaving out only the tables with a column that no rule exports would not do: with `ok(P, C) :- price(P, C), approved(P).`, the count still confirms a guess at an unapproved price.
+
+An answer's time grows with the same reads, and the asker has a clock of its own. Only answering every query at its deadline would hide it.

@@ -1,4 +1,4 @@
-"""B1751: installs with no `?widen=true` show a private price, by a change to what guards it, or by way of `bom_unit`.
+"""B1888: installs with no `?widen=true` show a private price, by a change to what guards it, or by way of `bom_unit`.
 
 In the control, each install leaves the rules as they were.
 """

@@ -108,7 +108,7 @@ final class Gate {
     }
   }
 
-  /** A dry run or a refusal makes no version, and yet tells a loader which rows are stored. */
+  /** A load's counts, and its refusal, tell a loader which rows are stored. */
   private void logMatches(Peer peer, Caller loader, Exchange.Matches matches) {
     access
         .disclosures()

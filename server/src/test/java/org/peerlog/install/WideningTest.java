@@ -3,8 +3,10 @@ package org.peerlog.install;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.peerlog.KnownBug;
 import org.peerlog.client.StandardRules;
 import org.peerlog.language.Program;
 
@@ -108,6 +110,22 @@ class WideningTest {
             .export offer. offer(P, C) :- price(P, C), certified(P).
             """;
     assertThat(widened(rest + before, rest + after)).isEmpty();
+  }
+
+  @Test
+  @KnownBug(id = "B1751", cause = "a fact that is only added counts as a load")
+  void aSecondFactThatLoosensAGuardWidens() {
+    String rules = TABLES + "r(C) :- price(_, C), cap(M), C < M. cap(5).";
+    assertThat(widened(rules, rules + "cap(5000).")).containsExactly("r");
+  }
+
+  @Test
+  @KnownBug(id = "B1751", cause = "the standard rules' relations count as no guards")
+  void soDoesANewRuleOfAStandardRelationThatIsUsedAsOne() {
+    String rules =
+        StandardRules.text()
+            + ".decl price(p: text, c: int). .export r. r(P, C) :- price(P, C), raw(P).";
+    assertThat(widened(rules, rules + "raw(P) :- wish@rival(P).")).contains("r");
   }
 
   private static List<String> widened(String before, String after) {

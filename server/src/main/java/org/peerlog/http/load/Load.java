@@ -176,9 +176,7 @@ final class Load {
           staged, e.details().path("problems").size() + e.details().path("more_problems").asLong());
       throw e;
     }
-    if (request.isDryRun()) {
-      noteMatches(staged, /* problems= */ 0);
-    }
+    noteMatches(staged, /* problems= */ 0);
     Fuel.spend(0, 2L * report.toString().length()); // See reply.
     return report;
   }
