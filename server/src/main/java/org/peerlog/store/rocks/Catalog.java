@@ -76,6 +76,10 @@ final class Catalog {
     return at(installed);
   }
 
+  boolean isInstalledAt(long version) {
+    return version <= newest.version() && database.get(MetadataKeys.SCHEMA.at(version)) != null;
+  }
+
   /** Gives the later versions rules that no release can read, so that none answers at them. */
   void hideAfter(long version, AtomicWrite batch) {
     batch.put(MetadataKeys.SCHEMA.at(version + 1), Schema.unreadable());

@@ -154,7 +154,7 @@ final class Retention {
         > WORTH_MERGING_BYTES) {
       database.compactions().mergeAll();
     }
-    state.servedTimes().forgetBefore(state.log().lastWriteBy(oldest));
+    state.servedTimes().forgetBefore(state.lastLoadBy(oldest));
     // Last, so that a sweep that was interrupted is repeated.
     database.clear(MetadataKeys.MARK.at(0), MetadataKeys.MARK.at(oldest + 1));
   }

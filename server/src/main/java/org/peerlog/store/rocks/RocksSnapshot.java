@@ -66,7 +66,7 @@ final class RocksSnapshot implements Snapshot {
   @Override
   public long lastWrite() {
     try {
-      return state.log().lastWriteBy(version);
+      return state.lastLoadBy(version);
     } catch (StoreFailedException e) {
       throw e.asUnreadable();
     }
@@ -75,7 +75,7 @@ final class RocksSnapshot implements Snapshot {
   @Override
   public long servedMillis() {
     try {
-      return state.servedTimes().millisOf(state.log().lastWriteBy(version));
+      return state.servedTimes().millisOf(state.lastLoadBy(version));
     } catch (StoreFailedException _) {
       return 0; // No row rests on it, and the next read meets the failure.
     }

@@ -225,6 +225,15 @@ final class StoreState {
     return progress;
   }
 
+  /** As {@link Snapshot#lastWrite}. */
+  long lastLoadBy(long version) {
+    long last = log.lastWriteBy(version);
+    while (last > 0 && catalog.isInstalledAt(last) && log.lastWriteBy(last - 1) > 0) {
+      last = log.lastWriteBy(last - 1);
+    }
+    return last;
+  }
+
   Snapshot snapshot(long version, long newestVersion) {
     Schema schema = catalog.at(version);
     Schema current = version == newestVersion ? schema : catalog.at(newestVersion);

@@ -97,6 +97,29 @@ class RetentionTest {
   }
 
   @Test
+  void newRulesDoNotMakeOldFactsLookFresh() {
+    store.noteServed(1, 1000);
+    install(store, ".decl e(x: text, y: text). .export e.");
+    store.noteServed(2, 2000);
+    assertThat(Fixtures.at(store, 2).servedMillis()).as("with no load yet").isEqualTo(1100);
+
+    write(store, add("e", List.<Value[]>of(row("x", "y"))));
+    store.noteServed(3, 3000);
+    install(store, ".decl e(x: text, y: text).");
+    store.noteServed(4, 4000);
+    assertThat(Fixtures.at(store, 4).servedMillis()).isEqualTo(3100);
+
+    store.forget(new Forgotten(4, 0));
+    sweep(store, 0);
+    reopen();
+    assertThat(Fixtures.at(store, 4).servedMillis()).isEqualTo(3100);
+
+    write(store, add("e", List.<Value[]>of(row("x", "y"))));
+    store.noteServed(5, 5000);
+    assertThat(Fixtures.at(store, 5).servedMillis()).isEqualTo(5100);
+  }
+
+  @Test
   void timeThatAStoreWasClosedMakesNoMarkLookOld() {
     sweep(store, 0);
     Database database = store.database();

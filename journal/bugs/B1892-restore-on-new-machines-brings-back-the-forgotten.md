@@ -1,0 +1,23 @@
+# B1892: a restore on new machines brings forgotten versions back
+
+- Status: open
+- Promises: P109
+- Tests: caveats/restore_on_new_machines_brings_back_the_forgotten.py
+- Kind: security
+- Symptom: If both of a peer's machines are rebuilt from backups that are older than a `forget`, the forgotten versions can be read again.
+- Workaround: After `forget`, take a new backup and delete the older ones. If you do restore one, forget again.
+
+## How it showed
+
+A reading of the manual's caveats found it at fae2f5a7. It needs the loss of both machines.
+
+Remove a secret, back up the peer and both nodes' folders, and `forget`. Put the folders back, and restore. `as_of` gives the secret. The control keeps the nodes' folders, and passes, by [B626](B626-restore-brings-back-the-forgotten.md).
+
+## Cause
+
+The order is kept only on the peer's own machines. It makes no version, so [no witness](../witnesses.md) misses it either.
+
+## Why it is open
+
+Every byte that the nodes can read, and all that they hear, is as it was before the `forget`, when those versions had to be readable (P21). So no rule at the peer can tell.
+Witnesses could carry the order, but only those that had read the peer since, and the past would be open until one connected. That was not built.
