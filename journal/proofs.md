@@ -51,7 +51,7 @@ that it could not have asked for. The simulation could not see it, as it judges 
 
 ## Limits
 
-- Each step copies its premises, so a chain of thousands of steps is quadratic in bytes. Shared premises are written out each time, so a proof
+- Each step copies its premises, so a chain of thousands of steps is quadratic in bytes ([B1890](bugs/B1890-long-chain-has-no-proof.md)). Shared premises are written out each time, so a proof
   can double at every step; beyond [1 MiB](size-limits.md) it ends as `limit`.
 - A call with free columns inside a peer's rule proves every one of its answers, in textbook tables. On a loop that is quadratic.
 - An aggregate shows its value, and not the rows behind it.

@@ -1,10 +1,10 @@
 # B1571: two machines that go back unseen use version numbers again
 
 - Status: open
-- Promises: P7, P20, P21
+- Promises: P7, P12, P14, P20, P21, P123
 - Tests: caveats/two_snapshots_use_numbers_again.py
 - Kind: answer
-- Symptom: If both of a peer's machines go back to snapshots, and no node in reach has read the later writes, the peer serves without those, and gives their numbers to new writes.
+- Symptom: If both of a peer's machines go back to snapshots, and no node in reach has read the later writes, the peer serves without those, and gives their numbers to new writes. So it can with the last 30 s of writes, if both data disks go back after a power cut.
 - Workaround: After turning both machines back, and before any write, take a backup and restore it. The peer then goes on at unused numbers.
 
 ## How it showed

@@ -4,7 +4,7 @@
 - Promises: P34
 - Tests: ReplicaReadsTest
 - Kind: operations
-- Symptom: With three copies, a query can end with `version_gone` if it loses the replica that it chose, and the peer was written before the query reached either other copy.
+- Symptom: With three copies, a query can end with `version_gone` if it loses the replica that it chose, and the peer was written before the query reached either other copy. With two, it can if a copy crashes, and the asked node reaches neither until after the next write.
 - Workaround: Ask again.
 
 ## How it showed
@@ -22,3 +22,5 @@ To mend it, the origin would have to await the primary's word before it calls th
 In part. The other replica gets the `Hold` too, so a slow or lost primary alone costs no answer. That costs two frames for each such node.
 
 What is left needs a fault at all three copies. [B22](B22-retry-reads-a-later-version.md) proves that no complete answer is then right. To await a hold before the call would make a query wait for the very copies that it has turned from.
+
+With two copies, [the same proof](../first-versions.md) leaves the case of an origin that is paused or cut off for a whole restart. `FirstVersionTest` requires the incomplete verdict there, since P14 outranks P34.

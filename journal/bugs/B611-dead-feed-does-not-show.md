@@ -16,6 +16,6 @@ It was not built.
 
 ## Fix
 
-From wire version 18, a site's first report of a peer says when its version was first served. That is five bytes for each peer. A form's verdict gives the times as `written_at`, and the command line, the monitor and the console name each member that has written nothing for four days. Any write counts, also new rules. A node of 0.2.0 gives no time, and a record holds none.
+From wire version 18, a site's first report of a peer says when its version was first served. That is five bytes for each peer. A form's verdict gives the times as `written_at`, and the command line, the monitor and the console name each member that has written nothing for four days. Any write counted, also new rules, until [B1891](B1891-new-rules-hide-a-dead-feed.md). A node of 0.2.0 gives no time, and a record holds none.
 
 Shown by `MonitorTest.aDigestSaysWhenEachMemberLastWrote`.

@@ -4,7 +4,7 @@
 - Promises: P27, P29, P74
 - Tests: caveats/where_used_ends_with_limit.py
 - Kind: operations
-- Symptom: `where-used` ends with `limit` at a large member, though its answer is tiny.
+- Symptom: `where-used`, and `why` for a row of `portfolio`, hold the parts of all the peer's products at once. So they end with `limit` at a large member, though the answer is tiny: at about 400,000 parts on a heap of 512 MiB.
 - Workaround: Give the asked node a larger heap.
 
 ## How it showed

@@ -4,7 +4,8 @@
 - Promises: P52, P54
 - Tests: none
 - Kind: overload
-- Symptom: One token or member can get others refused.
+- Symptom: One token's flood slows the others, and can get a few of their queries refused. A node that most of an origin's queries need can get them all refused by saying that it is full, and three nodes that call an origin's link full can hold it to 16 queries at a time.
+- Workaround: Limit each client's rate at a proxy. Revoke the token, or remove the member.
 
 ## How it showed
 

@@ -1,0 +1,23 @@
+# B1899: `POST /facts` saves a stray revocation with only a warning
+
+- Status: open
+- Promises: P160
+- Tests: caveats/stray_revocation_is_only_warned_of.py
+- Kind: false-pass
+- Symptom: `POST /facts` saves a revocation, or a line of a bill, under a number that is like none of the peer's, with only a warning. A load of that row is refused. The part that was meant goes on passing.
+- Workaround: Treat any of the reply's `warnings` as a failure, or send such rows as a file.
+
+## How it showed
+
+A reading of the manual's caveats found it at fae2f5a7. It needs plain use, and a wrong number.
+
+A maker lists `PIN`, and revokes `500120`, its ERP's number for that part. The reply is 200, with a warning, and `PIN` passes. The control sends the row as CSV, and gets 400.
+
+## Cause
+
+Single facts may come in any order, so [the gate](../one-gate.md) takes a row that matches nothing for one whose part is still to come. [B613](B613-post-facts-takes-slips.md) mended only near matches.
+
+## Why it is open
+
+The request is the same as that of a client which sends a part's revocation or bill before it lists the part, as 0.2.0 allowed. To refuse it would break those clients.
+The gate's first form did refuse more, and failed two conformance checks that save such rows. A refusal of stray revocations alone was not tried.
