@@ -10,7 +10,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import org.peerlog.config.ConfigException;
 import org.peerlog.config.TextFiles;
 import org.peerlog.file.Durable;
@@ -23,6 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 final class DataFolderLock implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DataFolderLock.class);
+  private static final Duration RETRY = Duration.ofSeconds(1);
 
   private final FileChannel lock;
   private final Path pidFile;
@@ -91,12 +94,35 @@ final class DataFolderLock implements AutoCloseable {
    * one's file; and before a client is answered, since that client may go on to read the file.
    */
   void announce() {
-    TextFiles.replace(pidFile, ProcessHandle.current().pid() + "\n");
     isAnnounced = true;
+    try {
+      writePid();
+    } catch (ConfigException e) {
+      LOG.warn("{}; will retry", e.getMessage()); // A full disk must not keep the node down.
+      var _ = pidFile.toFile().delete(); // Its number may be a stranger's by now.
+      Thread.startVirtualThread(this::retry);
+    }
+  }
+
+  private void retry() {
+    while (true) {
+      try {
+        writePid();
+        return;
+      } catch (ConfigException _) {
+        LockSupport.parkNanos(RETRY.toNanos());
+      }
+    }
+  }
+
+  private synchronized void writePid() {
+    if (lock.isOpen()) {
+      TextFiles.replace(pidFile, ProcessHandle.current().pid() + "\n");
+    }
   }
 
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
     try (lock) {
       if (isAnnounced) {
         Files.deleteIfExists(pidFile);

@@ -41,15 +41,12 @@ final class CatchUpReceiver implements AutoCloseable {
     this.store = store;
   }
 
-  /** From now on it takes only a checkpoint, and only one that passes. */
+  /** From now on it takes only what passes. */
   void insistOn(RebuildCheck required) {
     check = required;
   }
 
   void take(List<Entry> entries, Map<Long, Long> servedTimes) {
-    if (check != null) {
-      throw new MalformedException("entries arrived in place of a checkpoint");
-    }
     for (Entry entry : entries) {
       long expected = store.lastVersion() + unsynced.size() + 1;
       if (entry.version() != expected || reception != null) {
@@ -116,7 +113,11 @@ final class CatchUpReceiver implements AutoCloseable {
   /** Syncs what has arrived. Null if nothing has since the last call. */
   @Nullable Confirm sync() {
     if (!unsynced.isEmpty()) {
-      store.append(List.copyOf(unsynced));
+      if (check == null) {
+        store.append(List.copyOf(unsynced));
+      } else {
+        check.append(unsynced);
+      }
       unsynced.clear();
     }
     if (!unsyncedTimes.isEmpty()) {

@@ -44,6 +44,44 @@ final class EntryCodes {
     return written == NO_SUM || written == readSum(state);
   }
 
+  boolean hasSum(Position place, long code) {
+    return sumIn(place, code) != NO_SUM;
+  }
+
+  /**
+   * Appends the first few of a replica's entries, if each makes the state that this node's code on
+   * it speaks of. Returns how many.
+   */
+  int appendIfAsWritten(List<Entry> entries) {
+    if (!store.couldHavePrepared(entries)) {
+      return 0;
+    }
+    int sum = presentSum();
+    long[] changes = store.changesOfSum(entries, hasher());
+    for (int i = 0; i < changes.length; i++) {
+      Entry entry = entries.get(i);
+      sum += (int) changes[i];
+      if (entry.mac() != code(new Position(entry.version(), entry.epoch()), sum)) {
+        return 0;
+      }
+    }
+    store.append(List.copyOf(entries.subList(0, changes.length)));
+    return changes.length;
+  }
+
+  /**
+   * The same for entries that were written with no sum, of which only the places can be checked.
+   */
+  int appendIfWithoutSums(List<Entry> entries) {
+    for (Entry entry : entries) {
+      if (entry.mac() != code(new Position(entry.version(), entry.epoch()), NO_SUM)) {
+        return 0;
+      }
+    }
+    store.append(List.copyOf(entries));
+    return entries.size();
+  }
+
   /** Returns the entries with their codes. */
   List<Entry> append(List<Entry> entries) {
     List<Entry> coded = new ArrayList<>(entries.size());
@@ -92,7 +130,11 @@ final class EntryCodes {
   }
 
   private int sumIn(Contents state) {
-    return (int) (unmasked(Position.endOf(state), state.lastMac()) >>> Integer.SIZE);
+    return sumIn(Position.endOf(state), state.lastMac());
+  }
+
+  private int sumIn(Position place, long code) {
+    return (int) (unmasked(place, code) >>> Integer.SIZE);
   }
 
   private long code(Position place, int sum) {

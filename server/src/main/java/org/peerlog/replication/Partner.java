@@ -28,6 +28,9 @@ final class Partner {
   /** Whether a {@link RebuildCheck} has refused its state since it last asked to meet. */
   boolean hasSentOtherFacts;
 
+  /** Whether such a check has ever refused its log. It is then asked for checkpoints. */
+  boolean hasSentUnprovenEntries;
+
   /** In a row. */
   int failedReconciliations;
 

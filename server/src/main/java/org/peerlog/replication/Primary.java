@@ -235,12 +235,7 @@ final class Primary extends Replicator {
     catchUp.expect(current.partnersLog);
     current.takesLog = true;
     catchUp.offerToResume(current);
-    Position after = Position.endOf(store);
-    if (check.isNeeded()) {
-      current.catchUpReceiver.insistOn(check);
-      after = RebuildCheck.NOWHERE;
-    }
-    send(current, new ReplicationMessage.Fetch(after));
+    send(current, new ReplicationMessage.Fetch(check.begin()));
   }
 
   private void confirmed(Reconciliation current, Position end) {

@@ -1,8 +1,10 @@
 package org.peerlog.replication;
 
+import java.util.List;
 import org.peerlog.directory.Moves;
 import org.peerlog.directory.Roster;
 import org.peerlog.store.Contents;
+import org.peerlog.store.Entry;
 import org.peerlog.value.MalformedException;
 
 /**
@@ -13,11 +15,39 @@ import org.peerlog.value.MalformedException;
  */
 record RebuildCheck(Primary primary, Reconciliation with) {
   /** In no log, so a replica that is asked for what follows it sends a checkpoint. */
-  static final Position NOWHERE = new Position(0, 1);
+  private static final Position NOWHERE = new Position(0, 1);
 
-  /** Whether the state must come as one checkpoint, and pass {@link #require}. */
-  boolean isNeeded() {
-    return hasOwnCode() || madeLastWrite();
+  /** Returns the place after which the replica is to send its log. */
+  Position begin() {
+    Position end = Position.endOf(primary.store);
+    if (!hasOwnCode() && !madeLastWrite()) {
+      return end;
+    }
+    with.catchUpReceiver.insistOn(this);
+    return end.version() > 0 && takesEntries() ? end : NOWHERE;
+  }
+
+  /** They need no room for a second store. A forger gets one guess at an entry's sum. */
+  private boolean takesEntries() {
+    return !isSignedFor() && !with.partner.hasSentUnprovenEntries;
+  }
+
+  /** Those that an earlier release or another primary wrote may fail too, with no forgery. */
+  void append(List<Entry> entries) {
+    EntryCodes codes = primary.codes;
+    boolean hasSum = codes.hasSum(with.partnersLog.end(), with.partnersLog.mac());
+    for (List<Entry> left = entries; !left.isEmpty(); ) {
+      int taken =
+          !takesEntries()
+              ? 0
+              : hasSum ? codes.appendIfAsWritten(left) : codes.appendIfWithoutSums(left);
+      if (taken == 0) {
+        with.partner.hasSentUnprovenEntries = true;
+        throw new MalformedException(
+            "the replica's log can't be checked, so it must send its store");
+      }
+      left = left.subList(taken, left.size());
+    }
   }
 
   /** Whether there is no need to fetch the state to refuse it. */

@@ -60,10 +60,16 @@ final class SkippedVersions {
       confirmed =
           Math.max(confirmed, confirmedIn(each.partnersLog, !isRestore || each.isPartnerRestored));
     }
-    for (Position noted : notes(primary, met).map(Reached::place).toList()) {
-      confirmed = noted.isIn(primary.store) ? Math.max(confirmed, noted.version()) : confirmed;
+    Position end = Position.endOf(primary.store);
+    for (Reached note : notes(primary, met).toList()) {
+      Position noted = note.place();
+      // A write reaches two disks only after the earlier ones of its epoch.
+      boolean followsEnd = noted.epoch() == end.epoch() && noted.equals(note.rival());
+      if (followsEnd || noted.isIn(primary.store)) {
+        confirmed = Math.max(confirmed, noted.version());
+      }
     }
-    return Math.min(confirmed, primary.store.lastVersion());
+    return Math.min(confirmed, end.version());
   }
 
   private static long confirmedIn(LogSummary log, boolean countsAdopted) {

@@ -49,6 +49,44 @@ class MovedCopyTest {
     assertThat(peers.finish(answer).missing()).containsExactly("a unreachable");
   }
 
+  @ParameterizedTest(name = "its replica has heard: {0}")
+  @ValueSource(booleans = {true, false})
+  void anExporterThatHasNotHeardOfAMoveDoesNotDenyThePeerThatMoved(boolean hasReplicaHeard) {
+    var chain =
+        new Peers(
+            "",
+            ".export offer. offer(1) :- quote@c(X), X != none.",
+            ".export quote. quote(X) :- price@d(X).",
+            ".export price to a, b, c. price(7).");
+    chain.useDirectoryAt(node -> node < 6, old -> withPrimaryOn(5, old, 1));
+    var answer = chain.start("?- offer@b(I).", false, false);
+    if (!hasReplicaHeard) {
+      chain.pass(200);
+    }
+    chain.useDirectoryAt(node -> node == 7, old -> withPrimaryOn(5, old, 1));
+    assertThat(chain.finish(answer).missing()).isEmpty();
+    assertThat(answer.rows()).containsExactly("1");
+  }
+
+  @Test
+  void norAnOriginThatMoved() {
+    var chain =
+        new Peers("", ".export quote. quote(X) :- price@c(X).", ".export price to a, b. price(7).");
+    chain.useDirectoryAt(node -> node == 4, old -> withPrimaryOn(3, old, 0));
+    var answer = chain.asAuditor("?- quote@b(X).");
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.rows()).containsExactly("7");
+  }
+
+  private static Directory withPrimaryOn(int node, Directory old, int id) {
+    return new Directory(
+        2,
+        old.nodes(),
+        old.peers().stream()
+            .map(peer -> peer.id() == id ? new Peer(id, peer.name(), node, peer.replica()) : peer)
+            .toList());
+  }
+
   private static Directory withACopyOff(Directory old) {
     var off = Map.of(1, new Moves(1, 0, List.of(new FormerCopy("key", "", 1, true))));
     return new Directory(2, old.nodes(), old.peers(), Map.of(), off);

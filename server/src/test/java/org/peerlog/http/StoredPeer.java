@@ -2,6 +2,7 @@ package org.peerlog.http;
 
 import static java.util.stream.Collectors.joining;
 
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,6 +22,7 @@ import org.peerlog.client.StandardRules;
 import org.peerlog.http.exchange.HttpLimits;
 import org.peerlog.language.ast.Declaration;
 import org.peerlog.language.ast.Relation;
+import org.peerlog.store.Forgotten;
 import org.peerlog.store.Page;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Snapshot;
@@ -96,7 +98,11 @@ final class StoredPeer implements AutoCloseable {
               if (method.getName().startsWith("read")) {
                 step();
               }
-              return method.invoke(latest, arguments);
+              try {
+                return method.invoke(latest, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
             });
   }
 
@@ -114,6 +120,11 @@ final class StoredPeer implements AutoCloseable {
     var _ = save(new Write.Rules(rules));
     var _ = save(new Write.Facts(Map.of(), rowsOf(facts), OptionalLong.empty()));
     api.copy.writes.clear();
+  }
+
+  /** Makes one more version, and gives up all before it. */
+  void forgetThePresent() {
+    store.forget(new Forgotten(save(new Write.Rules(rules())), 0));
   }
 
   String rules() {

@@ -121,6 +121,66 @@ class HostileReplicaTest {
     assertThat(isSending(pair.primary, ReplicationMessage.Fetch.class)).isFalse();
   }
 
+  @ParameterizedTest(name = "the writes have sums: {0}")
+  @ValueSource(booleans = {true, false})
+  void anOldPrimaryNeedsNoCheckpoint(boolean haveSums) {
+    pair.save("a");
+    Image old = pair.primary.disk();
+    pair.save("b", "c");
+    Image right = pair.replica.disk();
+    pair.restartBoth(old, haveSums ? right : withoutSumsAfter(1, 3, right));
+    pair.runUntil(() -> isSending(pair.replica, ReplicationMessage.Piece.class));
+    assertThat(pair.isQuiet()).isTrue();
+    assertThat(latest(pair.primary)).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void itTurnsToOneIfSomeOfTheWritesHaveNoSum() {
+    pair.save("a");
+    Image old = pair.primary.disk();
+    pair.save("b", "c");
+    pair.restartBoth(old, withoutSumsAfter(1, 2, pair.replica.disk()));
+    meetSeveralTimes();
+    assertThat(latest(pair.primary)).containsExactly("a", "b", "c");
+  }
+
+  @ParameterizedTest(name = "version {0}")
+  @ValueSource(ints = {2, 3})
+  void anOldPrimaryTakesNoAlteredEntry(int version) {
+    pair.save("a");
+    Image old = pair.primary.disk();
+    pair.save("b", "c");
+    Image right = pair.replica.disk();
+    var entries = new ArrayList<>(right.entries());
+    Entry real = entries.get(version - 1);
+    entries.set(version - 1, new Entry(version, real.epoch(), new byte[] {'x'}, real.mac()));
+    pair.restartBoth(old, new Image(entries, 1, right.metadata()));
+    meetSeveralTimes();
+    assertThat(pair.primary.disk().content()).doesNotContain("x");
+    assertThat(pair.primary.status().serving()).isFalse();
+    assertThat(pair.primary.status().reason()).contains("not those written");
+
+    pair.restart(pair.replica, right);
+    meetSeveralTimes();
+    assertThat(latest(pair.primary)).containsExactly("a", "b", "c");
+  }
+
+  /** As release 0.2.0 writes them. */
+  private Image withoutSumsAfter(int version, int through, Image disk) {
+    var entries = new ArrayList<>(disk.entries());
+    entries
+        .subList(version, through)
+        .replaceAll(entry -> entry.withMac(pair.primary.mac(entry.version(), entry.epoch())));
+    return new Image(entries, 1, disk.metadata());
+  }
+
+  private void meetSeveralTimes() {
+    for (int tick = 0; tick < 100; tick++) {
+      pair.primary.tick(1);
+      pair.settle();
+    }
+  }
+
   @ParameterizedTest(name = "a log of {0}")
   @CsvSource({"0", "1000"})
   void aPrimaryWhoseDiskReallyIsOldCatchesUpAndIsThenOnItsGuardAgain(int logEntries) {

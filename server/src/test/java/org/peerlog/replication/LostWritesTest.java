@@ -78,6 +78,22 @@ class LostWritesTest {
   }
 
   @Test
+  void aStrandedWriteIsNotReadAtTheNumberOfALostOne() {
+    pair.save("kept");
+    pair.primary.tick(Replicator.UNSAVED_TICKS);
+    Image kept = pair.primary.disk();
+    Image stranded = pair.strand("stranded");
+    pair.restart(pair.primary, kept);
+    pair.settle();
+    pair.save("lost");
+
+    pair.restartBoth(stranded, Image.EMPTY);
+    pair.signToGoOn();
+    assertThat(pair.primary.open(new Pin.AsOf(1))).isInstanceOf(Reading.Ready.class);
+    assertThat(pair.primary.open(new Pin.AsOf(2))).isInstanceOf(Reading.VersionGone.class);
+  }
+
+  @Test
   void aSignatureDoesNotGiveUpWritesThatCameAfterIt() {
     pair.save("kept");
     pair.signToGoOn();

@@ -93,6 +93,9 @@ final class SimulatedStore implements Store {
     /** What a bad checksum in the log leaves: the entries before it, and all of the metadata. */
     Image withoutLast(int count) {
       int kept = Math.max(0, entries.size() - count);
+      while (kept > 0 && isSkipped(entries.get(kept - 1))) {
+        kept--; // A skip is one step, and is lost whole.
+      }
       return new Image(
               entries.subList(0, kept), Math.min(firstLogged, kept + 1), metadata, lostVersion)
           .withNote(note);
@@ -292,6 +295,11 @@ final class SimulatedStore implements Store {
   }
 
   @Override
+  public boolean couldHavePrepared(List<Entry> entries) {
+    return true;
+  }
+
+  @Override
   public long[] changesOfSum(List<Entry> entries, FactHasher hasher) {
     return entries.stream()
         .map(Entry::payload)
@@ -304,13 +312,15 @@ final class SimulatedStore implements Store {
     return 0;
   }
 
-  /** Each version gets an entry with no name. No earlier one is hidden. */
+  /**
+   * Each version gets an entry with no name. Those between keep the last readable as their code.
+   */
   @Override
   public void skipTo(long version, long epoch, long mac, long epochBetween, long lastReadable) {
     parts.clear();
     var all = new ArrayList<>(image.entries);
     while (all.size() + 1 < version) {
-      all.add(new Entry(all.size() + 1, epochBetween, new byte[0]));
+      all.add(new Entry(all.size() + 1, epochBetween, new byte[0], lastReadable));
     }
     all.add(new Entry(version, epoch, new byte[0], mac));
     sync(
@@ -487,7 +497,19 @@ final class SimulatedStore implements Store {
     if (version < image.forgotten.before()) {
       return new Reading.VersionGone("forgotten");
     }
+    if (image.entries.stream().anyMatch(entry -> hides(entry, version))) {
+      return new Reading.VersionGone("given up");
+    }
     return new Reading.Ready(new View(version, image.content().subList(0, (int) version)));
+  }
+
+  private static boolean hides(Entry entry, long version) {
+    return isSkipped(entry) && entry.mac() < version && version <= entry.version();
+  }
+
+  /** See {@link SkippedVersions}. */
+  private static boolean isSkipped(Entry entry) {
+    return entry.payload().length == 0 && entry.epoch() % 4 == 0;
   }
 
   @Override

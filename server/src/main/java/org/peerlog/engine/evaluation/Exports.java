@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Question;
+import org.peerlog.engine.wire.FaultCause;
+import org.peerlog.engine.wire.FaultException;
 import org.peerlog.engine.wire.ReturnAddress;
 import org.peerlog.language.FormRelations;
 import org.peerlog.language.Program;
@@ -85,19 +87,20 @@ public final class Exports {
   /**
    * A tail call passes on another peer's return address, which is then sent the answers. So it must
    * be let in as the caller is. Null if it is.
+   *
+   * @throws FaultException if that peer is not at that node, as when it has only just moved there
    */
   public static @Nullable Missing refusalOfAddress(PeerContext peer, Goal goal, ReturnAddress to) {
-    Peer reader = peer.query.directory.peer(to.peer());
-    return reader != null
-            && reader.livesOn(to.node())
-            && (reader.id() == peer.id() || isExportedTo(peer, goal.relation(), reader))
+    if (!(peer.query.directory.peer(to.peer()) instanceof Peer reader
+        && reader.livesOn(to.node()))) {
+      throw new FaultException(new FaultCause.Outdated(peer.id()));
+    }
+    return reader.id() == peer.id() || isExportedTo(peer, goal.relation(), reader)
         ? null
         : peer.missing(
             Missing.Reason.DENIED,
             "it does not export %s to %s, whose rule would get the answers"
-                .formatted(
-                    FormRelations.writtenName(goal.relation()),
-                    reader == null ? "an unknown peer" : reader.name()));
+                .formatted(FormRelations.writtenName(goal.relation()), reader.name()));
   }
 
   /** Null unless any peer at all may call the goal. */

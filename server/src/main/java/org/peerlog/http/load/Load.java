@@ -22,6 +22,7 @@ import org.peerlog.store.ConflictException;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.StaleException;
 import org.peerlog.store.StoreFailedException;
+import org.peerlog.store.UnreadableException;
 import org.peerlog.store.Write;
 import org.peerlog.store.load.Comparison;
 import org.peerlog.store.load.Staging;
@@ -84,6 +85,18 @@ final class Load {
   /** Blocks until it has an outcome, and returns the reply. */
   ObjectNode run() throws InterruptedException {
     RepeatedLines.sum(request, staging);
+    for (int left = SPARE_ATTEMPTS; ; left--) {
+      try {
+        return runOnLatest();
+      } catch (UnreadableException forgottenMeanwhile) {
+        if (left == 0) {
+          throw forgottenMeanwhile;
+        }
+      }
+    }
+  }
+
+  private ObjectNode runOnLatest() throws InterruptedException {
     Snapshot latest = latestIfAt(ifVersion, call);
     boolean needsRules = latest.version() == 0 && request.options().way() != WayIn.RULES;
     if (request.isDryRun()) {

@@ -3,9 +3,12 @@ package org.peerlog.store.entry;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.peerlog.language.Program;
 import org.peerlog.language.error.InvalidException;
+import org.peerlog.store.Write;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.MalformedException;
@@ -32,6 +35,20 @@ public sealed interface Change {
         bytes += part.bytesToSave(declaration.indexes().size());
       }
       return bytes;
+    }
+
+    /** Decoding checks none of this, since a primary may write what it likes. */
+    public boolean isWellFormed(Program program) {
+      Set<String> addedTo = new HashSet<>();
+      for (FactRows part : parts) {
+        if (part.added()) {
+          addedTo.add(part.relation());
+        } else if (addedTo.contains(part.relation())) {
+          return false;
+        }
+      }
+      return bytesToSave(program) <= Write.MOST_BYTES_TO_SAVE
+          && parts.stream().allMatch(FactRows::isCanonical);
     }
   }
 

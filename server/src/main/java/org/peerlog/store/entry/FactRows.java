@@ -1,6 +1,7 @@
 package org.peerlog.store.entry;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.Program;
@@ -121,6 +122,19 @@ public final class FactRows {
       left -= rows;
     }
     return runs;
+  }
+
+  /** Whether each value is encoded in the one way in which a lookup would find it. */
+  boolean isCanonical() {
+    var again = new ByteWriter(256);
+    for (ByteReader in = cells(); in.remaining() > 0; again.clear()) {
+      int start = in.position();
+      again.putValue(in.getValue());
+      if (!Arrays.equals(again.array(), 0, again.size(), array, start, in.position())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   int bytes() {
