@@ -17,9 +17,9 @@ A primary that had lost its data believed whatever facts its replica sent, if th
 
 Half of the code still proves the place. The other half has 32 bits of the sum, which the primary brings up to date with each write. It looks up each row of a small write, and trusts a large one to list only changes.
 
-A primary that made the last write, or is shown its own code, asks for a checkpoint and takes no entries. It sums every index of that before it replaces its store. If the sum differs, or the code is not its own, it changes nothing, and its status prints the command by which the owner can believe the replica all the same. With three copies it turns to the other replica.
+A primary that made the last write, or is shown its own code, checks all that it takes: [each entry](bugs/B1703-old-primary-without-room-for-a-checkpoint.md) before it appends it, or every index of a checkpoint before it replaces its store. If the sum differs, or the code is not its own, it changes nothing, and its status prints the command by which the owner can believe the replica all the same. With three copies it turns to the other replica.
 
-A forgery passes once in about two billion tries. Each try is a whole transfer, while the peer takes no writes.
+A forgery passes once in about two billion tries. Each try but the first is a whole transfer, while the peer takes no writes.
 
 ## What was wrong at first
 
@@ -29,7 +29,7 @@ A forgery passes once in about two billion tries. Each try is a whole transfer, 
 ## What it costs
 
 - A load of 2 million facts cost the primary 20 s of CPU, both with this and at 8402eae0. That is one run each, side by side on a busy machine. Small writes, which look each row up, were not measured.
-- A primary on an old disk gets the whole store, where the log used to do, and [needs room for it](bugs/B1703-old-primary-without-room-for-a-checkpoint.md).
+- An emptied primary gets the whole store, even where the log would do. So did one on an old disk at first, and it [needed room for it](bugs/B1703-old-primary-without-room-for-a-checkpoint.md).
 - The first write after an upgrade, a new key or a new primary reads every fact once.
 - A primary that goes back to 0.2.0 does not know its newer codes, and so believes its replica until its next write. On an old disk it [refuses them](bugs/B1701-primary-goes-back-to-before-its-upgrade.md).
 

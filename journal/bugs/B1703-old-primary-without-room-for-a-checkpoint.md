@@ -1,11 +1,8 @@
 # B1703: a primary that is one write behind needs room for a second store
 
-- Status: open
+- Status: mended
 - Promises: P38
-- Tests: storage/old_primary_without_room_for_a_checkpoint.py
-- Kind: operations
-- Symptom: A primary whose disk was turned back does not catch up if it has less free room than its store takes. The peer takes no writes.
-- Workaround: Free the room that its status names, or set its copy aside on another disk.
+- Tests: storage/old_primary_without_room_for_a_checkpoint.py, OldPrimaryTest, HostileReplicaTest
 
 ## How it showed
 
@@ -15,8 +12,17 @@ The store has about 60 MB of facts, and 50 MiB are free. The same fault passes a
 
 ## Cause
 
-`Primary.fetch` now insists on a checkpoint, which is built beside the old store. [The journal](../checked-rebuilds.md#what-it-costs) admits the transfer, but not that it may never end.
+`Primary.fetch` insisted on a checkpoint, which is built beside the old store.
 
-## A possible fix
+## Fix
 
-Not built. A primary whose store ends in its own sum could check each entry before it appends it, with `Store.changesOfSum`. It would have to turn to a checkpoint where an entry was made by 0.2.0 or by another primary. It would also have to refuse a row that is not encoded as it would encode it, since the lookup goes by values and the store by bytes.
+A primary that is not empty asks for the log again. It works out the sum after each entry, and appends only those whose code has that sum.
+
+Three kinds of entry could change the store and not the sum, and are refused: one that removes a row after adding it, one with a value in a longer encoding than a lookup uses, and the end of a large write.
+If the replica's log ends in a write of 0.2.0, it has no sum, and only the place of each entry is checked.
+
+After one entry that fails, the primary asks that replica for a checkpoint, and checks it as before. So a forger gets no cheap tries.
+
+## Cost
+
+Each row of the catch-up is looked up once. A log that has another primary's writes, or those of both releases, still comes as a checkpoint, and one meeting later. That needs room for a second store, as it does when the replica's log is too short.
