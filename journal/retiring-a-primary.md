@@ -1,6 +1,6 @@
 # A primary that stops makes one replica whole
 
-`Primary.retire` has the rule.
+`replication.Retirement` has the rule.
 
 ## The problem
 

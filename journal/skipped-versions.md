@@ -29,6 +29,7 @@ The numbers that were passed are marked by the last bits of their epoch, since e
 ## What was wrong at first
 
 - A skip counted as a write, so it would have made an operator's first choice between two histories final. It now leaves the choice open.
+- Every skip counted as giving writes up, also that of a restore, which [silenced a late witness](bugs/B1840-restore-silences-a-late-witness.md).
 - A skip trimmed the log under a catch-up that had begun. The copies now meet again after it.
 - An old disk with a write that had been given up was overwritten as "left behind". A number that was skipped now makes a conflict.
 

@@ -1,11 +1,8 @@
 # B1840: after a restore, a node that has read a lost write no longer stops the peer
 
-- Status: open
+- Status: mended
 - Promises: P41, P123, P14, P108
-- Tests: caveats/restore_silences_a_late_witness.py
-- Kind: false-pass
-- Symptom: If both of a peer's machines are rebuilt from backups while the nodes that had read a later write are off, the peer serves without that write for good. It does not stop when they connect, and `peerlog status` says that all is well.
-- Workaround: After a restore, send again whatever was written since the backup.
+- Tests: caveats/restore_silences_a_late_witness.py, LostWritesTest
 
 ## How it showed
 
@@ -17,3 +14,11 @@ In the control z is running, and x waits for its owner. So it does after snapsho
 ## Cause
 
 `Reached.isLostFrom` takes any number that the store has skipped for one that the owner gave up. But a restore now always skips, also with no signature, and so covers every note that has yet to come back. `NodeMemory.recall` drops those as spent.
+
+## Fix
+
+One bit of a skip's epoch says whether it gives writes up. It is clear if the only reason for the skip is a restore, and such a skip excuses no note. So the peer stops when the witness connects, as after snapshots, and one signature frees it.
+
+## Cost
+
+A restored peer can now stop days later, until its owner signs. No format changes: every earlier skip has the bit set, and 0.2.0 does not read it.

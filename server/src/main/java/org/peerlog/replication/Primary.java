@@ -7,7 +7,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.directory.Moves;
 import org.peerlog.replication.Reconciliation.Phase;
 import org.peerlog.replication.ReplicationMessage.Confirm;
 import org.peerlog.replication.ReplicationMessage.Welcome;
@@ -44,6 +43,8 @@ final class Primary extends Replicator {
   private final Pipeline pipeline;
   private final WriteWindows windows;
   private final Forgetting forgetting;
+  private final Losses losses;
+  private final Retirement retirement = new Retirement(this);
 
   /** The reconciliations that are sent every write. */
   private final List<Reconciliation> following = new ArrayList<>(2);
@@ -62,18 +63,10 @@ final class Primary extends Replicator {
   /** Whether two of the copies that are being matched had every write between them. */
   private boolean isVouchedFor;
 
-  /** Whether this store came from a backup, and has opened no epoch since. */
-  private boolean isRestored;
-
-  /** Whether the log has skipped versions for the epoch that is about to open. */
-  private boolean hasSkipped;
-
-  private Runnable onSounded = () -> {};
-
   Primary(Text peer, Store store, ReplicatorHost host, ReplicationLimits limits) {
     super(peer, CopyRole.PRIMARY, store, host, limits);
     pipeline = new Pipeline(store, limits, this::later, codes, this::canReplicasTryEntries);
-    isRestored = RestoredStore.isMarked(store);
+    losses = new Losses(this);
     windows = new WriteWindows(host);
     forgetting = new Forgetting(store, memory, host, this::broadcast, this::later);
   }
@@ -169,38 +162,14 @@ final class Primary extends Replicator {
         && any(each -> each.isPartnerStamped);
   }
 
-  /** An idle link is silent, so each is asked to repeat what it shows. */
   @Override
   public void soundReplicas(Runnable onceAllHaveAnswered) {
-    onSounded = onceAllHaveAnswered;
-    for (Reconciliation each : reconciliations(Reconciliation::isPaired)) {
-      each.owesSignOfLife = true;
-      send(each, new ReplicationMessage.Show(readable()));
-    }
-    endSounding();
-  }
-
-  private void endSounding() {
-    if (!any(each -> each.owesSignOfLife)) {
-      later(onSounded);
-    }
+    retirement.sound(onceAllHaveAnswered);
   }
 
   @Override
   public void retire() {
-    if (hasThreeCopies && isWhole() && !hasStopped()) {
-      var retired =
-          new ReplicationMessage.Retired(
-              Position.endOf(store), readable(), store.forgotten().before());
-      reconciliations(Reconciliation::isPaired).stream()
-          .filter(
-              each -> host.wireVersion(each.partner.node) >= ReplicationMessage.FIRST_WITH_RETIRED)
-          .min(
-              Comparator.<Reconciliation, Boolean>comparing(each -> each.owesSignOfLife)
-                  .thenComparing(each -> each.partner.isSuspected)
-                  .thenComparingLong(each -> -each.shown))
-          .ifPresent(chosen -> send(chosen, retired));
-    }
+    retirement.handOver();
   }
 
   private void compareLogs(Reconciliation current) {
@@ -269,10 +238,7 @@ final class Primary extends Replicator {
       throw new MalformedException("the replica shows version " + version + ", unasked");
     }
     current.shown = version;
-    if (current.owesSignOfLife) {
-      current.owesSignOfLife = false;
-      endSounding();
-    }
+    retirement.heardFrom(current);
     // A replica that lacks entries which the log has dropped needs a whole checkpoint.
     long needed = version;
     for (Partner partner : partners) {
@@ -335,7 +301,7 @@ final class Primary extends Replicator {
   }
 
   /** A write waits for an epoch only if it is the decision to begin afresh. */
-  private boolean isBeginningAfresh() {
+  boolean isBeginningAfresh() {
     return !isInEpoch() && !pipeline.isEmpty();
   }
 
@@ -446,9 +412,7 @@ final class Primary extends Replicator {
       return;
     }
     store.abandonPrepared();
-    if (mayHaveLostVersions()) {
-      SkippedVersions.skip(this, reconciliations(_ -> true));
-      hasSkipped = true;
+    if (losses.skipIfDue()) {
       reconciliations(_ -> true).forEach(this::catchUpAgain);
       partners.forEach(catchUp::pour);
       return;
@@ -483,7 +447,7 @@ final class Primary extends Replicator {
     callRoll();
     String wait = isStampedByReplica() ? null : stamping.describeWait(partnersLogs());
     return waitsFor(
-        current, wait == null && !isWhole() ? describeLoss(reconciliations(_ -> true)) : wait);
+        current, wait == null && !isWhole() ? losses.describe(reconciliations(_ -> true)) : wait);
   }
 
   /**
@@ -491,66 +455,15 @@ final class Primary extends Replicator {
    * since it could as well claim another history.
    */
   private boolean givesWayTo(Reconciliation current) {
-    boolean isLost = describeLoss(List.of(current)) != null;
+    boolean isLost = losses.describe(List.of(current)) != null;
     if (isLost) {
       doubtOwnDisk();
     }
     return isLost;
   }
 
-  /** Null unless these replicas' nodes or this one remember a write that the log lacks. */
-  private @Nullable String describeLoss(List<Reconciliation> met) {
-    Moves moves = host.assignment().moves();
-    List<Reached> notes = new ArrayList<>(List.of(memory.reached()));
-    met.forEach(each -> notes.add(each.partnerReached));
-    long version =
-        notes.stream()
-            .filter(note -> note.isLostFrom(store, moves))
-            .mapToLong(note -> note.place().version())
-            .max()
-            .orElse(0);
-    boolean isInDoubt =
-        notes.stream().anyMatch(Reached::isUnreadable)
-            && !knowsHowFarThePeerGot()
-            && !stamping.isOnOwnersWord();
-    if (isBeginningAfresh() || (version == 0 && !isInDoubt)) {
-      lostWrites = "";
-      return null;
-    }
-    lostWrites =
-        Wait.describeLoss(version, peer.toString(), host.assignment(), Position.endOf(store));
-    return lostWrites;
-  }
-
-  /** Every write was noted by the primary's node, and by a replica's. */
-  private boolean knowsHowFarThePeerGot() {
-    return isAnyCopyServing()
-        || memory.reached().isKnown()
-        || !any(each -> !each.partnerReached.isKnown());
-  }
-
-  private boolean isAnyCopyServing() {
+  boolean isAnyCopyServing() {
     return isServing() || isVouchedFor || any(each -> each.partnersLog.isWhole());
-  }
-
-  /**
-   * Whether a write that the log lacks may have had the next number. Notes can be as old as a
-   * backup, so their silence proves nothing.
-   */
-  private boolean mayHaveLostVersions() {
-    // A replica's word moves a serving primary only once the owner has given writes up.
-    if (hasSkipped || (isWhole() && host.assignment().moves().present().goOnFrom() == null)) {
-      return false;
-    }
-    boolean isSigned = stamping.isOnOwnersWord() && !memory.hasGoneOn();
-    return isBeginningAfresh()
-        || ((isRestore() || isSigned) && !isAnyCopyServing())
-        || SkippedVersions.isKnownBeyond(this, reconciliations(_ -> true));
-  }
-
-  /** Whether one of the stores that have met came from a backup. */
-  boolean isRestore() {
-    return isRestored || any(each -> each.isPartnerRestored);
   }
 
   /** The replica is told why, so that either copy's status can say. */
@@ -566,8 +479,7 @@ final class Primary extends Replicator {
   private void open(Reconciliation current) {
     openEpoch(current);
     epoch = current.id;
-    isRestored = false;
-    hasSkipped = false;
+    losses.epochOpened();
     follow(current);
   }
 
@@ -666,7 +578,7 @@ final class Primary extends Replicator {
   }
 
   /** Of those in which the replica has described its log. */
-  private List<Reconciliation> reconciliations(Predicate<Reconciliation> isWanted) {
+  List<Reconciliation> reconciliations(Predicate<Reconciliation> isWanted) {
     List<Reconciliation> found = new ArrayList<>(partners.size());
     for (Partner partner : partners) {
       if (partner.met() instanceof Reconciliation met && isWanted.test(met)) {
@@ -676,7 +588,7 @@ final class Primary extends Replicator {
     return found;
   }
 
-  private boolean any(Predicate<Reconciliation> isWanted) {
+  boolean any(Predicate<Reconciliation> isWanted) {
     return !reconciliations(isWanted).isEmpty();
   }
 }

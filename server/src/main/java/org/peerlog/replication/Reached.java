@@ -65,7 +65,8 @@ public record Reached(
         next.equals(place)
             || next.equals(rival)
             || (isNoWrite && !place.equals(rival) && (place.isIn(store) || rival.isIn(store)));
-    Position passed = isNoWrite ? next : place.isIn(store) ? Position.START : place;
+    boolean givesWritesUp = isNoWrite && SkippedVersions.givesWritesUp(next.epoch());
+    Position passed = givesWritesUp ? next : place.isIn(store) ? Position.START : place;
     long spent = Math.max(spentVersion, passed.version());
     return leavesChoice && !isUnreadable()
         ? new Reached(place, rival, moves.placedAtMillis(), spent, forgotten)
@@ -78,7 +79,7 @@ public record Reached(
     return !isSignedFor(moves)
         && !place.isIn(store)
         && !rival.isIn(store)
-        && !SkippedVersions.isSkipped(place.version(), store);
+        && !SkippedVersions.isGivenUp(place.version(), store);
   }
 
   /** A place that any log must have, whichever history an operator chooses. */

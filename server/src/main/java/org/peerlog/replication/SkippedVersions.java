@@ -19,6 +19,9 @@ final class SkippedVersions {
   private static final long SKIPPED = 0b00;
   private static final long END_OF_SKIP = 0b10;
 
+  /** A skip without this bit follows a restore, after which no write was known to be missing. */
+  private static final long GIVES_WRITES_UP = 0b100;
+
   private SkippedVersions() {}
 
   static boolean isSkipped(long version, Store store) {
@@ -31,6 +34,15 @@ final class SkippedVersions {
     return (place.epoch() & KIND_BITS) == END_OF_SKIP;
   }
 
+  /** Whether any write that had this number may be done without. */
+  static boolean isGivenUp(long version, Store store) {
+    return isSkipped(version, store) && givesWritesUp(store.epochAt(version));
+  }
+
+  static boolean givesWritesUp(long epochOfSkip) {
+    return (epochOfSkip & GIVES_WRITES_UP) != 0;
+  }
+
   /** Whether a node knows of a higher number than the log has, or a skip was cut short. */
   static boolean isKnownBeyond(Primary primary, List<Reconciliation> met) {
     long last = primary.store.lastVersion();
@@ -38,22 +50,22 @@ final class SkippedVersions {
         || notes(primary, met).anyMatch(note -> note.lastNumber() > last);
   }
 
-  static void skip(Primary primary, List<Reconciliation> met) {
+  static void skip(
+      Primary primary, List<Reconciliation> met, boolean isRestore, boolean givesWritesUp) {
     long used = Math.max(primary.store.lastVersion(), primary.memory.reached().place().version());
-    long name = (primary.host.random() >>> 4 | 1) << 2;
+    long name = (primary.host.random() >>> 5 | 1) << 3 | (givesWritesUp ? GIVES_WRITES_UP : 0);
     var end = new Position(primary.host.unusedVersion(used + 1), name | END_OF_SKIP);
     primary.store.skipTo(
         end.version(),
         end.epoch(),
         primary.codes.codeOfPresentAt(end),
         name | SKIPPED,
-        lastConfirmed(primary, met));
+        lastConfirmed(primary, met, isRestore));
   }
 
   /** A later write may never have reached two disks, and then a lost one has had its number. */
-  private static long lastConfirmed(Primary primary, List<Reconciliation> met) {
+  private static long lastConfirmed(Primary primary, List<Reconciliation> met, boolean isRestore) {
     // A store that was filled from a restored one has adopted all that it was sent.
-    boolean isRestore = primary.isRestore();
     long confirmed =
         confirmedIn(primary.summary(), !isRestore || RestoredStore.isMarked(primary.store));
     for (Reconciliation each : met) {

@@ -196,6 +196,57 @@ class LostWritesTest {
     }
   }
 
+  @ParameterizedTest(name = "at the primary: {0}; the peer has been written since: {1}")
+  @CsvSource({"true, true", "false, true", "true, false", "false, false"})
+  void aRestoreDoesNotSilenceALateWitness(boolean atPrimary, boolean isWritten) {
+    SimulatedNode noter = atPrimary ? pair.primary : pair.replica;
+    pair.save("kept");
+    Image backup = pair.primary.disk().asBackup(pair.primary.status().stamp());
+    Reached oldNote = noter.reached;
+    pair.save("seen");
+    Reached witnessed = noter.reached;
+    pair.save("seen by another");
+    Reached witnessedByAnother = noter.reached;
+    pair.primary.reached = oldNote;
+    pair.replica.reached = oldNote;
+    pair.restartBoth(backup, Image.EMPTY);
+    pair.settle();
+    if (isWritten) {
+      pair.save("new");
+    }
+
+    handBack(oldNote, noter);
+    assertThat(pair.primary.status().paired()).isTrue();
+    handBack(witnessed, noter);
+    assertReportsLoss("had reached version 2");
+    pair.restartBoth(pair.primary.disk(), pair.replica.disk());
+    assertReportsLoss("had reached version 2");
+
+    pair.signToGoOn();
+    handBack(witnessed, noter);
+    handBack(witnessedByAnother, noter);
+    pair.save("last");
+    assertNoLoss();
+    assertThat(latest(pair.replica).contains("new")).isEqualTo(isWritten);
+  }
+
+  @Test
+  void aLateWitnessDoesNotStopAPeerThatHasBegunAfresh() {
+    pair.save("seen");
+    Reached witnessed = pair.primary.reached;
+    pair.primary.reached = Reached.NOTHING;
+    pair.replica.reached = Reached.NOTHING;
+    pair.beginAfresh("rules");
+    handBack(witnessed, pair.primary);
+    assertThat(pair.primary.status().paired()).isTrue();
+  }
+
+  private void handBack(Reached note, SimulatedNode noter) {
+    noter.returnedNotes.add(note);
+    noter.flush();
+    pair.settle();
+  }
+
   @Test
   void aServingPrimaryAnswersNothingWhileItsReplicaRemembersALostWrite() {
     pair.save("kept");
