@@ -8,7 +8,9 @@ from _week import Week, main, site
 def document(product: str, pin: dict[str, object], **more: object) -> str:
     pins = [{"name": "PIN", "bom-ref": "pin", **pin}]
     metadata = {"component": {"name": product}}
-    return json.dumps({"bomFormat": "CycloneDX", "specVersion": "1.6", "metadata": metadata, "components": pins, **more})
+    return json.dumps(
+        {"bomFormat": "CycloneDX", "specVersion": "1.6", "metadata": metadata, "components": pins, **more}
+    )
 
 
 def case(w: Week, trigger: bool) -> bool:

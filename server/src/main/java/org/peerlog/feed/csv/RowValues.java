@@ -57,7 +57,7 @@ final class RowValues {
     return !unitPlaces.isEmpty();
   }
 
-  /** The unit of the quantity that {@link #values} gives, or null if the file has no units. */
+  /** The unit of the quantity that {@link #all} gives, or null if the file has no units. */
   @Nullable String unit() {
     if (!hasUnits()) {
       return null;
