@@ -51,6 +51,9 @@ final class LiftedRevocationCheck implements GateCheck {
         Value[] pair = each.takeFirst().row();
         checkSpelling(write, pair[0], pair[1], notes);
       }
+      if (!mayChangeCertificates(write)) {
+        return;
+      }
       RowSorter pairsAfter = touched.besideRevoked(write.after, touched.isEveryPart());
       for (var parts = new KeyGroups(pairsAfter.sorted()); parts.hasNext(); ) {
         checkDaysOfIssue(write, parts.takeFirst().row()[0], notes);
@@ -59,6 +62,14 @@ final class LiftedRevocationCheck implements GateCheck {
       notes.needs(consent(write));
       throw e;
     }
+  }
+
+  private static boolean mayChangeCertificates(Proposal write) {
+    return write.changesRules()
+        || AuditInputs.of(write.after.rules()).all().stream()
+            .anyMatch(
+                input ->
+                    !input.relation().equals(REVOKED) && write.staged.changes(input.relation()));
   }
 
   private static String consent(Proposal write) {
