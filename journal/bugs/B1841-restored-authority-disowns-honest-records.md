@@ -1,11 +1,8 @@
 # B1841: a restored authority's folder calls a later peer's honest records forged
 
-- Status: open
+- Status: mended
 - Promises: P111
 - Tests: operations/restored_authority_disowns_honest_records.py
-- Kind: answer
-- Symptom: If a new peer was put on nodes that were members already, and the authority's folder is then restored from an earlier backup, `verify --offline` exits with 5 for that peer's records.
-- Workaround: Keep the `ca.pem` from before the restore, and verify with that.
 
 ## How it showed
 
@@ -16,4 +13,8 @@ An independent test of the fix of [B1554](B1554-restored-authority-lets-a-rival-
 ## Cause
 
 The nodes' certificates have a standby's mark with no owner, so only a `placed-key` line lets them sign. `AuthorityFolder.standbyKeys` writes that line only for a certificate that the folder has and that has the mark. The one that it issues again has none, since the peer is placed by then.
-The directory shows that the key holds the peer, so the line could be written from that.
+
+## Fix
+
+A folder that has been restored or copied writes that line for every key in each peer's placements, as far back as the directory has them. Those placements were in force, so no other key gains anything. It adds a line to `ca.pem` for each such key, once.
+Of a removed peer it takes only the last placement.

@@ -18,10 +18,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.peerlog.config.ConfigException;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.config.TextFiles;
 import org.peerlog.directory.Peer;
+import org.peerlog.directory.Roster;
 import org.peerlog.trust.Authority;
 import org.peerlog.trust.AuthorityChain;
 import org.peerlog.trust.Claims;
@@ -33,6 +35,7 @@ import org.peerlog.trust.Keys;
 import org.peerlog.trust.Pem;
 import org.peerlog.trust.Placement;
 import org.peerlog.trust.Register;
+import org.peerlog.trust.Removal;
 import org.peerlog.trust.SignedDirectory;
 import org.peerlog.trust.Standby;
 
@@ -431,10 +434,29 @@ public final class AuthorityFolder {
         }
       }
     }
+    if (!stale.isNoted(directory().serial())) {
+      lines.addAll(placedLines(last));
+    }
     for (Placement placed : next.placements().values()) {
       placed.keys().forEach(key -> lines.remove(Standby.unplacedLine(key, placed.peer())));
     }
     return lines.stream().map(line -> line + "\n").collect(joining());
+  }
+
+  /** A restored folder may lack the certificates of standbys that have since been placed. */
+  private static List<String> placedLines(Register register) {
+    List<String> lines = new ArrayList<>();
+    for (String peer : register.placements().keySet()) {
+      for (Roster roster : register.movesOf(peer).history()) {
+        roster.keys().forEach(key -> lines.add(Standby.placedLine(key, peer)));
+      }
+    }
+    Stream.concat(
+            register.placements().values().stream(),
+            register.removals().stream().map(Removal::last))
+        .forEach(
+            last -> last.keys().forEach(key -> lines.add(Standby.placedLine(key, last.peer()))));
+    return lines;
   }
 
   private interface Step {
