@@ -1,0 +1,34 @@
+"""B1844: a node that is rebuilt from a copy of its folder that 0.2.0 left loses disclosures, and shows no gap.
+
+The stopped node's folder is copied without `data/peers/`, as the runbook says. In the control this release left it.
+"""
+
+import shutil
+import signal
+
+from _operations import Site, main
+from releases import RELEASE_0_2_0, launcher_of
+from world import NEW
+
+
+def case(trigger: bool) -> str | None:
+    with Site(launcher=launcher_of(RELEASE_0_2_0) if trigger else NEW) as w:
+        w.up()
+        w.rules("n0")
+        w.write("n0", "a")
+        w.down()
+        saved = shutil.copytree(w.dir("n0"), w.top / "saved")
+        shutil.rmtree(saved / "data/peers")
+        w.up(NEW)
+        w.query("n0", token=w.peers["x"]["auditor_token"])
+        if "auditor" not in w.show("disclosures").stdout:
+            raise RuntimeError("the read was not logged")
+        w.stop("n0", signal.SIGKILL)
+        shutil.rmtree(w.dir("n0"))
+        shutil.copytree(saved, w.dir("n0"))
+        w.start("n0")
+        w.need("n0", "n1")
+        return None if "entries were lost" in w.show("disclosures").stdout else "the log has no read and no gap"
+
+
+main(case)
