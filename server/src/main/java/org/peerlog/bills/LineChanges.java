@@ -160,7 +160,9 @@ final class LineChanges {
   void recordSources() {
     if (provenance.isRecorded()) {
       given.bills().keySet().forEach(this::recordSourcesOf);
-      noLongerGiven.stream().filter(id -> !dropped.contains(id)).forEach(this::recordSourcesOf);
+      Stream.concat(noLongerGiven.stream(), given.namesakes().stream())
+          .filter(id -> !given.gives(id) && !dropped.contains(id))
+          .forEach(this::recordSourcesOf);
       dropped.forEach(this::recordSourcesOf);
     }
   }
@@ -179,7 +181,7 @@ final class LineChanges {
         .billAfter(id)
         .forEach(
             line -> {
-              Set<String> sources = new HashSet<>(given.giversOf(id));
+              Set<String> sources = given.giversOf(line).collect(toCollection(HashSet::new));
               if (hadBill && stored.has(line)) {
                 sources.addAll(keptSources(line));
               }

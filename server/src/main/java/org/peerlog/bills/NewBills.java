@@ -1,5 +1,7 @@
 package org.peerlog.bills;
 
+import static java.util.Objects.requireNonNull;
+
 import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -17,7 +19,7 @@ import org.peerlog.memory.Fuel;
  * The bills that an import's documents give, laid over the stored ones.
  *
  * <p>A peer keeps one bill for a number. So a non-member's is left out if the peer makes a part of
- * that number too, and so are those that only it leads to.
+ * that number too. Its document is still a source of the lines that the peer's bill has as well.
  */
 final class NewBills {
   /** A small hash set, and its entry in a map. */
@@ -41,7 +43,8 @@ final class NewBills {
   /** The bills of non-members' parts that are not among {@link #bills}. */
   private final Map<String, Set<Line>> leftOut = new HashMap<>();
 
-  private final Set<String> namesakes = new LinkedHashSet<>();
+  /** The numbers among those that the peer makes too, and the products that describe them. */
+  private final Map<String, Set<String>> namesakes = new LinkedHashMap<>();
 
   NewBills(
       Import request,
@@ -70,10 +73,12 @@ final class NewBills {
       Fuel.spend(1, 0);
       String id = line.part();
       if (!members.contains(line.supplier())
-          && !namesakes.contains(id)
+          && !namesakes.containsKey(id)
           && leftOut.get(id) instanceof Set<Line> bill) {
         if (isMadeHere(id)) {
-          namesakes.add(id);
+          Fuel.spend(1, SET_BYTES);
+          namesakes.put(id, new LinkedHashSet<>());
+          paid(bill.stream()).filter(this::isKept).forEach(lines::add);
         } else {
           leftOut.remove(id);
           bills.put(id, bill);
@@ -125,6 +130,9 @@ final class NewBills {
           && (part.maker().equals(owner) || !leftOut.containsKey(id))) {
         Fuel.spend(2, SET_BYTES);
         givers.computeIfAbsent(id, _ -> new LinkedHashSet<>()).add(product.id());
+      } else if (part.bill() != null && namesakes.containsKey(id) && !part.maker().equals(owner)) {
+        Fuel.spend(2, SET_BYTES);
+        requireNonNull(namesakes.get(id)).add(product.id());
       }
     }
   }
@@ -215,6 +223,20 @@ final class NewBills {
     return givers.getOrDefault(id, Set.of());
   }
 
+  /** The products whose documents give a line of {@link #billAfter}. */
+  Stream<String> giversOf(Line line) {
+    String id = line.assembly();
+    Set<String> ofNamesake =
+        leftOut.getOrDefault(id, Set.of()).contains(line)
+            ? namesakes.getOrDefault(id, Set.of())
+            : Set.of();
+    return Stream.concat(giversOf(id).stream(), ofNamesake.stream());
+  }
+
+  Set<String> namesakes() {
+    return namesakes.keySet();
+  }
+
   Set<String> products() {
     return products;
   }
@@ -240,11 +262,21 @@ final class NewBills {
 
   /** What is in non-members' parts and is not saved, since the peer makes those numbers too. */
   Stream<Line> lostLines() {
-    return paid(namesakes.stream().flatMap(id -> leftOut.getOrDefault(id, Set.of()).stream()))
-        .filter(
-            line ->
-                bills.get(line.assembly()) instanceof Set<Line> bill
-                    ? !bill.contains(line)
-                    : !stored.has(line));
+    return linesOfNamesakes().filter(line -> !isKept(line));
+  }
+
+  /** What is in non-members' parts, and in the peer's own with those numbers as well. */
+  Stream<Line> sharedLines() {
+    return linesOfNamesakes().filter(this::isKept);
+  }
+
+  private Stream<Line> linesOfNamesakes() {
+    return paid(namesakes().stream().flatMap(id -> leftOut.getOrDefault(id, Set.of()).stream()));
+  }
+
+  private boolean isKept(Line line) {
+    return bills.get(line.assembly()) instanceof Set<Line> bill
+        ? bill.contains(line)
+        : stored.has(line);
   }
 }

@@ -46,8 +46,7 @@ final class SharedNumbers {
    */
   void check() {
     Map<String, Set<String>> makers = new LinkedHashMap<>();
-    given
-        .lines()
+    Stream.concat(given.lines(), given.sharedLines())
         .filter(line -> given.isOutside(line.supplier()) && !given.own().contains(line.part()))
         .forEach(
             line -> {

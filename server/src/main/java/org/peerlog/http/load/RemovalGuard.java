@@ -33,6 +33,11 @@ final class RemovalGuard {
     }
   }
 
+  /** How many rows that are still in use a relation of any size may lose in one write. */
+  static long usualLoss(long stored) {
+    return Math.max(FEWEST_GUARDED_ROWS - 1, stored) / 10;
+  }
+
   static boolean refuses(LoadRequest request, Comparison staged, String relation) {
     Comparison.Counts counts = staged.counts(relation);
     long stored = counts.stored().orElse(0);

@@ -27,7 +27,6 @@ import org.peerlog.value.Value;
  * on.
  */
 final class ShortBillCheck implements GateCheck {
-  private static final int FEWEST_LINES = 10;
   private static final int ASSEMBLY_AND_PART = 2;
 
   @Override
@@ -82,7 +81,43 @@ final class ShortBillCheck implements GateCheck {
         other = bills.has(removed.sortKey(1)) ? removed.row()[0] : other;
       }
     }
+    if (mayReplaceALongerBill(write, last)) {
+      return number;
+    }
     return other == null || isGrouped(write, end) ? null : write.quote(other);
+  }
+
+  /**
+   * Whether a new bill may be one that goes whole, under another number: it is shorter, and has one
+   * of its parts, or nothing but its unfinished line.
+   */
+  private static boolean mayReplaceALongerBill(Proposal write, Value assembly) {
+    if (write.before.has(BOM, assembly)) {
+      return false;
+    }
+    Set<Value> parts = new HashSet<>();
+    var memory = new RowMemory();
+    long[] lines = {0};
+    write.after.forEach(
+        BOM,
+        0,
+        assembly,
+        line -> {
+          parts.add(line.row()[1]);
+          memory.hold(++lines[0] * RowMemory.bytesOf(line.row()));
+        });
+    var bills = new KeyGroups(write.after.all(BOM));
+    var removed = new KeyGroups(write.staged.removed(BOM));
+    for (RowCursor each = write.staged.removed(BOM); each.next(); ) {
+      byte[] key = each.sortKey(1);
+      if ((lines[0] == 1 || parts.contains(each.row()[1]))
+          && !bills.has(key)
+          && removed.has(key)
+          && removed.skip() > lines[0]) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -213,7 +248,7 @@ final class ShortBillCheck implements GateCheck {
   private static boolean refuseLargeLoss(Proposal write, LoadNotes notes) {
     Comparison.Counts counts = write.staged.counts(BOM);
     long stored = counts.stored().orElse(0);
-    long allowed = Math.max(FEWEST_LINES - 1, stored / 10);
+    long allowed = RemovalGuard.usualLoss(stored);
     long lost =
         counts.dropped() <= allowed ? 0 : Math.max(netLoss(write), lossOfShortenedBills(write));
     if (lost > allowed) {

@@ -24,6 +24,7 @@ final class SlipGate {
   private static final List<GateCheck> OF_AUDITS =
       List.of(
           new ShortBillCheck(),
+          new ShortProductListCheck(),
           new LiftedRevocationCheck(),
           new UnitCheck(),
           new AssemblyCheck(),

@@ -70,6 +70,27 @@ class ReimportTest extends ImportFixture {
     assertThat(rows("bom")).containsOnly("A PIPE acme 1", "GEAR SHIM acme 1");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDocumentIsASourceOfWhatABoughtPartSharesWithAListedOne(boolean filesHaveMore)
+      throws IOException {
+    add("outside Alder", "part A", "part KIT", "part WING");
+    add("bom A KIT Alder 1", "bom KIT SEAL Alder 1");
+    if (filesHaveMore) {
+      add("bom KIT PIN Alder 1");
+    }
+    Json seal = part("SEAL", part("RING").from("Birch")).from("Alder");
+    imports(product("A", part("KIT", seal).from("Alder")));
+    List<String> sources = importedLines();
+    assertThat(sources).contains("KIT SEAL Alder 1 A", "SEAL RING Birch 1 A");
+    assertThat(sources).doesNotContain("KIT PIN Alder 1 A");
+
+    imports(product("A", part("KIT", seal).from("Alder")));
+    assertThat(importedLines()).containsExactlyInAnyOrderElementsOf(sources);
+    acme.load(bom(Section.replace("bom"), "WING RIVET rivet-co"));
+    assertThat(rows("bom")).contains("KIT SEAL Alder 1", "SEAL RING Birch 1");
+  }
+
   @Test
   void linesWithNoRecordedDocumentAreTakenOverByOneForcedImport() throws IOException {
     add("part A", "part GEAR", "bom A GEAR acme 1", "bom A CAM acme 1");

@@ -7,6 +7,7 @@ import static org.peerlog.cli.feed.Workshop.PARTS;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -61,6 +62,35 @@ class SyncCommandTest {
   void aNewLineDoesNotMakeUpForOneThatWasCutOff() throws IOException {
     String cut = BOM + "HINGE,00417,acme,4\nDOOR,PIN,rivet-co,1\nDOOR,HINGE,acme,2";
     assertThat(acme.file("bom.csv", cut).refusal("sync")).contains("inside the bill of DOOR");
+  }
+
+  @Test
+  void aBillThatBreaksOffLosesLinesUnderANewNumberToo() throws IOException {
+    acme.file("part.csv", "id\nKIT\nKIT-B\n").run("load").expect(0);
+    acme.file("bom.csv", DOOR + twelveLines("KIT,BOLT")).run("sync").expect(0);
+    for (String cut :
+        List.of("KIT-B,BOLT0,rivet-co,1\nKIT-B,BOLT1,rivet-co,1", "KIT-B,NUT,rivet-co,1")) {
+      assertThat(acme.file("bom.csv", DOOR + cut).refusal("sync")).contains("bill of KIT-B");
+    }
+    String other = "KIT-B,NUT0,rivet-co,1\nKIT-B,NUT1,rivet-co,1";
+    acme.file("bom.csv", DOOR + other).run("sync", "--dry-run").expect(0);
+    acme.file("bom.csv", DOOR + twelveLines("KIT-B,BOLT").strip()).run("sync").expect(0);
+  }
+
+  @Test
+  void aShortListOfProductsIsTakenOnlyIfTheOtherFilesAgree() throws IOException {
+    acme.file("part.csv", "id\nDOOR\nHINGE\n00417\n" + kits("K", 20));
+    acme.file("product.csv", "id\n" + kits("K", 20)).run("sync").expect(0);
+    assertThat(acme.file("product.csv", "id\n" + kits("K", 10)).refusal("sync"))
+        .contains("10 of the 20 products");
+    acme.file("product.csv", "id\n" + kits("K", 11)).run("sync", "--dry-run").expect(0);
+    acme.file("product.csv", "id\nK0\n").run("sync", "--dry-run", "--allow-removals").expect(0);
+    acme.file("part.csv", "id\nDOOR\nHINGE\n00417\nK0\n");
+    acme.file("product.csv", "id\nK0\n").run("sync").expect(0);
+  }
+
+  private static String kits(String start, int count) {
+    return IntStream.range(0, count).mapToObj(n -> start + n + "\n").collect(Collectors.joining());
   }
 
   @Test
