@@ -1,11 +1,8 @@
 # B1824: a list of under 100 products may be cut to any length
 
-- Status: open
+- Status: mended
 - Promises: P210, P144, P112
-- Tests: audits/cut_list_of_products.py
-- Kind: false-pass
-- Symptom: If `product.csv` has under 100 rows and is cut short, the portfolio passes without the lost products, and the monitor calls their findings resolved.
-- Workaround: Let your export give the file its name only when it is complete.
+- Tests: audits/cut_list_of_products.py, SyncCommandTest
 
 ## How it showed
 
@@ -14,3 +11,8 @@ An independent test of the feeds found it at fae2f5a7. The file has 5 of its 90 
 ## Cause
 
 The mend of B610 guards only `bom` below 100 rows. A lost row of `product` hides findings too.
+
+## Fix
+
+`ShortProductListCheck` refuses a write that takes ten products or more, and over a tenth, out of the list while `part` or `bom` keeps them. New products make up for as many.
+It costs `--allow-removals` on a night that retires so many, unless they leave the other files too. A smaller cut is [B610](B610-export-cut-short.md).

@@ -1,11 +1,8 @@
 # B1825: a new number for an assembly hides a large cut in its bill
 
-- Status: open
+- Status: mended
 - Promises: P210, P158
-- Tests: audits/renumbered_assembly_hides_a_cut.py
-- Kind: false-pass
-- Symptom: A file of bills may break off anywhere, even inside a line, in the bill of an assembly that has a new number that night. A failing product can then pass.
-- Workaround: Let your export give the file its name only when it is complete.
+- Tests: audits/renumbered_assembly_hides_a_cut.py, SyncCommandTest
 
 ## How it showed
 
@@ -14,3 +11,8 @@ An independent test of the mends to the feeds found it at fae2f5a7. KIT becomes 
 ## Cause
 
 `ShortBillCheck` counts only the lines of assemblies that stay in use. The old number has gone, and the new one loses nothing.
+
+## Fix
+
+A file that ends with no line break inside a new bill is refused, if a longer bill goes whole that night and may be its forerunner: it has one of the new bill's parts, or the new bill has only its unfinished line.
+A whole file of that shape needs its last line ended. A cut at the end of a line is [B610](B610-export-cut-short.md).

@@ -1,11 +1,8 @@
 # B1829: `sync` erases what a document put inside a bought assembly
 
-- Status: open
+- Status: mended
 - Promises: P177, P175, P173
-- Tests: audits/sync_erases_a_bought_assemblys_imported_bill.py
-- Kind: false-pass
-- Symptom: When a product moves from your files to a document, the next `sync` removes the bill of a non-member's assembly in it, if `part` lists that assembly. A failing product can then pass.
-- Workaround: Import the document again after that `sync`.
+- Tests: audits/sync_erases_a_bought_assemblys_imported_bill.py, ReimportTest
 
 ## How it showed
 
@@ -15,3 +12,7 @@ An independent test of the feeds found it at fae2f5a7, in random series of impor
 ## Cause
 
 `NewBills.isMadeHere` takes a listed part with a bill from the files for the member's own, so the document's bill of KIT is left out. `lostLines` finds nothing to object to, since the same lines are stored, and nothing records that the document gave them.
+
+## Fix
+
+A document is recorded as a source of each line that its bought assembly shares with the stored bill of that number. So the files can no longer remove it unasked.

@@ -1,11 +1,8 @@
 # B1830: an import drops a new line deep inside a bought assembly
 
-- Status: open
+- Status: mended
 - Promises: P173, P178
-- Tests: audits/import_drops_a_line_below_a_listed_bought_part.py
-- Kind: false-pass
-- Symptom: An import leaves out, with no note, what is two or more levels inside a non-member's assembly, if `part` lists that assembly and your files gave its bill. A failing product can then pass.
-- Workaround: Take bought assemblies out of `part`.
+- Tests: audits/import_drops_a_line_below_a_listed_bought_part.py, ReimportTest
 
 ## How it showed
 
@@ -15,3 +12,7 @@ The import exits with 0 and saves "1 link", and DOOR passes. If `part` does not 
 ## Cause
 
 As in B1829, `NewBills.isMadeHere` takes KIT for the member's own. Its bill is left out, and so are those that only it leads to. `lostLines` compares only KIT's own lines with the stored ones.
+
+## Fix
+
+The import follows the lines that the two bills share, and saves what is below them. If that changes a product which the documents do not describe, it needs `--force`, as any such change does.

@@ -4,7 +4,7 @@
 - Promises: P210, P158
 - Tests: caveats/export_cut_short.py
 - Kind: false-pass
-- Symptom: An export that was cut short by under ten lines, or under a tenth, makes a failing product pass, if the cut is at the end of a line, or takes only lines that stood apart from the rest of their bills, or only the old source of a part that has gained a new one.
+- Symptom: An export that was cut short by under ten lines, or under a tenth, makes a failing product pass, if the cut is at the end of a line, or takes only lines that stood apart from the rest of their bills, or only the old source of a part that has gained a new one. Such a cut may be longer in a bill that has a new number that night. One in `product.csv` takes products out of the portfolio, wherever it falls.
 
 ## How it showed
 
@@ -19,7 +19,7 @@ RemovalGuard.java:13 starts at 100 rows and a tenth. I6 allows that, so the fix 
 ## Mended so far
 
 `ShortBillCheck` refuses a sync or `PUT` that takes ten lines or more, and over a tenth, out of bills that stay in use (`SlipGateTest`). It also refuses a file that ends with no line break inside a bill that would lose lines, however few (`SyncCommandTest`, `SourcesTest`).
-In an indented bill, that is every assembly above the last line. The bills that a cut takes whole are findings anyway.
+In an indented bill, that is every assembly above the last line. The bills that a cut takes whole are findings anyway, but for [a bought assembly's](B1831-cut-takes-a-bought-assemblys-bill.md).
 
 If what is left of a flat file is not grouped by assembly, any bill could have gone on, so none may lose a line.
 

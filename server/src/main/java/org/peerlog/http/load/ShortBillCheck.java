@@ -1,6 +1,7 @@
 package org.peerlog.http.load;
 
 import static org.peerlog.http.load.StandardTables.BOM;
+import static org.peerlog.http.load.StandardTables.OUTSIDE;
 
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -84,7 +85,24 @@ final class ShortBillCheck implements GateCheck {
     if (mayReplaceALongerBill(write, last)) {
       return number;
     }
+    if (emptiedPurchase(write) instanceof Value bought) {
+      return write.quote(bought);
+    }
     return other == null || isGrouped(write, end) ? null : write.quote(other);
+  }
+
+  /** A non-member's assembly that loses its whole bill is no finding, as one of the peer's is. */
+  private static @Nullable Value emptiedPurchase(Proposal write) {
+    var bills = new KeyGroups(write.after.all(BOM));
+    for (var removed = new KeyGroups(write.staged.removed(BOM)); removed.hasNext(); ) {
+      boolean keepsABill = bills.has(removed.key());
+      Value assembly = removed.takeFirst().row()[0];
+      if (!keepsABill
+          && write.after.has(BOM, 1, assembly, use -> write.after.has(OUTSIDE, use[2]))) {
+        return assembly;
+      }
+    }
+    return null;
   }
 
   /**

@@ -80,12 +80,14 @@ class ReimportTest extends ImportFixture {
       add("bom KIT PIN Alder 1");
     }
     Json seal = part("SEAL", part("RING").from("Birch")).from("Alder");
-    imports(product("A", part("KIT", seal).from("Alder")));
+    Json document = product("A", part("KIT", seal).from("Alder"));
+    assertThat(refuses(AS_OWNER, document)).contains("do not describe: KIT");
+    imports(document, "--force");
     List<String> sources = importedLines();
     assertThat(sources).contains("KIT SEAL Alder 1 A", "SEAL RING Birch 1 A");
     assertThat(sources).doesNotContain("KIT PIN Alder 1 A");
 
-    imports(product("A", part("KIT", seal).from("Alder")));
+    imports(document);
     assertThat(importedLines()).containsExactlyInAnyOrderElementsOf(sources);
     acme.load(bom(Section.replace("bom"), "WING RIVET rivet-co"));
     assertThat(rows("bom")).contains("KIT SEAL Alder 1", "SEAL RING Birch 1");

@@ -78,6 +78,15 @@ class SyncCommandTest {
   }
 
   @Test
+  void aFileThatBreaksOffTakesNoWholeBillOutOfABoughtAssembly() throws IOException {
+    String door = DOOR + "HINGE,KIT,Alder,1";
+    acme.file("outside.csv", "supplier\nAlder\n");
+    acme.file("bom.csv", door + "\nKIT,SEAL,rivet-co,1\n").run("sync").expect(0);
+    assertThat(acme.file("bom.csv", door).refusal("sync")).contains("bill of KIT");
+    acme.file("bom.csv", door + "\n").run("sync").expect(0);
+  }
+
+  @Test
   void aShortListOfProductsIsTakenOnlyIfTheOtherFilesAgree() throws IOException {
     acme.file("part.csv", "id\nDOOR\nHINGE\n00417\n" + kits("K", 20));
     acme.file("product.csv", "id\n" + kits("K", 20)).run("sync").expect(0);
