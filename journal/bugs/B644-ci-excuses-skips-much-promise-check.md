@@ -2,7 +2,7 @@
 
 - Status: open
 - Promises: P34, P35, P48, P49, P52
-- Tests: none
+- Tests: operations/ci_leaves_out_scenarios.py
 - Kind: tests
 - Symptom: CI runs neither `storm` nor the hostile scenarios of the promise check, and no new seeds.
 
@@ -27,3 +27,7 @@ A scenario that is an open bug's case fails the build for any violation about da
 `selftest.py` spoils a history of `upgrade` in the first two ways.
 
 CI still has no time for `storm`, the hostile scenarios or new seeds, and below six cores it names the promise check as not run.
+
+## Test
+
+The case reads CI's plan, and fails while `storm`, `hostile`, `spy` or `saboteur` is not in it. It says nothing about seeds: a gate with new seeds would fail a change for a bug that it did not make.
