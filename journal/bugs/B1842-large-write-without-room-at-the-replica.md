@@ -1,11 +1,8 @@
 # B1842: a write that the replica has no room for stops smaller ones, and after restarts all queries
 
-- Status: open
+- Status: mended
 - Promises: P38, P45, P118
 - Tests: storage/large_write_without_room_at_the_replica.py
-- Kind: operations
-- Symptom: After a write that is too large for a nearly full replica's disk, even small writes that would fit get 503. If both nodes then restart, the peer answers nothing.
-- Workaround: Free the room that the status names. The write that got 503 then takes effect.
 
 ## How it showed
 
@@ -16,5 +13,14 @@ Shown in 2 of 2 runs, and once with an upload of 2,000 rows and 34 MiB free. An 
 
 ## Cause
 
-As in B1501, the entry is in the primary's log before the replica weighs it, and each meeting must first send it again. Only rules are tried first (`RocksStore.needsTrial`).
+As in B1501, the entry is in the primary's log before the replica weighs it, and each meeting must first send it again. Only rules were tried first.
 [The reserve](../disk-reserve.md) admits that writes wait, but not that copies which restart can't meet. operations.md says that the copy goes on answering.
+
+## Fix
+
+An entry of over 256 KiB is tried first too, by a part of a few bytes that names the room which it needs. If the replica lacks that, nothing is logged, the write gets 503 with the reason, and later writes go on.
+
+## Cost
+
+Such a write waits for those before it, and then one more round trip. The part is new in wire version 18, and is never saved. So a peer with a replica of 0.2.0 is as before.
+So is one whose two replicas are in step and both lack the room, since a write must not wait for the slower; and one whose replica is within a small write of its reserve.

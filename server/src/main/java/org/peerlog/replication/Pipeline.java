@@ -2,11 +2,9 @@ package org.peerlog.replication;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +49,7 @@ final class Pipeline {
   private final ReplicationLimits limits;
   private final Executor outbox;
   private final EntryCodes codes;
-  private final BooleanSupplier canReplicasTry;
+  private final Predicate<Write> isToBeTried;
   private final Queue<Queued> queued = new ArrayDeque<>();
   private final Queue<Decided> decided = new ArrayDeque<>();
   private long unconfirmedBytes;
@@ -64,8 +62,8 @@ final class Pipeline {
       ReplicationLimits limits,
       Executor outbox,
       EntryCodes codes,
-      BooleanSupplier canReplicasTry) {
-    this.canReplicasTry = canReplicasTry;
+      Predicate<Write> isToBeTried) {
+    this.isToBeTried = isToBeTried;
     this.codes = codes;
     this.store = store;
     this.limits = limits;
@@ -95,7 +93,8 @@ final class Pipeline {
 
   boolean canCommit(Predicate<LargeWrite> hasRoomOnLinks) {
     if (large != null) {
-      return large.canGoOn() && hasRoomOnLinks.test(large);
+      boolean awaitsEarlierWrites = large.hasMoreParts() && decided.size() > 1;
+      return !awaitsEarlierWrites && large.canGoOn() && hasRoomOnLinks.test(large);
     }
     return isNextReady() && unconfirmedBytes < limits.unconfirmedBytes();
   }
@@ -148,15 +147,8 @@ final class Pipeline {
       }
       try {
         Entry entry = store.prepare(next.write, epoch);
-        if (next.write instanceof Write.Difference difference && hasParts(difference)) {
-          large = new LargeWrite(entry, difference.parts(), limits);
-        } else if (next.write instanceof Write.Rules
-            && canReplicasTry.getAsBoolean()
-            && store.needsTrial(entry)) {
-          large = new LargeWrite(entry, List.of(entry.payload()).iterator(), limits);
-        } else if (entry.payload().length > LARGE_ENTRY_BYTES) {
-          large = new LargeWrite(entry, Collections.emptyIterator(), limits);
-        } else {
+        large = asLarge(next.write, entry);
+        if (large == null) {
           group.add(entry);
         }
         version = entry.version();
@@ -166,9 +158,23 @@ final class Pipeline {
       } catch (InvalidException | ConflictException | StaleException | NoRoomException refusal) {
         decided.add(new Decided(version, 0, false, next.receipt, refusal));
       }
-      queued.remove();
+      if (queued.remove().write instanceof Write.Rules) {
+        break; // The store can weigh facts only by rules that it has.
+      }
     }
     return group;
+  }
+
+  private @Nullable LargeWrite asLarge(Write write, Entry entry) {
+    if (write instanceof Write.Difference difference && hasParts(difference)) {
+      return new LargeWrite(entry, difference.parts(), limits);
+    }
+    boolean isLong = entry.payload().length > LARGE_ENTRY_BYTES;
+    List<byte[]> trial =
+        (isLong || write instanceof Write.Rules) && isToBeTried.test(write)
+            ? store.trialOf(entry)
+            : List.of();
+    return isLong || !trial.isEmpty() ? new LargeWrite(entry, trial.iterator(), limits) : null;
   }
 
   /** Everything up to this version is on both disks. */

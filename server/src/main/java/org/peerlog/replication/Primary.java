@@ -65,7 +65,7 @@ final class Primary extends Replicator {
 
   Primary(Text peer, Store store, ReplicatorHost host, ReplicationLimits limits) {
     super(peer, CopyRole.PRIMARY, store, host, limits);
-    pipeline = new Pipeline(store, limits, this::later, codes, this::canReplicasTryEntries);
+    pipeline = new Pipeline(store, limits, this::later, codes, this::isToBeTried);
     losses = new Losses(this);
     windows = new WriteWindows(host);
     forgetting = new Forgetting(store, memory, host, this::broadcast, this::later);
@@ -254,10 +254,13 @@ final class Primary extends Replicator {
     }
   }
 
-  private boolean canReplicasTryEntries() {
-    return following.stream()
-        .allMatch(
-            each -> host.wireVersion(each.partner.node) >= ReplicationMessage.FIRST_WITH_TRIALS);
+  /** Facts must not wait for the slower of two replicas, of which one with room will do. */
+  private boolean isToBeTried(Write write) {
+    return (write instanceof Write.Rules || following.size() == 1)
+        && following.stream()
+            .allMatch(
+                each ->
+                    host.wireVersion(each.partner.node) >= ReplicationMessage.FIRST_WITH_TRIALS);
   }
 
   private void countTakenParts() {

@@ -285,8 +285,8 @@ final class SimulatedStore implements Store {
   }
 
   @Override
-  public boolean needsTrial(Entry entry) {
-    return false;
+  public List<byte[]> trialOf(Entry entry) {
+    return List.of();
   }
 
   @Override

@@ -19,11 +19,15 @@ public sealed interface Change {
   int FACTS = 2;
   int RULES = 3;
   int PARTS = 4;
+  int TRIAL = 5;
 
   record Rules(Program program) implements Change {}
 
   /** The facts that went before it as {@link org.peerlog.store.Part parts} now count. */
   record Parts() implements Change {}
+
+  /** Only a part may be this. It changes nothing, and fails unless the disk has so much room. */
+  record Trial(int diskBytes) implements Change {}
 
   /** Removals come before additions. */
   record Facts(List<FactRows> parts) implements Change {
@@ -57,6 +61,7 @@ public sealed interface Change {
       case Rules(var program) ->
           new ByteWriter(64).putByte(RULES).putString(program.source()).toArray();
       case Parts _ -> new byte[] {PARTS};
+      case Trial(int diskBytes) -> new ByteWriter(8).putByte(TRIAL).putVarint(diskBytes).toArray();
       case Facts(var parts) -> {
         int bytes = 0;
         for (FactRows part : parts) {
@@ -80,6 +85,7 @@ public sealed interface Change {
         switch (in.getByte()) {
           case RULES -> decodeRules(in);
           case PARTS -> new Parts();
+          case TRIAL -> new Trial(in.getInt());
           case FACTS -> decodeFacts(payload, in, program);
           default -> throw new MalformedException("a log entry is of no known kind");
         };

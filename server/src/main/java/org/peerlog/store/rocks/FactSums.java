@@ -72,7 +72,7 @@ record FactSums(Database database, Schema schema, long version, FactHasher hashe
         case Change.Rules(Program next) -> {
           return changes.isEmpty() ? new long[] {changeBy(next)} : changes.toLongArray();
         }
-        case Change.Parts _ -> changes.add(0);
+        case Change.Parts _, Change.Trial _ -> changes.add(0);
         case Change.Facts(List<FactRows> parts) ->
             changes.add(parts.stream().mapToLong(rows -> changeBy(rows, holdsByHash)).sum());
       }

@@ -300,6 +300,7 @@ final class StoreState {
           diskBytes += weights[i] / MEMORY_FOR_A_STORED_BYTE;
         }
         case Change.Parts _ -> throw new MalformedException("an entry came without its parts");
+        case Change.Trial _ -> throw new MalformedException("a trial came as an entry");
       }
       if (weights[i] > budget.heaviestEntryBytes()) {
         throw new MalformedException(
@@ -360,9 +361,26 @@ final class StoreState {
     writer.flush();
   }
 
+  List<byte[]> trialOf(Entry entry) {
+    Program program = catalog.newest().program();
+    return switch (Change.decode(entry.payload(), program)) {
+      case Change.Rules(Program next) when catalog.bytesToBuild(next) > 0 ->
+          List.of(entry.payload());
+      case Change.Facts facts -> {
+        long diskBytes = facts.bytesToSave(program) / MEMORY_FOR_A_STORED_BYTE;
+        yield List.of(new Change.Trial(Math.toIntExact(diskBytes)).encode());
+      }
+      default -> List.of();
+    };
+  }
+
   void appendPart(Part part) {
     Schema schema = catalog.newest();
     Change change = Change.decode(part.payload(), schema.program());
+    if (change instanceof Change.Trial(int diskBytes)) {
+      database.requireRoom(DiskReserve.WRITE, diskBytes);
+      return;
+    }
     if (change instanceof Change.Rules(Program tried)) {
       database.requireRoom(DiskReserve.WRITE, catalog.bytesToBuild(tried));
       return;
