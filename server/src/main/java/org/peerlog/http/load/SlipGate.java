@@ -24,11 +24,13 @@ final class SlipGate {
   private static final List<GateCheck> OF_AUDITS =
       List.of(
           new ShortBillCheck(),
+          new ShortProductListCheck(),
           new LiftedRevocationCheck(),
           new UnitCheck(),
           new AssemblyCheck(),
           new BoughtPartCheck(),
           new RevocationCheck(),
+          new LeftBehindRevocationCheck(),
           new SupplierCheck(),
           new UnknownSupplierCheck(),
           new WaiverCheck());
