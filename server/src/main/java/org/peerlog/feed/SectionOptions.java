@@ -25,9 +25,10 @@ public final class SectionOptions {
   public static final String INDENTED = "indented";
 
   /**
-   * The buyer's numbers in the file's assemblies, revocations and lines that are not members', each
-   * followed by one under which that part may be bought, with tabs between them all. Its section
-   * has no rows. Bills that are read with a table of parts have one even if it is empty.
+   * The buyer's numbers in the file's lists of parts, assemblies, revocations and lines that are
+   * not members', each followed by one under which that part may be bought, with tabs between them
+   * all. Its section has no rows. Bills and lists that are read with a table of parts have one even
+   * if it is empty.
    */
   public static final String RENUMBERED = "renumbered";
 

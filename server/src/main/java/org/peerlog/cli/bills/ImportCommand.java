@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -11,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import org.peerlog.bills.Import.Part;
 import org.peerlog.bills.Import.Product;
 import org.peerlog.bills.Line;
@@ -78,8 +78,15 @@ public final class ImportCommand implements Callable<Integer> {
       names = "--quantity",
       paramLabel = "PROPERTY",
       order = 2,
-      description = "The CycloneDX property that has a line's quantity.")
-  @Nullable String quantityProperty;
+      description = "A CycloneDX property that has a line's quantity.")
+  List<String> quantityProperties = new ArrayList<>();
+
+  @Option(
+      names = "--not-quantity",
+      paramLabel = "PROPERTY",
+      order = 2,
+      description = "One that has another quantity, such as a stock.")
+  List<String> otherQuantities = new ArrayList<>();
 
   @Option(
       names = "--parts",
@@ -133,7 +140,7 @@ public final class ImportCommand implements Callable<Integer> {
         new BillOfMaterials(
             new Naming(peer.peer(), members, isStandard, peersBySupplier, withVersions, withGroups),
             skipped);
-    var quantities = new QuantityProperties(quantityProperty);
+    var quantities = new QuantityProperties(quantityProperties, otherQuantities);
     for (Path file : files) {
       boolean isInput = file.toString().equals("-");
       bill.add(

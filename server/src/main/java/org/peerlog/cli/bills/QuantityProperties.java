@@ -11,9 +11,10 @@ import org.peerlog.cli.output.Failure;
  * Finds a component's quantity among its CycloneDX properties. One under an unknown prefix may be
  * the line's or a warehouse's, so the user must say which.
  *
- * @param chosen the property that the user has named, if any
+ * @param chosen the properties that the user calls a line's quantity
+ * @param ignored those that the user says are not
  */
-record QuantityProperties(@Nullable String chosen) {
+record QuantityProperties(List<String> chosen, List<String> ignored) {
   /** It is in CycloneDX's own list of properties for hardware. */
   private static final String STANDARD = "cdx:device:quantity";
 
@@ -24,7 +25,12 @@ record QuantityProperties(@Nullable String chosen) {
       Pattern.compile("(?i)(.*[-:_. ])?(quantity|qty)").asMatchPredicate();
 
   boolean mayBeOne(String property) {
-    return OF_ANYTHING.test(property) || property.equalsIgnoreCase(chosen);
+    return isChosen(property)
+        || (OF_ANYTHING.test(property) && ignored.stream().noneMatch(property::equalsIgnoreCase));
+  }
+
+  private boolean isChosen(String property) {
+    return chosen.stream().anyMatch(property::equalsIgnoreCase);
   }
 
   /**
@@ -35,8 +41,7 @@ record QuantityProperties(@Nullable String chosen) {
    */
   @Nullable String of(String component, List<Map.Entry<String, String>> properties) {
     for (Predicate<String> isRead :
-        List.<Predicate<String>>of(
-            STANDARD::equalsIgnoreCase, chosen == null ? OF_A_LINE : chosen::equalsIgnoreCase)) {
+        List.<Predicate<String>>of(STANDARD::equalsIgnoreCase, this::isChosen, OF_A_LINE)) {
       List<String> values =
           properties.stream()
               .filter(each -> isRead.test(each.getKey()))
@@ -48,11 +53,11 @@ record QuantityProperties(@Nullable String chosen) {
       }
     }
     for (Map.Entry<String, String> unread : properties) {
-      if (chosen == null && !unread.getValue().matches("|1(\\.0*)?")) {
+      if (!unread.getValue().matches("|1(\\.0*)?")) {
         throw Failure.badInput(
             ("%s has %s = %s, which may or may not be how many go into its assembly. If it is, give"
-                    + " --quantity '%2$s'; if not, give --quantity %s")
-                .formatted(component, unread.getKey(), unread.getValue(), STANDARD));
+                    + " --quantity '%2$s'; if not, give --not-quantity '%2$s'")
+                .formatted(component, unread.getKey(), unread.getValue()));
       }
     }
     return null;

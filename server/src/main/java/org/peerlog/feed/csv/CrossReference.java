@@ -61,6 +61,8 @@ final class CrossReference {
 
   private final Set<Value> unrenamed = new HashSet<>();
 
+  private boolean hasTableOfParts;
+
   /** The supplier is blank if the entry is for any. */
   private record Source(Value supplier, Value number) {}
 
@@ -93,6 +95,15 @@ final class CrossReference {
       aliases.merge(source.number, 1, Integer::sum);
     }
     sources.add(source);
+  }
+
+  /** Call it before a table's rows, of which there may be none. */
+  void begin(String table) {
+    hasTableOfParts |= table.equals(PARTS);
+  }
+
+  boolean hasTableOfParts() {
+    return hasTableOfParts;
   }
 
   boolean hasParts() {

@@ -102,6 +102,7 @@ public final class Feed {
               name, 0, "the mapping file names this table, which is missing");
         }
         paths.add(file.path());
+        tables.begin(table);
         List<Column> columns = requireNonNull(CrossReference.TABLES.get(table));
         read(
             new Sheet(file, table, columns, mapping.layout(table, file)),

@@ -38,6 +38,9 @@ final class SheetReader {
   private final int part;
   private final int supplier;
 
+  /** Whether audits reach parts by the numbers in its rows. */
+  private final boolean placesParts;
+
   /** The depths at which the last row was a part from another member. */
   private final BitSet boughtAt = new BitSet();
 
@@ -82,6 +85,8 @@ final class SheetReader {
     this.assembly = isKnown ? names.indexOf("assembly") : -1;
     this.part = isKnown ? firstOf(names, "part", "id") : -1;
     this.supplier = isKnown ? firstOf(names, "supplier", "maker", "holder") : -1;
+    this.placesParts =
+        (assembly >= 0 && supplier >= 0) || List.of("part", "product").contains(sheet.relation());
     this.sink = new UnitSections(output, sheet, options, divisors);
   }
 
@@ -104,7 +109,7 @@ final class SheetReader {
       bills.endFile();
     }
     sink.flush();
-    if (!renumbered.isEmpty() || (tables.hasParts() && sheet.relation().equals("bom"))) {
+    if (!renumbered.isEmpty() || (tables.hasTableOfParts() && placesParts)) {
       sink.sendRenumbered(renumbered);
     }
     if (reader.lacksLineEnd() && sheet.relation().equals("bom")) {
@@ -291,10 +296,9 @@ final class SheetReader {
       Value written = row[part];
       row[part] =
           supplier >= 0 ? tables.numberAt(row[supplier], written) : tables.ownNumber(written);
-      if (assembly >= 0
-          && supplier >= 0
+      if (placesParts
           && !written.equals(row[part])
-          && !tables.isAnotherMember(row[supplier])) {
+          && (supplier < 0 || !tables.isAnotherMember(row[supplier]))) {
         noteRenumbered(written, row[part]);
       }
       if (sheet.relation().equals("revoked")) {

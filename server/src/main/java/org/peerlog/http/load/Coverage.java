@@ -83,8 +83,11 @@ final class Coverage {
   }
 
   /** Those of {@link #granted} that some of a relation's rows give without its others. */
-  Set<Certificate> grantedWithOnly(String relation, Predicate<Value[]> rows) {
-    return heldIn(new SupposedFacts(withOnly(List.of()), relation, rows, List.of()));
+  Set<Certificate> grantedWithOnly(String relation, Predicate<Value[]> rows, boolean hasSites) {
+    var facts =
+        new SupposedFacts(
+            withOnly(List.of()), StandardTables.SITE_CERTIFICATE, _ -> hasSites, List.of());
+    return heldIn(new SupposedFacts(facts, relation, rows, List.of()));
   }
 
   /** Those of {@link #granted} that this one would end by itself. */

@@ -1,9 +1,12 @@
 package org.peerlog.http.load;
 
 import static org.peerlog.http.load.StandardTables.BOM;
+import static org.peerlog.http.load.StandardTables.PART;
+import static org.peerlog.http.load.StandardTables.PRODUCT;
 import static org.peerlog.http.load.StandardTables.REVOKED;
 
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.client.Check;
 import org.peerlog.feed.SectionOptions;
@@ -12,11 +15,12 @@ import org.peerlog.store.load.RowSorter;
 import org.peerlog.value.Value;
 
 /**
- * Refuses bills whose table of parts may move a revoked part to another number, unless the upload
+ * Refuses files whose table of parts may move a revoked part to another number, unless the upload
  * gives its revocation too. The stored one was numbered by an earlier table, of which nothing is
  * kept, so a part that is renumbered can't be told from one that is replaced.
  *
- * <p>A <i>place</i> of a number is an assembly that holds it, or its having a bill.
+ * <p>A <i>place</i> of a number is an assembly that holds it, its having a bill, or its row in a
+ * list.
  */
 final class LeftBehindRevocationCheck implements GateCheck {
   private static final int ASSEMBLY_AND_PART = 2;
@@ -28,20 +32,18 @@ final class LeftBehindRevocationCheck implements GateCheck {
 
   @Override
   public List<String> tables() {
-    return List.of(BOM, REVOKED);
+    return List.of(BOM, PART, PRODUCT, REVOKED);
   }
 
   @Override
   public void check(Proposal write, LoadNotes notes) {
-    if (!write.staged.changes(BOM)
-        || write.request.sections().stream()
+    if (write.request.sections().stream()
             .noneMatch(section -> section.options().containsKey(SectionOptions.RENUMBERED))
         || !write.after.all(REVOKED).next()) {
       return;
     }
-    RowSorter gaining = withPlacesIn(write, write.staged.added(BOM), write.before);
-    var losing =
-        new KeyGroups(withPlacesIn(write, write.staged.removed(BOM), write.after).sorted());
+    RowSorter gaining = withPlacesIn(write, write.staged::added, write.before);
+    var losing = new KeyGroups(withPlacesIn(write, write.staged::removed, write.after).sorted());
     Value anyGaining = firstUnrevoked(write, gaining.sorted());
     var given = new KeyGroups(write.staged.given(REVOKED));
     KeyGroups pairs = RenumberedParts.pairsOf(write);
@@ -60,18 +62,24 @@ final class LeftBehindRevocationCheck implements GateCheck {
         notes.problem(
             write.request.firstSectionOf(BOM),
             ("the revocation of %s ends nothing if the table of parts now gives that part another"
-                    + " number, such as \"%s\"; sync the revocations with the bills")
+                    + " number, such as \"%s\"; sync the revocations with the bills and parts")
                 .formatted(write.quote(part), write.quote(successor)));
       }
     }
   }
 
-  /** The numbers to which some lines give a place that they lack in another state. */
-  private static RowSorter withPlacesIn(Proposal write, RowCursor lines, PeerState other) {
+  /** The numbers to which some rows give a place that they lack in another state. */
+  private static RowSorter withPlacesIn(
+      Proposal write, Function<String, RowCursor> rowsOf, PeerState other) {
     RowSorter numbers = write.staged.newSorter();
     var bills = new KeyGroups(other.all(BOM));
     var uses = new KeyGroups(other.all(BOM), ASSEMBLY_AND_PART);
-    while (lines.next()) {
+    for (String list : List.of(PART, PRODUCT)) {
+      for (RowCursor rows = rowsOf.apply(list); rows.next(); ) {
+        numbers.add(new Value[] {rows.row()[0]}, null);
+      }
+    }
+    for (RowCursor lines = rowsOf.apply(BOM); lines.next(); ) {
       Value[] line = lines.row();
       if (!write.request.isAnotherMember(line[2]) && !uses.has(lines.sortKey(ASSEMBLY_AND_PART))) {
         numbers.add(new Value[] {line[1]}, null);

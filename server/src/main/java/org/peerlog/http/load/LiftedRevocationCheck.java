@@ -120,7 +120,7 @@ final class LiftedRevocationCheck implements GateCheck {
             && gone.from().compareTo(revocation.day()) <= 0
             && added.standard().equals(gone.standard())
             && added.until().equals(gone.until())
-            && (!now.granted().contains(gone) || isLeftOut(write, now, gone, added))) {
+            && (!now.granted().contains(gone) || isLeftOut(write, was, now, gone, added))) {
           return true;
         }
       }
@@ -130,17 +130,35 @@ final class LiftedRevocationCheck implements GateCheck {
 
   /**
    * A write that only adds keeps the stored rows that it lacks, so they are no sign of a reissue.
-   * Each of its relations is judged as if it were synced.
+   * The relation that gives the new certificate is judged as if it were synced. Nor is a site's
+   * certificate with the same days a sign, so the rules are asked without those too.
    */
   private static boolean isLeftOut(
-      Proposal write, Coverage now, Coverage.Certificate old, Coverage.Certificate added) {
-    return write.staged.relations().stream()
-        .filter(AuditInputs.of(write.after.rules())::includes)
-        .filter(write.staged::changes)
-        .map(
-            relation ->
-                now.grantedWithOnly(relation, row -> write.staged.given(relation).finds(row)))
-        .anyMatch(granted -> granted.contains(added) && !granted.contains(old));
+      Proposal write,
+      Coverage was,
+      Coverage now,
+      Coverage.Certificate old,
+      Coverage.Certificate added) {
+    List<String> relations =
+        write.staged.relations().stream()
+            .filter(AuditInputs.of(write.after.rules())::includes)
+            .filter(write.staged::changes)
+            .toList();
+    for (boolean hasSites : List.of(true, false)) {
+      if (!was.grantedWithOnly(CERTIFICATE, _ -> true, hasSites).contains(old)) {
+        continue;
+      }
+      for (String relation : relations) {
+        Set<Coverage.Certificate> ifSynced =
+            now.grantedWithOnly(relation, row -> write.staged.given(relation).finds(row), hasSites);
+        if (ifSynced.contains(added)
+            && !ifSynced.contains(old)
+            && !now.grantedWithOnly(relation, _ -> false, hasSites).contains(added)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** A part or a certificate that comes back in another spelling has not gone. */

@@ -99,12 +99,14 @@ class ImportedUnitsTest extends ImportFixture {
     Json rivets = part("RIVET").from("Rivet Co").property("stock:quantity", "5000");
     Json document = product("A", rivets.property("acme:sap:qty", "12"));
     assertThat(refuses(document))
-        .contains("--quantity 'stock:quantity'", "--quantity cdx:device:quantity");
-    imports(document, "--quantity", "cdx:device:quantity");
+        .contains("--quantity 'stock:quantity'", "--not-quantity 'stock:quantity'");
+    assertThat(refuses(document, "--not-quantity=stock:quantity", "--quantity=acme:sap:qtty"))
+        .contains("acme:sap:qty");
+    imports(document, "--not-quantity=stock:quantity", "--not-quantity=acme:sap:qty");
     assertThat(rows("bom")).containsOnly("A RIVET rivet-co 1");
     imports(document, "--quantity", "acme:sap:qty");
     assertThat(rows("bom")).containsOnly("A RIVET rivet-co 12");
-    imports(product("A", rivets.property("erp:quantity", "7")));
+    imports(product("A", rivets.property("erp:quantity", "7")), "--quantity=Menge");
     assertThat(rows("bom")).containsOnly("A RIVET rivet-co 7");
   }
 

@@ -16,7 +16,8 @@ final class ReadBills {
   }
 
   void read(String name, String text) {
-    bill.add(Documents.read(name, text.getBytes(UTF_8), new QuantityProperties(null)));
+    bill.add(
+        Documents.read(name, text.getBytes(UTF_8), new QuantityProperties(List.of(), List.of())));
   }
 
   void finish() {

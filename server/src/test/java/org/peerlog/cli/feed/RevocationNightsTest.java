@@ -17,6 +17,7 @@ import org.peerlog.client.Changes;
 /** Revocations whose parts and certificates change on other nights than they do. */
 class RevocationNightsTest {
   private static final String SHIM_REVOKED = REVOKED + "SHIM-01,AS9100,2025-03-01\n";
+  private static final String SHIM_CERTIFICATE = "part,standard,expires,issued\nSHIM-01,AS9100,";
 
   @RegisterExtension final Workshop acme = new Workshop();
 
@@ -122,6 +123,35 @@ class RevocationNightsTest {
     acme.run("sync").expect(0);
     acme.file("bom.csv", replaced).file("revoked.csv", SHIM_REVOKED).map(mapping);
     acme.run("sync").expect(0);
+  }
+
+  @Test
+  void aRevocationIsNotLeftBehindByAnEmptiedTableOrByAListOfParts() throws IOException {
+    revokeShim("acme", "2099");
+    String mapping = "parts.file = makers.csv";
+    acme.write("makers.csv", "part,supplier,maker_part\n");
+    acme.file("bom.csv", DOOR + "DOOR,500130,acme,1\n").map(mapping);
+    assertThat(acme.refusal("sync")).contains("the revocation of SHIM-01");
+    acme.write("makers.csv", "part,supplier,maker_part\nSHIM-01,self,A-77\n");
+    acme.file("part.csv", PARTS + "SHIM-01\n").map(mapping);
+    assertThat(acme.refusal("load")).contains("the revocation of SHIM-01", "A-77");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"sync", "load"})
+  void aSiteCertificateWithTheSameDaysIsNotThePartsOldRow(String verb) throws IOException {
+    acme.file("certificate.csv", SHIM_CERTIFICATE + "2099-06-30,2024-01-01");
+    revokeShim("acme", "2099");
+    assertThat(
+            acme.file("certificate.csv", SHIM_CERTIFICATE + "2099-06-30,2025-04-01").refusal(verb))
+        .contains("lift the revocation of SHIM-01");
+  }
+
+  @Test
+  void aPartsFirstCertificateIsNotItsSitesWithAnotherDay() throws IOException {
+    revokeShim("acme", "2099");
+    acme.file("site_certificate.csv", SITES + "acme,ISO 9001,2,Skycert,2024-01-01,2099-01-01\n");
+    acme.file("certificate.csv", SHIM_CERTIFICATE + "2099-06-30,2025-04-01").run("load").expect(0);
   }
 
   @Test
