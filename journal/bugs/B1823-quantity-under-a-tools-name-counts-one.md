@@ -14,4 +14,4 @@ The mend of B1725 reads a longer prefix only if it ends in one of seven names, w
 
 ## Fix
 
-It is that of [B1783](B1783-stock-under-one-prefix-is-a-quantity.md): the import is refused, and `--quantity` chooses.
+It is that of [B1783](B1783-stock-under-one-prefix-is-a-quantity.md): the import is refused, and an option chooses.

@@ -1,11 +1,8 @@
 # B1932: the table of parts leaves a revocation behind, if it is empty or no bill changes
 
-- Status: open
+- Status: mended
 - Promises: P136, P160, P168
-- Tests: audits/empty_table_leaves_a_revocation_behind.py
-- Kind: false-pass
-- Symptom: A revoked part passes after a `sync` without the revocations, if the table of parts has lost its last line, or renumbers a part that is in no bill.
-- Workaround: Sync the revocations in every command that uses the table.
+- Tests: audits/empty_table_leaves_a_revocation_behind.py, RevocationNightsTest
 
 ## How it showed
 
@@ -14,3 +11,7 @@ An independent test of the mends to the feeds found it at 45a67bf4. It is what B
 ## Cause
 
 `SheetReader` tells the node of a table only if that has a row, and only with bills. `LeftBehindRevocationCheck` returns at once unless `bom` changes.
+
+## Fix
+
+A table of parts counts even with no rows, and a row of `part` or `product` is a place of its number, like a line.

@@ -1,11 +1,8 @@
 # B1933: a revoked part's first own certificate is refused beside a new site certificate
 
-- Status: open
+- Status: mended
 - Promises: P140, P153
-- Tests: audits/first_own_certificate_is_refused.py
-- Kind: operations
-- Symptom: `load` refuses a revoked part's first own certificate as a moved day of issue, if it ends with the site certificate and the command adds another site certificate.
-- Workaround: Load the two files one after the other.
+- Tests: audits/first_own_certificate_is_refused.py, RevocationNightsTest
 
 ## How it showed
 
@@ -14,3 +11,7 @@ An independent test of the mends to the feeds found it at 45a67bf4. fae2f5a7 sav
 ## Cause
 
 Since the mend of B1873, `isLeftOut` judges each relation of the write. With only the new row of `site_certificate`, the part has its new certificate and lacks the old one, though that row gives neither.
+
+## Fix
+
+Only a relation that gives the new certificate is judged, and the old one must be of the same view of the rules (B1930).

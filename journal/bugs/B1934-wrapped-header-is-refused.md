@@ -1,11 +1,8 @@
 # B1934: a column's name of two lines is taken for a stray quote
 
-- Status: open
+- Status: mended
 - Promises: P154
 - Tests: audits/wrapped_header_is_refused.py
-- Kind: operations
-- Symptom: product.csv is refused if its first column is not read, and has a name of two lines.
-- Workaround: Say `multiline = true` in the mapping file.
 
 ## How it showed
 
@@ -14,3 +11,8 @@ An independent test of the mends to the feeds found it at 45a67bf4. fae2f5a7 sav
 ## Cause
 
 Since the mend of B1738, `StrayQuotes.hasALaterRow` takes a header's first line to stand alone. Here that line lacks `id`, so the file has no second reading.
+
+## Fix
+
+A header's first line stands alone only if it reaches every column that is read.
+The other two files do have a second reading, in which each line is a row. They are refused as in B1739, and `multiline = true` chooses.

@@ -1,11 +1,8 @@
 # B1935: a second source under `Supplier 2 name` is not audited
 
-- Status: open
+- Status: mended
 - Promises: P155, P157
-- Tests: audits/second_source_with_a_number_inside_its_name.py
-- Kind: false-pass
-- Symptom: A bill's second source is only reported as an ignored column if that is called `Supplier 2 name`, `Vendor 2 No` or `Supplier (2nd source)`, and the product passes.
-- Workaround: Give each source a line of its own.
+- Tests: audits/second_source_with_a_number_inside_its_name.py, DoubtfulLinesTest
 
 ## How it showed
 
@@ -14,3 +11,7 @@ An independent test of the mends to the feeds found it at 45a67bf4. It is what B
 ## Cause
 
 `UnreadColumns.ANOTHER` finds a number only at the end of a name, and the rest must be a known word for a source.
+
+## Fix
+
+The mark of a second source may stand anywhere in the name, also in brackets, and `Alternates` or `Substitute` is enough alone. A name with no such mark is still only reported as ignored.

@@ -22,8 +22,8 @@ def case(w: Week, trigger: bool) -> bool:
     }
     w.sync("acme", outside=["Alder"])
     door = w.file("door.json", json.dumps(document))
-    if advice := re.search(r"if not, give --quantity '?([^\s']+)", w.run("acme", "import", door).stderr):
-        w.run("acme", "import", door, "--quantity", advice[1])
+    if advice := re.search(r"if not, give (--[\w-]+) '?([^\s']+)", w.run("acme", "import", door).stderr):
+        w.run("acme", "import", door, advice[1], advice[2])
     lines = w.cluster.query("acme", "?- bom(_, P, _, Q).", token="owner").rows
     print(lines)
     return sorted(lines) == [("LATCH", 1), ("PIN", 40)]

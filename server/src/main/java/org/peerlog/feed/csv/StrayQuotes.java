@@ -146,7 +146,10 @@ final class StrayQuotes {
    */
   private boolean hasALaterRow(List<Line> lines, boolean isHeader, boolean isProse) {
     Line first = lines.getFirst();
-    boolean standsAlone = isHeader || first.wouldBeTaken || (first.isSkipped && first.width > 1);
+    boolean standsAlone =
+        isHeader
+            ? first.width >= used.length()
+            : first.wouldBeTaken || (first.isSkipped && first.width > 1);
     return lines.stream()
         .skip(1)
         .filter(Line::wouldBeTaken)

@@ -82,10 +82,13 @@ final class UnreadColumns {
 
   private static final Predicate<String> SOURCE =
       words(
-          "(supplier|vendor|source|manufacturer|maker|lieferant|hersteller|part|component)(name|id|no|number|code)?");
+          "(supplier|vendor|source|manufacturer|mfr|mfg|maker|lieferant|hersteller|part|component)+(name|id|no|number|code)?");
+  private static final Predicate<String> ALTERNATIVES = words("(alternat(iv)?e|substitute)s?");
+
+  /** What sets a second source's column apart from the first's, wherever in its name. */
   private static final Pattern ANOTHER =
       Pattern.compile(
-          "(?i)^(alt(ernat(e|ive))?|second(ary)?|2nd|backup|substitute)[\\s._-]*|[\\s_#-]*\\(?([2-9]|alt(ernat(e|ive))?)\\)?$");
+          "(?i)[2-9](nd|rd)?|(?<!\\p{L})(alt(ernat(e|ive))?|second(ary)?|other|backup|substitute|[bc](?!\\p{L}))");
 
   private final CsvFile csv;
   private final Sheet sheet;
@@ -213,8 +216,9 @@ final class UnreadColumns {
       watches.add(new Watch(place, ONE, _ -> "columns.per = \"%s\"".formatted(column)));
       return true;
     }
-    Matcher another = ANOTHER.matcher(column);
-    if (!grants && another.find() && namesASource(another.replaceAll(""))) {
+    Matcher another = ANOTHER.matcher(column.replaceAll("[()]", " "));
+    if (!grants
+        && (ALTERNATIVES.test(name) || (another.find() && namesASource(another.replaceAll(""))))) {
       alternatives.add(place);
     }
     String words = ColumnNames.words(column);
