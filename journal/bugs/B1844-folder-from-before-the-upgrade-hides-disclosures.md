@@ -1,11 +1,8 @@
 # B1844: a node's folder from before the upgrade loses disclosures with no gap
 
-- Status: open
+- Status: mended
 - Promises: P92
 - Tests: operations/folder_from_before_the_upgrade_hides_disclosures.py
-- Kind: security
-- Symptom: If a node is rebuilt from a copy of its folder that was made while release 0.2.0 was stopped, the disclosure log lacks the reads since then, and shows no gap.
-- Workaround: Copy the node's folder again after the upgrade.
 
 ## How it showed
 
@@ -15,4 +12,9 @@ The folder is copied, the node is upgraded, and an auditor reads a fact. The mac
 
 ## Cause
 
-`DisclosureLog.takeMarkOfStop` believes an earlier release's mark, which says nothing of the files. Such a start can't be told from a first upgrade, so a fix would give each upgraded node one gap, or ask a partner.
+`DisclosureLog.takeMarkOfStop` believes an earlier release's mark, which says nothing of the files. So such a start looked like a first upgrade.
+
+## Fix
+
+A mark whose file was created after it was last modified is a copy, and is not believed. So a folder of 0.2.0 that is moved to another disk shows a gap, as one of this release does.
+A copy that is put back without the files' times is [B1955](B1955-timeless-copy-from-before-the-upgrade.md).

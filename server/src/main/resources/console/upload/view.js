@@ -26,7 +26,7 @@ export function uploadView(client) {
     h("option", { value: "load" }, "Load: only add rows"),
   );
   const allowRemovals = h("input", { type: "checkbox" });
-  const removals = h("label.check", { hidden: true }, allowRemovals, "The files are whole");
+  const removals = h("label.check", { hidden: true }, allowRemovals, "These removals are meant");
   const saveButton = button("Save", () => upload(false), { class: "primary", disabled: true });
   const controls = h(
     "fieldset.upload",
@@ -123,7 +123,7 @@ function failure(error, isDryRun) {
     return notice(
       "bad",
       "Nothing was changed.",
-      "So much would be removed that a file may have been cut short. If not, tick “The files are whole”.",
+      "A file may have been cut short, or a revocation would be lifted: see below. If all of that is meant, tick “These removals are meant”.",
     );
   }
   const isRefused = error instanceof Refusal && error.status < 500;

@@ -153,12 +153,14 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
       return false;
     }
     String stopped = new String(Files.readAllBytes(mark), UTF_8);
+    var times = Files.readAttributes(mark, BasicFileAttributes.class);
+    boolean isCopy = times.creationTime().compareTo(times.lastModifiedTime()) > 0;
     Files.delete(mark);
     Durable.sync(folder);
     String lastRun =
         Files.exists(lastRunFile) ? new String(Files.readAllBytes(lastRunFile), UTF_8) : "";
-    // An earlier release's mark has only the run.
-    return stopped.equals(lastRun) || stopped.equals(lastRun + stateOfFiles());
+    // An earlier release's mark has only the run, so only its times can show that it is a copy.
+    return (stopped.equals(lastRun) && !isCopy) || stopped.equals(lastRun + stateOfFiles());
   }
 
   /**

@@ -67,8 +67,9 @@ class ConsoleUploadIT extends ConsoleFixture {
     choose("CSV files", waivers(50));
     console.button("Dry run").click();
     assertThat(console.find(".upload-report")).containsText("may have been cut short");
+    assertThat(console.find(".upload-report")).containsText("or a revocation would be lifted");
     assertThat(console.button("Save")).isDisabled();
-    console.page().getByLabel("The files are whole").check();
+    console.page().getByLabel("These removals are meant").check();
     console.button("Dry run").click();
     console.button("Save").click();
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.form.Findings;
 
@@ -12,6 +13,12 @@ final class EarlierColumns {
   private static final Set<String> ADDED =
       Set.of(
           "Result", "Note", Findings.REASONS, Findings.SETTLED, Findings.SUPPLIER, Findings.COVERS);
+
+  /** What else is wrong with a non-member's part. No note of 0.2.0 begins so. */
+  private static final Pattern FURTHER_REASONS =
+      Pattern.compile(
+          "\\A(?:(?:its bill|its maker shows no line|no bill of materials|revoked on)[^;]*+(?:;"
+              + " |\\z))++");
 
   private EarlierColumns() {}
 
@@ -27,9 +34,20 @@ final class EarlierColumns {
     }
     var recorded = new HashSet<>(record.rows());
     int status = record.columns().indexOf("Status");
+    int note = record.columns().contains(Findings.REASONS) ? -1 : record.columns().indexOf("Note");
     return rows.stream()
-        .map(row -> withFewerReasons(row.subList(0, width), status, recorded))
+        .map(row -> withPlainNote(row.subList(0, width), note))
+        .map(row -> withFewerReasons(row, status, recorded))
         .toList();
+  }
+
+  private static List<Object> withPlainNote(List<Object> row, int note) {
+    if (note < 0 || !(row.get(note) instanceof String words)) {
+      return row;
+    }
+    var plain = new ArrayList<>(row);
+    plain.set(note, FURTHER_REASONS.matcher(words).replaceFirst(""));
+    return plain;
   }
 
   /** A release that has no column of reasons leaves the later ones out of a status too. */

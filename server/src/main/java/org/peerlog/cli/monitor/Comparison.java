@@ -42,7 +42,7 @@ final class Comparison {
   private final List<Digest.Hidden> hidden = new ArrayList<>();
   private final Map<String, List<Long>> versions;
 
-  /** The keys of the rows that are new, and bought without a bill, but whose parts have had one. */
+  /** The keys of the {@link #withUnknownPast} whose parts have had a bill. */
   private Set<List<String>> formerAssemblies = Set.of();
 
   /** Tells a part that has no row because it passes from one that the audit did not reach. */
@@ -64,21 +64,31 @@ final class Comparison {
     this.versions = new TreeMap<>(before.versions());
   }
 
-  /**
-   * The rows that do not show whether a bill was lost. A part that passes has no row, so each may
-   * be a new part, or an assembly that has moved to a non-member.
-   */
-  List<PortfolioRow> newlyBought(List<PortfolioRow> rows) {
+  /** The rows that do not show whether a bill was lost, but whose makers can say. */
+  List<PortfolioRow> withUnknownPast(List<PortfolioRow> rows) {
     return before.open().isEmpty()
         ? List.of()
-        : rows.stream()
-            .filter(row -> row.isBoughtWithoutBill() && !hasReasons(earlier(row)))
-            .toList();
+        : rows.stream().filter(this::hasUnknownPast).toList();
+  }
+
+  /**
+   * A part that passes has no row, so a bought one may be new, or an assembly that has moved to a
+   * non-member. And a row that 0.2.0 saved does not say whether its part had a bill. Only the
+   * version that a complete audit read can tell that nothing was found inside it.
+   */
+  private boolean hasUnknownPast(PortfolioRow row) {
+    Open old = earlier(row);
+    return !hasReasons(old)
+        && (row.isBoughtWithoutBill()
+            || (old != null
+                && row.doubts().equals(List.of(Reason.NO_BILL, Reason.UNKNOWN_CONTENTS))
+                && before.outOfReach().isEmpty()
+                && before.versions().containsKey(row.maker())));
   }
 
   /**
    * @param rows the settled ones
-   * @param formerAssemblies the keys of those {@link #newlyBought} that have had a bill
+   * @param formerAssemblies the keys of those {@link #withUnknownPast} that have had a bill
    */
   void addPortfolio(
       List<PortfolioRow> rows, Verdict verdict, Set<List<String>> formerAssemblies, Passes passes)
@@ -95,11 +105,11 @@ final class Comparison {
   }
 
   /**
-   * For a run that can't learn which of the {@link #newlyBought} have had a bill. A finding among
-   * them can't wait for the next run, so its bill counts as lost.
+   * For a run that can't learn which of the {@link #withUnknownPast} have had a bill. A finding
+   * among them can't wait for the next run, so its bill counts as lost.
    */
   void addOnlyFindings(List<PortfolioRow> rows, Verdict verdict) {
-    formerAssemblies = byKey(newlyBought(rows)).keySet();
+    formerAssemblies = byKey(withUnknownPast(rows)).keySet();
     verdict.versions().forEach(this::addVersion);
     addSome(rows, verdict.missing());
   }
@@ -200,7 +210,7 @@ final class Comparison {
       return 0;
     }
     if (old == null || !hasReasons(old)) {
-      return row.isBoughtWithoutBill() && !formerAssemblies.contains(row.key()) ? 0 : run;
+      return hasUnknownPast(row) && !formerAssemblies.contains(row.key()) ? 0 : run;
     }
     return old.row().doubts().equals(row.doubts()) ? old.unknownSince() : run;
   }

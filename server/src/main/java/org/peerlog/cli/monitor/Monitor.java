@@ -88,7 +88,7 @@ public final class Monitor {
     try {
       formerAssemblies =
           new FormerBills(folder.reported().versions(), this::ask)
-              .among(comparison.newlyBought(rows));
+              .among(comparison.withUnknownPast(rows));
     } catch (IOException | Failure e) {
       comparison.addOnlyFindings(rows, reached);
       throw e;

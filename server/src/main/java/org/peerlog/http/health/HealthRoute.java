@@ -47,6 +47,7 @@ public final class HealthRoute {
   private final Releases releases;
   private final Supplier<MachineState> machine;
   private final InstantSource clock;
+  private final Instant started;
 
   /** A check reads the disk, which may hang. */
   private final FairSemaphore turns = new FairSemaphore(1);
@@ -66,6 +67,7 @@ public final class HealthRoute {
     this.releases = releases;
     this.machine = machine;
     this.clock = clock;
+    this.started = clock.instant();
   }
 
   public Future<?> serve(Call call) {
@@ -174,7 +176,14 @@ public final class HealthRoute {
   }
 
   /** Even a sync that changes nothing makes a version. */
-  private static Optional<Problem> stoppedFeed(Snapshot latest, Instant since) {
+  private Optional<Problem> stoppedFeed(Snapshot latest, Instant since) {
+    if (latest.lastWrite() == 0 && started.isBefore(since)) {
+      return Optional.of(
+          new Problem(
+              "feed_stopped",
+              "nothing has ever been loaded",
+              "Install the rules, and run `peerlog sync` each night, as docs/feed.md says."));
+    }
     long writtenAtMillis = latest.servedMillis();
     boolean isSilent = writtenAtMillis > 0 && writtenAtMillis <= since.toEpochMilli();
     return isSilent

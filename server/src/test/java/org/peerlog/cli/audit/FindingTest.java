@@ -58,6 +58,23 @@ class FindingTest {
     assertThat(Finding.of(record, record.comparable(again)).exitCode()).isEqualTo(exitCode);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "'','its bill leads only round a loop, and to nothing raw',0",
+    "waived by me,'no bill of materials, and not listed as raw; revoked on 2027-01-01; waived by"
+        + " me',0",
+    "waived by you,its bill could not be read; waived by me,5",
+    "'',its bill could not be read; waived by me,5",
+    "waived by me,waived by me; its bill could not be read,5"
+  })
+  void aRecordWithNoReasonsNeedNotHaveThemInItsNotes(String then, String now, int exitCode) {
+    Outcome complete = answer("").outcome();
+    var recorded = new Answer(List.of("Note"), List.of(List.of(then)), complete);
+    var record = record(Query.ofForm("upstream"), Instant.EPOCH, recorded);
+    var again = new Answer(List.of("Note", "Reasons"), List.of(List.of(now, "loop")), complete);
+    assertThat(Finding.of(record, record.comparable(again)).exitCode()).isEqualTo(exitCode);
+  }
+
   private static AuditRecord record(Query query, Instant askedAt, Answer answer) {
     ((ObjectNode) Verdicts.require(answer.outcome()).json()).put("asked_at", askedAt.toString());
     return AuditRecord.of("acme", query, answer);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -36,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.peerlog.KnownBug;
 import org.peerlog.cli.InProcessCluster;
 import org.peerlog.cli.InProcessCluster.Result;
 import org.peerlog.cli.output.Failure;
@@ -438,6 +440,53 @@ class MonitorTest {
          "expiring":[],"out_of_reach":[]}}
         """);
     assertThat(monitor().expect(0).out()).contains("digest 8 for acme: no change", "1 finding");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'',true,true,true",
+    "'bom(panel, gasket, seal, 1).',true,true,false",
+    "'',false,true,false",
+    "'',true,false,false"
+  })
+  void aStateOfTheFirstFormatResolvesAFindingOnlyBesideAPartKnownToHaveHadNoBill(
+      String bill, boolean wasComplete, boolean hasRecord, boolean isResolved) throws IOException {
+    String panel = "bom(jet, panel, acme, 1).";
+    acmeHas(panel + " bom(jet, gasket, seal, 1). " + bill);
+    monitor().expect(0);
+    leaveAsFirstFormat(wasComplete);
+    if (!hasRecord) {
+      Files.delete(folder.resolve("records/00001.json"));
+    }
+    acmeHas(panel);
+    assertThat(monitor().expect(0).out().contains("1 resolved")).isEqualTo(isResolved);
+  }
+
+  @Test
+  @KnownBug(id = "B1954", cause = "a state of the first format has no reasons")
+  void aStateOfTheFirstFormatResolvesAFindingBesideAPartThatInALastingLoop() throws IOException {
+    String loop = "part(a). part(b). bom(jet, a, acme, 1). bom(a, b, acme, 1). bom(b, a, acme, 1).";
+    acmeHas(loop + " bom(jet, gasket, seal, 1).");
+    monitor().expect(0);
+    leaveAsFirstFormat(true);
+    acmeHas(loop);
+    assertThat(monitor().expect(0).out()).contains("1 resolved");
+  }
+
+  private void leaveAsFirstFormat(boolean wasComplete) throws IOException {
+    var state = (ObjectNode) MonitorJson.MAPPER.readTree(folder.resolve("state.json").toFile());
+    var earlier = MonitorJson.MAPPER.createObjectNode();
+    var open = earlier.putArray("open");
+    for (var each : state.at("/reported/open")) {
+      open.add(((ObjectNode) each.path("row")).remove(List.of("supplier", "reasons")));
+    }
+    earlier.putArray("expiring");
+    var absent = earlier.putArray("out_of_reach");
+    if (!wasComplete) {
+      absent.addObject().put("peer", "pump").put("reason", "unreachable").put("since", "");
+    }
+    state.put("format", 1).set("reported", earlier);
+    Files.writeString(folder.resolve("state.json"), state.toString());
   }
 
   @Test

@@ -26,7 +26,8 @@ class StatusCommandTest {
 
   @BeforeAll
   static void start() throws Exception {
-    cluster = new InProcessCluster(folder, List.of("well", "silent", "expiring", "outdated"));
+    cluster =
+        new InProcessCluster(folder, List.of("well", "silent", "expiring", "outdated", "empty"));
   }
 
   @AfterAll
@@ -57,6 +58,13 @@ class StatusCommandTest {
     assertThat(cluster.run("silent", impatient).out())
         .contains("\"well\":false")
         .containsOnlyOnce("feed_stopped");
+  }
+
+  @Test
+  void aFeedThatNeverBeganHasStoppedToo() throws Exception {
+    cluster.run("empty", "status").expect(0);
+    assertThat(cluster.run("empty", "status", "--stale-after", "1ms").expect(1).out())
+        .containsOnlyOnce("nothing has ever been loaded");
   }
 
   @Test
