@@ -1,11 +1,8 @@
 # B1961: a change of a recursive or declared guard shows a private relation, with no `--widen`
 
-- Status: open
+- Status: mended
 - Promises: P105
-- Tests: access/recursive_guard_needs_no_flag.py
-- Kind: security
-- Symptom: An install with no `--widen` can show more of a private relation, if it changes where a recursive export starts, a relation that a rule reads twice, or a fact of a declared guard.
-- Workaround: Read such a change as you would a wider export.
+- Tests: access/recursive_guard_needs_no_flag.py, WideningTest
 
 ## How it showed
 
@@ -16,3 +13,8 @@ An exported relation walks a private one, and gains a rule that starts the walk 
 ## Cause
 
 `Widening.judgeGuards` counts a rule's own head as no guard, and does not judge a rule's only changed relation as a thing that is guarded. `noteChanges` excuses any changed fact of a declared relation, since a load could do as much.
+
+## Fix
+
+Every atom whose relation has changed is a guard of the others, also one of the rule's own head, or a second one of the same relation. A fact that is replaced counts in a declared relation too, since no load takes a fact out of a program.
+It costs `--widen` when a recursive export that reads a private relation gains a rule, even one whose recursion can show nothing new.

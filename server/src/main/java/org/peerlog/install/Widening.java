@@ -132,8 +132,7 @@ public final class Widening {
       }
     }
     if (was != null && isOwn(now.name())) {
-      boolean changesAFact =
-          was.declaration() == null && changes.mayLoseRows() && !changes.added().isEmpty();
+      boolean changesAFact = changes.mayLoseRows() && !changes.added().isEmpty();
       if (changesAFact || !changes.added().stream().allMatch(Widening::isFact)) {
         ownEffects.add(gainOf(now.name()));
       }
@@ -156,18 +155,22 @@ public final class Widening {
 
   /** A rule whose guard has changed shows other rows of the rest that it reads. */
   private void judgeGuards(Rule rule, Effect effect) {
-    Set<String> guards = new HashSet<>();
+    List<String> guards = new ArrayList<>();
     for (Literal literal : rule.body()) {
       literal
           .atoms()
-          .flatMap(atom -> Stream.of(gainOf(atom.relation()), lossOf(atom.relation())))
-          .filter(cause -> ownEffects.contains(cause) && leadsTo(cause, literal, effect))
-          .forEach(cause -> guards.add(cause.relation));
+          .map(Literal.Atom::relation)
+          .filter(
+              read ->
+                  Stream.of(gainOf(read), lossOf(read))
+                      .anyMatch(
+                          cause -> ownEffects.contains(cause) && leadsTo(cause, literal, effect)))
+          .forEach(guards::add);
     }
-    guards.remove(effect.relation); // Recursion guards nothing.
     if (!guards.isEmpty()) {
       rule.body().stream()
           .flatMap(Literal::atoms)
+          .filter(atom -> !atom.relation().equals(effect.relation))
           .filter(atom -> guards.size() > 1 || !guards.contains(atom.relation()))
           .forEach(atom -> narrow(effect, readersOfAll(atom)));
     }

@@ -28,6 +28,10 @@ class WideningTest {
           r(P, 0) :- price(P, _C).                   | r(P, _C) :- price(P, _C).
           r(P) :- part(P).                           | r(P) :- part(P), not price(P, 7).
           r(0).                                      | r(N) :- N = sum { C, P : price(P, C) }.
+          r(P) :- r(Q), price(P, _), P = Q.         | r(P) :- r(Q), price(P, _), P = Q. r(P) :- part(P).
+          r(P, C) :- r(P, _), price(P, C). r(a, 0).  | r(P, C) :- r(P, _), price(P, C). r(b, 0).
+          r(P, C) :- price(P, C), price(P, 0).       | r(P, C) :- price(P, C), price(P, 0). price(P, 0) :- wish@rival(P).
+          r(C) :- price(P, C), hidden(P, _). hidden(a, 0). | r(C) :- price(P, C), hidden(P, _). hidden(b, 0).
           r(P) :- price(P, C), C < 5.                | r(P) :- price(P, C), C < 500.
           r(P, C) :- price(P, C), not hidden(P, _).  | r(P, C) :- price(P, C).
           r(P, C) :- price(P, C), not hidden(P, _).  | r(P, C) :- price(P, C), not hidden(P, W), W = 1.
@@ -66,7 +70,8 @@ class WideningTest {
           r(C) :- price(P, C), h(P). h(a).          | r(C) :- price(P, C), h(P). h(a). h(b).
           r(C) :- price(P, C), not hidden(P, _).    | r(C) :- price(P, C), not hidden(P, _). hidden(P, 0) :- part(P).
           r(P) :- part(P), h(P). h(a).              | r(P) :- part(P), h(P). h(b).
-          r(P) :- r(Q), price(P, _), P = Q.         | r(P) :- r(Q), price(P, _), P = Q. r(P) :- part(P).
+          r(A, C) :- r(A, B), r(B, C). .mode r(+, ?). | r(A, C) :- r(A, B), r(B, C). .mode r(+, ?). r(P, P) :- part(P).
+          r(P) :- r(_), part(P). r(a).                | r(P) :- r(_), part(P). r(b).
           r(a). own(C) :- price(P, C), h(P). h(a).  | r(a). own(C) :- price(P, C), h(P). h(b).
           """)
   void othersDoNot(String before, String after) {
