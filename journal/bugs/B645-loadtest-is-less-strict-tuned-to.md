@@ -2,9 +2,9 @@
 
 - Status: open
 - Promises: P49, P52
-- Tests: none
+- Tests: LoadTest
 - Kind: tests
-- Symptom: `LoadTest` runs only the seeds that admission was tuned on. On others, 5 of its 46 cases failed.
+- Symptom: `LoadTest` gates only on the seeds that admission was tuned on. On others, 5 of its 53 cases fail.
 
 ## How it showed
 
@@ -19,4 +19,8 @@ The code was changed until its own seeds passed. Fix: restore the bounds, mark w
 ## What was mended
 
 Each run is again held to the bounds from before those commits: on goodput, misses, bursts, floods, the liar and surges. The rows that fail are B1110 to B1112, and must still keep their floors.
-No fresh seeds were added. `-Dload.seed=77001` runs those that failed.
+
+## What is left
+
+With `-Dload.seed=77001`, five of 53 cases failed at fae2f5a7 with the fix of B1910, of the same five kinds as [before](../booking.md): two bursts, a surge at slow nodes, and two overloads of 400 nodes. Admission was not tuned again, since those seeds would then be tuning seeds too.
+`surgesAtSlowNodesFareAsWellOnUntunedSeeds` runs the quickest of the five, and is expected to fail.

@@ -34,3 +34,5 @@ Each of the other eight was then planted under the short tests of its package:
 
 The last also survives `WholeReplicaTest`, which aims at it. By the code it has become harmless, since a serving primary's greeting has the same effect as the line that it removes. That is not proved.
 The simulations' draws are unchanged, and the tool takes too long for CI.
+
+No test shows this gap. One would have to compile a planted copy of the server, and then run 3,000 seeds that find nothing.

@@ -4,7 +4,7 @@
 - Promises: P33, P49, P54
 - Tests: none
 - Kind: tests
-- Symptom: `AbuseIT` and `WideFaultsIT` can fail on a starved machine, and one run of the promise check's `replace` blamed a reachable peer. None was traced.
+- Symptom: `AbuseIT` and `WideFaultsIT` can fail on a starved machine, and one run of the promise check's `replace` blamed a reachable peer. The cause is known only in part.
 
 ## How it showed
 
@@ -27,3 +27,23 @@ None was traced. Fix: repeat seeds 949007 and 949008, fix `today` in tests, and 
 
 One run of the promise check's `crash`, with seed 5201 on a busy machine, failed with `P7 unvouched`. A proof had run out of time beside restarted nodes, which is B110.
 The judge calls that P7 if any version in `as_of` is unacknowledged, and two were. That of the peer which the reply blamed had been acknowledged 0.7 s before the deadline. The judge is unchanged, so this can happen again.
+
+## A search for more
+
+It followed two failures of CI: [B1910](B1910-stop-drops-links-just-learnt.md), and `EngineBoundsTest`, which now reads its thread's CPU time and uses at most 0.5 s of its 3 s. None of these runs, on a busy machine, had a failure:
+
+| tests | conditions | runs |
+|---|---|---|
+| the 4,102 unit tests of `mvn verify` | six JVMs on two cores | 1 |
+| 912 tests of the client, the driver, HTTP, links, copies, access and nodes | their JVMs paused for 1 s at a time, or for 2.5 s, for about half of the run | 1 of each |
+| the part `acceptance` | two cores, where CI gives four | 1 |
+| `AbuseIT` | two cores, where CI gives six | 4 |
+| the parts `console`, `disk` and `faults-clients` | three cores | 2 |
+| the cases of B1500 and B1770; that of B1642 | four cores, and two | 7; 5 |
+| `CostIT` | two or three cores | 8 |
+
+`CostIT` needs one of seven rounds to meet no background sync. At least three did in each run.
+
+`WideFaultsIT` failed again on cores that other work shared, with "can't connect in time" before its first fault. It has not been seen to fail so on cores of its own.
+The start of that test was then watched on seven shared cores. Its open stream of writes had built up about 6,900 connections after 35 s. No listening queue overflowed, none was seen to hold over 186 of its 4,096, and no connection was seen waiting for its handshake.
+So the five seconds probably pass in the test's own starved JVM, and not at a node. That run was cut short, so this is not proved. The test is unchanged.

@@ -6,6 +6,7 @@ import static org.peerlog.simulation.LoadedCluster.Conditions.LOSSY;
 import static org.peerlog.simulation.LoadedCluster.Conditions.NEAR;
 
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -288,6 +289,15 @@ class LoadTest {
   @Test
   void ofEachSurgeAtSlowNodesSomeAuditsAreAnsweredAndNoneEndsWithDeadline() {
     checkSomeOfEachSurgeAreAnswered(50);
+  }
+
+  @Test
+  @KnownBug(id = "B645", cause = "Admission was tuned on the seeds that the other tests use.")
+  void surgesAtSlowNodesFareAsWellOnUntunedSeeds() {
+    assertThat(
+            LongStream.range(77001, 77009)
+                .mapToObj(seed -> new LoadScenarios(seed, 12, 50, NEAR).surge()))
+        .allMatch(surge -> surge.count(Fate.ON_TIME) > 0 && surge.count(Fate.LATE) == 0);
   }
 
   @Test
