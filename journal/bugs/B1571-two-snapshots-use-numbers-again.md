@@ -20,3 +20,12 @@ Every byte that the nodes can read, and all that they hear, is as after an ordin
 ## Why it is open
 
 Only a rule that also acts on every such restart could mend it. [A skip](../skipped-versions.md) at each start of both copies would. But the interface says that a version counts the peer's writes (P6), so a restart with no write must keep it, and the next write must get the next number.
+
+## The attempt
+
+That skip was built, in one line of `Losses.skipIfDue`. The case passed, and so did the `core` and `history` checks of conformance. Six of 167 scripted tests of replication failed. It was not kept:
+
+- Each restart of both nodes raises the version with no write. A client that resends with `if_version` then gets 409, which it takes to mean that its first attempt was saved. So a plain power cut could lose a write that the client believes saved.
+- Each such restart sends the whole store to each replica, which needs room for it, before any query is answered.
+
+To skip only where the files look copied, by their times or inodes, would pass the case and miss a real snapshot, which keeps both.

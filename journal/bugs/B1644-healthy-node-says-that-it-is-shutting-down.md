@@ -16,3 +16,5 @@ It has not been repeated, so no test shows it.
 
 Not found. Inside an upload, that refusal comes only from a `RejectedExecutionException`, or from `Exchange.whyInterrupted` when the thread is interrupted and its request is not.
 A reading of `ReusedThreads`, `Interruptible` and the executors that a load uses found no way to either.
+
+A second reading added the actions that run when another request's memory is revoked, the permits, and the payer of a load's work, and found none either. With no cause, no fix was tried.

@@ -17,7 +17,7 @@ In the control z is running, and x waits for its owner. So it does after snapsho
 
 ## Fix
 
-One bit of a skip's epoch says whether it gives writes up. It is clear if the only reason for the skip is a restore, and such a skip excuses no note. So the peer stops when the witness connects, as after snapshots, and one signature frees it.
+One bit of a skip's epoch says whether it gives writes up. It is clear after a restore, and such a skip excuses no note. At first a signature set it, which left [B1920](B1920-old-signature-silences-a-late-witness.md). So the peer stops when the witness connects, as after snapshots, and one signature frees it.
 
 ## Cost
 

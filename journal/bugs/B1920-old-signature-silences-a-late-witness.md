@@ -1,11 +1,8 @@
 # B1920: an old signature lets a restore give up later writes
 
-- Status: open
+- Status: mended
 - Promises: P41, P123, P14, P108
-- Tests: caveats/old_signature_silences_a_late_witness.py
-- Kind: false-pass
-- Symptom: If a peer's last placement was signed with `--go-on-from`, and both machines are rebuilt from node folders that are older than that, the peer does not stop when a node that has read a lost write connects late. `peerlog status` says that all is well.
-- Workaround: Copy the nodes' folders again after each signature. After a restore, send again whatever was written since the backup.
+- Tests: caveats/old_signature_silences_a_late_witness.py, LostWritesTest
 
 ## How it showed
 
@@ -20,3 +17,12 @@ x stops as it should if the folders were copied after the signature, which is th
 
 `peerlog restore` drops a stamp that the node's old directory does not have. So `Stamping.isOnOwnersWord` holds again, and the old record does not say that the copy has gone on.
 `Losses.skipIfDue` then takes the old signature for a new one, and marks the skip as giving writes up. That excuses every note, also one that was made under the signed placement itself, which `Reached.isSignedFor` would not excuse.
+
+## Fix
+
+A signature no longer marks a skip. It excuses only the notes that were made before it, by `Reached.isSignedFor`. The same hole was open where an old node's note of a write that had been given up caused the skip.
+A skip now gives writes up only if the owner begins afresh, or an operator has chosen between two histories.
+
+## Cost
+
+A witness that stays away until the directory has forgotten the signature can stop the peer once more, if it read further than the copy's own note went. The owner then signs again.

@@ -21,3 +21,7 @@ In seed 899, an emptied former primary is two terms behind. Only the last primar
 In part. A primary deletes the list of its time as a replica from its own folder, and marks its takeover there. So a list in the data folder alone, beside that mark, is left over, and is ignored. Seeds 709, 715 and 952 now pass.
 
 Seed 899 does not. To mend it, each signed list needs [a stamp and a counter](../token-simulation.md), so that its age is a fact.
+
+## The attempt
+
+Every former primary that is now the replica asked its former replicas, as the last one does. Seed 899 then passed, but seed 409, which passes without it, lost a token: 1 of 1,200 seeds still failed. Why was not traced, and it was not kept.

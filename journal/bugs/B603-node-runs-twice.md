@@ -22,3 +22,5 @@ A node is known by its key alone.
 In part. A node's folder says where it last ran (`LastRun`). A copy does not start while the original holds its lock on the same machine. On another machine, a copy that was taken from a running node starts only on its operator's word. Those tests are listed with B165.
 
 The rest can't be mended within the promises. To the primary and the clone, a cloned machine whose original is cut off is the same as a crash and a restart, after which writes must resume with no operator (P38). To the original it is the same as a dead primary, after which it must go on answering (P37). Read leases would mend it, and would end P37.
+
+So the original can learn of the later write only from a node that it can reach. [Witnesses](../witnesses.md) are that way, and none helps while it is cut off from all who have seen the write.

@@ -24,3 +24,6 @@ In part. Another history lacks the place that the primary's node has noted, so t
 Each entry's code now also holds a keyed sum of the rules and facts, and a primary that made the last write [takes back only a state with that sum](../checked-rebuilds.md). That mends the case as it was found, and a host's edits inside its store, for an emptied, old, damaged or restored disk. `ForgedRebuildTest` shows it on real stores.
 
 Two forms are left, and [that note](../checked-rebuilds.md#what-is-left) says why. A primary with another key has nothing to check with, which `LostWritesTest` shows. And the sum is of the latest version alone.
+
+For the first, no check can work with what a new node has today. Take an honest run, and one in which the owner wrote other facts and the host altered them to match. Once the former primary's key is gone, the new node hears the same in both, but for codes that it can't check.
+Only a further word, of the owner or of a former primary that still runs, could tell them apart. That needs a new form of placement or roll call. It was designed, and not built.

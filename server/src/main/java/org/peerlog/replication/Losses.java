@@ -73,12 +73,10 @@ final class Losses {
     List<Reconciliation> met = primary.reconciliations(_ -> true);
     boolean isSigned = primary.stamping.isOnOwnersWord() && !memory.hasGoneOn();
     boolean isRestore = isRestored || primary.any(each -> each.isPartnerRestored);
-    boolean givesWritesUp =
-        primary.isBeginningAfresh()
-            || (isSigned && !primary.isAnyCopyServing())
-            || SkippedVersions.isKnownBeyond(primary, met);
-    if (givesWritesUp || (isRestore && !primary.isAnyCopyServing())) {
-      SkippedVersions.skip(primary, met, isRestore, givesWritesUp);
+    if (primary.isBeginningAfresh()
+        || ((isRestore || isSigned) && !primary.isAnyCopyServing())
+        || SkippedVersions.isKnownBeyond(primary, met)) {
+      SkippedVersions.skip(primary, met, isRestore);
       hasSkipped = true;
     }
     return hasSkipped;

@@ -38,6 +38,10 @@ public record Reached(
     return rival.equals(UNREADABLE.rival);
   }
 
+  boolean leavesAChoice() {
+    return !place.equals(rival) && !isUnreadable();
+  }
+
   /** The last number that it knows to have been given to a write. */
   long lastNumber() {
     return Math.max(spentVersion, Math.max(place.version(), rival.version()));

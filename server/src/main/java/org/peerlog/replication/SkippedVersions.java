@@ -19,7 +19,10 @@ final class SkippedVersions {
   private static final long SKIPPED = 0b00;
   private static final long END_OF_SKIP = 0b10;
 
-  /** A skip without this bit follows a restore, after which no write was known to be missing. */
+  /**
+   * Set if the owner began afresh, or an operator chose between two histories. A signature sets
+   * none: it may be older than a lost write, and itself says which notes it excuses.
+   */
   private static final long GIVES_WRITES_UP = 0b100;
 
   private SkippedVersions() {}
@@ -50,8 +53,9 @@ final class SkippedVersions {
         || notes(primary, met).anyMatch(note -> note.lastNumber() > last);
   }
 
-  static void skip(
-      Primary primary, List<Reconciliation> met, boolean isRestore, boolean givesWritesUp) {
+  static void skip(Primary primary, List<Reconciliation> met, boolean isRestore) {
+    boolean givesWritesUp =
+        primary.isBeginningAfresh() || notes(primary, met).anyMatch(Reached::leavesAChoice);
     long used = Math.max(primary.store.lastVersion(), primary.memory.reached().place().version());
     long name = (primary.host.random() >>> 5 | 1) << 3 | (givesWritesUp ? GIVES_WRITES_UP : 0);
     var end = new Position(primary.host.unusedVersion(used + 1), name | END_OF_SKIP);

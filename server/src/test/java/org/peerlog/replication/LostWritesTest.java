@@ -231,6 +231,29 @@ class LostWritesTest {
   }
 
   @Test
+  void nodesFromBeforeASignatureDoNotGiveUpALaterWriteByIt() {
+    pair.save("kept");
+    Image backup = pair.primary.disk().asBackup();
+    pair.save("given up");
+    Reached oldNote = pair.primary.reached;
+    CopyRecord oldRecord = pair.primary.record;
+    pair.restartBoth(backup, Image.EMPTY);
+    pair.signToGoOn();
+    pair.save("seen");
+    Reached witnessed = pair.primary.reached;
+
+    pair.primary.reached = oldNote;
+    pair.replica.reached = oldNote;
+    pair.primary.record = oldRecord;
+    pair.restartBoth(backup, Image.EMPTY);
+    pair.settle();
+    handBack(oldNote, pair.primary);
+    assertThat(pair.primary.status().paired()).isTrue();
+    handBack(witnessed, pair.primary);
+    assertReportsLoss("had reached version " + witnessed.place().version());
+  }
+
+  @Test
   void aLateWitnessDoesNotStopAPeerThatHasBegunAfresh() {
     pair.save("seen");
     Reached witnessed = pair.primary.reached;
