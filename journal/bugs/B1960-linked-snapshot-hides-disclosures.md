@@ -1,11 +1,8 @@
 # B1960: a snapshot of hard links loses disclosures, and shows no gap
 
-- Status: open
+- Status: mended
 - Promises: P92
 - Tests: operations/linked_snapshot_hides_disclosures.py
-- Kind: security
-- Symptom: If a node's folder is put back from a snapshot of hard links, as `cp -al` makes, the disclosure log lacks the reads since then, and shows no gap.
-- Workaround: Put the snapshot back by copying its files.
 
 ## How it showed
 
@@ -15,4 +12,8 @@ The snapshot is made while the node is stopped. An auditor then reads a fact, an
 
 ## Cause
 
-A link keeps the time of creation of `disclosures-run.txt`. Each start used to write over that file, and so over the snapshot's. Now it deletes its own link, and the snapshot's mark stays good.
+A link keeps the time of creation of `disclosures-run.txt`. Each start used to write over that file, and so over the snapshot's. That fix deleted only its own link, and the snapshot's mark stayed good.
+
+## Fix
+
+A start writes over the file, and only then deletes it.

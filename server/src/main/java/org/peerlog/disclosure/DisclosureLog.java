@@ -128,7 +128,8 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
         guesses.restore(new String(Files.readAllBytes(folder.resolve(GUESSERS)), UTF_8));
       }
       boolean hasStopped = takeMarkOfStop();
-      Files.deleteIfExists(lastRunFile); // So that each run's has another time of creation.
+      Files.writeString(lastRunFile, run); // A snapshot may have a hard link to it.
+      Files.delete(lastRunFile); // So that each run's has another time of creation.
       Durable.sync(Files.setLastModifiedTime(Files.writeString(lastRunFile, run), NO_TIME));
       if (isNew || hasStopped) {
         return;
