@@ -19,7 +19,7 @@ A member's feed stops, and it then installs rules, as `rules upgrade` does after
 `StoreState.lastLoadBy` passes over the versions at which the catalog has an install, as it did over skipped numbers, and the sweep keeps that write's time. A peer that has never loaded facts is dated by its first install, so it is still named.
 `RetentionTest.newRulesDoNotMakeOldFactsLookFresh` and the case fail without that.
 
-A sweep drops the installs before the oldest version's. So after two installs in a row and a `forget` of both, the facts are dated by the first of them.
+A sweep drops the installs before the oldest version's. That left [B1921](B1921-forget-after-two-installs-hides-a-dead-feed.md).
 
 ## Cost
 

@@ -1,11 +1,8 @@
 # B1921: after two installs of rules and a `forget`, a dead feed looks alive
 
-- Status: open
+- Status: mended
 - Promises: P148, P202
-- Tests: caveats/forget_after_two_installs_hides_a_dead_feed.py
-- Kind: false-pass
-- Symptom: If a member installs rules twice with no load between, and forgets the versions before the second install, `written_at` gives the time of the first. A dead feed is then not named for four days.
-- Workaround: After such a `forget`, check that the feed runs.
+- Tests: caveats/forget_after_two_installs_hides_a_dead_feed.py, RetentionTest
 
 ## How it showed
 
@@ -15,3 +12,7 @@ The time changes at the next sweep, which is within the hour. The control instal
 ## Cause
 
 `Retention.forgetBefore` drops the schemas before the oldest version's. `StoreState.lastLoadBy` knows an install only by its schema, so it takes the last of those for a write of facts.
+
+## Fix
+
+Before a sweep drops the schemas, it gives the versions of those installs the time of the last load. They have been forgotten, so no record can be checked against them. No format changes.

@@ -144,6 +144,9 @@ final class Retention {
       unused = id + 1;
     }
     database.clear(MetadataKeys.space(unused), MetadataKeys.space(schema.nextId()));
+    // Without their schemas, the installs since the last load pass for loads, so they take its
+    // time.
+    state.servedTimes().forgetBefore(state.lastLoadBy(oldest), schema.version() - 1);
     database.clear(MetadataKeys.SCHEMA.at(0), MetadataKeys.SCHEMA.at(schema.version()));
     for (StoredIndex index : schema.indexes()) {
       for (byte[] from = MetadataKeys.space(index.id()); from != null; ) {
@@ -154,7 +157,6 @@ final class Retention {
         > WORTH_MERGING_BYTES) {
       database.compactions().mergeAll();
     }
-    state.servedTimes().forgetBefore(state.lastLoadBy(oldest));
     // Last, so that a sweep that was interrupted is repeated.
     database.clear(MetadataKeys.MARK.at(0), MetadataKeys.MARK.at(oldest + 1));
   }

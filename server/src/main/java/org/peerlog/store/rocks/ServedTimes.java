@@ -1,6 +1,7 @@
 package org.peerlog.store.rocks;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import org.peerlog.store.rocks.database.AtomicWrite;
@@ -152,18 +153,29 @@ final class ServedTimes {
                     batch.put(MetadataKeys.SERVED.at(millis), Database.number(version))));
   }
 
-  void forgetBefore(long version) {
-    byte[] firstKept =
-        database.iterate(
-            iterator -> {
-              byte[] prefix = MetadataKeys.SERVED.prefix();
-              for (iterator.seek(prefix); Database.isAt(iterator, prefix); iterator.next()) {
-                if (ByteBuffer.wrap(iterator.value()).getLong() >= version) {
-                  return iterator.key();
-                }
-              }
-              return MetadataKeys.SERVED.at(Long.MAX_VALUE);
-            });
+  /**
+   * @param lastAlike the later versions up to this one get the time of the first that is kept
+   */
+  void forgetBefore(long version, long lastAlike) {
+    byte[] firstKept = firstKeyFrom(version);
     database.clear(MetadataKeys.SERVED.prefix(), firstKept);
+    byte[] firstUnlike = firstKeyFrom(lastAlike + 1);
+    if (version < lastAlike && Arrays.compareUnsigned(firstKept, firstUnlike) < 0) {
+      database.clear(MetadataKeys.SERVED.at(MetadataKeys.version(firstKept) + 1), firstUnlike);
+      database.writeUnsynced(batch -> batch.put(firstKept, Database.number(lastAlike)));
+    }
+  }
+
+  private byte[] firstKeyFrom(long version) {
+    return database.iterate(
+        iterator -> {
+          byte[] prefix = MetadataKeys.SERVED.prefix();
+          for (iterator.seek(prefix); Database.isAt(iterator, prefix); iterator.next()) {
+            if (ByteBuffer.wrap(iterator.value()).getLong() >= version) {
+              return iterator.key();
+            }
+          }
+          return MetadataKeys.SERVED.at(Long.MAX_VALUE);
+        });
   }
 }

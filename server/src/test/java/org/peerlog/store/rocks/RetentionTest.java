@@ -120,6 +120,23 @@ class RetentionTest {
   }
 
   @Test
+  void norDoInstallsThatHaveBeenForgotten() {
+    write(store, add("e", List.<Value[]>of(row("x", "y"))));
+    store.noteServed(2, 2000);
+    for (int version = 3; version <= 7; version++) {
+      install(store, ".decl e(x: text, y: text). rule(%d).".formatted(version));
+      store.noteServed(version, 1000L * version);
+      if (version == 5 || version == 7) {
+        store.forget(new Forgotten(version, 0));
+        sweep(store, 0);
+        reopen();
+      }
+      assertThat(Fixtures.at(store, version).servedMillis()).isEqualTo(2100);
+      assertThat(store.versionServedBy(1000L * version + 100)).isEqualTo(version);
+    }
+  }
+
+  @Test
   void timeThatAStoreWasClosedMakesNoMarkLookOld() {
     sweep(store, 0);
     Database database = store.database();
