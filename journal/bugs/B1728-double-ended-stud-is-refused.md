@@ -4,7 +4,7 @@
 - Promises: P154, P155
 - Tests: DoubtfulLinesTest
 - Kind: operations
-- Symptom: A file of certificates or waivers is refused for a harmless remark with a word such as "expired", as in `Replaces expired certificate 4411`.
+- Symptom: A file of certificates or waivers is refused for a harmless remark with a word such as "expired", as in `Replaces expired certificate 4411`, or for a day under a name such as `Warranty end`.
 - Workaround: `ignore` that column in the mapping file.
 
 ## How it showed

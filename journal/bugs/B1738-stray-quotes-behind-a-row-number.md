@@ -19,7 +19,7 @@ A line with one sign, such as `AFT DOOR, rear`, can't be told from `STAINLESS ST
 
 ## Fix
 
-`StrayQuotes` asks the reader itself. Where a lost row could pass an audit, a quoted field is refused if, with its quotes read as plain text, its first line and a later one would both be taken. The mapping file's `multiline = true` chooses the other reading. The guesses about capitals and digits are deleted.
+`StrayQuotes` asks the reader itself. Where a lost row could pass an audit, a quoted field is refused if, with its quotes read as plain text, its first line and a later one would both be taken. The mapping file's `multiline = true` chooses the other reading. Spelling still counts only below a line that lacks a value (B1874).
 
 A first version also refused a later line whose first line is no row, in any file with a padded field. `RandomFilesTest` showed at seed 9 that this refuses a sound bill, so there a space after each separator still marks prose.
 

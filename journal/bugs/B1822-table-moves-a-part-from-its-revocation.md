@@ -23,4 +23,4 @@ With `revoked.csv` in the command, the revocation follows the part, or the comma
 `LeftBehindRevocationCheck` judges bills that are read with a table of parts, and each stored revocation that the upload does not give again. It refuses if the table's number for that part gains a place in the bills, or if the revoked number loses a place while any other gains one. The pairs now cover the member's own parts and assemblies too.
 With the revocations in the same command, they follow the table, and no option is needed.
 
-It costs that file on a night when a revoked part is truly replaced. Bills that are read with no table are not judged, since those are the very rows of a replacement.
+It costs that file on a night when a revoked part is truly replaced. A table that loses all its rows is B1932. Bills that are read with no table are not judged, since those are the very rows of a replacement.

@@ -21,3 +21,4 @@ Single facts may come in any order, so [the gate](../one-gate.md) takes a row th
 
 The request is the same as that of a client which sends a part's revocation or bill before it lists the part, as 0.2.0 allowed. To refuse it would break those clients.
 The gate's first form did refuse more, and failed two conformance checks that save such rows. A refusal of stray revocations alone was not tried.
+It can't meet both aims: `LoadChecksTest.aSingleFactThatIsNoSlipIsSavedInAnyOrder` sends the revocation of a part that is not listed yet, as the manual of 0.2.0 allows, and that request differs from the mistaken one only in a number that the peer has never seen.

@@ -1,11 +1,8 @@
 # B1937: a moved day of issue lifts a revocation, if a derived site certificate has the old days
 
-- Status: open
+- Status: mended
 - Promises: P136, P158
 - Tests: audits/derived_site_certificate_stands_in.py
-- Kind: false-pass
-- Symptom: If a member's own rule derives a site certificate with the same standard and days as a revoked part's certificate, a `sync` that moves only that one's day of issue makes the part pass.
-- Workaround: Give the true day of issue.
 
 ## How it showed
 
@@ -14,3 +11,7 @@ An independent test of the mends to the feeds found it at c981a988. It is what B
 ## Cause
 
 The mend of B1873 no longer looks for the old row in the files. That of B1930 asks the rules without the stored rows of `site_certificate`, but a derived one stays, and is taken for the old row.
+
+## Fix
+
+The plain test of B1736 is back beside the one that asks the rules: a stored row of `certificate` that the write does not give is left out, whatever else grants the same days.

@@ -132,6 +132,8 @@ class DoubtfulLinesTest {
           bom | '' | second source | BILL,Supplier B~A,P,acme,1,Birch
           bom | '' | second source | BILL,2. Lieferant~A,P,acme,1,Birch
           bom | '' | second source | BILL,Substitute~A,P,acme,1,Q
+          bom | '' | closed on a later one | assembly,part,Name,supplier,quantity~A, P, "big~A, Q, 2", acme, 1
+          product | '' | closed on a later one | "id,name~HATCH,24"~~id,name~DOOR,door
           bom | '' | second source | BILL,Alternate part~A,P,acme,1,Q
           bom | columns.supplier = LIFNR1 | second source | assembly,part,LIFNR1,quantity,LIFNR2~A,P,acme,1,Birch
           product | '' | multiline = true | id,name~DOOR,"Cargo door~Steel, painted"
@@ -241,6 +243,18 @@ class DoubtfulLinesTest {
   @KnownBug(id = "B1731", cause = "the title stands where sorting would put a product")
   void aTitleMayStandAboveSortedProducts() throws IOException {
     assertThat(read("product", "", "Exported on 9 January~ID~K-7731~K-7732")).isTrue();
+  }
+
+  @Test
+  @KnownBug(id = "B1874", cause = "the line is no row by itself, and is spaced like prose")
+  void strayQuotesSwallowNoLineWithABadQuantity() throws IOException {
+    assertThat(read("bom", "", "BILL,Name~A,P,acme,1,\"big~A, Q, acme, AR, pin 2\"")).isFalse();
+  }
+
+  @Test
+  @KnownBug(id = "B1875", cause = "the column's name has no word that the reader knows")
+  void aDayOfSurrenderIsNotIgnored() throws IOException {
+    assertThat(read("certificate", "", "CERT,Date (surrendered)~A,ROW,2026-01-01")).isFalse();
   }
 
   private boolean read(String relation, String keys, String text) throws IOException {

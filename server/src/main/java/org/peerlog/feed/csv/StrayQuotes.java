@@ -4,6 +4,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.peerlog.client.StandardRules;
 import org.peerlog.feed.ColumnNames;
@@ -19,6 +21,9 @@ final class StrayQuotes {
       "a quote on this line is closed on a later one, so any rows between them would be lost;"
           + " double the quote and put its field in quotes, or if the field does have several"
           + " lines, say multiline = true in the mapping file";
+
+  private static final Predicate<String> LIKE_A_NUMBER =
+      Pattern.compile("[^\\s\\p{Ll}]+|(?=.*\\d)\\S+").asMatchPredicate();
 
   private final CsvFile csv;
   private final Sheet sheet;
@@ -40,7 +45,8 @@ final class StrayQuotes {
       boolean hasSeparator,
       boolean wouldBeTaken,
       boolean isEvidentRow,
-      boolean isSkipped) {}
+      boolean isSkipped,
+      boolean beginsWithANumber) {}
 
   /**
    * @param used the places of the columns that are read
@@ -65,10 +71,7 @@ final class StrayQuotes {
   void checkTitle(int keyPlace) {
     String key = ColumnNames.canonical(csv.nameOf(keyPlace));
     if (anyField(
-        place ->
-            csv.withoutQuotes(place, _ -> isHeaderOrRow(key)).stream()
-                .skip(1)
-                .anyMatch(is -> is))) {
+        place -> csv.withoutQuotes(place, _ -> isHeaderOrRow(key)).stream().anyMatch(is -> is))) {
       throw new BadFileException(sheet.input().name(), csv.line(), SWALLOWED_ROWS);
     }
   }
@@ -111,7 +114,10 @@ final class StrayQuotes {
     List<Line> lines = csv.withoutQuotes(place, piece -> read(piece, fullWidth));
     boolean isProse = csv.isProse(place);
     return ((!isProse || csv.hasSpacedField()) && hasTwoWholeLines(lines, isHeader))
-        || (isStandard && !sheet.isLossSafe() && hasALaterRow(lines, isHeader, isProse));
+        || (isStandard
+            && !sheet.isLossSafe()
+            && (hasALaterRow(lines, isHeader, isProse)
+                || (!isHeader && hasTwoNumberedLines(lines, place))));
   }
 
   private Line read(String piece, int fullWidth) {
@@ -121,7 +127,8 @@ final class StrayQuotes {
         piece.indexOf(csv.separator()) >= 0,
         shape.isLongEnough() && values.areWhole(),
         likeness == Likeness.ROW || (likeness == Likeness.TEXTS && csv.width() >= fullWidth),
-        isSkipped.getAsBoolean());
+        isSkipped.getAsBoolean(),
+        used.get(0) && likeness.compareTo(Likeness.TEXTS) >= 0 && LIKE_A_NUMBER.test(csv.text(0)));
   }
 
   /** Of which one is a row. The other may be a product's line, or a row with a mistake. */
@@ -155,5 +162,12 @@ final class StrayQuotes {
         .filter(Line::wouldBeTaken)
         .anyMatch(
             line -> line.hasSeparator ? standsAlone || !isProse : standsAlone && !used.get(0));
+  }
+
+  /** Where the first would be refused by itself, only their spelling tells them from prose. */
+  private boolean hasTwoNumberedLines(List<Line> lines, int place) {
+    return place > 0
+        && LIKE_A_NUMBER.test(csv.text(0))
+        && lines.stream().skip(1).anyMatch(line -> line.hasSeparator && line.beginsWithANumber);
   }
 }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.peerlog.client.Check;
 import org.peerlog.feed.Spelling;
@@ -118,14 +119,33 @@ final class LiftedRevocationCheck implements GateCheck {
             && added.from().compareTo(revocation.day()) > 0
             && !gone.from().equals(Coverage.UNDATED)
             && gone.from().compareTo(revocation.day()) <= 0
-            && added.standard().equals(gone.standard())
+            && (added.standard().equals(gone.standard())
+                || now.grantedTo(revocation.standard()).contains(added))
             && added.until().equals(gone.until())
-            && (!now.granted().contains(gone) || isLeftOut(write, was, now, gone, added))) {
+            && (!now.granted().contains(gone)
+                || lacksItsRow(write, now.part, gone)
+                || isLeftOut(write, was, now, gone, added))) {
           return true;
         }
       }
     }
     return false;
+  }
+
+  /** Where the old row is one of {@code certificate}, no rule need be asked. */
+  private static boolean lacksItsRow(Proposal write, Value part, Coverage.Certificate old) {
+    Predicate<Value[]> isItsRow =
+        row -> List.of(row).containsAll(List.of(old.standard(), old.from(), old.until()));
+    return write.originOf(part, CERTIFICATE) != null
+        && write.before.find(CERTIFICATE, 0, part, stored -> isItsRow.test(stored.row())) != null
+        && write.before.find(
+                CERTIFICATE,
+                0,
+                part,
+                stored ->
+                    isItsRow.test(stored.row())
+                        && write.staged.given(CERTIFICATE).finds(stored.row()))
+            == null;
   }
 
   /**

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.peerlog.KnownBug;
 import org.peerlog.client.Changes;
 
 /** Revocations whose parts and certificates change on other nights than they do. */
@@ -152,6 +153,27 @@ class RevocationNightsTest {
     revokeShim("acme", "2099");
     acme.file("site_certificate.csv", SITES + "acme,ISO 9001,2,Skycert,2024-01-01,2099-01-01\n");
     acme.file("certificate.csv", SHIM_CERTIFICATE + "2099-06-30,2025-04-01").run("load").expect(0);
+  }
+
+  @Test
+  void aRevokedCertificateIsNotRedatedUnderAnotherNameOfItsStandard() throws IOException {
+    revokeACertificate();
+    acme.file(
+        "certificate.csv", "part,standard,expires,issued\nSHIM,EN 9100,2099-01-01,2025-04-01");
+    assertThat(acme.refusal("sync")).contains("lift the revocation of SHIM");
+  }
+
+  @Test
+  @KnownBug(id = "B1876", cause = "nothing is kept of a certificate that has left the register")
+  void aRevokedCertificateDoesNotReturnRedatedAfterANightAway() throws IOException {
+    revokeACertificate();
+    acme.file("certificate.csv", Workshop.CERTIFICATES).run("sync").expect(0);
+    assertThat(shimCertificates("2099-01-01,2025-04-01").run("load").code()).isEqualTo(2);
+  }
+
+  private void revokeACertificate() throws IOException {
+    acme.file("part.csv", PARTS + "SHIM\n").file("revoked.csv", REVOKED + "SHIM,AS9100,2025-03-01");
+    shimCertificates("2099-01-01,2024-01-01").run("sync").expect(0);
   }
 
   @Test
