@@ -4,7 +4,7 @@
 - Promises: P153, P157
 - Tests: DoubtfulLinesTest
 - Kind: false-pass
-- Symptom: Two stray quotes swallow a line of a bill, if that line has a bad quantity such as `AR`, and a space after each comma.
+- Symptom: Two stray quotes swallow a line of a bill, if that line has a bad quantity such as `AR`, and a space after each comma. So they do a product whose number itself ends in a quote.
 - Workaround: Have the export double its quotes.
 
 ## How it showed

@@ -14,4 +14,4 @@ Both refusals need `allow_removals`, and the advice was written for the first.
 
 ## Fix
 
-The advice names both causes, and the box says "These removals are meant".
+The advice names both causes, and the box says "These removals are meant". `sync` had the same words, and now asks whether all that it lists is meant.

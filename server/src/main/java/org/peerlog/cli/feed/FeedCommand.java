@@ -237,7 +237,7 @@ abstract class FeedCommand implements Callable<Integer> {
     if (refusal.needs().equals("allow_removals")) {
       return Failure.badInput(
           this instanceof SyncCommand
-              ? "nothing was changed. If the files are whole, give --allow-removals."
+              ? "nothing was changed. If all of that is meant, give --allow-removals."
               : "nothing was changed.");
     }
     if (mistakes > 0) {

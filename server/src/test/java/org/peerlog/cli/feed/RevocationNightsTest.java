@@ -111,6 +111,17 @@ class RevocationNightsTest {
   }
 
   @Test
+  @KnownBug(id = "B1877", cause = "these are the very rows of a replacement")
+  void norByAMappingThatHasLostItsTable() throws IOException {
+    revokeShim("Alder", "2099");
+    acme.write("makers.csv", "part,supplier,maker_part\nSHIM-01,Alder,A-77\n");
+    String bill = DOOR + "DOOR,SHIM-01,Alder,1\n";
+    acme.file("bom.csv", bill).file("revoked.csv", SHIM_REVOKED).map("parts.file = makers.csv");
+    acme.run("sync", "--allow-removals").expect(0);
+    assertThat(acme.file("bom.csv", bill).run("sync").code()).isEqualTo(2);
+  }
+
+  @Test
   void aRevokedPartLeavesBillsWithATableOfPartsOnlyAloneOrBesideItsRevocation() throws IOException {
     revokeShim("Alder", "2099");
     acme.write("makers.csv", "part,supplier,maker_part\nBOLT,Alder,B-12\n");

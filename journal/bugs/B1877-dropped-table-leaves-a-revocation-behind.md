@@ -1,0 +1,20 @@
+# B1877: a mapping that drops its table of parts leaves a revocation behind
+
+- Status: open
+- Promises: P136, P160, P168
+- Tests: RevocationNightsTest
+- Kind: false-pass
+- Symptom: If you take the table of parts out of a mapping, and sync the bills without the revocations, a revoked part gets its earlier number back, and can pass.
+- Workaround: Sync the revocations in the same command as the bills.
+
+## How it showed
+
+It is what the fix of [B1822](B1822-table-moves-a-part-from-its-revocation.md) leaves. The revocation is stored under the maker's number, and the next bills have the buyer's. The test shows that the sync is saved.
+
+## Cause
+
+The node keeps nothing of a table, so that sync has the very rows of a night on which the revoked part is replaced by another.
+
+## Why it is open
+
+To refuse those rows would refuse the usual way to close such a finding. The node would have to store the pairs of numbers that a table gave, which was not tried.
