@@ -3,12 +3,14 @@ package org.peerlog.cli.monitor;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.io.IOException;
+import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.output.Verdicts;
 import org.peerlog.client.Answer;
 import org.peerlog.client.Query;
@@ -18,8 +20,9 @@ import org.peerlog.client.Verdict;
  * Asks makers which parts had a bill when earlier audits read them.
  *
  * @param versions by member, those that the audits read
+ * @param day that of the last audit, since a maker's rules may end a bill by the date
  */
-record FormerBills(Map<String, List<Long>> versions, Asker asker) {
+record FormerBills(Map<String, List<Long>> versions, @Nullable LocalDate day, Asker asker) {
   /** Even the longest names then fit in one query. */
   private static final int PARTS_PER_QUERY = 100;
 
@@ -53,7 +56,7 @@ record FormerBills(Map<String, List<Long>> versions, Asker asker) {
     }
     text.append("?- monitored_part(Part), Maker = $maker, component@Maker(Part, _, _, _, _).");
     Answer answer =
-        asker.ask(Query.of(text.toString()).with(parameters).asOf(Map.of(maker, version)));
+        asker.ask(Query.of(text.toString()).with(parameters).asOf(Map.of(maker, version)).on(day));
     Verdict verdict = Verdicts.require(answer.outcome());
     if (verdict.missing().stream().anyMatch(each -> TEMPORARY_FAULTS.contains(each.reason()))) {
       throw new IOException(maker + " could not be asked about its earlier bills");

@@ -86,9 +86,12 @@ public final class Monitor {
     verdict = reached;
     Set<List<String>> formerAssemblies;
     try {
+      List<PortfolioRow> unknown = comparison.withUnknownPast(rows);
       formerAssemblies =
-          new FormerBills(folder.reported().versions(), this::ask)
-              .among(comparison.withUnknownPast(rows));
+          unknown.isEmpty()
+              ? Set.of()
+              : new FormerBills(folder.reported().versions(), folder.lastDay(), this::ask)
+                  .among(unknown);
     } catch (IOException | Failure e) {
       comparison.addOnlyFindings(rows, reached);
       throw e;

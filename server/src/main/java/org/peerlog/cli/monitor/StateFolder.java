@@ -12,7 +12,9 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.audit.AuditRecord;
 import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
@@ -131,6 +133,17 @@ final class StateFolder implements Closeable {
 
   long nextNumber() {
     return state.made + 1;
+  }
+
+  /** The value of {@code today} in the last audit that was reported. Null if no record is left. */
+  @Nullable LocalDate lastDay() throws IOException {
+    for (long number = state.made; number > 0; number--) {
+      Path record = numbered(root, "records", number);
+      if (Files.exists(record)) {
+        return LocalDate.parse(MonitorJson.readLarge(record).path("today").asText());
+      }
+    }
+    return null;
   }
 
   /** Keeps the record for the next digest, and returns its file. */

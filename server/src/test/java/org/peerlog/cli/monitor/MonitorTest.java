@@ -462,6 +462,21 @@ class MonitorTest {
     assertThat(monitor().expect(0).out().contains("1 resolved")).isEqualTo(isResolved);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2019-12-31,false", "2020-01-01,true"})
+  void aFormerBillIsLookedForOnTheDayOfTheLastRun(String day, boolean isResolved)
+      throws IOException {
+    String panel = "bom(jet, panel, acme, 1). bom(panel, gasket, seal, 1) :- today < 2020-01-01.";
+    acmeHas(panel + " bom(jet, gasket, seal, 1).");
+    monitor().expect(0);
+    leaveAsFirstFormat(true);
+    Path file = folder.resolve("records/00001.json");
+    var record = (ObjectNode) MonitorJson.MAPPER.readTree(file.toFile());
+    Files.writeString(file, record.put("today", day).toString());
+    acmeHas(panel);
+    assertThat(monitor().expect(0).out().contains("1 resolved")).isEqualTo(isResolved);
+  }
+
   @Test
   @KnownBug(id = "B1954", cause = "a state of the first format has no reasons")
   void aStateOfTheFirstFormatResolvesAFindingBesideAPartThatInALastingLoop() throws IOException {
