@@ -167,10 +167,11 @@ public final class Widening {
                           cause -> ownEffects.contains(cause) && leadsTo(cause, literal, effect)))
           .forEach(guards::add);
     }
+    boolean hasOtherGuard = guards.stream().anyMatch(guard -> !guard.equals(effect.relation));
     if (!guards.isEmpty()) {
       rule.body().stream()
           .flatMap(Literal::atoms)
-          .filter(atom -> !atom.relation().equals(effect.relation))
+          .filter(atom -> hasOtherGuard || !atom.relation().equals(effect.relation))
           .filter(atom -> guards.size() > 1 || !guards.contains(atom.relation()))
           .forEach(atom -> narrow(effect, readersOfAll(atom)));
     }

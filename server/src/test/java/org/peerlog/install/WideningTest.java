@@ -32,6 +32,7 @@ class WideningTest {
           r(P, C) :- r(P, _), price(P, C). r(a, 0).  | r(P, C) :- r(P, _), price(P, C). r(b, 0).
           r(P, C) :- price(P, C), price(P, 0).       | r(P, C) :- price(P, C), price(P, 0). price(P, 0) :- wish@rival(P).
           r(C) :- price(P, C), hidden(P, _). hidden(a, 0). | r(C) :- price(P, C), hidden(P, _). hidden(b, 0).
+          r(a, C) :- h(P), r(P, C). .mode r(+, ?). .export h. h(b). | r(a, C) :- h(P), r(P, C). .mode r(+, ?). .export h. h(c).
           r(P) :- price(P, C), C < 5.                | r(P) :- price(P, C), C < 500.
           r(P, C) :- price(P, C), not hidden(P, _).  | r(P, C) :- price(P, C).
           r(P, C) :- price(P, C), not hidden(P, _).  | r(P, C) :- price(P, C), not hidden(P, W), W = 1.
