@@ -130,6 +130,7 @@ class DoubtfulLinesTest {
           certificate | '' | end before its last day | CERT,Closed on~A,ROW,2026-01-01
           bom | '' | second source | BILL,Supplier (2nd source)~A,P,acme,1,Birch
           bom | '' | second source | BILL,Supplier B~A,P,acme,1,Birch
+          bom | '' | second source | BILL,VendorAlternate~A,P,acme,1,Birch
           bom | '' | second source | BILL,2. Lieferant~A,P,acme,1,Birch
           bom | '' | second source | BILL,Substitute~A,P,acme,1,Q
           bom | '' | closed on a later one | assembly,part,Name,supplier,quantity~A, P, "big~A, Q, 2", acme, 1
@@ -194,6 +195,7 @@ class DoubtfulLinesTest {
           certificate | 'only { "Code (2 = suspended)" = [1] }' | 1 | CERT,Code (2 = suspended)~A,ROW,1~B,ROW,2
           certificate | '' | 1 | CERT,Previous expiry date,Audit end,Sent to,End user,Expiry~A,ROW,2026-01-01,2026-01-01,2026-01-01,Keelworks,2099-01-01
           bom | '' | 1 | BILL,Supplier name,Supplier 2,Second source,Description 2,Alternative BOM~A,P,acme,1,Acme Ltd,,No,zinc,01
+          certificate | '' | 1 | CERT,Date of determination~A,ROW,2026-01-01
           bom | '' | 1 | BILL,Supplier address 2,Supplier code,Part name~A,P,acme,1,Unit 4,4711,pin
           product | '' | 1 | name,id~"Cargo door~Steel",DOOR
           product | '' | 1 | "Acme Ltd~1 Main St, Springfield"~~id~DOOR

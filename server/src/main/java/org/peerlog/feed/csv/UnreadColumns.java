@@ -88,7 +88,7 @@ final class UnreadColumns {
   /** What sets a second source's column apart from the first's, wherever in its name. */
   private static final Pattern ANOTHER =
       Pattern.compile(
-          "(?i)[2-9](nd|rd)?|(?<!\\p{L})(alt(ernat(e|ive))?|second(ary)?|other|backup|substitute|[bc](?!\\p{L}))");
+          "(?i)[2-9](nd|rd)?|alt(ernat(e|ive))?$|(?<!\\p{L})(alt(ernat(e|ive))?|second(ary)?|other|backup|substitute|[bc](?!\\p{L}))");
 
   private final CsvFile csv;
   private final Sheet sheet;

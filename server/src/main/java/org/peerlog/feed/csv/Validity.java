@@ -41,7 +41,7 @@ final class Validity {
   /** Of a name's words. Only a day in such a column matters. */
   private static final Predicate<String> PERHAPS_AN_END =
       mentioning(
-              "end(s|e|ing|date)?|\\w*(expir|lapse|ablauf|terminat)\\w*|ceased?|cessation|closed|stop(ped)?|exp|until|till|thru|bis|(valid\\w*|effective)"
+              "end(s|e|ing|date)?|\\w*(expir|lapse|ablauf|(?<!de)terminat)\\w*|ceased?|cessation|closed|stop(ped)?|exp|until|till|thru|bis|(valid\\w*|effective)"
                   + " (to|through)")
           .and(mentioning("previous|prev|prior|former|old|original").negate());
 
