@@ -2,7 +2,7 @@
 
 - Status: open
 - Promises: P43
-- Tests: promise-check/two-disks
+- Tests: none
 - Kind: tests
 - Symptom: The promise check's `two-disks` fails with `lost_write` and `conflict`, though no acknowledged write is lost. CI does not run it.
 
@@ -18,3 +18,5 @@ A restored peer [goes on at a number of 15 digits](../skipped-versions.md). The 
 ## Why it is open
 
 No fix was tried. The writer must read the version again after a restore, and the judge must allow that one skip. Somebody else must then check that the scenario is as strict.
+
+`acceptance/promise-check/check.py two-disks --seed=197005` shows it. It is not listed as this bug's test, since CI never excuses a `lost_write`.
