@@ -1,8 +1,11 @@
 # B632: a very slow node that answers pings is not failed over
 
-- Status: mended
+- Status: open
 - Promises: P34, P48
-- Tests: SlowNodeTest, LivenessTest
+- Tests: caveats/slow_node_is_not_failed_over.py
+- Kind: operations
+- Symptom: The first query that meets a very slow node, which still answers pings, can end with `deadline` although the peer's other copy is idle.
+- Workaround: Ask again.
 
 ## How it showed
 
@@ -16,7 +19,11 @@ Only a missed ping turns a query to the other copy. Fix: when a site has taken a
 
 ## Fix
 
-A node *lags* if five of its last eight pongs took 10 ms more than two round trips, by the kernel's least. An attempt that waits for such a node after 2 s, or a quarter of its time, starts over at another copy, unless that lags too. A query does so once, and only with time to redo its work.
+In part, as `SlowNodeTest` and `LivenessTest` show. A node *lags* if five of its last eight pongs took 10 ms more than two round trips, by the kernel's least. An attempt that waits for such a node after 2 s, or a quarter of its time, starts over at another copy, unless that lags too. A query does so once, and only with time to redo its work.
 
 Turning on time alone was rejected: it would restart every long query, and double the work of an overloaded cluster. The kernel's smoothed round trip was tried as the distance, and the first of three queries still missed its deadline.
 A node whose pings are prompt, and whose disk alone is slow, is not noticed until [a worker is stuck](../bad-disks.md).
+
+## What is left
+
+At 68b4ac7b the case showed the bug in 3 of 6 runs, on four cores each and side by side. Where the replies were read, the first of its three queries ended with `deadline`, and the others were complete. Why was not traced, and no further fix was tried.
