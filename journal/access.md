@@ -27,7 +27,7 @@ The budget is 3% of the main job, at up to 200,000 entries a second on a node. A
 writes the blocks four times a second, with no sync. A queue of objects to that thread would spare the worker the lock, but not the node the
 work, and it is the node's CPU that counts; we did not build it.
 
-- **175 ns and 16 bytes an entry** (141 to 190 ns; `tools/test-java org.peerlog.http.EdgeBenchmark`). At 200,000 a second that is 3.5% of one core.
+- **175 ns and 16 bytes an entry** (141 to 190 ns; `tools/test-java org.peerlog.server.http.EdgeBenchmark`). At 200,000 a second that is 3.5% of one core.
 - **About 0.9% of a node's CPU in the main job**, scaled down: 400 peers, 2 million facts, 3 nodes, 40 audits and 1,000 writes a second, at
   1b143d6, on a busy machine. The writing thread took 0.22 s of the node's 34.8 s, and recording was in 5 of 1,722 profile samples.
   The share will rise as the engine gets faster.

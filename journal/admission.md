@@ -521,7 +521,7 @@ packets, batching or compiling. The constants were tuned on seed 1; the table is
 
 ```sh
 mvn -q -Dquick -pl server -am test-compile
-java -cp server/target/classes:server/target/test-classes org.peerlog.node.admission.AdmissionStudy 2
+java -cp server/target/classes:server/target/test-classes org.peerlog.server.admission.AdmissionStudy 2
 ```
 
 Each cell is *first control, seeing a quarter of the queueing* / *first control, seeing all* / **now**, at 2cfc4a4. Deadlines are 10 s, and

@@ -13,7 +13,7 @@ A load over 100% means that the queue was still growing. Each cell is one run of
 
 ```sh
 tools/test-java -Dframe=40 -Dpacket=60 -Dwake=100 -Dspread=0.1 -Dseed=606 -DpathsMegabytes=0 \
-  org.peerlog.engine.RelayBenchmark 100 450,2,0,0,200,800 450,2,0,0,200,2000
+  org.peerlog.datalog.engine.RelayBenchmark 100 450,2,0,0,200,800 450,2,0,0,200,2000
 ```
 
 ## Choosing copies by load

@@ -10,7 +10,7 @@
 
 ```sh
 tools/test-java -da -Xmx5g -Xmn600m -XX:+UseCompactObjectHeaders -XX:+UseTransparentHugePages -XX:FreqInlineSize=100 \
-  -XX:InlineSmallCode=1000 -XX:MaxInlineLevel=9 org.peerlog.engine.EngineBenchmark DIR 12 16 audits    # or: tainted ring ...
+  -XX:InlineSmallCode=1000 -XX:MaxInlineLevel=9 org.peerlog.datalog.engine.EngineBenchmark DIR 12 16 audits    # or: tainted ring ...
 ```
 
 The machine was shared, and one build's time moved by a third from minute to minute. So rivals ran **at once, pinned to the same core**

@@ -40,7 +40,7 @@ The times in this note are from when there was one limit, of 1 s.
 ## Figures
 
 ```
-tools/test-java org.peerlog.transport.mesh.DetectionTrial NEW_FOLDER 400 CORE
+tools/test-java org.peerlog.peer.mesh.DetectionTrial NEW_FOLDER 400 CORE
 ```
 
 One node is a cold JVM on one core. 399 others, in one JVM, each probe it ten times a second. The machine had 32 cores and a load

@@ -5,8 +5,8 @@ fraction of a microsecond a row. Figures are CPU time, the median with the range
 good to a factor of 1.5, and no better.
 
 ```
-tools/test-java -Xmx2g -XX:+UseCompactObjectHeaders org.peerlog.http.EdgeBenchmark
-PEERLOG_LOG=WARN tools/test-java org.peerlog.http.RequestBenchmark
+tools/test-java -Xmx2g -XX:+UseCompactObjectHeaders org.peerlog.server.http.EdgeBenchmark
+PEERLOG_LOG=WARN tools/test-java org.peerlog.server.http.RequestBenchmark
 ```
 
 ## How often to write

@@ -96,7 +96,7 @@ The shipping code passed 102,000 seeds of both searches. `mvn verify` runs 2,000
 
 ## Group commit and pipelining
 
-`tools/test-java org.peerlog.copy.WriteBenchmark DIR` (72121c4): two real stores in one process, facts a second, the median of
+`tools/test-java org.peerlog.peer.copy.WriteBenchmark DIR` (72121c4): two real stores in one process, facts a second, the median of
 three rounds and their range. The machine had twice as much work as cores and grew calmer, so compare within a column, loosely. One
 writer has nothing to group or pipeline, and its spread (90 to 467 a second) shows the noise.
 

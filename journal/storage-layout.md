@@ -9,8 +9,8 @@ facts with a second index at 200,000 a second, keep every version for 30 days, a
 All figures are from `StoreBenchmark`: a three-column `bom` with one extra index, 2.5 rows to a key, entries of 30,000 rows.
 
 ```
-tools/test-java -Dcopies=64 -Dfacts=50000 org.peerlog.store.rocks.StoreBenchmark    # many small peers in one process
-tools/test-java -Dfacts=50000000 org.peerlog.store.rocks.StoreBenchmark             # one large peer
+tools/test-java -Dcopies=64 -Dfacts=50000 org.peerlog.peer.store.rocks.StoreBenchmark    # many small peers in one process
+tools/test-java -Dfacts=50000000 org.peerlog.peer.store.rocks.StoreBenchmark             # one large peer
 ```
 
 Names are scrambled, as in Keelworks, or with `-Dserial=true` numbered in order. **The 32-core machine had a load average of 15 to 80

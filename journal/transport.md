@@ -9,7 +9,7 @@ Links have since left Netty's channels for [a plain loop](frame-cost.md). What i
 ## Sockets and TLS
 
 ```
-taskset -c N tools/test-java org.peerlog.transport.netty.MeshBenchmark nio|epoll|io_uring JDK|OPENSSL     # b06fb79
+taskset -c N tools/test-java org.peerlog.datalog.transport.netty.MeshBenchmark nio|epoll|io_uring JDK|OPENSSL     # b06fb79
 ```
 
 17 nodes in one JVM on one core, with SerialGC. The figures are the process's CPU for one frame, **at both ends together**, with the kernel's

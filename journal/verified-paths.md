@@ -119,7 +119,7 @@ It had no writes, a tenth of the facts, and walks that cost nothing. `RelayBench
 A frame's bytes now hold up only their own query. Before, one audit of a million rows stopped its origin for over a second, and alone decided p99.
 
 ```sh
-tools/test-java -Xmx11g -Dseed=202 -Dfacts=200000000 -DmanyLoops=true -Dstream=2 org.peerlog.engine.RelayBenchmark \
+tools/test-java -Xmx11g -Dseed=202 -Dfacts=200000000 -DmanyLoops=true -Dstream=2 org.peerlog.datalog.engine.RelayBenchmark \
   100 10,40,0,0,200,50 rest 100,40,0,0,200,2000 100,40,0,0,200,2000
 ```
 
@@ -242,7 +242,7 @@ Sending the steps with the queries' frames was rejected on paper: those run betw
 These are the model's, on seeds that we had never run. Each is one run of 2,000 audits at 100 a second, the first after the learning, and then 2,000 on the lossy network. The goals are 1,000 and 1,500 ms.
 
 ```sh
-tools/test-java -Xmx3g -Dseed=808 -Dfacts=20000000 -DmanyLoops=true -Dstream=2 org.peerlog.engine.RelayBenchmark \
+tools/test-java -Xmx3g -Dseed=808 -Dfacts=20000000 -DmanyLoops=true -Dstream=2 org.peerlog.datalog.engine.RelayBenchmark \
   100 10,40,0,0,200,50 rest 100,40,0,0,200,2000 100,40,10,0.5,200,2000
 ```
 

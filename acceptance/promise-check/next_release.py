@@ -32,11 +32,11 @@ DELIVER = """
 COUNT = 'newFrames = metrics.registry().counter("peerlog.new.frames");'
 
 EDITS = {
-    "release/Release.java": [
+    "datalog/release/Release.java": [
         (r'(CURRENT = new Release\("[^"]+)', r"\1+next"),
         (r"new VersionRange\(\d+, (\d+)\)", lambda newest: f"new VersionRange({newest[1]}, {int(newest[1]) + 1})"),
     ],
-    "transport/mesh/LaneLinks.java": [
+    "peer/mesh/LaneLinks.java": [
         (r"public void send\(int node, byte\[\] frame\) \{", r"\g<0>" + SEND),
         (r"void deliver\(int node, byte\[\] frame\) \{", r"\g<0>" + DELIVER),
         (r"this\.lane = lane;", r"\g<0>" + COUNT),

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-It was found by listing [what bounds each collection](../../server/src/main/java/org/peerlog/memory/package-info.java). A store in a heap of 96 MiB ended with OutOfMemoryError on 1,200,000 empty entries that each had an epoch of their own, and on a checkpoint whose `CONTENTS` had 100 MiB.
+It was found by listing [what bounds each collection](../../server/src/main/java/org/peerlog/datalog/memory/package-info.java). A store in a heap of 96 MiB ended with OutOfMemoryError on 1,200,000 empty entries that each had an epoch of their own, and on a checkpoint whose `CONTENTS` had 100 MiB.
 
 ## Cause
 

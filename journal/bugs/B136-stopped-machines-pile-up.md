@@ -6,7 +6,7 @@
 
 ## How it showed
 
-It was found by listing [what bounds each collection](../../server/src/main/java/org/peerlog/memory/package-info.java). On simulated nodes, a primary took 997 claims in a row that a machine had stopped, each of which named the next.
+It was found by listing [what bounds each collection](../../server/src/main/java/org/peerlog/datalog/memory/package-info.java). On simulated nodes, a primary took 997 claims in a row that a machine had stopped, each of which named the next.
 
 ## Cause
 

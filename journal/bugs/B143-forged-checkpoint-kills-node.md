@@ -6,7 +6,7 @@
 
 ## How it showed
 
-It was found by listing [what bounds each collection](../../server/src/main/java/org/peerlog/memory/package-info.java). A store in a heap of 96 MiB ended with OutOfMemoryError while it checked a checkpoint whose rules were one value of 100 MiB. This breaks P90 of [the promises](../../acceptance/promises.md).
+It was found by listing [what bounds each collection](../../server/src/main/java/org/peerlog/datalog/memory/package-info.java). A store in a heap of 96 MiB ended with OutOfMemoryError while it checked a checkpoint whose rules were one value of 100 MiB. This breaks P90 of [the promises](../../acceptance/promises.md).
 
 ## Cause
 

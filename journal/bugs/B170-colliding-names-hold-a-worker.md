@@ -19,7 +19,7 @@ A site's `Outbox` keeps the same records, for peers that a query's calls name. A
 
 ## Fix
 
-`Missing`, `Missing.Cause`, `Message.Failure` and `Asker` are comparable, as [the rule for such tables](../../server/src/main/java/org/peerlog/engine/package-info.java) asks.
+`Missing`, `Missing.Cause`, `Message.Failure` and `Asker` are comparable, as [the rule for such tables](../../server/src/main/java/org/peerlog/datalog/engine/package-info.java) asks.
 
 ## Test
 

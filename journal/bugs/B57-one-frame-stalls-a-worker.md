@@ -28,7 +28,7 @@ The review had also read these, and not reproduced them:
 | Each send to a made-up node queues an event at every worker | Real, by return addresses, reports and faults. The engine no longer sends to such a number or probes it. |
 | A member's words can appear in "it has no relation …" | True, and no crash or hang. It is not changed here. |
 
-Going through [all the engine's collections](../../server/src/main/java/org/peerlog/engine/package-info.java) found more: made-up copies in faults made an honest origin's terms grow without end, made-up peers in a report were all
+Going through [all the engine's collections](../../server/src/main/java/org/peerlog/datalog/engine/package-info.java) found more: made-up copies in faults made an honest origin's terms grow without end, made-up peers in a report were all
 listed as awaited, a report's waiting levels were free, and the ledger paid for half of what it took. All are now bounded or charged.
 
 ## Test

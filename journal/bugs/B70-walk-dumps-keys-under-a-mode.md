@@ -33,7 +33,7 @@ Each cell is one run of 1,000 audits at 100 a second: p50 / p90 / p99 in ms, and
 | 40 ms, with jitter and loss | 714 / 1,106 / 1,507; 671 | 1,304 / 2,352 / 2,845; 798 |
 
 ```sh
-tools/test-java -Xmx3g -Dseed=808 -Dmodes=true -DoptIn=false -Dstream=2 org.peerlog.engine.RelayBenchmark \
+tools/test-java -Xmx3g -Dseed=808 -Dmodes=true -DoptIn=false -Dstream=2 org.peerlog.datalog.engine.RelayBenchmark \
   100 10,40,0,0,200,50 rest 100,40,0,0,200,1000 100,40,10,0.5,200,1000
 ```
 

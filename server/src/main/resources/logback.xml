@@ -2,7 +2,7 @@
   <statusListener class="ch.qos.logback.core.status.NopStatusListener"/>
   <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
-    <filter class="org.peerlog.node.LogRateLimit"/>
+    <filter class="org.peerlog.server.node.LogRateLimit"/>
     <encoder>
       <!-- A message may quote a client or another member, who must not be able to forge a line. -->
       <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %-5level %logger{0}: %replace(%msg){'[\p{Cc}\p{Zl}\p{Zp}]', '?'}%n</pattern>

@@ -4,6 +4,7 @@ import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.core.domain.properties.HasName.AndFullName.Predicates.fullNameMatching;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
@@ -18,13 +19,27 @@ import com.tngtech.archunit.lang.syntax.elements.ClassesShould;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutorService;
 import org.junit.jupiter.api.Test;
 
 /** The core is a set of state machines, which is what lets a simulation replay it from a seed. */
 class ArchitectureTest {
+  private static final List<String> LAYERS = List.of("datalog", "peer", "supply", "server", "cli");
+  private static final String[] LIBRARIES = {"org.peerlog.client..", "org.peerlog.keelworks.."};
+
+  /** Add none. */
+  private static final Set<String> USERS_OF_A_HIGHER_LAYER =
+      Set.of(
+          "org.peerlog.datalog.store.Write",
+          "org.peerlog.supply.gate.LoadNotes",
+          "org.peerlog.supply.gate.LoadOptions",
+          "org.peerlog.supply.gate.LoadRequest",
+          "org.peerlog.supply.gate.RepeatedLines");
+
   private static final JavaClasses PEERLOG =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
@@ -35,11 +50,30 @@ class ArchitectureTest {
     slices().matching("org.peerlog.(**)").should().beFreeOfCycles().check(PEERLOG);
   }
 
+  /** The client is a library beside the layers. It has the standard rules' text. */
+  @Test
+  void eachLayerUsesOnlyThoseBelowIt() {
+    Set<String> upwardUses = new TreeSet<>();
+    for (JavaClass each : PEERLOG.that(resideOutsideOfPackages(LIBRARIES))) {
+      assertThat(layerOf(each)).as("the layer of " + each.getName()).isNotNegative();
+      each.getDirectDependenciesFromSelf().stream()
+          .map(dependency -> dependency.getTargetClass().getBaseComponentType())
+          .filter(used -> layerOf(used) > layerOf(each))
+          .forEach(_ -> upwardUses.add(outermost(each)));
+    }
+    assertThat(upwardUses).isSubsetOf(USERS_OF_A_HIGHER_LAYER);
+  }
+
+  private static int layerOf(JavaClass each) {
+    String name = each.getName();
+    return name.startsWith("org.peerlog.") ? LAYERS.indexOf(name.split("\\.", -1)[2]) : -1;
+  }
+
   /** A nested class counts as the class that it is in. */
   @Test
   void noCycleAmongTheEnginesClassesHasMoreThanThree() {
     Map<String, Set<String>> uses = new HashMap<>();
-    for (JavaClass each : PEERLOG.that(resideInAPackage("org.peerlog.engine.."))) {
+    for (JavaClass each : PEERLOG.that(resideInAPackage("org.peerlog.datalog.engine.."))) {
       each.getDirectDependenciesFromSelf().stream()
           .map(dependency -> outermost(dependency.getTargetClass().getBaseComponentType()))
           .forEach(uses.computeIfAbsent(outermost(each), _ -> new HashSet<>())::add);
@@ -115,12 +149,12 @@ class ArchitectureTest {
     return noClasses()
         .that()
         .resideInAnyPackage(
-            "org.peerlog.engine..",
-            "org.peerlog.fairness..",
-            "org.peerlog.memory..",
-            "org.peerlog.plan..",
-            "org.peerlog.replication..",
-            "org.peerlog.language..")
+            "org.peerlog.datalog.engine..",
+            "org.peerlog.datalog.fairness..",
+            "org.peerlog.datalog.memory..",
+            "org.peerlog.datalog.plan..",
+            "org.peerlog.peer.replication..",
+            "org.peerlog.datalog.language..")
         .should();
   }
 }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
-import org.peerlog.release.Release;
+import org.peerlog.datalog.release.Release;
 
 /** The steps of an upgrade depend on the wire version, and are written down in one place. */
 class UpgradeDocumentsTest {

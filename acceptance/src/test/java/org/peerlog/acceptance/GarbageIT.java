@@ -27,10 +27,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.acceptance.harness.LocalCluster;
 import org.peerlog.acceptance.harness.LocalNode;
-import org.peerlog.config.NodeFolder;
-import org.peerlog.release.Release;
-import org.peerlog.trust.Credentials;
-import org.peerlog.value.ByteWriter;
+import org.peerlog.datalog.release.Release;
+import org.peerlog.datalog.value.ByteWriter;
+import org.peerlog.peer.config.NodeFolder;
+import org.peerlog.peer.trust.Credentials;
 
 /** Strangers on every port, and a member on every lane, send nonsense while audits go on. */
 @Tag("long")

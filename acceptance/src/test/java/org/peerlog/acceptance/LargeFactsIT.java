@@ -12,7 +12,7 @@ import org.peerlog.acceptance.harness.LocalCluster;
 import org.peerlog.acceptance.harness.LocalNode;
 import org.peerlog.client.Changes;
 import org.peerlog.client.PeerClient;
-import org.peerlog.value.SizeLimits;
+import org.peerlog.datalog.value.SizeLimits;
 
 /** Each test stores more bytes than a node's heap holds, in a form that takes little disk. */
 @Timeout(300)

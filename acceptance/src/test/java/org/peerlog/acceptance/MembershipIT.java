@@ -26,14 +26,14 @@ import org.peerlog.client.Changes;
 import org.peerlog.client.Outcome;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.Query;
-import org.peerlog.membership.Allowance;
-import org.peerlog.membership.AuthorityFolder;
-import org.peerlog.membership.MemberFolder;
-import org.peerlog.membership.OwnerChoices;
-import org.peerlog.membership.OwnerFolder;
-import org.peerlog.trust.Claims;
-import org.peerlog.trust.Endpoint;
-import org.peerlog.trust.Placement;
+import org.peerlog.peer.membership.Allowance;
+import org.peerlog.peer.membership.AuthorityFolder;
+import org.peerlog.peer.membership.MemberFolder;
+import org.peerlog.peer.membership.OwnerChoices;
+import org.peerlog.peer.membership.OwnerFolder;
+import org.peerlog.peer.trust.Claims;
+import org.peerlog.peer.trust.Endpoint;
+import org.peerlog.peer.trust.Placement;
 
 /** The steps of docs/membership.md, while the founders are being audited. */
 @Tag("long")

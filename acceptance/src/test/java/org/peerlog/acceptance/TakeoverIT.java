@@ -13,14 +13,14 @@ import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.acceptance.harness.Launcher;
 import org.peerlog.acceptance.harness.LocalCluster;
 import org.peerlog.acceptance.harness.LocalNode;
-import org.peerlog.access.Role;
-import org.peerlog.access.Token;
-import org.peerlog.access.TokenFile;
 import org.peerlog.client.Changes;
 import org.peerlog.client.Cluster;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.RefusedException;
 import org.peerlog.client.Tokens;
+import org.peerlog.peer.access.Role;
+import org.peerlog.peer.access.Token;
+import org.peerlog.peer.access.TokenFile;
 
 /** The rival hosts acme's replica, and tries to get at acme with real commands and processes. */
 class TakeoverIT {

@@ -39,7 +39,7 @@ import org.peerlog.cli.query.ShellCommand;
 import org.peerlog.cli.query.WhyCommand;
 import org.peerlog.cli.status.StatusCommand;
 import org.peerlog.client.Http;
-import org.peerlog.release.Release;
+import org.peerlog.datalog.release.Release;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;

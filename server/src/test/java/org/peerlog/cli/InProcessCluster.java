@@ -1,7 +1,7 @@
 package org.peerlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.peerlog.access.TwoCopies.eventually;
+import static org.peerlog.peer.access.TwoCopies.eventually;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
@@ -13,10 +13,10 @@ import java.util.stream.Stream;
 import org.peerlog.cli.output.CapturedScreen;
 import org.peerlog.client.Cluster;
 import org.peerlog.client.PeerClient;
-import org.peerlog.config.NodeFolder;
-import org.peerlog.membership.ClusterInit;
-import org.peerlog.node.Node;
-import org.peerlog.transport.mesh.TestMesh;
+import org.peerlog.peer.config.NodeFolder;
+import org.peerlog.peer.membership.ClusterInit;
+import org.peerlog.peer.mesh.TestMesh;
+import org.peerlog.server.node.Node;
 
 /** Two whole nodes in this process, and the command line to talk to them. */
 public final class InProcessCluster implements AutoCloseable {

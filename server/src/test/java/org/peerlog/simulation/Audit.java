@@ -8,14 +8,14 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.engine.RejoinedRows;
-import org.peerlog.engine.api.AnswerListener;
-import org.peerlog.engine.api.KeyedRows;
-import org.peerlog.engine.api.Question;
-import org.peerlog.engine.api.Verdict;
-import org.peerlog.value.Row;
-import org.peerlog.value.Text;
-import org.peerlog.value.Value;
+import org.peerlog.datalog.engine.RejoinedRows;
+import org.peerlog.datalog.engine.api.AnswerListener;
+import org.peerlog.datalog.engine.api.KeyedRows;
+import org.peerlog.datalog.engine.api.Question;
+import org.peerlog.datalog.engine.api.Verdict;
+import org.peerlog.datalog.value.Row;
+import org.peerlog.datalog.value.Text;
+import org.peerlog.datalog.value.Value;
 
 /** The record of one query, as its client sees it. */
 final class Audit implements AnswerListener {

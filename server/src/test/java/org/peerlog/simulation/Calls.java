@@ -10,18 +10,18 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.engine.WalkEntries;
-import org.peerlog.engine.wire.Batch;
-import org.peerlog.engine.wire.BatchReader;
-import org.peerlog.engine.wire.CallHeader;
-import org.peerlog.engine.wire.CallHeaders;
-import org.peerlog.engine.wire.Inquiry;
-import org.peerlog.engine.wire.Message;
-import org.peerlog.engine.wire.SubgoalId;
-import org.peerlog.fairness.Asker;
-import org.peerlog.memory.MemoryBudget;
-import org.peerlog.value.MalformedException;
-import org.peerlog.value.Row;
+import org.peerlog.datalog.engine.WalkEntries;
+import org.peerlog.datalog.engine.wire.Batch;
+import org.peerlog.datalog.engine.wire.BatchReader;
+import org.peerlog.datalog.engine.wire.CallHeader;
+import org.peerlog.datalog.engine.wire.CallHeaders;
+import org.peerlog.datalog.engine.wire.Inquiry;
+import org.peerlog.datalog.engine.wire.Message;
+import org.peerlog.datalog.engine.wire.SubgoalId;
+import org.peerlog.datalog.fairness.Asker;
+import org.peerlog.datalog.memory.MemoryBudget;
+import org.peerlog.datalog.value.MalformedException;
+import org.peerlog.datalog.value.Row;
 
 /** Whom each query has called, read from the batches themselves and not from what sites report. */
 final class Calls {

@@ -8,15 +8,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.peerlog.directory.Directory;
-import org.peerlog.directory.NodeAddress;
-import org.peerlog.directory.Peer;
-import org.peerlog.language.Program;
+import org.peerlog.datalog.directory.Directory;
+import org.peerlog.datalog.directory.NodeAddress;
+import org.peerlog.datalog.directory.Peer;
+import org.peerlog.datalog.language.Program;
+import org.peerlog.datalog.value.Value;
 import org.peerlog.simulation.workload.Dice;
 import org.peerlog.simulation.workload.Workload;
 import org.peerlog.simulation.workload.Workload.Fact;
 import org.peerlog.simulation.workload.Workload.Flaws;
-import org.peerlog.value.Value;
 
 /** The peers of one simulation: where they live, and what they have written. */
 final class Consortium {

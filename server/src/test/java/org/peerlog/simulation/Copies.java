@@ -6,14 +6,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.peerlog.copy.Readers;
-import org.peerlog.directory.Peer;
-import org.peerlog.engine.api.Snapshots;
-import org.peerlog.store.LossAges;
-import org.peerlog.store.OpenQuery;
-import org.peerlog.store.Pin;
-import org.peerlog.store.QueryReader;
-import org.peerlog.store.Reading;
+import org.peerlog.datalog.directory.Peer;
+import org.peerlog.datalog.engine.api.Snapshots;
+import org.peerlog.datalog.store.LossAges;
+import org.peerlog.datalog.store.OpenQuery;
+import org.peerlog.datalog.store.Pin;
+import org.peerlog.datalog.store.QueryReader;
+import org.peerlog.datalog.store.Reading;
+import org.peerlog.peer.copy.Readers;
 
 /** The copies on one node. Replication has a simulation of its own; here they only stop serving. */
 final class Copies implements Snapshots {

@@ -7,8 +7,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.peerlog.engine.api.Missing;
-import org.peerlog.engine.api.Verdict;
+import org.peerlog.datalog.engine.api.Missing;
+import org.peerlog.datalog.engine.api.Verdict;
 
 /** What some runs met with. A simulation that passes proves little unless these counts are high. */
 record Coverage(SortedMap<String, Long> counts, long fingerprint) {

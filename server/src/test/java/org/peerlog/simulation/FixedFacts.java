@@ -4,12 +4,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.peerlog.language.Program;
-import org.peerlog.language.ast.Index;
+import org.peerlog.datalog.language.Program;
+import org.peerlog.datalog.language.ast.Index;
+import org.peerlog.datalog.store.Page;
+import org.peerlog.datalog.store.Snapshot;
+import org.peerlog.datalog.value.Value;
 import org.peerlog.simulation.workload.Workload.Fact;
-import org.peerlog.store.Page;
-import org.peerlog.store.Snapshot;
-import org.peerlog.value.Value;
 
 /** The facts of a peer that is never written, and is only read by the first column. */
 final class FixedFacts {

@@ -12,16 +12,16 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.copy.ReaderPair;
-import org.peerlog.language.Program;
-import org.peerlog.language.ast.Index;
+import org.peerlog.datalog.language.Program;
+import org.peerlog.datalog.language.ast.Index;
+import org.peerlog.datalog.store.Generations;
+import org.peerlog.datalog.store.Page;
+import org.peerlog.datalog.store.Snapshot;
+import org.peerlog.datalog.store.UnreadableException;
+import org.peerlog.datalog.value.Value;
+import org.peerlog.peer.copy.ReaderPair;
 import org.peerlog.simulation.oracle.PeerState;
 import org.peerlog.simulation.workload.Workload.Fact;
-import org.peerlog.store.Generations;
-import org.peerlog.store.Page;
-import org.peerlog.store.Snapshot;
-import org.peerlog.store.UnreadableException;
-import org.peerlog.value.Value;
 
 /** Every version of one peer, in memory: what both of its copies hold. */
 final class History {

@@ -10,19 +10,19 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.peerlog.directory.Peer;
-import org.peerlog.engine.api.Missing;
-import org.peerlog.engine.api.Question;
-import org.peerlog.engine.api.Verdict;
-import org.peerlog.language.Program;
+import org.peerlog.datalog.directory.Peer;
+import org.peerlog.datalog.engine.api.Missing;
+import org.peerlog.datalog.engine.api.Question;
+import org.peerlog.datalog.engine.api.Verdict;
+import org.peerlog.datalog.language.Program;
+import org.peerlog.datalog.value.Text;
+import org.peerlog.datalog.value.Value;
 import org.peerlog.simulation.oracle.CallPatterns;
 import org.peerlog.simulation.oracle.Dependencies;
 import org.peerlog.simulation.oracle.NaiveFixpoint;
 import org.peerlog.simulation.oracle.PeerState;
 import org.peerlog.simulation.workload.LongChains;
 import org.peerlog.simulation.workload.Workload;
-import org.peerlog.value.Text;
-import org.peerlog.value.Value;
 
 /** Holds each verdict, at the moment that it is given, against the promises. */
 record Judge(

@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.List;
 import java.util.stream.LongStream;
-import org.peerlog.directory.Peer;
-import org.peerlog.engine.wire.Codec;
-import org.peerlog.engine.wire.Message;
+import org.peerlog.datalog.directory.Peer;
+import org.peerlog.datalog.engine.wire.Codec;
+import org.peerlog.datalog.engine.wire.Message;
+import org.peerlog.datalog.value.Value;
 import org.peerlog.simulation.workload.LongChains;
-import org.peerlog.value.Value;
 
 /**
  * Searches the bytes that each node can read for the keys of {@link LongChains}, when no answer

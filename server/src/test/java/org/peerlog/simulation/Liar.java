@@ -14,40 +14,40 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.directory.Directory;
-import org.peerlog.directory.Peer;
-import org.peerlog.engine.Forgeries;
-import org.peerlog.engine.Forgeries.Call;
-import org.peerlog.engine.Forgeries.Consult;
-import org.peerlog.engine.WalkEntries;
-import org.peerlog.engine.api.Missing;
-import org.peerlog.engine.api.Verdict;
-import org.peerlog.engine.path.Hints;
-import org.peerlog.engine.path.Link;
-import org.peerlog.engine.path.LinkKey;
-import org.peerlog.engine.path.MappingForgeries;
-import org.peerlog.engine.path.PathForgeries;
-import org.peerlog.engine.wire.Batch;
-import org.peerlog.engine.wire.CallHeader;
-import org.peerlog.engine.wire.Codec;
-import org.peerlog.engine.wire.CriticalPath;
-import org.peerlog.engine.wire.FaultCause;
-import org.peerlog.engine.wire.Message;
-import org.peerlog.engine.wire.ReturnAddress;
-import org.peerlog.engine.wire.Route;
-import org.peerlog.engine.wire.SubgoalId;
-import org.peerlog.engine.wire.Terms;
-import org.peerlog.engine.wire.WalkEntry;
-import org.peerlog.engine.wire.WalkShape;
-import org.peerlog.plan.Continuation;
-import org.peerlog.plan.Goal;
+import org.peerlog.datalog.directory.Directory;
+import org.peerlog.datalog.directory.Peer;
+import org.peerlog.datalog.engine.Forgeries;
+import org.peerlog.datalog.engine.Forgeries.Call;
+import org.peerlog.datalog.engine.Forgeries.Consult;
+import org.peerlog.datalog.engine.WalkEntries;
+import org.peerlog.datalog.engine.api.Missing;
+import org.peerlog.datalog.engine.api.Verdict;
+import org.peerlog.datalog.engine.path.Hints;
+import org.peerlog.datalog.engine.path.Link;
+import org.peerlog.datalog.engine.path.LinkKey;
+import org.peerlog.datalog.engine.path.MappingForgeries;
+import org.peerlog.datalog.engine.path.PathForgeries;
+import org.peerlog.datalog.engine.wire.Batch;
+import org.peerlog.datalog.engine.wire.CallHeader;
+import org.peerlog.datalog.engine.wire.Codec;
+import org.peerlog.datalog.engine.wire.CriticalPath;
+import org.peerlog.datalog.engine.wire.FaultCause;
+import org.peerlog.datalog.engine.wire.Message;
+import org.peerlog.datalog.engine.wire.ReturnAddress;
+import org.peerlog.datalog.engine.wire.Route;
+import org.peerlog.datalog.engine.wire.SubgoalId;
+import org.peerlog.datalog.engine.wire.Terms;
+import org.peerlog.datalog.engine.wire.WalkEntry;
+import org.peerlog.datalog.engine.wire.WalkShape;
+import org.peerlog.datalog.plan.Continuation;
+import org.peerlog.datalog.plan.Goal;
+import org.peerlog.datalog.store.Pin;
+import org.peerlog.datalog.value.ByteReader;
+import org.peerlog.datalog.value.ByteWriter;
+import org.peerlog.datalog.value.Dates;
+import org.peerlog.datalog.value.Row;
+import org.peerlog.datalog.value.Value;
 import org.peerlog.simulation.workload.Dice;
-import org.peerlog.store.Pin;
-import org.peerlog.value.ByteReader;
-import org.peerlog.value.ByteWriter;
-import org.peerlog.value.Dates;
-import org.peerlog.value.Row;
-import org.peerlog.value.Value;
 
 /**
  * One node that breaks the protocol with well-formed frames. Its engine answers truthfully for its
@@ -650,7 +650,7 @@ final class Liar {
     }
   }
 
-  private LinkKey otherKey(org.peerlog.engine.path.Call call) {
+  private LinkKey otherKey(org.peerlog.datalog.engine.path.Call call) {
     List<Link> atPeer =
         network.links().stream().filter(link -> link.subgoal().peer() == call.peer()).toList();
     return atPeer.isEmpty() ? new LinkKey(dice.bits(), 0, 0) : dice.pick(atPeer).key();

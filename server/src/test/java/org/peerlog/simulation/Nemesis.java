@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
-import org.peerlog.directory.Directory;
-import org.peerlog.directory.Peer;
+import org.peerlog.datalog.directory.Directory;
+import org.peerlog.datalog.directory.Peer;
 import org.peerlog.simulation.workload.Dice;
 
 /** Plans the faults of one run, and knows whom a verdict may blame for them. */

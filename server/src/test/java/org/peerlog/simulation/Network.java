@@ -13,10 +13,10 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.transport.Links;
+import org.peerlog.datalog.value.ByteReader;
+import org.peerlog.datalog.value.ByteWriter;
 import org.peerlog.simulation.workload.Dice;
-import org.peerlog.transport.Links;
-import org.peerlog.value.ByteReader;
-import org.peerlog.value.ByteWriter;
 
 /**
  * Carries frames between nodes, and is as unkind as {@link Links} allows: the sender of a lost
@@ -271,7 +271,7 @@ final class Network {
   }
 
   /** What all the nodes have learned about paths. */
-  List<org.peerlog.engine.path.Link> links() {
+  List<org.peerlog.datalog.engine.path.Link> links() {
     return nodes.stream().flatMap(node -> node.hints().links().stream()).toList();
   }
 

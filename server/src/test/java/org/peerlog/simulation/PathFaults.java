@@ -13,15 +13,15 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import org.peerlog.directory.Peer;
-import org.peerlog.engine.api.Verdict;
-import org.peerlog.engine.path.Link;
-import org.peerlog.engine.wire.CallHeader;
-import org.peerlog.engine.wire.SubgoalId;
+import org.peerlog.datalog.directory.Peer;
+import org.peerlog.datalog.engine.api.Verdict;
+import org.peerlog.datalog.engine.path.Link;
+import org.peerlog.datalog.engine.wire.CallHeader;
+import org.peerlog.datalog.engine.wire.SubgoalId;
+import org.peerlog.datalog.value.Row;
+import org.peerlog.datalog.value.Value;
 import org.peerlog.simulation.workload.Dice;
 import org.peerlog.simulation.workload.LongChains;
-import org.peerlog.value.Row;
-import org.peerlog.value.Value;
 
 /**
  * Works against verified paths. It makes the hints stale or false once they are learned, and aims

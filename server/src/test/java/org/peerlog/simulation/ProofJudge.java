@@ -7,16 +7,16 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import org.peerlog.language.Query;
-import org.peerlog.language.ast.Literal;
-import org.peerlog.language.ast.Relation;
-import org.peerlog.language.ast.Term;
-import org.peerlog.language.error.Span;
-import org.peerlog.proof.Proof;
+import org.peerlog.datalog.language.Query;
+import org.peerlog.datalog.language.ast.Literal;
+import org.peerlog.datalog.language.ast.Relation;
+import org.peerlog.datalog.language.ast.Term;
+import org.peerlog.datalog.language.error.Span;
+import org.peerlog.datalog.proof.Proof;
+import org.peerlog.datalog.value.Text;
+import org.peerlog.datalog.value.Value;
 import org.peerlog.simulation.oracle.NaiveFixpoint;
 import org.peerlog.simulation.oracle.PeerState;
-import org.peerlog.value.Text;
-import org.peerlog.value.Value;
 
 /**
  * Puts all that a proof claims to the oracle, as one query from the same asker. That is true only

@@ -10,15 +10,15 @@ import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.peerlog.directory.Peer;
-import org.peerlog.engine.api.EngineLimits;
-import org.peerlog.engine.api.Question;
-import org.peerlog.engine.path.Hints;
-import org.peerlog.engine.path.PathSettings;
-import org.peerlog.language.Query;
+import org.peerlog.datalog.directory.Peer;
+import org.peerlog.datalog.engine.api.EngineLimits;
+import org.peerlog.datalog.engine.api.Question;
+import org.peerlog.datalog.engine.path.Hints;
+import org.peerlog.datalog.engine.path.PathSettings;
+import org.peerlog.datalog.language.Query;
+import org.peerlog.datalog.value.Dates;
 import org.peerlog.simulation.workload.Dice;
 import org.peerlog.simulation.workload.Workload;
-import org.peerlog.value.Dates;
 
 /**
  * A query has a deadline, but the mappings that it sets off have none, and must end by themselves.

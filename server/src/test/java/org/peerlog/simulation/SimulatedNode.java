@@ -10,21 +10,21 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.engine.Engine;
-import org.peerlog.engine.EngineHost;
-import org.peerlog.engine.evaluation.ExpansionCache;
-import org.peerlog.engine.path.Hints;
-import org.peerlog.engine.path.PathForgeries;
-import org.peerlog.engine.path.PathSettings;
-import org.peerlog.engine.site.SiteContext;
-import org.peerlog.engine.wire.Message;
-import org.peerlog.language.Program;
-import org.peerlog.memory.MemoryBudget;
-import org.peerlog.plan.compiler.Planner;
+import org.peerlog.datalog.engine.Engine;
+import org.peerlog.datalog.engine.EngineHost;
+import org.peerlog.datalog.engine.evaluation.ExpansionCache;
+import org.peerlog.datalog.engine.path.Hints;
+import org.peerlog.datalog.engine.path.PathForgeries;
+import org.peerlog.datalog.engine.path.PathSettings;
+import org.peerlog.datalog.engine.site.SiteContext;
+import org.peerlog.datalog.engine.wire.Message;
+import org.peerlog.datalog.language.Program;
+import org.peerlog.datalog.memory.MemoryBudget;
+import org.peerlog.datalog.plan.compiler.Planner;
+import org.peerlog.datalog.transport.Links;
+import org.peerlog.datalog.transport.Seals;
+import org.peerlog.datalog.value.MalformedException;
 import org.peerlog.simulation.workload.Dice;
-import org.peerlog.transport.Links;
-import org.peerlog.transport.Seals;
-import org.peerlog.value.MalformedException;
 
 /** One process: an engine, the worker that turns it, and a clock that agrees with no other. */
 final class SimulatedNode implements EngineHost, Links, Seals {

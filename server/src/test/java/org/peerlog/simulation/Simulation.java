@@ -14,18 +14,18 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.directory.Peer;
-import org.peerlog.engine.api.Question;
-import org.peerlog.engine.api.Verdict;
-import org.peerlog.language.Query;
-import org.peerlog.language.error.InvalidException;
+import org.peerlog.datalog.directory.Peer;
+import org.peerlog.datalog.engine.api.Question;
+import org.peerlog.datalog.engine.api.Verdict;
+import org.peerlog.datalog.language.Query;
+import org.peerlog.datalog.language.error.InvalidException;
+import org.peerlog.datalog.value.Dates;
+import org.peerlog.datalog.value.Value;
 import org.peerlog.simulation.ThreeCopies.LostDisks;
 import org.peerlog.simulation.workload.Dice;
 import org.peerlog.simulation.workload.LongChains;
 import org.peerlog.simulation.workload.WithModes;
 import org.peerlog.simulation.workload.Workload;
-import org.peerlog.value.Dates;
-import org.peerlog.value.Value;
 
 /**
  * One seed's run: a consortium is drawn, several queries are asked amid writes and faults, each

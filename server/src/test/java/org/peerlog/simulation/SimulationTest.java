@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.peerlog.engine.api.Missing;
+import org.peerlog.datalog.engine.api.Missing;
 import org.peerlog.simulation.ThreeCopies.LostDisks;
 
 class SimulationTest {

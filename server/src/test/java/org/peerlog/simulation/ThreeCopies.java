@@ -4,8 +4,8 @@ import static org.peerlog.simulation.Scheduler.MILLISECOND;
 import static org.peerlog.simulation.Scheduler.SECOND;
 
 import java.util.concurrent.CompletableFuture;
-import org.peerlog.copy.ReaderTrio;
-import org.peerlog.directory.Peer;
+import org.peerlog.datalog.directory.Peer;
+import org.peerlog.peer.copy.ReaderTrio;
 import org.peerlog.simulation.workload.Dice;
 
 /** A peer with two replicas, either of which may miss writes for a while. */

@@ -4,8 +4,8 @@ import static org.peerlog.simulation.Scheduler.MICROSECOND;
 
 import java.util.List;
 import java.util.Set;
-import org.peerlog.engine.api.EngineLimits;
-import org.peerlog.engine.path.PathSettings;
+import org.peerlog.datalog.engine.api.EngineLimits;
+import org.peerlog.datalog.engine.path.PathSettings;
 import org.peerlog.simulation.workload.Dice;
 
 /**

@@ -10,21 +10,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.engine.path.PathForgeries;
-import org.peerlog.engine.wire.Batch;
-import org.peerlog.engine.wire.BatchReader;
-import org.peerlog.engine.wire.CallHeader;
-import org.peerlog.engine.wire.CallHeaders;
-import org.peerlog.engine.wire.Codec;
-import org.peerlog.engine.wire.Inquiry;
-import org.peerlog.engine.wire.Message;
-import org.peerlog.engine.wire.SubgoalId;
-import org.peerlog.engine.wire.Terms;
-import org.peerlog.fairness.Asker;
-import org.peerlog.memory.MemoryAccount;
-import org.peerlog.memory.MemoryBudget;
-import org.peerlog.value.ByteReader;
-import org.peerlog.value.Row;
+import org.peerlog.datalog.engine.path.PathForgeries;
+import org.peerlog.datalog.engine.wire.Batch;
+import org.peerlog.datalog.engine.wire.BatchReader;
+import org.peerlog.datalog.engine.wire.CallHeader;
+import org.peerlog.datalog.engine.wire.CallHeaders;
+import org.peerlog.datalog.engine.wire.Codec;
+import org.peerlog.datalog.engine.wire.Inquiry;
+import org.peerlog.datalog.engine.wire.Message;
+import org.peerlog.datalog.engine.wire.SubgoalId;
+import org.peerlog.datalog.engine.wire.Terms;
+import org.peerlog.datalog.fairness.Asker;
+import org.peerlog.datalog.memory.MemoryAccount;
+import org.peerlog.datalog.memory.MemoryBudget;
+import org.peerlog.datalog.value.ByteReader;
+import org.peerlog.datalog.value.Row;
 
 /** Sees every frame, and so knows what no node can: whether any is still on its way. */
 final class Wiretap {

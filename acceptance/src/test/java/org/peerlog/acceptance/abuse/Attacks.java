@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.SequencedMap;
 import java.util.function.Function;
-import org.peerlog.value.SizeLimits;
+import org.peerlog.datalog.value.SizeLimits;
 
 /**
  * Makes well-formed requests that are as costly as a token can make them. Each kind draws its sizes

@@ -12,12 +12,12 @@ import java.util.Random;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
-import org.peerlog.config.NodeFolder;
-import org.peerlog.directory.NodeAddress;
-import org.peerlog.transport.Lane;
-import org.peerlog.transport.mesh.handshake.Hello;
-import org.peerlog.transport.mesh.socket.Frame;
-import org.peerlog.trust.Credentials;
+import org.peerlog.datalog.directory.NodeAddress;
+import org.peerlog.datalog.transport.Lane;
+import org.peerlog.peer.config.NodeFolder;
+import org.peerlog.peer.mesh.handshake.Hello;
+import org.peerlog.peer.mesh.socket.Frame;
+import org.peerlog.peer.trust.Credentials;
 
 /**
  * Claims a newer directory on one connection after another, sends a false one and hangs up. That

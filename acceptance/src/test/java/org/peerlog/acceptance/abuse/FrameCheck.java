@@ -6,21 +6,21 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.Arrays;
 import java.util.TreeSet;
-import org.peerlog.access.HostileKeyringFrames;
-import org.peerlog.engine.path.HostileMappingFrames;
-import org.peerlog.engine.wire.Batch;
-import org.peerlog.engine.wire.BatchReader;
-import org.peerlog.engine.wire.CallHeaders;
-import org.peerlog.engine.wire.Codec;
-import org.peerlog.engine.wire.Message;
-import org.peerlog.engine.wire.Terms;
-import org.peerlog.fairness.Asker;
-import org.peerlog.memory.MemoryAccount;
-import org.peerlog.memory.MemoryBudget;
-import org.peerlog.replication.HostileReplicationFrames;
-import org.peerlog.transport.Lane;
-import org.peerlog.transport.mesh.socket.Frame;
-import org.peerlog.value.MalformedException;
+import org.peerlog.datalog.engine.path.HostileMappingFrames;
+import org.peerlog.datalog.engine.wire.Batch;
+import org.peerlog.datalog.engine.wire.BatchReader;
+import org.peerlog.datalog.engine.wire.CallHeaders;
+import org.peerlog.datalog.engine.wire.Codec;
+import org.peerlog.datalog.engine.wire.Message;
+import org.peerlog.datalog.engine.wire.Terms;
+import org.peerlog.datalog.fairness.Asker;
+import org.peerlog.datalog.memory.MemoryAccount;
+import org.peerlog.datalog.memory.MemoryBudget;
+import org.peerlog.datalog.transport.Lane;
+import org.peerlog.datalog.value.MalformedException;
+import org.peerlog.peer.access.HostileKeyringFrames;
+import org.peerlog.peer.mesh.socket.Frame;
+import org.peerlog.peer.replication.HostileReplicationFrames;
 
 /**
  * Decodes the frames that a Python attack has sent, with the server's own codecs. A node drops a

@@ -14,16 +14,16 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.peerlog.acceptance.harness.LocalNode;
-import org.peerlog.config.NodeFolder;
-import org.peerlog.directory.NodeAddress;
-import org.peerlog.directory.Peer;
-import org.peerlog.replication.HostileCatchUp;
-import org.peerlog.replication.HostileReplicationFrames;
-import org.peerlog.transport.Lane;
-import org.peerlog.transport.Links;
-import org.peerlog.transport.mesh.Mesh;
-import org.peerlog.value.MalformedException;
-import org.peerlog.value.Value;
+import org.peerlog.datalog.directory.NodeAddress;
+import org.peerlog.datalog.directory.Peer;
+import org.peerlog.datalog.transport.Lane;
+import org.peerlog.datalog.transport.Links;
+import org.peerlog.datalog.value.MalformedException;
+import org.peerlog.datalog.value.Value;
+import org.peerlog.peer.config.NodeFolder;
+import org.peerlog.peer.mesh.Mesh;
+import org.peerlog.peer.replication.HostileCatchUp;
+import org.peerlog.peer.replication.HostileReplicationFrames;
 
 /**
  * Takes the place of a member's node, with its keys and the server's own links, and sends whatever

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 import org.peerlog.acceptance.harness.LocalCluster;
 import org.peerlog.client.Changes;
 import org.peerlog.client.PeerClient;
-import org.peerlog.value.SizeLimits;
+import org.peerlog.datalog.value.SizeLimits;
 
 /**
  * The consortium that is attacked: four peers on three nodes. The attackers hold tokens of mallory

@@ -12,7 +12,7 @@ import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Screen;
 import org.peerlog.cli.output.Table;
 import org.peerlog.client.PeerClient;
-import org.peerlog.trust.Placement;
+import org.peerlog.peer.trust.Placement;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

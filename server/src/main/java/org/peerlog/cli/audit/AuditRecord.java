@@ -26,10 +26,10 @@ import org.peerlog.client.Answer;
 import org.peerlog.client.Query;
 import org.peerlog.client.Values;
 import org.peerlog.client.Verdict;
-import org.peerlog.config.TextFiles;
-import org.peerlog.record.RecordHead;
-import org.peerlog.record.RecordSignature;
-import org.peerlog.trust.TrustException;
+import org.peerlog.peer.config.TextFiles;
+import org.peerlog.peer.record.RecordHead;
+import org.peerlog.peer.record.RecordSignature;
+import org.peerlog.peer.trust.TrustException;
 
 /**
  * An answer, with all that is needed to ask for it again. The console writes the same format.

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.output.Screen;
-import org.peerlog.form.Findings;
+import org.peerlog.supply.form.Findings;
 
 /** What a record comes to. Only a complete audit with no findings is a pass. */
 record Conclusion(Kind kind, String sentence) {

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.form.Findings;
+import org.peerlog.supply.form.Findings;
 
 /** Puts a form's rows as an earlier release gave them, so that its records can be compared. */
 final class EarlierColumns {

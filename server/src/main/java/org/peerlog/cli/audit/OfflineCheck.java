@@ -4,10 +4,10 @@ import java.nio.file.Path;
 import java.util.List;
 import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Screen;
-import org.peerlog.config.TextFiles;
-import org.peerlog.record.RecordSignature;
-import org.peerlog.record.RecordTrust;
-import org.peerlog.trust.TrustException;
+import org.peerlog.peer.config.TextFiles;
+import org.peerlog.peer.record.RecordSignature;
+import org.peerlog.peer.record.RecordTrust;
+import org.peerlog.peer.trust.TrustException;
 
 /** Says whether a record is as a node of its peer signed it, and what it then shows. */
 final class OfflineCheck {

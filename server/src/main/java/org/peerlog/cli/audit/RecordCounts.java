@@ -2,7 +2,7 @@ package org.peerlog.cli.audit;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import org.peerlog.form.Findings;
+import org.peerlog.supply.form.Findings;
 
 /** The counts that a record's verdict had. Only its rows are signed, so they follow from those. */
 record RecordCounts(long findings, long accepted, long expiring) {

@@ -19,7 +19,7 @@ import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Rows;
 import org.peerlog.client.Values;
 import org.peerlog.client.Verdict;
-import org.peerlog.record.RecordHead;
+import org.peerlog.peer.record.RecordHead;
 
 /** An audit record as a file: one row a line, so that ordinary tools can search and compare it. */
 final class RecordJson {

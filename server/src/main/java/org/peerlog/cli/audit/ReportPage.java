@@ -11,9 +11,9 @@ import java.util.regex.Pattern;
 import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.client.Values;
-import org.peerlog.record.RecordSignature;
-import org.peerlog.trust.Keys;
-import org.peerlog.trust.TrustException;
+import org.peerlog.peer.record.RecordSignature;
+import org.peerlog.peer.trust.Keys;
+import org.peerlog.peer.trust.TrustException;
 
 /**
  * A record as one page of HTML, with no script and no outside resource. The page holds the record.

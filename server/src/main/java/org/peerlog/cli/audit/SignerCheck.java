@@ -4,12 +4,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.peerlog.client.PeerClient;
-import org.peerlog.config.TextFiles;
-import org.peerlog.record.RecordSignature;
-import org.peerlog.record.RecordTrust;
-import org.peerlog.trust.Keys;
-import org.peerlog.trust.Placement;
-import org.peerlog.trust.TrustException;
+import org.peerlog.peer.config.TextFiles;
+import org.peerlog.peer.record.RecordSignature;
+import org.peerlog.peer.record.RecordTrust;
+import org.peerlog.peer.trust.Keys;
+import org.peerlog.peer.trust.Placement;
+import org.peerlog.peer.trust.TrustException;
 
 /**
  * Who signed a record that is to be asked again.

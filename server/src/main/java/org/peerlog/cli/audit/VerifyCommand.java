@@ -18,7 +18,7 @@ import org.peerlog.client.Outcome;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.Query;
 import org.peerlog.client.Verdict;
-import org.peerlog.trust.TrustException;
+import org.peerlog.peer.trust.TrustException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

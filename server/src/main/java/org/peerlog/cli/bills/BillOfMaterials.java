@@ -13,16 +13,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.bills.Import.Part;
-import org.peerlog.bills.Import.Product;
-import org.peerlog.bills.Line;
-import org.peerlog.bills.PartKey;
-import org.peerlog.bills.Remarks;
 import org.peerlog.cli.bills.Document.Completeness;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.client.Check;
-import org.peerlog.feed.Identifiers;
-import org.peerlog.feed.UnitNames;
+import org.peerlog.supply.bills.Import.Part;
+import org.peerlog.supply.bills.Import.Product;
+import org.peerlog.supply.bills.Line;
+import org.peerlog.supply.bills.PartKey;
+import org.peerlog.supply.bills.Remarks;
+import org.peerlog.supply.feed.Identifiers;
+import org.peerlog.supply.feed.UnitNames;
 
 /**
  * Some documents as one peer's facts: the parts that it makes, and what goes into them.

@@ -20,7 +20,7 @@ import org.peerlog.cli.bills.Document.Completeness;
 import org.peerlog.cli.bills.Document.Component;
 import org.peerlog.cli.bills.Document.Dependency;
 import org.peerlog.cli.output.Failure;
-import org.peerlog.feed.UnitNames;
+import org.peerlog.supply.feed.UnitNames;
 
 /**
  * Reads a CycloneDX document.

@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.bills.Line;
-import org.peerlog.bills.PartKey;
 import org.peerlog.cli.output.Failure;
+import org.peerlog.supply.bills.Line;
+import org.peerlog.supply.bills.PartKey;
 
 /**
  * What the documents of one import say is in each part.

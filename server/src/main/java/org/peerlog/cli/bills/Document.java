@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.joining;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.feed.Identifiers;
+import org.peerlog.supply.feed.Identifiers;
 
 /**
  * What one file says about a product's bill, in any format. Components are named by references.

@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import org.peerlog.cli.bills.Document.Component;
 import org.peerlog.cli.output.Failure;
-import org.peerlog.value.Names;
+import org.peerlog.datalog.value.Names;
 
 /**
  * Turns a document's names into a peer's part numbers and suppliers.

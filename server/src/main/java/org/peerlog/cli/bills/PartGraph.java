@@ -19,7 +19,7 @@ import java.util.function.Predicate;
 import org.peerlog.cli.bills.Document.Component;
 import org.peerlog.cli.bills.Document.Dependency;
 import org.peerlog.cli.output.Failure;
-import org.peerlog.language.check.StrongComponents;
+import org.peerlog.datalog.language.check.StrongComponents;
 
 /**
  * What goes into what in one document.

@@ -2,8 +2,9 @@
  * {@code peerlog import}: reads bills of materials in the exchange formats, and sends what they say
  * to the peer. Start at {@link org.peerlog.cli.bills.ImportCommand}.
  *
- * <p>A document is read as follows. {@code org.peerlog.bills} says what it then replaces, and what
- * is refused. JSON may be in UTF-8, UTF-16 or UTF-32, and XML in the encoding that it declares.
+ * <p>A document is read as follows. {@code org.peerlog.supply.bills} says what it then replaces,
+ * and what is refused. JSON may be in UTF-8, UTF-16 or UTF-32, and XML in the encoding that it
+ * declares.
  *
  * <ul>
  *   <li>What goes into it. CycloneDX: nested {@code components}, and {@code dependencies}. SPDX:

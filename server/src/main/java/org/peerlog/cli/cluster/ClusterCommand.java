@@ -14,7 +14,7 @@ import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Screen;
 import org.peerlog.cli.output.Table;
 import org.peerlog.client.Cluster;
-import org.peerlog.membership.ClusterInit;
+import org.peerlog.peer.membership.ClusterInit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;

@@ -7,10 +7,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.peerlog.client.Cluster;
 import org.peerlog.client.Query;
-import org.peerlog.config.NodeFolder;
 import org.peerlog.keelworks.demo.Demo;
-import org.peerlog.membership.ClusterInit;
-import org.peerlog.node.Node;
+import org.peerlog.peer.config.NodeFolder;
+import org.peerlog.peer.membership.ClusterInit;
+import org.peerlog.server.node.Node;
 
 /**
  * Runs the demo's consortium over TLS in this process, and has a second JVM record {@code peerlog

@@ -23,7 +23,7 @@ import org.peerlog.client.PeerClient;
 import org.peerlog.client.Query;
 import org.peerlog.client.StandardRules;
 import org.peerlog.keelworks.demo.Demo;
-import org.peerlog.membership.ClusterInit;
+import org.peerlog.peer.membership.ClusterInit;
 
 /**
  * The demo's folder and data. It replaces only a folder that an earlier demo found empty, and

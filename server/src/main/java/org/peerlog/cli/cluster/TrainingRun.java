@@ -21,7 +21,6 @@ import org.peerlog.client.Cluster;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.Query;
 import org.peerlog.client.StandardRules;
-import org.peerlog.config.NodeFolder;
 import org.peerlog.keelworks.AddedRules;
 import org.peerlog.keelworks.Ask;
 import org.peerlog.keelworks.Audits;
@@ -35,8 +34,9 @@ import org.peerlog.keelworks.Rules;
 import org.peerlog.keelworks.Writes;
 import org.peerlog.keelworks.graph.Parts;
 import org.peerlog.keelworks.graph.Scale;
-import org.peerlog.membership.ClusterInit;
-import org.peerlog.node.Node;
+import org.peerlog.peer.config.NodeFolder;
+import org.peerlog.peer.membership.ClusterInit;
+import org.peerlog.server.node.Node;
 
 /**
  * A node's life in brief, for the JVM to learn from: a small consortium in this process starts, is

@@ -10,12 +10,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.peerlog.cli.output.Failure;
-import org.peerlog.install.ProgramText;
-import org.peerlog.install.Widening;
-import org.peerlog.language.Program;
-import org.peerlog.language.ast.Export;
-import org.peerlog.language.ast.Relation;
-import org.peerlog.language.parser.Statement;
+import org.peerlog.datalog.language.Program;
+import org.peerlog.datalog.language.ast.Export;
+import org.peerlog.datalog.language.ast.Relation;
+import org.peerlog.datalog.language.parser.Statement;
+import org.peerlog.supply.install.ProgramText;
+import org.peerlog.supply.install.Widening;
 
 /**
  * Moves a member's program to the newest standard rules. It is a three-way merge of statements,

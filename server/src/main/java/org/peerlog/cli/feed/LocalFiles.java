@@ -9,8 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.output.Failure;
-import org.peerlog.feed.csv.FeedFiles;
-import org.peerlog.feed.csv.Input;
+import org.peerlog.supply.feed.csv.FeedFiles;
+import org.peerlog.supply.feed.csv.Input;
 
 /** The files on a command line. A pipe can be read only once, so it is copied first. */
 final class LocalFiles {

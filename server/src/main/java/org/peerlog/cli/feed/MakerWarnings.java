@@ -10,8 +10,8 @@ import org.peerlog.client.Answer;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.Query;
 import org.peerlog.client.RefusedException;
-import org.peerlog.feed.csv.BoughtParts;
-import org.peerlog.feed.csv.Notes;
+import org.peerlog.supply.feed.csv.BoughtParts;
+import org.peerlog.supply.feed.csv.Notes;
 
 /** Prints the bought parts that their makers don't list, and says what it could not find out. */
 public final class MakerWarnings {

@@ -3,7 +3,7 @@ package org.peerlog.cli.feed;
 import java.util.List;
 import org.peerlog.cli.output.Screen;
 import org.peerlog.client.LoadReport.Note;
-import org.peerlog.feed.csv.Notes;
+import org.peerlog.supply.feed.csv.Notes;
 
 /** Prints notes as a compiler would: the file, the line and the message. */
 final class NoteLines {

@@ -3,7 +3,7 @@ package org.peerlog.cli.input;
 import java.io.IOException;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.StandardRules;
-import org.peerlog.language.Program;
+import org.peerlog.datalog.language.Program;
 
 /** The stored relations that a file's rows must fit. A loader's token may read them. */
 public final class Declarations {

@@ -8,7 +8,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.client.RefusedException;
-import org.peerlog.config.TextFiles;
+import org.peerlog.peer.config.TextFiles;
 
 /** Rules or a query, and where they came from, so that an error can point into them. */
 public record Source(String name, String text) {

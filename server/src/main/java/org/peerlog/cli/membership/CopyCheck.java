@@ -25,9 +25,9 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509ExtendedTrustManager;
-import org.peerlog.trust.History.CompleteCopy;
-import org.peerlog.trust.Keys;
-import org.peerlog.trust.Placement;
+import org.peerlog.peer.trust.History.CompleteCopy;
+import org.peerlog.peer.trust.Keys;
+import org.peerlog.peer.trust.Placement;
 
 /**
  * Asks nodes whether they have a peer's facts and tokens. It uses {@code /healthz}, which needs no

@@ -5,8 +5,8 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.output.Screen;
-import org.peerlog.config.ConfigException;
-import org.peerlog.trust.TrustException;
+import org.peerlog.peer.config.ConfigException;
+import org.peerlog.peer.trust.TrustException;
 
 /** Waits for a step that another person takes, which may be days away. */
 final class Waiting {

@@ -20,7 +20,7 @@ import org.peerlog.cli.monitor.Digest.Kind;
 import org.peerlog.cli.monitor.Reported.Open;
 import org.peerlog.client.Verdict;
 import org.peerlog.client.Verdict.Missing;
-import org.peerlog.form.Reason;
+import org.peerlog.supply.form.Reason;
 
 /**
  * Brings what has been {@link Reported} up to date with one run's answers, and lists the changes.

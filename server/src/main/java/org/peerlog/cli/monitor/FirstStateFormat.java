@@ -7,7 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.peerlog.config.TextFiles;
+import org.peerlog.peer.config.TextFiles;
 
 /** Migrates a state of format 1, whose rows have no reasons, and name a supplier only in words. */
 final class FirstStateFormat {

@@ -11,7 +11,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.monitor.Reported.Open;
-import org.peerlog.form.Reason;
+import org.peerlog.supply.form.Reason;
 
 /** For each product, the parts whose contents have been out of sight while they were in it. */
 final class LostBills {

@@ -11,8 +11,8 @@ import java.util.stream.Stream;
 import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.client.Answer;
-import org.peerlog.form.Findings;
-import org.peerlog.form.Reason;
+import org.peerlog.supply.form.Findings;
+import org.peerlog.supply.form.Reason;
 
 /**
  * One row of the form {@code portfolio} or {@code portfolio-expiring}.

@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.audit.AuditRecord;
 import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
-import org.peerlog.config.ConfigException;
-import org.peerlog.config.TextFiles;
-import org.peerlog.file.Durable;
+import org.peerlog.peer.config.ConfigException;
+import org.peerlog.peer.config.TextFiles;
+import org.peerlog.peer.file.Durable;
 
 /**
  * What the monitor keeps between runs. One run holds it at a time.

@@ -19,7 +19,7 @@ import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.client.Http;
-import org.peerlog.trust.Endpoint;
+import org.peerlog.peer.trust.Endpoint;
 
 /**
  * Posts a digest, signed as the Standard Webhooks specification says. An address often has a secret

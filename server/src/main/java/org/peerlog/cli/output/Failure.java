@@ -6,8 +6,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import org.peerlog.client.RefusedException;
-import org.peerlog.config.ConfigException;
-import org.peerlog.trust.TrustException;
+import org.peerlog.peer.config.ConfigException;
+import org.peerlog.peer.trust.TrustException;
 
 /** Ends a command with a message for a person and an exit code for a script. */
 public final class Failure extends RuntimeException {

@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.Locale;
 import org.peerlog.client.Values;
 import org.peerlog.client.Verdict;
-import org.peerlog.form.Findings;
-import org.peerlog.http.format.CsvLines;
+import org.peerlog.server.http.format.CsvLines;
+import org.peerlog.supply.form.Findings;
 
 /** How an answer is printed. */
 public enum Format {

@@ -16,7 +16,7 @@ import org.peerlog.client.Answer;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.Query;
 import org.peerlog.client.Verdict;
-import org.peerlog.form.Findings;
+import org.peerlog.supply.form.Findings;
 
 /** One of a node's forms, with a value for each of its parameters. The node works out its rows. */
 record Form(JsonNode saved, Map<String, String> values) {

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.peerlog.bills.Import.Part;
+import org.peerlog.supply.bills.Import.Part;
 
 /** Documents as acme reads them, with no peer. */
 final class ReadBills {

@@ -18,8 +18,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.peerlog.SmallHeap;
-import org.peerlog.form.BillShape;
-import org.peerlog.form.BillShape.Line;
+import org.peerlog.supply.form.BillShape;
+import org.peerlog.supply.form.BillShape.Line;
 
 /** An upload's work, as counted in the bytes that the nodes allocate, grows as its bill does. */
 @Tag("long")

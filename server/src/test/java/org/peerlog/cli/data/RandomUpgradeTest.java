@@ -11,10 +11,10 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.client.StandardRules;
-import org.peerlog.language.Program;
-import org.peerlog.language.ast.Export;
-import org.peerlog.language.ast.Relation;
-import org.peerlog.language.parser.Statement;
+import org.peerlog.datalog.language.Program;
+import org.peerlog.datalog.language.ast.Export;
+import org.peerlog.datalog.language.ast.Relation;
+import org.peerlog.datalog.language.parser.Statement;
 
 /** Random edits of each release's standard rules survive an upgrade, or stop it. */
 class RandomUpgradeTest {

@@ -1,7 +1,7 @@
 package org.peerlog.cli.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.peerlog.access.TwoCopies.eventually;
+import static org.peerlog.peer.access.TwoCopies.eventually;
 
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.cli.InProcessCluster;
 import org.peerlog.client.Cluster;
 import org.peerlog.client.StandardRules;
-import org.peerlog.release.Release;
+import org.peerlog.datalog.release.Release;
 
 class StatusCommandTest {
   @TempDir static Path folder;

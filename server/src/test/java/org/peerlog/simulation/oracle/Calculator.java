@@ -10,12 +10,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.language.ast.Expression;
-import org.peerlog.language.ast.Literal.Comparison;
-import org.peerlog.value.Date;
-import org.peerlog.value.Numeric;
-import org.peerlog.value.Text;
-import org.peerlog.value.Value;
+import org.peerlog.datalog.language.ast.Expression;
+import org.peerlog.datalog.language.ast.Literal.Comparison;
+import org.peerlog.datalog.value.Date;
+import org.peerlog.datalog.value.Numeric;
+import org.peerlog.datalog.value.Text;
+import org.peerlog.datalog.value.Value;
 
 /**
  * The operators and functions, worked out in another way than the engine's. Every value is read

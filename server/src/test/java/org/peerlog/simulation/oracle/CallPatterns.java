@@ -9,14 +9,14 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.language.Program;
-import org.peerlog.language.Query;
-import org.peerlog.language.ast.Literal;
-import org.peerlog.language.ast.Literal.Atom;
-import org.peerlog.language.ast.Relation;
-import org.peerlog.language.ast.Rule;
-import org.peerlog.language.ast.Term;
-import org.peerlog.language.ast.Term.Variable;
+import org.peerlog.datalog.language.Program;
+import org.peerlog.datalog.language.Query;
+import org.peerlog.datalog.language.ast.Literal;
+import org.peerlog.datalog.language.ast.Literal.Atom;
+import org.peerlog.datalog.language.ast.Relation;
+import org.peerlog.datalog.language.ast.Rule;
+import org.peerlog.datalog.language.ast.Term;
+import org.peerlog.datalog.language.ast.Term.Variable;
 
 /**
  * The least that each call of a query must give, if bodies are run in the order written. A peer

@@ -10,12 +10,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.peerlog.language.Program;
-import org.peerlog.language.Query;
-import org.peerlog.language.ast.Literal;
-import org.peerlog.language.ast.Relation;
-import org.peerlog.language.ast.Term;
-import org.peerlog.value.Value;
+import org.peerlog.datalog.language.Program;
+import org.peerlog.datalog.language.Query;
+import org.peerlog.datalog.language.ast.Literal;
+import org.peerlog.datalog.language.ast.Relation;
+import org.peerlog.datalog.language.ast.Term;
+import org.peerlog.datalog.value.Value;
 
 /** The relations that a query may need, going by name alone, with all peers' rules as one. */
 public final class Dependencies {

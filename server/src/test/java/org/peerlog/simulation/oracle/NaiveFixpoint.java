@@ -12,16 +12,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.language.Program;
-import org.peerlog.language.Query;
-import org.peerlog.language.ast.Literal.Atom;
-import org.peerlog.language.ast.Modes;
-import org.peerlog.language.ast.Relation;
-import org.peerlog.language.ast.Rule;
+import org.peerlog.datalog.language.Program;
+import org.peerlog.datalog.language.Query;
+import org.peerlog.datalog.language.ast.Literal.Atom;
+import org.peerlog.datalog.language.ast.Modes;
+import org.peerlog.datalog.language.ast.Relation;
+import org.peerlog.datalog.language.ast.Rule;
+import org.peerlog.datalog.value.Date;
+import org.peerlog.datalog.value.Text;
+import org.peerlog.datalog.value.Value;
 import org.peerlog.simulation.oracle.Dependencies.Component;
-import org.peerlog.value.Date;
-import org.peerlog.value.Text;
-import org.peerlog.value.Value;
 
 /**
  * Computes every relation that a query names, whole and at every peer, by applying the rules until

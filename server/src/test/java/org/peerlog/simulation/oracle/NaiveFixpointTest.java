@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.peerlog.language.Program;
-import org.peerlog.language.Query;
-import org.peerlog.value.Dates;
-import org.peerlog.value.Value;
+import org.peerlog.datalog.language.Program;
+import org.peerlog.datalog.language.Query;
+import org.peerlog.datalog.value.Dates;
+import org.peerlog.datalog.value.Value;
 
 /** The judge is judged by hand-worked answers. Two answers are those under the two guesses. */
 class NaiveFixpointTest {

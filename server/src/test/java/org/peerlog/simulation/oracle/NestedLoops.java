@@ -14,18 +14,18 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.language.ast.Expression;
-import org.peerlog.language.ast.Literal;
-import org.peerlog.language.ast.Literal.Aggregate;
-import org.peerlog.language.ast.Literal.Atom;
-import org.peerlog.language.ast.Literal.Comparison;
-import org.peerlog.language.ast.Literal.Negation;
-import org.peerlog.language.ast.Rule;
-import org.peerlog.language.ast.Term;
-import org.peerlog.language.ast.Term.Variable;
-import org.peerlog.value.Date;
-import org.peerlog.value.Text;
-import org.peerlog.value.Value;
+import org.peerlog.datalog.language.ast.Expression;
+import org.peerlog.datalog.language.ast.Literal;
+import org.peerlog.datalog.language.ast.Literal.Aggregate;
+import org.peerlog.datalog.language.ast.Literal.Atom;
+import org.peerlog.datalog.language.ast.Literal.Comparison;
+import org.peerlog.datalog.language.ast.Literal.Negation;
+import org.peerlog.datalog.language.ast.Rule;
+import org.peerlog.datalog.language.ast.Term;
+import org.peerlog.datalog.language.ast.Term.Variable;
+import org.peerlog.datalog.value.Date;
+import org.peerlog.datalog.value.Text;
+import org.peerlog.datalog.value.Value;
 
 /** Finds all the ways to satisfy one body, one literal inside another. */
 final class NestedLoops {

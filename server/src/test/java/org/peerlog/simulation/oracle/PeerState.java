@@ -5,12 +5,12 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.peerlog.language.Program;
-import org.peerlog.language.ast.Export;
-import org.peerlog.language.ast.Modes;
-import org.peerlog.language.ast.Relation;
-import org.peerlog.value.Text;
-import org.peerlog.value.Value;
+import org.peerlog.datalog.language.Program;
+import org.peerlog.datalog.language.ast.Export;
+import org.peerlog.datalog.language.ast.Modes;
+import org.peerlog.datalog.language.ast.Relation;
+import org.peerlog.datalog.value.Text;
+import org.peerlog.datalog.value.Value;
 
 /**
  * One peer at one version.

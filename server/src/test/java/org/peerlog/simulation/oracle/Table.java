@@ -6,7 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.peerlog.value.Value;
+import org.peerlog.datalog.value.Value;
 
 /** A growing set of rows. */
 final class Table {

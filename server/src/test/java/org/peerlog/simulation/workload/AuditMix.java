@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.peerlog.datalog.value.Value;
 import org.peerlog.simulation.workload.Workload.Fact;
-import org.peerlog.value.Value;
 
 /**
  * The benchmark's audits, with a fiftieth of the rows, so that tens of thousands can be simulated

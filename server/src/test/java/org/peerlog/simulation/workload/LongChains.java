@@ -12,10 +12,10 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import org.peerlog.language.Program;
-import org.peerlog.language.error.InvalidException;
-import org.peerlog.value.Dates;
-import org.peerlog.value.Value;
+import org.peerlog.datalog.language.Program;
+import org.peerlog.datalog.language.error.InvalidException;
+import org.peerlog.datalog.value.Dates;
+import org.peerlog.datalog.value.Value;
 
 /**
  * Random programs whose recursion follows long chains of tail calls, over loops that branch and

@@ -2,19 +2,19 @@ package org.peerlog.simulation.workload;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
-import static org.peerlog.value.Type.DATE;
-import static org.peerlog.value.Type.DECIMAL;
-import static org.peerlog.value.Type.INT;
-import static org.peerlog.value.Type.TEXT;
+import static org.peerlog.datalog.value.Type.DATE;
+import static org.peerlog.datalog.value.Type.DECIMAL;
+import static org.peerlog.datalog.value.Type.INT;
+import static org.peerlog.datalog.value.Type.TEXT;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.peerlog.value.Dates;
-import org.peerlog.value.Numeric;
-import org.peerlog.value.Type;
-import org.peerlog.value.Value;
+import org.peerlog.datalog.value.Dates;
+import org.peerlog.datalog.value.Numeric;
+import org.peerlog.datalog.value.Type;
+import org.peerlog.datalog.value.Value;
 
 /** Rules that nobody would write, over a few peers and so few values that most joins match. */
 final class RandomPrograms implements Workload {

@@ -1,13 +1,13 @@
 package org.peerlog.simulation.workload;
 
-import static org.peerlog.value.Type.DATE;
-import static org.peerlog.value.Type.DECIMAL;
-import static org.peerlog.value.Type.INT;
-import static org.peerlog.value.Type.TEXT;
+import static org.peerlog.datalog.value.Type.DATE;
+import static org.peerlog.datalog.value.Type.DECIMAL;
+import static org.peerlog.datalog.value.Type.INT;
+import static org.peerlog.datalog.value.Type.TEXT;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.peerlog.value.Type;
+import org.peerlog.datalog.value.Type;
 
 /**
  * Writes one random rule or query. It is safe and well typed by construction, and its arithmetic is

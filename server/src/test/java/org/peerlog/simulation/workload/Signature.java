@@ -1,7 +1,7 @@
 package org.peerlog.simulation.workload;
 
 import java.util.List;
-import org.peerlog.value.Type;
+import org.peerlog.datalog.value.Type;
 
 /**
  * A relation's column types, and its stratum, which is the same at every peer.

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.peerlog.value.Value;
+import org.peerlog.datalog.value.Value;
 
 /**
  * Audits of a supply graph over up to 400 peers. All peers mean the same by each relation, and each

@@ -11,9 +11,9 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.peerlog.language.Program;
-import org.peerlog.language.ast.Modes;
-import org.peerlog.language.error.InvalidException;
+import org.peerlog.datalog.language.Program;
+import org.peerlog.datalog.language.ast.Modes;
+import org.peerlog.datalog.language.error.InvalidException;
 
 /**
  * Adds modes to another workload, in two ways. Every peer gets a few relations whose rules are safe

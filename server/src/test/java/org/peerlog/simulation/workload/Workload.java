@@ -2,7 +2,7 @@ package org.peerlog.simulation.workload;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import org.peerlog.value.Value;
+import org.peerlog.datalog.value.Value;
 
 /**
  * A family of programs, with facts and queries to suit. Each call draws anew, so peers differ from

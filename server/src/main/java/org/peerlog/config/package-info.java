@@ -1,6 +1,0 @@
-/**
- * A node's own folder: its settings, its keys and its copy of the signed directory. Depends on
- * {@code trust}. Start at {@link org.peerlog.config.NodeFolder}; every setting is in {@link
- * org.peerlog.config.Settings}.
- */
-package org.peerlog.config;

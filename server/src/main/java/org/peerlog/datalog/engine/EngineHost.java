@@ -1,0 +1,48 @@
+package org.peerlog.datalog.engine;
+
+import org.peerlog.datalog.engine.origin.Beat;
+import org.peerlog.datalog.engine.schedule.WorkerClocks;
+import org.peerlog.datalog.engine.wire.Message;
+import org.peerlog.datalog.transport.Links;
+
+/** The world outside an {@link Engine}: real in a node, made up in a simulation. */
+public interface EngineHost extends WorkerClocks {
+  /** The engine never flushes them; the host does. */
+  Links links();
+
+  /** Asked once. All of a node's engines should be given the same. */
+  default Beat beat() {
+    return new Beat();
+  }
+
+  /** Sees each frame as it leaves. */
+  default void sending(int node, byte[] frame) {}
+
+  /** Sees each message from this node to itself, which is in no frame. */
+  default void sendingToSelf(Message message) {}
+
+  /** No member can predict it, since ids and the key for tags are made from it. */
+  long randomLong();
+
+  /** The share of the last moments in which the engine's thread was not free for other work. */
+  default int busyPercent() {
+    return 0;
+  }
+
+  /** Of a node's engines, only the one that gets the frames of query 0 learns paths. */
+  default boolean learnsPaths() {
+    return true;
+  }
+
+  /** For the others: has that engine {@link Engine#learn} what a query here has asked for. */
+  default void passToLearner(Message.Mapping steps) {}
+
+  /** {@link Engine#hasWork} has become true without an event. Any thread may call. */
+  default void wake() {}
+
+  /** This node has dropped a query's tables, and told its origin why. */
+  default void gaveUp(int originNode, Message.Fault fault) {}
+
+  /** A bug in the engine, which ended one query. */
+  void crashed(long query, RuntimeException error);
+}

@@ -1,0 +1,120 @@
+package org.peerlog.datalog.engine.api;
+
+import java.time.Duration;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.directory.Peer;
+import org.peerlog.datalog.fairness.Asker;
+import org.peerlog.datalog.language.Program;
+import org.peerlog.datalog.language.Query;
+import org.peerlog.datalog.value.Date;
+
+/**
+ * A query as a client asked it.
+ *
+ * @param origin the peer where it was asked
+ * @param token the name of the token that asked
+ * @param isOwner whether the query's own text may read the origin's private relations
+ * @param query checked against that peer's rules, at its version in {@code asOf} if it has one
+ * @param asOf versions by peer name
+ * @param notBefore by the names of some of those peers; see {@link
+ *     org.peerlog.datalog.store.Pin.NotBefore}
+ * @param today the value of {@code today} in every rule, at every peer
+ * @param timeLeft until the deadline
+ * @param waited since it was asked
+ * @param wantsProof whether each row is to be a {@link org.peerlog.datalog.proof.Proof} of the body
+ * @param readBy null if the origin's rules can't change before the query runs
+ */
+public record Question(
+    Peer origin,
+    String token,
+    boolean isOwner,
+    Query query,
+    Map<String, Long> asOf,
+    Map<String, Long> notBefore,
+    Date today,
+    Duration timeLeft,
+    Duration waited,
+    boolean wantsProof,
+    @Nullable ReadBy readBy) {
+
+  /**
+   * The origin's version and rules when the query was read. Other rules may give it another
+   * meaning.
+   */
+  public record ReadBy(long version, Program program) {}
+
+  public Question(
+      Peer origin,
+      String token,
+      boolean isOwner,
+      Query query,
+      Map<String, Long> asOf,
+      Date today,
+      Duration timeLeft,
+      boolean wantsProof) {
+    this(
+        origin,
+        token,
+        isOwner,
+        query,
+        asOf,
+        Map.of(),
+        today,
+        timeLeft,
+        Duration.ZERO,
+        wantsProof,
+        null);
+  }
+
+  public Question(
+      Peer origin,
+      String token,
+      boolean isOwner,
+      Query query,
+      Map<String, Long> asOf,
+      Date today,
+      Duration timeLeft) {
+    this(origin, token, isOwner, query, asOf, today, timeLeft, false);
+  }
+
+  public Asker asker() {
+    return new Asker(origin.id(), token);
+  }
+
+  public int answerWidth() {
+    return wantsProof ? 1 : query.columns().size();
+  }
+
+  /** The same question, once some of its time has gone. */
+  public Question after(Duration spent) {
+    return new Question(
+        origin,
+        token,
+        isOwner,
+        query,
+        asOf,
+        notBefore,
+        today,
+        spent.compareTo(timeLeft) < 0 ? timeLeft.minus(spent) : Duration.ZERO,
+        waited.plus(spent),
+        wantsProof,
+        readBy);
+  }
+
+  /** Another question from the same asker. */
+  public Question about(Query other, Map<String, Long> versions, boolean proof) {
+    return new Question(
+        origin,
+        token,
+        isOwner,
+        other,
+        versions,
+        notBefore,
+        today,
+        timeLeft,
+        Duration.ZERO,
+        proof,
+        readBy);
+  }
+}

@@ -1,0 +1,143 @@
+package org.peerlog.datalog.engine.api;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a query ended. It is complete exactly when nothing is missing.
+ *
+ * @param versions of every peer that took part
+ * @param work what each of them did
+ * @param isOrdered whether the rows came in an order that the query asked for
+ * @param judged null unless the rows are those of a form that judges them
+ */
+public record Verdict(
+    List<Missing> missing,
+    Map<String, Long> versions,
+    Stats stats,
+    Map<String, Work> work,
+    boolean isOrdered,
+    @Nullable Judged judged) {
+  /** Of no work at all. */
+  public static final Verdict EMPTY =
+      new Verdict(List.of(), Map.of(), new Stats(0, 0, 0, 0, 0, 0, 0, 0, 0, 0), Map.of());
+
+  public Verdict(
+      List<Missing> missing, Map<String, Long> versions, Stats stats, Map<String, Work> work) {
+    this(missing, versions, stats, work, false, null);
+  }
+
+  public boolean isComplete() {
+    return missing.isEmpty();
+  }
+
+  public Verdict withMissing(List<Missing> others) {
+    return new Verdict(others, versions, stats, work, isOrdered, judged);
+  }
+
+  /** Of an answer that rests on this query and a later one, which gives all its rows. */
+  public Verdict followedBy(Verdict next) {
+    var allVersions = new TreeMap<>(versions);
+    allVersions.putAll(next.versions);
+    var allWork = new TreeMap<>(work);
+    next.work.forEach((peer, more) -> allWork.merge(peer, more, Work::plus));
+    return new Verdict(
+        Stream.concat(missing.stream(), next.missing.stream()).distinct().toList(),
+        allVersions,
+        new Stats(
+            next.stats.rows,
+            Math.max(next.stats.peers, allVersions.size()),
+            stats.messages + next.stats.messages,
+            stats.bytes + next.stats.bytes,
+            stats.factsRead + next.stats.factsRead,
+            stats.tuplesShipped + next.stats.tuplesShipped,
+            stats.hops + next.stats.hops,
+            Math.max(stats.attempts, next.stats.attempts),
+            stats.queuedMillis + next.stats.queuedMillis,
+            stats.elapsedMillis + next.stats.elapsedMillis),
+        allWork,
+        next.isOrdered,
+        next.judged);
+  }
+
+  /** This verdict, for an answer whose origin had sent only so many of its rows by the deadline. */
+  public Verdict withUnsentRows(String origin, long rowsSent) {
+    List<Missing> more = new ArrayList<>(missing);
+    if (more.stream().noneMatch(each -> each.reason() == Missing.Reason.DEADLINE)) {
+      more.add(
+          new Missing(origin, Missing.Reason.DEADLINE, "not every row was sent by the deadline"));
+    }
+    return new Verdict(more, versions, stats.withRows(rowsSent), work, isOrdered, judged);
+  }
+
+  /** Whether load ended the query. Such a verdict must reach the client as a refusal. */
+  public boolean isBusy() {
+    return missing.stream().anyMatch(each -> each.reason() == Missing.Reason.BUSY);
+  }
+
+  /** Of an incomplete verdict: the entry that makes it busy, or else the first. */
+  public Missing cause() {
+    return missing.stream()
+        .filter(each -> each.reason() == Missing.Reason.BUSY)
+        .findFirst()
+        .orElseGet(missing::getFirst);
+  }
+
+  /**
+   * @param hops the longest chain of messages between nodes
+   * @param attempts more than one if a fault made the query start again
+   * @param queuedMillis how much of the time went on waiting behind other work
+   */
+  public record Stats(
+      long rows,
+      int peers,
+      long messages,
+      long bytes,
+      long factsRead,
+      long tuplesShipped,
+      int hops,
+      int attempts,
+      long queuedMillis,
+      long elapsedMillis) {
+    public Stats withRows(long count) {
+      return new Stats(
+          count,
+          peers,
+          messages,
+          bytes,
+          factsRead,
+          tuplesShipped,
+          hops,
+          attempts,
+          queuedMillis,
+          elapsedMillis);
+    }
+  }
+
+  /**
+   * @param findings how many there are. One whose products fill several rows counts once.
+   * @param expiring in a form that looks ahead, how many more there will be within its period
+   * @param covers the members whose products were looked through; empty for an audit of one part
+   */
+  public record Judged(long findings, long accepted, long expiring, List<String> covers) {}
+
+  /**
+   * @param writtenSeconds when the version that it read was written, since 1970, or 0 if unknown
+   */
+  public record Work(long factsRead, long tuplesShipped, long writtenSeconds) {
+    public Work(long factsRead, long tuplesShipped) {
+      this(factsRead, tuplesShipped, 0);
+    }
+
+    Work plus(Work other) {
+      return new Work(
+          factsRead + other.factsRead,
+          tuplesShipped + other.tuplesShipped,
+          Math.max(writtenSeconds, other.writtenSeconds));
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package org.peerlog.datalog.engine.evaluation;
+
+import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.value.ByteReader;
+import org.peerlog.datalog.value.Row;
+
+/**
+ * All that a walk needs of one subgoal, ready for the wire: its open calls, and the answers of the
+ * query's second call. In the audit, those are a part's components and its status. A worker has one
+ * of these views, which is valid until it next evaluates.
+ */
+public final class SubgoalRecord {
+  /** Calls or answers that take more are left to the tables, which send them little by little. */
+  static final int MOST_PART_BYTES = 64 << 10;
+
+  // A record is a byte of these, a row with the answers or the needed call, and then the calls.
+  static final int HAS_CALLS = 1;
+  static final int HAS_ANSWERS = 2;
+  static final int NEEDS_CALL = 4;
+
+  private final Row second = new Row();
+  private final Row calls = new Row();
+  private final Row binding = new Row();
+  private final ByteReader in = new ByteReader(calls.bytes());
+  private int contents;
+  private int answerCount;
+  private int callee;
+  private int fuel;
+
+  SubgoalRecord read(ByteReader from, byte[] bytes, int fuelSpent) {
+    contents = from.getByte();
+    answerCount = from.getInt();
+    from.getRow(second);
+    in.wrap(calls.wrap(bytes, from.position(), from.position() + from.remaining()));
+    fuel = fuelSpent + 1 + (second.length() + calls.length()) / 32;
+    return this;
+  }
+
+  /** Whether {@link #nextCall} gives every effect of the walk's goal. If not, it needs tables. */
+  public boolean hasCalls() {
+    return (contents & HAS_CALLS) != 0;
+  }
+
+  /** Moves to the next open call. Returns false at the end. */
+  public boolean nextCall() {
+    if (in.remaining() == 0) {
+      return false;
+    }
+    callee = in.getInt();
+    in.getRow(binding);
+    return true;
+  }
+
+  public int callee() {
+    return callee;
+  }
+
+  public Row binding() {
+    return binding;
+  }
+
+  /** All those of the second call, as a run of rows. Null if it needs a call, or tables. */
+  public @Nullable Row answers() {
+    return (contents & HAS_ANSWERS) != 0 ? second : null;
+  }
+
+  public int answerCount() {
+    return answerCount;
+  }
+
+  /** The {@link RemoteCall} without which the second call can't be answered, if there is one. */
+  public @Nullable Row neededCall() {
+    return (contents & NEEDS_CALL) != 0 ? second : null;
+  }
+
+  /** What it has cost to find, and will cost to carry out. */
+  public int fuel() {
+    return fuel;
+  }
+}

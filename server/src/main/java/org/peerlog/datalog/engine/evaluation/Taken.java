@@ -1,0 +1,74 @@
+package org.peerlog.datalog.engine.evaluation;
+
+import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.plan.Plan;
+import org.peerlog.datalog.value.ByteReader;
+import org.peerlog.datalog.value.Row;
+
+/** What one caller has taken through one plan, and the disclosure log does not have yet. */
+public final class Taken {
+  private final int caller;
+  private final Plan plan;
+  private final @Nullable PackedRows packed;
+  private final Row view = new Row();
+  private long bindings;
+  private long tuples;
+
+  public Taken(int caller, Plan plan) {
+    this.caller = caller;
+    this.plan = plan;
+    this.packed = PackedRows.of(plan.goal());
+  }
+
+  public int caller() {
+    return caller;
+  }
+
+  public Plan plan() {
+    return plan;
+  }
+
+  public long bindings() {
+    return bindings;
+  }
+
+  public void addBinding() {
+    bindings++;
+  }
+
+  public void addTuples(int more) {
+    tuples += more;
+  }
+
+  /**
+   * Counts the rows that an answer packs, if it is a dossier. It must be counted as a tuple too.
+   */
+  public void unpack(Row answer) {
+    if (packed != null) {
+      packed.count(answer);
+    }
+  }
+
+  /** As {@link #unpack}, for a run of rows. */
+  public void unpackAll(Row answers) {
+    if (packed != null) {
+      for (ByteReader in = answers.reader(); in.remaining() > 0; ) {
+        packed.count(in.getRow(view));
+      }
+    }
+  }
+
+  /**
+   * How many rows of a relation the tuples held. Ask once, before {@link #logged}.
+   *
+   * @param relation its place in {@link org.peerlog.datalog.language.FormRelations#writtenNames}
+   */
+  public long takeRowsOf(int relation) {
+    return tuples + (packed == null ? 0 : packed.takeSurplus(relation));
+  }
+
+  public void logged() {
+    bindings = 0;
+    tuples = 0;
+  }
+}

@@ -1,0 +1,129 @@
+package org.peerlog.datalog.engine.origin;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.peerlog.datalog.directory.Directory;
+import org.peerlog.datalog.directory.Peer;
+import org.peerlog.datalog.engine.api.Question;
+import org.peerlog.datalog.engine.wire.Message;
+import org.peerlog.datalog.engine.wire.Route;
+
+/**
+ * Has copies keep the versions that a query may have read without its origin hearing of it, so that
+ * a later attempt reads the same. See journal/first-versions.md.
+ */
+final class VersionKeepers {
+  private final CoordinatorContext context;
+  private final long query;
+  private final Question question;
+  private final long deadline;
+  private final TriedRoutes triedRoutes;
+  private final ResultCollector results;
+
+  private final Readings readings;
+  private final IntSet keepers;
+
+  /** Those that {@link #holdVersionsAt} has asked since they were last lost. */
+  private final IntSet startingNodes = new IntArraySet(0);
+
+  VersionKeepers(
+      CoordinatorContext context,
+      long query,
+      Question question,
+      long deadline,
+      Readings readings,
+      ResultCollector results) {
+    this.context = context;
+    this.query = query;
+    this.question = question;
+    this.deadline = deadline;
+    this.readings = readings;
+    this.triedRoutes = readings.triedRoutes;
+    this.keepers = readings.keepers;
+    this.results = results;
+  }
+
+  void add(int node) {
+    keepers.add(node);
+  }
+
+  /**
+   * At the other copies of each peer that this route reads at one of two replicas. Writes go on the
+   * moment that replica dies, so a later word would come too late.
+   */
+  void holdVersionsBehindReplicas(Route route, Directory directory) {
+    Int2ObjectMap<List<Integer>> byPartner = new Int2ObjectArrayMap<>(0);
+    for (Peer peer : directory.peers()) {
+      int node = peer.hasThreeCopies() ? route.nodeOf(peer) : Route.NOWHERE;
+      if (node != Route.NOWHERE
+          && node != context.node()
+          && peer.maySkip(node)
+          && isUnpinned(peer)) {
+        for (int other : peer.othersThan(node)) {
+          byPartner.computeIfAbsent(other, _ -> new ArrayList<>()).add(peer.id());
+        }
+      }
+    }
+    hold(byPartner);
+  }
+
+  /** At the partners of a node that is lost. */
+  void holdVersionsOf(int node) {
+    startingNodes.remove(node);
+    hold(triedRoutes.peersOn(node, context.directory(), this::isUnpinned));
+  }
+
+  /** At a node that is back, or is starting. */
+  void holdVersionsAt(int node) {
+    if (startingNodes.add(node)) {
+      List<Integer> peers = triedRoutes.peersToHoldAt(node, context.directory(), this::isUnpinned);
+      hold(peers.isEmpty() ? Int2ObjectMaps.emptyMap() : Int2ObjectMaps.singleton(node, peers));
+    }
+  }
+
+  /** A copy that is moved takes its readers along, as one that dies does. */
+  void holdVersionsOfMoved(Directory before, Directory now) {
+    if (triedRoutes.hasAbandoned() && !now.equals(before)) {
+      hold(TriedRoutes.movedPeers(before, now, this::isUnpinned));
+    }
+  }
+
+  /** Closes an attempt's sites, which keep their versions if the query goes on. */
+  void finish(Attempt attempt, boolean mayRetry) {
+    IntSet told = attempt.finish(mayRetry);
+    if (mayRetry) {
+      keepers.addAll(told);
+    } else {
+      keepers.removeAll(told);
+    }
+  }
+
+  /** The query is over. */
+  void release() {
+    if (!readings.isOfSeries) {
+      readings.release(context, query, results::addFrame);
+    }
+  }
+
+  private void hold(Int2ObjectMap<List<Integer>> byPartner) {
+    long millisLeft = Math.max(0, deadline - context.nowMillis());
+    for (int partner : byPartner.keySet()) {
+      if (!context.health().isLost(partner)) {
+        keepers.add(partner);
+        List<Integer> peers = byPartner.get(partner);
+        var hold =
+            new Message.Hold(query, question.origin().id(), question.token(), millisLeft, peers);
+        results.addFrame(context.send(partner, hold));
+      }
+    }
+  }
+
+  private boolean isUnpinned(Peer peer) {
+    return !results.hasVersionOf(peer.id()) && !question.asOf().containsKey(peer.name().toString());
+  }
+}

@@ -1,0 +1,35 @@
+/**
+ * The origin's side of a query. Start at {@link
+ * org.peerlog.datalog.engine.origin.QueryCoordinator}, which lasts until the verdict and keeps the
+ * {@code ResultCollector}. Each {@code Attempt} has a {@code Ledger}, to know when it is over, and
+ * a {@code BatchRelay}, whose rounds leave with other queries' by the {@code Beat}. After a fault,
+ * {@code SuspectWatch} says when to start again, {@code RoutePlanner} by which copies, and {@code
+ * Pinning} at which versions.
+ *
+ * <p>What bounds the memory of an origin (see {@code org.peerlog.datalog.memory}):
+ *
+ * <ul>
+ *   <li>{@code Ledger}: outstanding messages, held reports, waiting levels: the query's account;
+ *       timers look at 16,384 messages, and one more for each pair of nodes.
+ *   <li>{@code BatchRelay}, {@code DueCalls}: the query's account; a bundle or a visit is closed at
+ *       1 MiB.
+ *   <li>{@code WalkSubgoals}: the query's account, and the node's space for spilled rows; a form
+ *       that judges evidence keeps the subgoals itself, on the request's account.
+ *   <li>{@code Beat}, {@code PullPolicy}, {@code PulledWalk.callers}: the directory's nodes and
+ *       peers.
+ *   <li>{@code ResultCollector.shares}, {@code DistinctRows}, {@code RowBuffer}: the query's
+ *       account, and the node's space for spilled rows.
+ *   <li>{@code MissingPeers}, {@code Debts}, {@code DistinctKeyedRows}, {@code FoundRows}, {@code
+ *       KeyedSubgoals}: the query's account.
+ *   <li>{@code Attempt.absent}, {@code heardFrom}: the directory's peers, and {@code
+ *       ResultCollector.shares}.
+ *   <li>{@code RoutePlanner.unhealed}: one for each link that a site has used and reported.
+ *   <li>{@code InvolvedNodes}, {@code keepers}, {@code RoutePlanner.lackOrigin}: the directory's
+ *       nodes, and 64 more.
+ *   <li>{@code RoutePlanner.unavailable}: the directory's copies, and 64 more.
+ *   <li>{@code RoutePlanner.cuts}: one for each attempt that lost a link, and those are soon 1.6 s
+ *       apart.
+ *   <li>Awaited peers, {@code WaitNotices}: the directory's peers, and 64 more.
+ * </ul>
+ */
+package org.peerlog.datalog.engine.origin;

@@ -1,0 +1,27 @@
+package org.peerlog.datalog.engine.path;
+
+import java.time.Duration;
+import java.util.Set;
+import org.peerlog.datalog.directory.Peer;
+
+/**
+ * @param memoryBytes for a node's links
+ * @param deep a chain of so many calls between peers is worth a path
+ * @param lifetime of a path that is not mapped again, since it shows who was on the chain
+ * @param optedOut the names of this node's peers that take no part
+ */
+public record PathSettings(long memoryBytes, int deep, Duration lifetime, Set<String> optedOut) {
+  public static final int USUAL_DEEP = 12;
+  public static final Duration LEAST_LIFETIME = Duration.ofDays(1);
+
+  /** Nothing is ever deep enough. */
+  public static final PathSettings OFF = of(0, Integer.MAX_VALUE);
+
+  public static PathSettings of(long memoryBytes, int deep) {
+    return new PathSettings(memoryBytes, deep, LEAST_LIFETIME, Set.of());
+  }
+
+  boolean includes(Peer peer) {
+    return memoryBytes > 0 && !optedOut.contains(peer.name().toString());
+  }
+}

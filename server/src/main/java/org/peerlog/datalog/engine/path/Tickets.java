@@ -1,0 +1,134 @@
+package org.peerlog.datalog.engine.path;
+
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import javax.crypto.AEADBadTagException;
+import javax.crypto.Cipher;
+import javax.crypto.Mac;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.engine.wire.SubgoalId;
+import org.peerlog.datalog.value.ByteReader;
+import org.peerlog.datalog.value.ByteWriter;
+import org.peerlog.datalog.value.MalformedException;
+
+/**
+ * All the cryptography of paths: HMAC-SHA-256 for keys and tickets, and AES-128-GCM for replies.
+ * See journal/path-tickets.md. Not thread-safe.
+ */
+final class Tickets {
+  private static final String HMAC = "HmacSHA256";
+  private static final int TAG_BYTES = 16;
+  private static final int NONCE_BYTES = 12;
+  private static final int SUCCESSOR_BYTES = Integer.BYTES + Long.BYTES + Ticket.BYTES;
+
+  /** A reply has room for a multiple of so many successors. */
+  private static final int PADDING = 4;
+
+  private @Nullable Mac mac;
+  private @Nullable Cipher cipher;
+
+  /**
+   * Who may use a ticket, and when.
+   *
+   * @param node that of the call's return address
+   * @param site the part of that address's inbox that names its site
+   * @param period see {@link Hints#period}
+   */
+  record Scope(long attempt, int node, long site, int period) {}
+
+  /** A link's two tickets. They differ only in their proofs, so a start shows which was given. */
+  record Pair(Ticket ofCall, Ticket ofAnswerAndCall) {}
+
+  record Successor(SubgoalId link, Ticket ticket) {}
+
+  /** The node's secret has other uses, and any member may choose a subgoal. */
+  static byte[] secretForPaths(byte[] nodeSecret) {
+    return new Tickets().hmac(nodeSecret, new ByteWriter(16).putString("paths")).array();
+  }
+
+  LinkKey keyOf(byte[] secretForPaths, Call subgoal) {
+    ByteBuffer digest = hmac(secretForPaths, subgoal.writeTo(new ByteWriter(64)));
+    return new LinkKey(digest.getLong(), digest.getLong(), digest.getLong());
+  }
+
+  Pair issue(LinkKey key, Scope scope) {
+    var message = new ByteWriter(32).putLong(scope.attempt).putLong(scope.site);
+    message.putFixedInt(scope.node).putFixedInt(scope.period);
+    ByteBuffer digest = hmac(bytesOf(key.high(), key.low()), message);
+    var ofCall = new Ticket(digest.getLong(), digest.getLong(), digest.getLong());
+    return new Pair(ofCall, new Ticket(ofCall.high(), ofCall.low(), digest.getLong()));
+  }
+
+  /**
+   * @param nonce never used twice with one ticket
+   * @param room at least as many as are called. The reply's length depends on this alone.
+   */
+  byte[] lock(Ticket ticket, long nonce, List<Successor> called, int room) {
+    int padded = Math.ceilDiv(Math.max(1, room), PADDING) * PADDING;
+    var out = new ByteWriter(256).putByte(called.size());
+    for (Successor each : called) {
+      each.ticket.writeTo(out.putFixedInt(each.link.peer()).putLong(each.link.id()));
+    }
+    try {
+      return cipher(Cipher.ENCRYPT_MODE, ticket, nonce)
+          .doFinal(Arrays.copyOf(out.toArray(), 1 + padded * SUCCESSOR_BYTES));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("AES-GCM failed", e);
+    }
+  }
+
+  /** Null unless the reply was locked under this ticket, and is well formed. */
+  @Nullable List<Successor> unlock(Ticket ticket, long nonce, byte[] reply) {
+    if (reply.length <= TAG_BYTES
+        || reply.length > TAG_BYTES + 1 + TailCalls.MOST * SUCCESSOR_BYTES) {
+      return null;
+    }
+    try {
+      var in = new ByteReader(cipher(Cipher.DECRYPT_MODE, ticket, nonce).doFinal(reply));
+      List<Successor> called = new ArrayList<>(1);
+      for (int left = in.getInt(TailCalls.MOST); left > 0; left--) {
+        called.add(
+            new Successor(new SubgoalId(in.getFixedInt(), in.getLong()), Ticket.readFrom(in)));
+      }
+      return called;
+    } catch (AEADBadTagException | MalformedException _) {
+      return null;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("AES-GCM failed", e);
+    }
+  }
+
+  private Cipher cipher(int mode, Ticket ticket, long nonce) throws GeneralSecurityException {
+    if (cipher == null) {
+      cipher = Cipher.getInstance("AES/GCM/NoPadding");
+    }
+    cipher.init(
+        mode,
+        new SecretKeySpec(bytesOf(ticket.high(), ticket.low()), "AES"),
+        new GCMParameterSpec(
+            Byte.SIZE * TAG_BYTES, ByteBuffer.allocate(NONCE_BYTES).putLong(nonce).array()));
+    return cipher;
+  }
+
+  private ByteBuffer hmac(byte[] key, ByteWriter message) {
+    try {
+      if (mac == null) {
+        mac = Mac.getInstance(HMAC);
+      }
+      mac.init(new SecretKeySpec(key, HMAC));
+      mac.update(message.array(), 0, message.size());
+      return ByteBuffer.wrap(mac.doFinal());
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("HMAC-SHA-256 failed", e);
+    }
+  }
+
+  private static byte[] bytesOf(long high, long low) {
+    return ByteBuffer.allocate(2 * Long.BYTES).putLong(high).putLong(low).array();
+  }
+}

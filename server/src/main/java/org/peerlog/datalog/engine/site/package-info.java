@@ -1,0 +1,49 @@
+/**
+ * One attempt of one query at one node. This package joins three others, which do not know of it:
+ * {@code evaluation} runs rules, {@code table} remembers subgoals and joins their answers, and
+ * {@code exchange} sends batches and reports.
+ *
+ * <p>A binding that comes from another node takes this path:
+ *
+ * <ol>
+ *   <li>The {@link org.peerlog.datalog.engine.site.Site} takes its message from the queue.
+ *   <li>A {@code BatchReceiver} reads it from the batch. {@code LocalPeers} pins the callee's
+ *       version, and {@code Subqueries} checks its exports and finds the {@code table.Subquery} for
+ *       the call.
+ *   <li>The subquery queues it. When its turn comes, its {@code table.GoalTable} has the {@code
+ *       evaluation.Evaluator} expand it into answers and further calls.
+ *   <li>The {@code CallRouter} writes each of those into the {@code exchange.Outbox}, or gives it
+ *       to a table on this node.
+ * </ol>
+ *
+ * <p>What bounds the memory of a site, here and in the packages below (see {@code
+ * org.peerlog.datalog.memory}):
+ *
+ * <ul>
+ *   <li>{@code Site.seen}, {@code arrivals}, {@code checks}: the site's account.
+ *   <li>{@code LocalPeers}, {@code FirstVersions}: the peers on this node; old rules are in the
+ *       site's account.
+ *   <li>{@code PeerTables}, {@code GoalTable.taken}, {@code Subqueries.known}, {@code
+ *       CallRouter.inboxes}: the site's account.
+ *   <li>{@code RowSet}, {@code Chains}, {@code SparseBitSet}, {@code AnswerTable}, {@code
+ *       Supplementary}, {@code JoinTable}, {@code AwaitTable}, {@code CallGraph}, {@code Waits},
+ *       {@code Agenda}: the site's account.
+ *   <li>{@code Inquiries}, {@code Site.unread}: the site's account; a request or a reply names at
+ *       most 1,024 messages.
+ *   <li>{@code Outbox.drafts}, {@code Reporter.usedLinks} and {@code informed}: the directory's
+ *       nodes, and 8 more.
+ *   <li>{@code Outbox.rows}, {@code WalkReply}, {@code Reporter.consumed}: the site's account.
+ *   <li>{@code Outbox.everFailed}, {@code causes} and {@code failures}: the site's account.
+ *   <li>An expansion's effects, errors and paused loops: the fuel of one expansion; beyond 64 KiB,
+ *       the site's account.
+ *   <li>{@code LocalWalk}, {@code Visits.walks}, {@code PeerContext.taken}: the site's account.
+ *   <li>{@code Consults}: the site's account; at most 4 calls for a subgoal, and 1 KiB of answers
+ *       for each.
+ *   <li>A {@code Solver}'s calls and answers: the fuel of one inline call, and 256 steps of
+ *       recursion; a record's calls and its answers take at most 64 KiB each.
+ *   <li>{@code InlineResults}, {@code SweepGuard}, {@code BilledParts}: the site's account.
+ *   <li>{@code OwnReads}: the peer's relations, and the site's inboxes.
+ *   <li>{@code ExpansionCache}: a fixed size for the node.
+ * </ul>
+ */
+package org.peerlog.datalog.engine.site;

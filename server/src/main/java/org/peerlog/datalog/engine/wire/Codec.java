@@ -1,0 +1,487 @@
+package org.peerlog.datalog.engine.wire;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.peerlog.datalog.engine.api.Load;
+import org.peerlog.datalog.engine.api.Missing;
+import org.peerlog.datalog.store.LossAges;
+import org.peerlog.datalog.value.ByteReader;
+import org.peerlog.datalog.value.ByteWriter;
+import org.peerlog.datalog.value.MalformedException;
+import org.peerlog.datalog.value.Row;
+
+/**
+ * Messages to frames and back. Every frame starts with its query's id, by which a node picks the
+ * worker.
+ */
+public final class Codec {
+  // The flags of one peer's work in a report.
+  private static final int HAS_LOSSES = 1;
+  private static final int HAS_TWO_REPLICAS = 2;
+  private static final int IS_NARROWED = 4;
+  private static final int HAS_TIME = 8;
+
+  /** The last of the year 9999. */
+  private static final long LAST_SECOND = 253_402_300_799L;
+
+  /** Nodes' ids are packed into keys beside other things. */
+  public static final int MAX_NODE = 0xFFFF;
+
+  /** Negations nested across peers. */
+  public static final int MAX_LEVEL = 4096;
+
+  private static final int KIND_OFFSET = 2 * Long.BYTES + LoadNote.BYTES;
+
+  private static final int WORK = 1;
+  private static final int RELEASE = 2;
+  private static final int REPORT = 3;
+  private static final int NOTICE = 4;
+  private static final int CHECK = 5;
+  private static final int FINISH = 6;
+  private static final int POLL = 7;
+  private static final int SERVING = 8;
+  private static final int BUNDLE = 9;
+  private static final int BRIEFING = 10;
+  private static final int PATH_REPLIES = 11;
+  private static final int MAPPING = 12;
+
+  // 13 and 14 passed a query to the other copy, up to wire version 12.
+  private static final int FINISH_ATTEMPT = 15;
+  private static final int RENEW = 20;
+  private static final int HOLD = 21;
+  private static final int VISIT = 22;
+  private static final int RECALL = 30;
+  private static final int RECALLED = 31;
+  private static final int NOT_SERVING = 27;
+  private static final int LINK_POLL = 28;
+  private static final int LINK_WORKS = 29;
+
+  private static final List<Missing.Reason> REASONS = List.of(Missing.Reason.values());
+
+  private final ByteWriter out = new ByteWriter(4096);
+  private final CompressedEntries compressor = new CompressedEntries();
+
+  public static long queryOf(byte[] frame) {
+    return new ByteReader(frame).getLong();
+  }
+
+  /** Whether an origin has gathered it. For a frame that is known to be well formed. */
+  public static boolean isBundle(byte[] frame) {
+    return frame[KIND_OFFSET] == BUNDLE || frame[KIND_OFFSET] == VISIT;
+  }
+
+  public byte[] encode(Message message) {
+    return encode(message, /* mayCompress= */ false);
+  }
+
+  /**
+   * @param mayCompress see {@link CompressedEntries}
+   */
+  public byte[] encode(Message message, boolean mayCompress) {
+    out.clear();
+    out.putLong(message.query()).putLong(message.attempt());
+    for (int i = 0; i < LoadNote.BYTES; i++) {
+      out.putByte(0);
+    }
+    switch (message) {
+      case Message.Work work -> {
+        out.putByte(WORK).putLong(work.id()).putBytes(work.terms());
+        put(work.criticalPath()).putVarint(work.millisLeft()).putBytes(work.batch());
+      }
+      case Message.Visit visit -> {
+        out.putByte(VISIT).putLong(visit.id()).putBytes(visit.terms());
+        put(visit.criticalPath()).putVarint(visit.millisLeft()).putByte(visit.isWide() ? 1 : 0);
+        out.putBytes(visit.shape()).putLong(visit.inbox()).putLong(visit.tag());
+        out.putBytes(visit.calls());
+      }
+      case Message.Release release ->
+          out.putByte(RELEASE)
+              .putLong(release.id())
+              .putVarint(release.level())
+              .putVarint(release.throughReport());
+      case Message.Bundle bundle -> {
+        out.putByte(BUNDLE).putBytes(bundle.terms());
+        put(bundle.criticalPath()).putVarint(bundle.millisLeft()).putByte(bundle.isWide() ? 1 : 0);
+        encodeSealedBatches(bundle.sealedBatches());
+        encodeLetters(bundle.letters());
+      }
+      case Message.PathReplies replies -> {
+        out.putByte(PATH_REPLIES).putLong(replies.id());
+        encodeLetters(replies.letters());
+      }
+      case Message.Mapping mapping -> out.putByte(MAPPING).putBytes(mapping.steps());
+      case Message.VersionPins versionPins -> {
+        out.putByte(BRIEFING).putBytes(versionPins.terms()).putVarint(versionPins.millisLeft());
+        encodeVersions(versionPins.versions());
+      }
+      case Message.Report report -> encodeReport(report, mayCompress);
+      case Message.Notice notice -> NoticeCodec.write(notice, out.putByte(NOTICE));
+      case Message.Check _ -> out.putByte(CHECK);
+      case Message.Renew _ -> out.putByte(RENEW);
+      case Message.Finish finish -> out.putByte(finish.mayRetry() ? FINISH_ATTEMPT : FINISH);
+      case Message.Hold hold -> {
+        out.putByte(HOLD).putVarint(hold.originPeer()).putString(hold.token());
+        out.putVarint(hold.millisLeft()).putVarint(hold.peers().size());
+        hold.peers().forEach(out::putVarint);
+      }
+      case Message.Recall recall -> out.putByte(RECALL).putVarint(recall.peer());
+      case Message.Recalled reply -> {
+        out.putByte(RECALLED).putVarint(reply.peer()).putByte(reply.hasRead() ? 1 : 0);
+        out.putVarint(reply.version()).putVarint(reply.epoch()).putVarint(reply.knownMillis());
+      }
+      case Message.Poll poll -> out.putByte(POLL).putVarint(poll.peer());
+      case Message.Serving _ -> out.putByte(SERVING);
+      case Message.NotServing copies -> {
+        out.putByte(NOT_SERVING).putVarint(copies.peers().size());
+        copies.peers().forEach(out::putVarint);
+      }
+      case Message.LinkPoll _ -> out.putByte(LINK_POLL);
+      case Message.LinkWorks _ -> out.putByte(LINK_WORKS);
+    }
+    return out.toArray();
+  }
+
+  /**
+   * @throws MalformedException if the frame is not a message
+   */
+  public static Message decode(byte[] frame) {
+    var in = new ByteReader(frame);
+    long query = in.getLong();
+    long attempt = in.getLong();
+    in.skip(LoadNote.BYTES);
+    return switch (in.getByte()) {
+      case WORK ->
+          new Message.Work(
+              query,
+              attempt,
+              in.getLong(),
+              in.getBytes(),
+              criticalPath(in),
+              in.getInt(),
+              in.getBytes());
+      case VISIT ->
+          new Message.Visit(
+              query,
+              attempt,
+              in.getLong(),
+              in.getBytes(),
+              criticalPath(in),
+              in.getInt(),
+              in.getInt(1) == 1,
+              in.getBytes(),
+              in.getLong(),
+              in.getLong(),
+              in.getBytes());
+      case RELEASE ->
+          new Message.Release(query, attempt, in.getLong(), in.getInt(MAX_LEVEL), in.getInt());
+      case BUNDLE ->
+          new Message.Bundle(
+              query,
+              attempt,
+              in.getBytes(),
+              criticalPath(in),
+              in.getInt(),
+              in.getInt(1) == 1,
+              sealedBatches(in),
+              letters(in));
+      case PATH_REPLIES -> new Message.PathReplies(query, attempt, in.getLong(), letters(in));
+      case MAPPING -> new Message.Mapping(in.getBytes());
+      case BRIEFING ->
+          new Message.VersionPins(query, attempt, in.getBytes(), in.getInt(), versions(in));
+      case REPORT -> decodeReport(query, attempt, in);
+      case NOTICE -> NoticeCodec.read(query, attempt, in);
+      case CHECK -> new Message.Check(query, attempt);
+      case RENEW -> new Message.Renew(query, attempt);
+      case FINISH -> new Message.Finish(query, attempt);
+      case FINISH_ATTEMPT -> new Message.Finish(query, attempt, /* mayRetry= */ true);
+      case HOLD ->
+          new Message.Hold(query, in.getInt(), in.getName(), in.getInt(), list(in, in::getInt));
+      case RECALL -> new Message.Recall(query, in.getInt());
+      case RECALLED ->
+          new Message.Recalled(
+              query,
+              in.getInt(),
+              in.getInt(1) == 1,
+              in.getVarint(),
+              in.getVarint(),
+              in.getVarint());
+      case POLL -> new Message.Poll(query, attempt, in.getInt());
+      case NOT_SERVING -> new Message.NotServing(query, attempt, list(in, in::getInt));
+      case LINK_POLL -> new Message.LinkPoll(query, attempt);
+      case LINK_WORKS -> new Message.LinkWorks(query, attempt);
+      case SERVING -> new Message.Serving(query, attempt);
+      default -> throw new MalformedException("unknown kind of message");
+    };
+  }
+
+  private void encodeReport(Message.Report report, boolean mayCompress) {
+    out.putByte(REPORT).putLong(report.site()).putVarint(report.sequence());
+    put(report.criticalPath());
+    out.putVarint(report.consumed().length);
+    for (long id : report.consumed()) {
+      out.putLong(id);
+    }
+    int entries = 0;
+    for (Message.Produced sent : report.produced()) {
+      entries += sent.peerCount();
+    }
+    out.putVarint(entries);
+    for (Message.Produced sent : report.produced()) {
+      for (int i = 0; i < sent.peerCount(); i++) {
+        out.putVarint(sent.id() - report.site())
+            .putVarint(sent.node())
+            .putVarint(sent.level())
+            .putVarint(sent.peerAt(i));
+      }
+    }
+    out.putVarint(report.waiting().length);
+    for (int level : report.waiting()) {
+      out.putVarint(level);
+    }
+    encodePeerWork(report.peers());
+    out.putVarint(report.failures().size());
+    for (Message.Failure failure : report.failures()) {
+      Missing missing = failure.missing();
+      out.putVarint(failure.level())
+          .putString(missing.peer())
+          .putVarint(REASONS.indexOf(missing.reason()))
+          .putString(missing.detail());
+    }
+    out.putVarint(report.messages()).putVarint(report.bytes()).putBytes(report.batch());
+    encodeSealedBatches(report.sealedBatches());
+    encodePathNotes(report.paths());
+    out.putVarint(report.visited().size());
+    for (Message.Visited each : report.visited()) {
+      boolean compresses = mayCompress && report.visited().size() == 1;
+      out.putLong(each.addressDigest()).putLong(each.tag());
+      out.putRow(compresses ? compressor.compress(each.entries()) : each.entries());
+    }
+    if (report.paths().lossMillis() != LossAges.NEVER) {
+      out.putVarint(report.paths().lossMillis()); // It is rare, so most reports end without it.
+    }
+  }
+
+  private void encodeVersions(List<Message.Version> versions) {
+    out.putVarint(versions.size());
+    versions.forEach(each -> out.putVarint(each.peer()).putVarint(each.version()));
+  }
+
+  private static List<Message.Version> versions(ByteReader in) {
+    return list(in, () -> new Message.Version(in.getInt(), in.getVarint()));
+  }
+
+  private void encodePeerWork(List<Message.PeerWork> peers) {
+    out.putVarint(peers.size());
+    for (Message.PeerWork work : peers) {
+      out.putVarint(work.peer())
+          .putVarint(work.version())
+          .putVarint(work.epoch())
+          .putVarint(work.factsRead())
+          .putVarint(work.tuplesShipped());
+      LossAges losses = work.losses();
+      boolean hasLosses = !losses.equals(LossAges.NONE);
+      out.putByte(
+          (hasLosses ? HAS_LOSSES : 0)
+              | (losses.hasTwoReplicas() ? HAS_TWO_REPLICAS : 0)
+              | (work.isNarrowed() ? IS_NARROWED : 0)
+              | (work.writtenSeconds() > 0 ? HAS_TIME : 0));
+      if (hasLosses) {
+        out.putVarint(losses.ownMillis()).putVarint(losses.partnersMillis());
+      }
+      if (losses.hasTwoReplicas()) {
+        out.putVarint(losses.skippedMillis());
+      }
+      if (work.writtenSeconds() > 0) {
+        out.putVarint(work.writtenSeconds());
+      }
+    }
+  }
+
+  /** A message for several peers is listed once for each of them, in a row. */
+  private static List<Message.Produced> produced(ByteReader in, long site) {
+    List<Message.Produced> entries =
+        list(
+            in,
+            () ->
+                new Message.Produced(
+                    site + in.getVarint(), in.getInt(MAX_NODE), in.getInt(MAX_LEVEL), in.getInt()));
+    if (entries.size() < 2) {
+      return entries;
+    }
+    List<Message.Produced> messages = new ArrayList<>(entries.size());
+    for (int from = 0, to; from < entries.size(); from = to) {
+      Message.Produced first = entries.get(from);
+      to = from + 1;
+      while (to < entries.size()
+          && entries.get(to).id() == first.id()
+          && entries.get(to).node() == first.node()
+          && entries.get(to).level() == first.level()) {
+        to++;
+      }
+      if (to == from + 1) {
+        messages.add(first);
+      } else {
+        List<Integer> peers =
+            entries.subList(from, to).stream().map(Message.Produced::peer).toList();
+        messages.add(Message.Produced.of(first.id(), first.node(), first.level(), peers));
+      }
+    }
+    return messages;
+  }
+
+  private static List<Message.PeerWork> peerWork(ByteReader in) {
+    return list(in, () -> workOfOnePeer(in));
+  }
+
+  private static Message.PeerWork workOfOnePeer(ByteReader in) {
+    int peer = in.getInt();
+    long version = in.getVarint();
+    long epoch = in.getVarint();
+    long factsRead = in.getVarint();
+    long tuplesShipped = in.getVarint();
+    int flags = in.getInt(HAS_LOSSES | HAS_TWO_REPLICAS | IS_NARROWED | HAS_TIME);
+    LossAges losses =
+        (flags & HAS_LOSSES) == 0 ? LossAges.NONE : new LossAges(in.getInt(), in.getInt());
+    if ((flags & HAS_TWO_REPLICAS) != 0) {
+      losses = losses.withTwoReplicas(in.getInt());
+    }
+    return new Message.PeerWork(
+        peer,
+        version,
+        epoch,
+        factsRead,
+        tuplesShipped,
+        losses,
+        (flags & IS_NARROWED) != 0,
+        (flags & HAS_TIME) == 0 ? 0 : Math.clamp(in.getVarint(), 0, LAST_SECOND));
+  }
+
+  private void encodePathNotes(Message.PathNotes notes) {
+    encodeLetters(notes.checks());
+    encodeLetters(notes.replies());
+    out.putVarint(notes.versions().size());
+    for (Message.CheckedVersion each : notes.versions()) {
+      out.putVarint(each.peer()).putVarint(each.version()).putVarint(each.epoch());
+    }
+    out.putVarint(notes.reliedOn().size());
+    notes.reliedOn().forEach(out::putVarint);
+  }
+
+  private static Message.PathNotes pathNotes(ByteReader in) {
+    return new Message.PathNotes(
+        letters(in),
+        letters(in),
+        list(in, () -> new Message.CheckedVersion(in.getInt(), in.getVarint(), in.getVarint())),
+        list(in, in::getInt));
+  }
+
+  private void encodeLetters(List<Message.Letter> letters) {
+    out.putVarint(letters.size());
+    letters.forEach(letter -> out.putVarint(letter.node()).putBytes(letter.bytes()));
+  }
+
+  private static List<Message.Letter> letters(ByteReader in) {
+    return list(in, () -> new Message.Letter(in.getInt(MAX_NODE), in.getBytes()));
+  }
+
+  private void encodeSealedBatches(List<Message.SealedBatch> sealedBatches) {
+    out.putVarint(sealedBatches.size());
+    for (Message.SealedBatch sealedBatch : sealedBatches) {
+      out.putVarint(sealedBatch.node()).putLong(sealedBatch.id()).putBytes(sealedBatch.sealed());
+    }
+  }
+
+  private static Message.Report decodeReport(long query, long attempt, ByteReader in) {
+    long site = in.getLong();
+    int sequence = in.getInt();
+    CriticalPath criticalPath = criticalPath(in);
+    var consumed = new long[in.getCount()];
+    for (int i = 0; i < consumed.length; i++) {
+      consumed[i] = in.getLong();
+    }
+    List<Message.Produced> produced = produced(in, site);
+    var waiting = new int[in.getCount()];
+    for (int i = 0; i < waiting.length; i++) {
+      waiting[i] = in.getInt(MAX_LEVEL);
+    }
+    List<Message.PeerWork> peers = peerWork(in);
+    List<Message.Failure> failures =
+        list(
+            in,
+            () ->
+                new Message.Failure(
+                    in.getInt(MAX_LEVEL),
+                    new Missing(
+                        in.getString(),
+                        REASONS.get(in.getInt(REASONS.size() - 1)),
+                        in.getString())));
+    long messages = in.getVarint();
+    long bytes = in.getVarint();
+    byte[] batch = in.getBytes();
+    List<Message.SealedBatch> sealedBatches = sealedBatches(in);
+    Message.PathNotes paths = pathNotes(in);
+    List<Message.Visited> visited = visited(in);
+    return new Message.Report(
+        query,
+        attempt,
+        site,
+        sequence,
+        criticalPath,
+        consumed,
+        produced,
+        waiting,
+        peers,
+        failures,
+        messages,
+        bytes,
+        batch,
+        sealedBatches,
+        in.remaining() > 0 ? paths.withLoss(in.getInt()) : paths,
+        visited,
+        List.of());
+  }
+
+  private static List<Message.Visited> visited(ByteReader in) {
+    List<Message.Visited> views =
+        list(in, () -> new Message.Visited(in.getLong(), in.getLong(), in.getRow(new Row())));
+    if (views.size() != 1) {
+      return views.isEmpty() ? views : views.stream().map(Message.Visited::copy).toList();
+    }
+    Message.Visited only = views.getFirst();
+    Row entries = only.entries();
+    if (CompressedEntries.isCompressed(entries)) {
+      return List.of(
+          new Message.Visited(only.addressDigest(), only.tag(), CompressedEntries.expand(entries)));
+    }
+    // Entries that are most of their frame stay in it.
+    return 2L * entries.length() > entries.bytes().length ? views : List.of(only.copy());
+  }
+
+  private static List<Message.SealedBatch> sealedBatches(ByteReader in) {
+    return list(
+        in, () -> new Message.SealedBatch(in.getInt(MAX_NODE), in.getLong(), in.getBytes()));
+  }
+
+  private static <T> List<T> list(ByteReader in, Supplier<T> item) {
+    int count = in.getCount();
+    if (count == 0) {
+      return List.of();
+    }
+    List<T> items = new ArrayList<>(count);
+    for (int left = count; left > 0; left--) {
+      items.add(item.get());
+    }
+    return items;
+  }
+
+  private ByteWriter put(CriticalPath path) {
+    return out.putVarint(path.hops())
+        .putVarint(Math.min(Integer.MAX_VALUE, path.load().queuedMillis()))
+        .putVarint(Math.min(Integer.MAX_VALUE, path.load().workedMillis()));
+  }
+
+  private static CriticalPath criticalPath(ByteReader in) {
+    return new CriticalPath(in.getInt(Integer.MAX_VALUE / 2), new Load(in.getInt(), in.getInt()));
+  }
+}

@@ -1,0 +1,90 @@
+package org.peerlog.datalog.engine.wire;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.value.ByteReader;
+import org.peerlog.datalog.value.ByteWriter;
+import org.peerlog.datalog.value.MalformedException;
+import org.peerlog.datalog.value.Text;
+
+/**
+ * How a node leaves notes of its copies' versions with the nodes that have read them, and gets them
+ * back. It has the header of a {@link Message}, but belongs to no query, and no engine sees it.
+ */
+public sealed interface WitnessFrame {
+  int FIRST_WIRE_VERSION = 18;
+  int DEPOSIT = 50;
+  int RETURN = 51;
+  int READ_BY = 52;
+  int MOST_NOTES = 0xFFFF;
+
+  /**
+   * A place in a peer's log that is on two disks.
+   *
+   * @param mac only the node that noted it can make or check this
+   */
+  record Note(Text peer, long version, long epoch, long placedAtMillis, long mac) {
+    public ByteWriter writeTo(ByteWriter out) {
+      return out.putBytes(peer.utf8())
+          .putLong(version)
+          .putLong(epoch)
+          .putLong(placedAtMillis)
+          .putLong(mac);
+    }
+
+    public static Note read(ByteReader in) {
+      return new Note(
+          new Text(in.getBytes()), in.getLong(), in.getLong(), in.getLong(), in.getLong());
+    }
+  }
+
+  /** The receiver is to keep this, in place of the sender's last note of that peer. */
+  record Deposit(Note note) implements WitnessFrame {}
+
+  /** All that the sender keeps for the receiver. It is sent on each new connection. */
+  record Return(List<Note> notes) implements WitnessFrame {}
+
+  /** A copy that was read asks another to leave a note with that node too. */
+  record ReadBy(Text peer, int node) implements WitnessFrame {}
+
+  default byte[] encode() {
+    ByteWriter out = new ByteWriter(128).putRaw(new byte[LoadNote.END], 0, LoadNote.END);
+    switch (this) {
+      case Deposit(Note note) -> note.writeTo(out.putByte(DEPOSIT));
+      case Return(List<Note> notes) -> {
+        out.putByte(RETURN).putVarint(notes.size());
+        notes.forEach(note -> note.writeTo(out));
+      }
+      case ReadBy(Text peer, int node) ->
+          out.putByte(READ_BY).putBytes(peer.utf8()).putVarint(node);
+    }
+    return out.toArray();
+  }
+
+  /** Null for any other frame. A malformed one is left to be counted and dropped with those. */
+  static @Nullable WitnessFrame decode(byte[] frame) {
+    int kind = LoadNote.isIn(frame) ? frame[LoadNote.END] : 0;
+    if (kind < DEPOSIT || kind > READ_BY) {
+      return null;
+    }
+    try {
+      return decode(kind, new ByteReader(frame, LoadNote.END + 1, frame.length));
+    } catch (MalformedException _) {
+      return null;
+    }
+  }
+
+  private static WitnessFrame decode(int kind, ByteReader in) {
+    if (kind != RETURN) {
+      return kind == DEPOSIT
+          ? new Deposit(Note.read(in))
+          : new ReadBy(new Text(in.getBytes()), in.getInt(Codec.MAX_NODE));
+    }
+    List<Note> notes = new ArrayList<>();
+    for (int left = in.getInt(MOST_NOTES); left > 0; left--) {
+      notes.add(Note.read(in));
+    }
+    return new Return(notes);
+  }
+}

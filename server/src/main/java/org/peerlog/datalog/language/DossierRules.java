@@ -1,0 +1,257 @@
+package org.peerlog.datalog.language;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.language.ast.Export;
+import org.peerlog.datalog.language.ast.Literal;
+import org.peerlog.datalog.language.ast.Literal.Aggregate;
+import org.peerlog.datalog.language.ast.Modes;
+import org.peerlog.datalog.language.ast.Relation;
+import org.peerlog.datalog.language.ast.Rule;
+import org.peerlog.datalog.value.Pack;
+
+/**
+ * Derives the relations that give a form all that it needs of a part in one tuple, its
+ * <i>dossier</i>. The first column is the part, and the second says what the other six are:
+ *
+ * <pre>
+ * 0  the {@link Pack}s of its evidence, of its lines, and for an outlook of its maker's standards
+ * 1  a row of evidence, if those did not fit in a pack, which is then their number
+ * 2  a line, likewise
+ * 3  nothing: the part has a bill, for which the origin must ask by itself
+ * 4  nothing: it has none
+ * </pre>
+ *
+ * <p>Invariant: a dossier has the export of {@code evidence}, and holds another relation's rows
+ * only if that relation is open to all the same callers. Otherwise {@link #SPARSE} answers in its
+ * place, with the evidence alone and a row of kind 3 or 4.
+ */
+final class DossierRules {
+  static final String DOSSIER = "form__dossier";
+
+  /**
+   * For where-used and the portfolio, which climb the lines. The usual dossier answers for it, or
+   * the sparse one if the peer has rules of its own for {@code source}, which no line shows.
+   */
+  static final String RECALL = "form__recall";
+
+  /**
+   * For a form that looks ahead. A peer gives the sparse one if its rules are dated, or as for
+   * {@link #RECALL}.
+   */
+  static final String OUTLOOK = "form__outlook";
+
+  /**
+   * For totals. Its evidence is only the bases, and its lines have quantities. Its third pack, and
+   * its rows of kind 1, are their units.
+   */
+  private static final String BILL = "form__bill";
+
+  /**
+   * The units of a part's lines. The row with 0 for its part and supplier has the unit that the
+   * bill is for.
+   */
+  private static final String UNIT = "form__unit";
+
+  /** What a peer's own rules for {@code source} put into a part, beside its lines. */
+  private static final String ADDED_SOURCE = "form__added_source";
+
+  private static final String SPARSE = "form__evidence";
+
+  /** The walk for totals: like {@code source}, but by the lines alone, whatever that hides. */
+  private static final String INSIDE = "form__inside";
+
+  /** Answers in its place where the lines are not as open as {@code source}. */
+  private static final String SOURCE = "form__source";
+
+  /** The peer's own relations that each shows. It has the export of the first. */
+  static final Map<String, List<String>> SHOWN =
+      Map.of(
+          SOURCE, List.of("source"),
+          INSIDE, List.of("source", "component", "makes"),
+          UNIT, List.of("component"),
+          ADDED_SOURCE, List.of("source"),
+          SPARSE, List.of("evidence"),
+          DOSSIER, List.of("evidence", "component"),
+          RECALL, List.of("evidence", "component"),
+          BILL, List.of("evidence", "component", "makes"),
+          OUTLOOK, List.of("evidence", "component", "accepted"));
+
+  private static final Modes GIVEN_A_PART = new Modes(List.of(1L));
+
+  /**
+   * Each {@code max} stands for the packing fold, which has no name in the language. Like any
+   * aggregate, it has a value only once all that it ranges over is known. Rules share a call only
+   * if they use the same columns of it, hence {@code L = L}.
+   */
+  private static final Program RULES =
+      FormRelations.parseForFree(
+          """
+          form__packed_evidence(P, E) :- E = max { S, B, N, C, F, U : evidence(P, S, B, N, C, F, U) }.
+          form__packs(P, E, L) :-
+              E = max { S, B, N, C, F, U : evidence(P, S, B, N, C, F, U) },
+              L = max { Part, Maker, Supplier : component(P, Part, Maker, _, Supplier) }.
+
+          form__dossier(P, 0, E, L, "", "", "", "") :- form__packs(P, E, L).
+          form__dossier(P, 1, S, B, N, C, F, U) :-
+              form__packs(P, E, L), E != text(E), L = L, evidence(P, S, B, N, C, F, U).
+          form__dossier(P, 2, C, M, S, "", "", "") :-
+              form__packs(P, E, L), L != text(L), E = E, component(P, C, M, _, S).
+
+          form__recall(P, K, A, B, C, D, E, F) :- form__dossier(P, K, A, B, C, D, E, F).
+
+          form__outlook(P, 0, E, L, A, "", "", "") :- form__packs(P, E, L), A = max { S : accepted(S) }.
+          form__outlook(P, 1, S, B, N, C, F, U) :-
+              form__packs(P, E, L), E != text(E), L = L, evidence(P, S, B, N, C, F, U).
+          form__outlook(P, 2, C, M, S, "", "", "") :-
+              form__packs(P, E, L), L != text(L), E = E, component(P, C, M, _, S).
+          form__outlook(_P, 4, "", "", "", "", "", "") :- A = max { S : accepted(S) }, A != text(A).
+
+          form__bill(P, 0, E, L, N, "", "", "") :-
+              form__packed_lines(P, L, N), E = max { B : evidence(P, _, B, _, _, _, _) }.
+          form__bill(P, 2, C, M, Q, S, "", "") :-
+              form__packed_lines(P, L, N), L != text(L), N = N, form__line(P, C, M, Q, S).
+          form__bill(P, 1, C, S, U, "", "", "") :-
+              form__packed_lines(P, L, N), N != text(N), L = L, form__unit(P, C, S, U).
+          form__packed_lines(P, L, N) :-
+              L = max { C, M, Q, S : form__line(P, C, M, Q, S) },
+              N = max { Part, Supplier, U : form__unit(P, Part, Supplier, U) }.
+          form__unit(P, C, S, U) :- bom_unit(P, C, S, U), component(P, C, _, _, S).
+          form__unit(P, 0, 0, U) :- bill_unit(P, U), component(P, _, _, _, _).
+          form__unit(P, C, 1, D) :- bom_divisor(P, C, D), component(P, C, _, _, _).
+          form__line(P, C, M, Q, S) :- component(P, C, M, Q, S), S = M.
+          form__line(P, C, M, Q, S) :- component(P, C, M, Q, S), S != M, not makes(C).
+          form__line(P, C, Other, Q, S) :-
+              component(P, C, M, Q, S), S != M, makes(C), Other = concat("non-member ", S).
+
+          form__inside(A, P, M) :- form__followed(A, P, M).
+          form__inside(A, P, M) :- form__followed(A, C, S), form__inside@S(C, P, M).
+          form__followed(P, C, M) :- component(P, C, M, _, S), S = M.
+          form__followed(P, C, M) :- component(P, C, M, _, S), S != M, not makes(C).
+          form__added_source(A, P, M) :- source(A, P, M).
+          form__source(A, P, M) :- source(A, P, M).
+
+          form__evidence(P, 0, E, -1, -1, "", "", "") :- form__packed_evidence(P, E).
+          form__evidence(P, 1, S, B, N, C, F, U) :-
+              form__packed_evidence(P, E), E != text(E), evidence(P, S, B, N, C, F, U).
+          form__evidence(P, 3, "", "", "", "", "", "") :- form__has_bill(P).
+          form__evidence(P, 4, "", "", "", "", "", "") :- not form__has_bill(P).
+          form__has_bill(P) :- evidence(P, _, B, _, _, _, _), B != raw, B != unknown.
+
+          .mode form__packed_evidence(+, ?).
+          .mode form__packs(+, ?, ?).
+          .mode form__dossier(+, ?, ?, ?, ?, ?, ?, ?).
+          .mode form__recall(+, ?, ?, ?, ?, ?, ?, ?).
+          .mode form__outlook(+, ?, ?, ?, ?, ?, ?, ?).
+          .mode form__evidence(+, ?, ?, ?, ?, ?, ?, ?).
+          .mode form__bill(+, ?, ?, ?, ?, ?, ?, ?).
+          .mode form__packed_lines(+, ?, ?).
+          .decl source(a: text, p: text, m: text).
+          .decl bom_unit(a: text, p: text, s: text, u: text).
+          .decl bill_unit(p: text, u: text).
+          .decl bom_divisor(a: text, p: text, d: decimal).
+          .decl makes(p: text).
+          .decl evidence(p: text, s: text, b: text, n: int, c: text, f: date, u: date).
+          .decl component(a: text, p: text, m: text, q: decimal, s: text).
+          .decl accepted(s: text).
+          """);
+
+  private DossierRules() {}
+
+  /** At least as many as {@link #of} gives. */
+  static int mostRelations() {
+    return RULES.relations().size();
+  }
+
+  /** What answers in place of a relation that is not {@linkplain #isOpen open}. */
+  static String fallbackOf(String name) {
+    return switch (name) {
+      case INSIDE, SOURCE, ADDED_SOURCE -> SOURCE;
+      case UNIT -> UNIT;
+      default -> SPARSE;
+    };
+  }
+
+  /** Whether whoever may ask for the first relation that it shows may ask for them all. */
+  static boolean isOpen(String name, Program program) {
+    List<String> all = requireNonNull(SHOWN.get(name));
+    return standard(all.getFirst(), program) instanceof Relation first
+        && all.stream()
+            .allMatch(
+                each ->
+                    standard(each, program) instanceof Relation shown
+                        && shown.modes().accept(column -> column == 0 && !each.equals("accepted"))
+                        && shown.export().includes(first.export()));
+  }
+
+  /**
+   * @param open those of {@link #SHOWN} that are to have rules
+   */
+  static List<Relation> of(Program program, Set<String> open) {
+    List<Relation> derived = new ArrayList<>();
+    for (Relation each : RULES.relations()) {
+      String name = each.name();
+      List<Rule> rules = rulesOf(each, program);
+      if (!(SHOWN.get(name) instanceof List<String> shown)) {
+        if (FormRelations.mayHave(name)) {
+          derived.add(
+              new Relation(name, each.arity(), null, rules, new Export.Private(), GIVEN_A_PART));
+        }
+      } else if (standard(shown.getFirst(), program) instanceof Relation first) {
+        derived.add(
+            new Relation(
+                name,
+                each.arity(),
+                null,
+                open.contains(name) ? rules : List.of(),
+                first.export(),
+                open.contains(fallbackOf(name)) ? GIVEN_A_PART : Modes.NONE));
+      }
+    }
+    return derived;
+  }
+
+  private static List<Rule> rulesOf(Relation derived, Program program) {
+    if (derived.name().equals(UNIT) && !StandardRelease.storesDivisors(program)) {
+      int tables =
+          StandardRelease.storesUnitsOfBills(program)
+              ? 2
+              : StandardRelease.storesUnits(program) ? 1 : 0;
+      return derived.rules().subList(0, tables);
+    }
+    if (derived.name().equals(ADDED_SOURCE)
+        && standard("source", program) instanceof Relation source
+        && source.declaration() == null) {
+      List<Rule> own = AddedSources.rules(source, ADDED_SOURCE);
+      // They may tell which sources are direct. Where lines are less open, all sources answer.
+      if (own.isEmpty() || isOpen(INSIDE, program)) {
+        return own;
+      }
+    }
+    return derived.rules().stream().map(DossierRules::packing).toList();
+  }
+
+  /** The peer's relation of that name, if it has as many columns as the standard one. */
+  private static @Nullable Relation standard(String name, Program program) {
+    return program.relation(name) instanceof Relation own
+            && own.arity() == requireNonNull(RULES.relation(name)).arity()
+        ? own
+        : null;
+  }
+
+  private static Rule packing(Rule rule) {
+    return new Rule(rule.head(), rule.body().stream().map(DossierRules::packing).toList());
+  }
+
+  private static Literal packing(Literal literal) {
+    return literal
+            instanceof Aggregate(var result, var _, var terms, var body, var groups, var span)
+        ? new Aggregate(result, Aggregate.Fold.PACK, terms, body, groups, span)
+        : literal;
+  }
+}

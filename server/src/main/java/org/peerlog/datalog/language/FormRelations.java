@@ -1,0 +1,186 @@
+package org.peerlog.datalog.language;
+
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.language.ast.Relation;
+import org.peerlog.datalog.memory.Fuel;
+
+/**
+ * The relations that every peer offers to the forms, whatever its rules are. They are derived from
+ * those rules when one is first called. A rule can't name its own peer's without an {@code @}.
+ *
+ * <p>They come in two sets. The twins are about as large as the rules, and most audits need none.
+ */
+public final class FormRelations {
+  private static final String PREFIX = "form__";
+
+  /** Before a relation's name: that relation on the day that is given in an added last column. */
+  public static final String ON_DAY = PREFIX + "on_day__";
+
+  /**
+   * Before a relation's name: has one row, which is 1 if that relation is the same on every day,
+   * and otherwise 0. It has that relation's export. The prefix is as long as {@link #ON_DAY}.
+   */
+  static final String STEADY = PREFIX + "steady__";
+
+  /**
+   * Has one row. It is 0 if a part's certificates alone say on which days it passes at this peer,
+   * and otherwise at least 1. It is 2 if {@code component} depends on the day, and 3 if {@code
+   * source} has rules of its own that do. It is exported as {@code accepted} is.
+   */
+  public static final String IS_DATED = PREFIX + "is_dated";
+
+  private final Map<String, Relation> relations = new LinkedHashMap<>();
+  private final int firstNumber;
+
+  /** The dossiers that this peer gives in full. */
+  private final Set<String> open = new HashSet<>();
+
+  /** Those that its exports and modes would let it give in full. */
+  private final Set<String> allowed = new HashSet<>();
+
+  private record Twins(FormRelations set) {}
+
+  private FormRelations(Program written, Stream<Relation> derived, int skipped) {
+    derived
+        .filter(each -> written.relation(each.name()) == null)
+        .forEach(each -> relations.put(each.name(), each));
+    firstNumber = written.relations().size() + skipped;
+  }
+
+  public static boolean mayHave(String name) {
+    return name.startsWith(PREFIX);
+  }
+
+  /** Whether the relation only passes on a part's evidence, which is then not worth keeping. */
+  public static boolean asksOncePerPart(String name) {
+    return mayHave(name) && !name.startsWith(ON_DAY);
+  }
+
+  /** The name of the peer's own relation whose export a call of this one needs. */
+  public static String writtenName(String name) {
+    return writtenNames(name).getFirst();
+  }
+
+  /** The names of the peer's own relations that this one shows. */
+  public static List<String> writtenNames(String name) {
+    if (isOfTwins(name) && name.length() > ON_DAY.length()) {
+      return List.of(name.substring(ON_DAY.length()));
+    }
+    return DossierRules.SHOWN.getOrDefault(
+        name, List.of(name.equals(IS_DATED) ? "accepted" : name));
+  }
+
+  /** For a dossier, how many columns it packs of the first of its {@link #writtenNames}. */
+  public static List<Integer> packWidths(String name) {
+    return switch (name) {
+      case DossierRules.DOSSIER, DossierRules.RECALL -> List.of(6, 3);
+      case DossierRules.OUTLOOK -> List.of(6, 3, 1);
+      case PREFIX + "bill" -> List.of(1, 4);
+      case PREFIX + "evidence" -> List.of(6);
+      default -> List.of();
+    };
+  }
+
+  /**
+   * The relation that answers a call of that name: itself, unless it is a dossier that is not open.
+   */
+  public static String answering(String name, Program written) {
+    if (!DossierRules.SHOWN.containsKey(name) || written.relation(name) != null) {
+      return name;
+    }
+    if (!of(written, name).open.contains(name)) {
+      return DossierRules.fallbackOf(name);
+    }
+    return name.equals(DossierRules.RECALL) ? DossierRules.DOSSIER : name;
+  }
+
+  /**
+   * The same, where an earlier version is read. The newest rules decide only what may be shown:
+   * whether they are dated has no bearing on that version's answers.
+   */
+  public static String allowedBy(String name, Program newest) {
+    return !DossierRules.SHOWN.containsKey(name)
+            || newest.relation(name) != null
+            || of(newest, name).allowed.contains(name)
+        ? name
+        : DossierRules.fallbackOf(name);
+  }
+
+  /** The set that has the relation of that name, if any does. */
+  public static FormRelations of(Program written, String name) {
+    return isOfTwins(name)
+        ? attached(written, Twins.class, FormRelations::twins).set
+        : attached(written, FormRelations.class, FormRelations::others);
+  }
+
+  private static boolean isOfTwins(String name) {
+    return name.startsWith(ON_DAY) || name.startsWith(STEADY);
+  }
+
+  private static <T> T attached(Program written, Class<T> kind, Function<Program, T> derive) {
+    return written.attachment(
+        kind,
+        _ -> {
+          var kept = new AtomicLong();
+          T made =
+              Fuel.observedBy((_, bytes) -> kept.addAndGet(bytes), () -> derive.apply(written));
+          written.countAttached(kept.get());
+          return made;
+        });
+  }
+
+  public @Nullable Relation relation(String name) {
+    return relations.get(name);
+  }
+
+  public Collection<Relation> relations() {
+    return relations.values();
+  }
+
+  /** How many relations come before these, in a numbering of all that the peer has. */
+  public int firstNumber() {
+    return firstNumber;
+  }
+
+  /** A class whose initializer has once run out of its caller's fuel could never be used. */
+  static Program parseForFree(String text) {
+    return Fuel.paidBy((_, _) -> {}, () -> Program.parse(text));
+  }
+
+  private static Twins twins(Program written) {
+    List<Relation> twins = new DatedRules(written).twins();
+    return new Twins(new FormRelations(written, twins.stream(), DossierRules.mostRelations() + 1));
+  }
+
+  private static FormRelations others(Program written) {
+    var dated = new DatedRules(written);
+    List<String> allowed =
+        DossierRules.SHOWN.keySet().stream()
+            .filter(name -> DossierRules.isOpen(name, written))
+            .toList();
+    Set<String> open =
+        allowed.stream()
+            .filter(name -> !name.equals(DossierRules.OUTLOOK) || dated.datedness() == 0)
+            .filter(
+                name ->
+                    !(name.equals(DossierRules.RECALL) || name.equals(DossierRules.OUTLOOK))
+                        || dated.hasOnlyStandardRules("source"))
+            .collect(Collectors.toSet());
+    Stream<Relation> derived =
+        Stream.concat(DossierRules.of(written, open).stream(), dated.isDatedRelation().stream());
+    var made = new FormRelations(written, derived, 0);
+    made.open.addAll(open);
+    made.allowed.addAll(allowed);
+    return made;
+  }
+}

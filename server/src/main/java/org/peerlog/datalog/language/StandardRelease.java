@@ -1,0 +1,70 @@
+package org.peerlog.datalog.language;
+
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.peerlog.datalog.language.ast.Declaration;
+import org.peerlog.datalog.language.ast.Export;
+import org.peerlog.datalog.language.ast.Relation;
+
+/** Tells from a program's relations whether it is built on the standard rules, and on which. */
+public final class StandardRelease {
+  /** The relation that holds the units of the lines of {@code bom}. */
+  public static final String UNITS = "bom_unit";
+
+  /** The relation that says what the rounded quantities in {@code bom} were divided by. */
+  public static final String DIVISORS = "bom_divisor";
+
+  private StandardRelease() {}
+
+  /** A member may have a relation of that name for something else. */
+  public static boolean storesUnits(Program program) {
+    return declares(program, UNITS, "[assembly: text, part: text, supplier: text, unit: text]");
+  }
+
+  static boolean storesUnitsOfBills(Program program) {
+    return storesUnits(program) && declares(program, "bill_unit", "[part: text, unit: text]");
+  }
+
+  static boolean storesDivisors(Program program) {
+    return storesUnitsOfBills(program)
+        && declares(program, DIVISORS, "[assembly: text, part: text, divisor: decimal]");
+  }
+
+  private static boolean declares(Program program, String name, String columns) {
+    return program.relation(name) instanceof Relation relation
+        && relation.declaration() instanceof Declaration declaration
+        && declaration.columns().toString().equals(columns);
+  }
+
+  public static boolean underlies(Program program) {
+    return Stream.of("bom", "certificate", "outside", "component", "evidence")
+        .allMatch(name -> program.relation(name) != null);
+  }
+
+  /** What the owner of a peer with these rules must be told, if they are outdated. */
+  public static Optional<String> warning(Program program) {
+    if (!underlies(program)) {
+      return Optional.empty();
+    }
+    if (program.relation("catalogue") != null) {
+      if (!storesUnits(program)) {
+        return outdated(", and can't store units");
+      }
+      return program.relation("coming_line") != null
+          ? Optional.empty()
+          : outdated(", and its audits can miss a line whose day has come");
+    }
+    boolean isOpen =
+        program.relation("uses") instanceof Relation uses && uses.export() instanceof Export.Public;
+    return outdated(
+        isOpen
+            ? ", and let any member that knows one of its parts read the bills that use it"
+            : ", and can't answer where-used or portfolio");
+  }
+
+  private static Optional<String> outdated(String effect) {
+    return Optional.of(
+        "its standard rules are outdated%s; `peerlog rules upgrade` installs the new ones, and keeps its own"
+            .formatted(effect));
+  }
+}

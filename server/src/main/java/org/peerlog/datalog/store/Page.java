@@ -1,0 +1,16 @@
+package org.peerlog.datalog.store;
+
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.value.Value;
+
+/**
+ * Some rows of a lookup. Long lookups come in pages so that the reader can take turns with other
+ * work; an unread rest holds no resources.
+ *
+ * @param cells the rows one after another, each in declared column order; not to be changed
+ * @param rest reads the next page, which may be empty; null after the last
+ */
+public record Page(Value[] cells, int rows, @Nullable Supplier<Page> rest) {
+  public static final Page EMPTY = new Page(Value.NONE, 0, null);
+}

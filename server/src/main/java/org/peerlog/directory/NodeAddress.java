@@ -1,9 +1,0 @@
-package org.peerlog.directory;
-
-/**
- * Where one process listens.
- *
- * @param linkPort for other nodes
- * @param url for clients
- */
-public record NodeAddress(int id, String name, String host, int linkPort, String url) {}

@@ -1,5 +1,0 @@
-/**
- * Flat collections for the engine, which use few objects however much they hold. Start at {@link
- * org.peerlog.engine.collection.RowSet}.
- */
-package org.peerlog.engine.collection;

@@ -1,7 +1,0 @@
-/**
- * Turns CSV files as people save them into the rows of one load, for the command line and for a
- * node. Start with {@link org.peerlog.feed.csv.Feed}. A file passes through {@code CsvFile}
- * (fields), {@code RowReader} (values, by the {@code Mapping}) and {@code SheetReader} (the tables,
- * and the levels of an indented bill). Checks that need the stored facts are in {@code http.load}.
- */
-package org.peerlog.feed.csv;

@@ -1,2 +1,0 @@
-/** What makes a file or a folder survive a power cut. It depends on no other package. */
-package org.peerlog.file;

@@ -1,5 +1,0 @@
-/**
- * What is wrong at one copy and its node, and what to do about it, for {@code peerlog status}.
- * Start with {@link org.peerlog.http.health.HealthRoute}.
- */
-package org.peerlog.http.health;

@@ -1,5 +1,0 @@
-/**
- * The routes for keeping a peer: its facts, rules, tokens, backups and the state of its copies.
- * Start at {@link org.peerlog.http.owner.WriteRoutes}.
- */
-package org.peerlog.http.owner;

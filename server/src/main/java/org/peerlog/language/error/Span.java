@@ -1,4 +1,0 @@
-package org.peerlog.language.error;
-
-/** A place in a program's text. Both numbers count from 1. */
-public record Span(int line, int column) {}

@@ -1,6 +1,0 @@
-/**
- * Text in, checked {@link org.peerlog.language.Program} or {@link org.peerlog.language.Query} out.
- * Each statement goes through {@code parser} to become {@code ast}; the readers here resolve its
- * names, and {@code check} has the last word. Depends only on {@code value}.
- */
-package org.peerlog.language;

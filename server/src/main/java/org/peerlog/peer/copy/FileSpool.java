@@ -1,0 +1,90 @@
+package org.peerlog.peer.copy;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.peerlog.datalog.store.DiskReserve;
+import org.peerlog.datalog.value.MalformedException;
+import org.peerlog.peer.replication.Spool;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link Spool} in a temporary file, which takes at most half of its disk's spare room. */
+final class FileSpool implements Spool {
+  private static final Logger LOG = LoggerFactory.getLogger(FileSpool.class);
+
+  private final Path path;
+  private final RandomAccessFile file;
+  private final Queue<Integer> lengths = new ArrayDeque<>();
+  private long start;
+  private long end;
+
+  FileSpool(Path folder) {
+    try {
+      path = Files.createTempFile(Files.createDirectories(folder), "catch-up", null);
+      file = new RandomAccessFile(path.toFile(), "rw");
+    } catch (IOException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public void add(byte[] frame) {
+    try {
+      if (isEmpty()) {
+        start = 0;
+        end = 0;
+        file.setLength(0);
+      }
+      if (!DiskReserve.BULK.allows(path, end + frame.length)) {
+        throw new IOException("the disk has too little room");
+      }
+      file.seek(end);
+      file.write(frame);
+    } catch (IOException e) {
+      throw failure(e);
+    }
+    end += frame.length;
+    lengths.add(frame.length);
+  }
+
+  @Override
+  public boolean isEmpty() {
+    return lengths.isEmpty();
+  }
+
+  @Override
+  public byte[] first() {
+    var frame = new byte[lengths.element()];
+    try {
+      file.seek(start);
+      file.readFully(frame);
+    } catch (IOException e) {
+      throw failure(e);
+    }
+    return frame;
+  }
+
+  @Override
+  public void removeFirst() {
+    start += lengths.remove();
+  }
+
+  private static MalformedException failure(IOException cause) {
+    return new MalformedException(
+        "a large write can't be kept for the replica that is catching up: " + cause.getMessage());
+  }
+
+  @Override
+  public void close() {
+    try {
+      file.close();
+      Files.deleteIfExists(path);
+    } catch (IOException e) {
+      LOG.warn("can't delete {}: {}", path, e.getMessage());
+    }
+  }
+}

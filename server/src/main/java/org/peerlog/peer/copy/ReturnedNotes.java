@@ -1,0 +1,19 @@
+package org.peerlog.peer.copy;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.peerlog.datalog.value.Text;
+import org.peerlog.peer.replication.Reached;
+
+/** What {@link Witnesses} have handed back, until the copies have seen it. Any thread may call. */
+final class ReturnedNotes {
+  /** See {@link org.peerlog.peer.replication.ReplicatorHost#awaitsWitnesses}. */
+  volatile boolean areAwaited;
+
+  private final Map<Text, Map<Integer, Reached>> byPeer = new ConcurrentHashMap<>();
+
+  /** By witness. */
+  Map<Integer, Reached> of(Text peer) {
+    return byPeer.computeIfAbsent(peer, _ -> new ConcurrentHashMap<>());
+  }
+}

@@ -1,0 +1,33 @@
+package org.peerlog.peer.replication;
+
+import org.peerlog.datalog.directory.LogPlace;
+import org.peerlog.datalog.store.Contents;
+
+/**
+ * A place in a log. Only one primary ever writes in an epoch, and an epoch's name is 61 random
+ * bits, so two logs that share a position share everything before it.
+ */
+public record Position(long version, long epoch) {
+  /** Before the first entry, and so in every log. */
+  public static final Position START = new Position(0, 0);
+
+  static Position endOf(Contents store) {
+    return at(store.lastVersion(), store);
+  }
+
+  static Position at(long version, Contents store) {
+    return new Position(version, store.epochAt(version));
+  }
+
+  static Position of(LogPlace place) {
+    return new Position(place.version(), place.epoch());
+  }
+
+  LogPlace place() {
+    return new LogPlace(version, epoch);
+  }
+
+  boolean isIn(Contents store) {
+    return version <= store.lastVersion() && store.epochAt(version) == epoch;
+  }
+}

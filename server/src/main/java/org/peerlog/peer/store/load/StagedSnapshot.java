@@ -1,0 +1,257 @@
+package org.peerlog.peer.store.load;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.language.Program;
+import org.peerlog.datalog.language.ast.Declaration;
+import org.peerlog.datalog.language.ast.Index;
+import org.peerlog.datalog.store.Page;
+import org.peerlog.datalog.store.Snapshot;
+import org.peerlog.datalog.store.entry.FactRows;
+import org.peerlog.datalog.store.entry.RowCheck;
+import org.peerlog.datalog.value.Value;
+import org.peerlog.peer.store.rocks.facts.SortKeys;
+
+/**
+ * A peer as a write would leave it: the stored facts with a load's differences laid over them,
+ * perhaps under new rules. Rules can be run on it. The differences stay in the load's file, where
+ * they are sorted for an index when it is first read. A relation that is not stored has no rows.
+ */
+public final class StagedSnapshot implements Snapshot {
+  private static final byte[] EVERY_KEY = {};
+
+  private final Program program;
+  private final Snapshot stored;
+  private final Map<String, RelationDifference> differences;
+  private final SortSpace space;
+  private final Map<Index, Overlay> overlays = new HashMap<>();
+
+  StagedSnapshot(
+      Program program,
+      Snapshot stored,
+      Map<String, RelationDifference> differences,
+      SortSpace space) {
+    this.program = program;
+    this.stored = stored;
+    this.differences = differences;
+    this.space = space;
+  }
+
+  /** A whole relation. Only added rows have origins. */
+  public RowCursor all(String relation) {
+    if (!(FactRows.declaration(program, relation) instanceof Declaration now
+        && FactRows.declaration(stored.program(), relation) instanceof Declaration then
+        && now.conflictWith(then) == null)) {
+      return RowCursor.empty();
+    }
+    SortedKeys keys = new StoredKeys(stored, relation, space::pause);
+    if (differences.get(relation) instanceof RelationDifference changes) {
+      keys =
+          new ChangedKeys(
+              keys, changes.removed.read(space::pause), changes.added.read(space::pause));
+    }
+    var rows = new RowCursor(keys, then.columns().size());
+    if (now.columns().size() == then.columns().size()) {
+      return rows;
+    }
+    var widened = new RowSorter(space);
+    while (rows.next()) {
+      widened.add(now.withDefaults(rows.row()), null);
+    }
+    return widened.sorted();
+  }
+
+  /** The first row with that value in a column that passes a test, if there is one. */
+  public @Nullable StagedRow find(
+      String relation, int column, Value value, Predicate<StagedRow> test) {
+    if (!(FactRows.declaration(program, relation) instanceof Declaration declared)) {
+      return null;
+    }
+    Rows some = overlay(ledBy(column, relation, declared)).read(new Value[] {value}, false);
+    while (true) {
+      for (StagedRow row : some.rows) {
+        if (test.test(row)) {
+          return row;
+        }
+      }
+      if (some.rest == null) {
+        return null;
+      }
+      some = some.rest.get();
+    }
+  }
+
+  private static Index ledBy(int column, String relation, Declaration declared) {
+    for (Index index : declared.indexes()) {
+      if (index.columns().getFirst() == column) {
+        return index;
+      }
+    }
+    IntStream all = IntStream.range(0, declared.columns().size());
+    return new Index(
+        -1, relation, IntStream.concat(IntStream.of(column), all).distinct().boxed().toList());
+  }
+
+  @Override
+  public Page read(Index index, Value[] key) {
+    return overlay(index).read(key, /* isDistinct= */ false).asPage();
+  }
+
+  @Override
+  public Page readDistinct(Index index, Value[] key) {
+    return overlay(index).read(key, /* isDistinct= */ true).asPage();
+  }
+
+  private Overlay overlay(Index index) {
+    return overlays.computeIfAbsent(index, Overlay::new);
+  }
+
+  private record Rows(List<StagedRow> rows, @Nullable Supplier<Rows> rest) {
+    Page asPage() {
+      Value[] cells =
+          rows.stream().flatMap(each -> Arrays.stream(each.row())).toArray(Value[]::new);
+      Supplier<Rows> more = rest;
+      return new Page(cells, rows.size(), more == null ? null : () -> more.get().asPage());
+    }
+  }
+
+  /** One index: the added rows, and then those of the store's own that are not removed. */
+  private final class Overlay {
+    private final List<Integer> columns;
+    private final RunLookup added;
+    private final RunLookup removed;
+
+    /** Null if the store has no such index. Every row then counts as added. */
+    private final @Nullable Index inStore;
+
+    Overlay(Index index) {
+      String relation = index.relation();
+      columns = index.columns();
+      inStore =
+          FactRows.declaration(stored.program(), relation) instanceof Declaration then
+                  && RowCheck.of(program, relation).declaration().conflictWith(then) == null
+              ? then.indexes().stream()
+                  .filter(each -> each.columns().equals(columns))
+                  .findFirst()
+                  .orElse(null)
+              : null;
+      if (inStore != null && differences.get(relation) instanceof RelationDifference changes) {
+        added = lookupIn(changes.added);
+        removed = lookupIn(changes.removed);
+      } else {
+        added = sort(inStore == null ? all(relation) : RowCursor.empty());
+        removed = sort(RowCursor.empty());
+      }
+    }
+
+    private RunLookup lookupIn(Run run) {
+      return IntStream.range(0, columns.size()).allMatch(i -> columns.get(i) == i)
+          ? open(run)
+          : sort(new RowCursor(run.read(space::pause), columns.size()));
+    }
+
+    private RunLookup sort(RowCursor rows) {
+      var sorter = new RowSorter(space);
+      while (rows.next()) {
+        sorter.add(inIndexOrder(rows.row()), rows.origin());
+      }
+      return open(sorter.asOneRun());
+    }
+
+    private RunLookup open(Run run) {
+      space.memory().reserve(3 * Math.min(run.keyBytes(), Run.BLOCK_BYTES));
+      return new RunLookup(run, space::pause);
+    }
+
+    private Value[] inIndexOrder(Value[] row) {
+      var ordered = new Value[row.length];
+      Arrays.setAll(ordered, i -> row[columns.get(i)]);
+      return ordered;
+    }
+
+    Rows read(Value[] key, boolean isDistinct) {
+      space.pause();
+      byte[] prefix = prefixOf(key);
+      boolean hasRemoved = !removed.page(prefix, null).isEmpty();
+      Page page = Page.EMPTY;
+      if (inStore != null) {
+        page =
+            isDistinct && !hasRemoved
+                ? stored.readDistinct(inStore, key)
+                : stored.read(inStore, key);
+      }
+      return added(prefix, null, kept(page, hasRemoved));
+    }
+
+    private Rows added(byte[] prefix, byte @Nullable [] after, Rows kept) {
+      List<byte[]> keys = added.page(prefix, after);
+      if (keys.isEmpty()) {
+        return kept;
+      }
+      List<StagedRow> rows = new ArrayList<>();
+      for (byte[] key : keys) {
+        Value[] ordered = SortKeys.row(key, columns.size());
+        var row = new Value[ordered.length];
+        Arrays.setAll(row, i -> ordered[columns.indexOf(i)]);
+        rows.add(new StagedRow(row, Origin.ofTag(SortKeys.tag(key))));
+      }
+      return new Rows(
+          rows, () -> RunLookup.isFull(keys) ? added(prefix, keys.getLast(), kept) : kept);
+    }
+
+    private Rows kept(Page page, boolean hasRemoved) {
+      List<StagedRow> rows = new ArrayList<>();
+      int width = columns.size();
+      for (int i = 0; i < page.rows(); i++) {
+        Value[] row = Arrays.copyOfRange(page.cells(), i * width, (i + 1) * width);
+        if (!hasRemoved || removed.page(prefixOf(inIndexOrder(row)), null).isEmpty()) {
+          rows.add(new StagedRow(row, null));
+        }
+      }
+      space.pause();
+      Supplier<Page> rest = page.rest();
+      return new Rows(rows, rest == null ? null : () -> kept(rest.get(), hasRemoved));
+    }
+  }
+
+  private static byte[] prefixOf(Value[] key) {
+    return key.length == 0 ? EVERY_KEY : SortKeys.leading(SortKeys.of(key, 0), key.length);
+  }
+
+  @Override
+  public long version() {
+    return stored.version();
+  }
+
+  @Override
+  public long epoch() {
+    return stored.epoch();
+  }
+
+  @Override
+  public Program program() {
+    return program;
+  }
+
+  @Override
+  public Program currentProgram() {
+    return program;
+  }
+
+  @Override
+  public boolean isUnchanged(int keyHash, long otherVersion) {
+    return false;
+  }
+
+  @Override
+  public long generation() {
+    throw new UnsupportedOperationException("nothing that is read here may be cached");
+  }
+}

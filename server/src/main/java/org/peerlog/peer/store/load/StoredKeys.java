@@ -1,0 +1,67 @@
+package org.peerlog.peer.store.load;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.store.Snapshot;
+import org.peerlog.datalog.store.SortedPage;
+import org.peerlog.peer.store.rocks.facts.SortKeys;
+
+/**
+ * A stored relation's facts. Its pages grow while they are used, and shrink while they are mostly
+ * skipped. So a large file costs one scan of the relation, and a small one a seek for each row.
+ */
+final class StoredKeys implements SortedKeys {
+  private static final int FEWEST_FACTS = 4;
+  private static final int MOST_FACTS = 4096;
+
+  private final Snapshot snapshot;
+  private final String relation;
+  private final Runnable pause;
+  private List<byte[]> page = List.of();
+  private int position;
+  private int pageFacts = FEWEST_FACTS;
+  private int usesOfPage;
+  private byte @Nullable [] resume;
+  private boolean hasMore = true;
+
+  StoredKeys(Snapshot snapshot, String relation, Runnable pause) {
+    this.snapshot = snapshot;
+    this.relation = relation;
+    this.pause = pause;
+  }
+
+  @Override
+  public byte @Nullable [] peek() {
+    while (position == page.size() && hasMore) {
+      pause.run();
+      pageFacts =
+          Math.clamp(usesOfPage > 1 ? 2 * pageFacts : pageFacts / 2, FEWEST_FACTS, MOST_FACTS);
+      SortedPage next = snapshot.readSorted(relation, resume, pageFacts);
+      page = next.facts();
+      position = 0;
+      usesOfPage = 0;
+      resume = next.resume();
+      hasMore = resume != null;
+    }
+    return position < page.size() ? page.get(position) : null;
+  }
+
+  @Override
+  public void advance() {
+    position++;
+    usesOfPage++;
+  }
+
+  @Override
+  public boolean skipTo(byte[] row) {
+    while (position < page.size() && SortKeys.compareRows(page.get(position), row) < 0) {
+      position++;
+    }
+    if (position == page.size() && (resume == null || SortKeys.compareRows(resume, row) < 0)) {
+      resume = row;
+    }
+    boolean isNext = peek() instanceof byte[] key && SortKeys.compareRows(key, row) == 0;
+    usesOfPage += isNext ? 0 : 1;
+    return isNext;
+  }
+}

@@ -1,0 +1,75 @@
+package org.peerlog.peer.store.rocks;
+
+import java.util.List;
+import org.peerlog.datalog.store.Entry;
+import org.peerlog.datalog.value.ByteReader;
+import org.peerlog.datalog.value.ByteWriter;
+import org.peerlog.peer.store.rocks.database.Database;
+import org.peerlog.peer.store.rocks.database.MetadataKeys;
+
+/**
+ * How far a store has got, saved atomically with every change to it.
+ *
+ * <p>The log is two halves. When the newer has used its share of the budget, the older is dropped,
+ * as soon as it may be.
+ *
+ * @param newerHalf the first version of the log's newer half
+ */
+record Progress(
+    long lastVersion,
+    long oldestVersion,
+    long firstLogged,
+    long newerHalf,
+    long newerHalfBytes,
+    long lastMac) {
+  static Progress read(Database database) {
+    byte[] bytes = database.get(MetadataKeys.PROGRESS.prefix());
+    return bytes == null ? new Progress(0, 0, 1, 1, 0, 0) : decode(bytes);
+  }
+
+  static Progress decode(byte[] bytes) {
+    return decode(new ByteReader(bytes));
+  }
+
+  static Progress decode(ByteReader in) {
+    return new Progress(
+        in.getVarint(),
+        in.getVarint(),
+        in.getVarint(),
+        in.getVarint(),
+        in.getVarint(),
+        in.getLong());
+  }
+
+  byte[] encode() {
+    return new ByteWriter(64)
+        .putVarint(lastVersion)
+        .putVarint(oldestVersion)
+        .putVarint(firstLogged)
+        .putVarint(newerHalf)
+        .putVarint(newerHalfBytes)
+        .putLong(lastMac)
+        .toArray();
+  }
+
+  Progress appended(List<Entry> entries, long bytes, long logBudgetBytes, long keptAfter) {
+    long last = lastVersion + entries.size();
+    long mac = entries.getLast().mac();
+    return newerHalfBytes + bytes <= logBudgetBytes / 2 || newerHalf - 1 > keptAfter
+        ? new Progress(last, oldestVersion, firstLogged, newerHalf, newerHalfBytes + bytes, mac)
+        : new Progress(
+            last, oldestVersion, Math.max(firstLogged, newerHalf), lastVersion + 1, bytes, mac);
+  }
+
+  Progress withEmptyLog() {
+    return skippedTo(lastVersion, lastMac);
+  }
+
+  Progress skippedTo(long version, long mac) {
+    return new Progress(version, oldestVersion, version + 1, version + 1, 0, mac);
+  }
+
+  Progress retaining(long version) {
+    return new Progress(lastVersion, version, firstLogged, newerHalf, newerHalfBytes, lastMac);
+  }
+}

@@ -1,0 +1,241 @@
+package org.peerlog.peer.store.rocks;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.language.Program;
+import org.peerlog.datalog.language.ast.Index;
+import org.peerlog.datalog.memory.MemoryAccount;
+import org.peerlog.datalog.store.KeyHashes;
+import org.peerlog.datalog.store.Page;
+import org.peerlog.datalog.store.Snapshot;
+import org.peerlog.datalog.store.SortedPage;
+import org.peerlog.datalog.store.StoreFailedException;
+import org.peerlog.datalog.store.UnreadableException;
+import org.peerlog.datalog.value.Value;
+import org.peerlog.peer.process.Heartbeat;
+import org.peerlog.peer.store.rocks.facts.Events;
+import org.peerlog.peer.store.rocks.facts.Scan;
+import org.peerlog.peer.store.rocks.facts.SortKeys;
+import org.peerlog.peer.store.rocks.facts.StoredIndex;
+import org.peerlog.peer.store.rocks.read.ChangeFeed;
+import org.peerlog.peer.store.rocks.read.HashIndex;
+import org.peerlog.peer.store.rocks.read.ScanCache;
+
+/**
+ * Reads one version. A lookup is served from an {@link IndexSurvey} or a {@link HashIndex} if its
+ * key has not been written since that was built, and all else through the {@link ScanCache}.
+ *
+ * <p>Invariant: a page is returned only if the version was still retained <i>after</i> it was read.
+ * Nothing pins a version, so that is what keeps compaction from making a page wrong.
+ */
+final class RocksSnapshot implements Snapshot {
+  private final StoreState state;
+  private final ChangeFeed feed;
+  private final long version;
+  private final Schema schema;
+  private final Schema currentSchema;
+
+  /** A rule often reads several relations by the same value, and one record has them all. */
+  private HashIndex.@Nullable KeyRecord lastRecord;
+
+  /** Between those reads, it may look another value up. */
+  private HashIndex.@Nullable KeyRecord recordBefore;
+
+  RocksSnapshot(StoreState state, long version, Schema schema, Schema currentSchema) {
+    this.state = state;
+    this.feed = state.feed();
+    this.version = version;
+    this.schema = schema;
+    this.currentSchema = currentSchema;
+  }
+
+  @Override
+  public long version() {
+    return version;
+  }
+
+  @Override
+  public long epoch() {
+    try {
+      return state.log().epochAt(version);
+    } catch (StoreFailedException e) {
+      throw e.asUnreadable();
+    }
+  }
+
+  @Override
+  public long lastWrite() {
+    try {
+      return state.lastLoadBy(version);
+    } catch (StoreFailedException e) {
+      throw e.asUnreadable();
+    }
+  }
+
+  @Override
+  public long servedMillis() {
+    try {
+      return state.servedTimes().millisOf(state.lastLoadBy(version));
+    } catch (StoreFailedException _) {
+      return 0; // No row rests on it, and the next read meets the failure.
+    }
+  }
+
+  @Override
+  public Program program() {
+    return schema.program();
+  }
+
+  @Override
+  public Program currentProgram() {
+    return currentSchema.program();
+  }
+
+  @Override
+  public void holdPrograms(MemoryAccount holder, int peer) {
+    schema.memory().hold(holder, peer);
+    if (!currentSchema.equals(schema)) {
+      currentSchema.memory().hold(holder, peer);
+    }
+  }
+
+  @Override
+  public boolean isUnchanged(int keyHash, long otherVersion) {
+    return feed.isUnchanged(keyHash, version, otherVersion);
+  }
+
+  @Override
+  public boolean isValueUnchanged(int valuePart, long otherVersion) {
+    return feed.isValueUnchanged(valuePart, version, otherVersion);
+  }
+
+  @Override
+  public long prefetchChanges(int valueHash) {
+    return feed.prefetch(valueHash);
+  }
+
+  @Override
+  public long generation() {
+    return (long) schema.serial() << Integer.SIZE | Integer.toUnsignedLong(currentSchema.serial());
+  }
+
+  @Override
+  public Page read(Index index, Value[] key) {
+    return read(index, key, /* distinct= */ false);
+  }
+
+  @Override
+  public Page readDistinct(Index index, Value[] key) {
+    return read(index, key, /* distinct= */ true);
+  }
+
+  @Override
+  public boolean isEmpty(Index index) {
+    if (schema.surveys().get(index.ordinal()) instanceof IndexSurvey seen
+        && (!seen.isEmpty || isUnchanged(KeyHashes.ofRelation(index.relation()), seen.version))) {
+      return seen.isEmpty;
+    }
+    if (version != state.progress().lastVersion()) {
+      return false;
+    }
+    try {
+      var survey = new IndexSurvey(index, read(index, Value.NONE), version);
+      schema.surveys().set(index.ordinal(), survey);
+      return survey.isEmpty;
+    } catch (UnreadableException _) {
+      return false; // The lookup will meet that too, if it needs the disk.
+    }
+  }
+
+  @Override
+  public long prefetch(int valueHash, boolean isSecondStep) {
+    return state.hashIndexes().prefetch(valueHash, isSecondStep);
+  }
+
+  @Override
+  public SortedPage readSorted(String relation, byte @Nullable [] from, int mostFacts) {
+    try {
+      StoredIndex index = schema.indexes(relation).getFirst();
+      SortedPage page = SortKeys.read(state.database(), index, from, mostFacts, version);
+      state.checkReadable(version);
+      return page;
+    } catch (StoreFailedException e) {
+      throw e.asUnreadable();
+    }
+  }
+
+  private Page read(Index index, Value[] key, boolean distinct) {
+    StoredIndex stored = schema.index(index.ordinal());
+    Page page = null;
+    if (key.length > 0) {
+      int valueHash = KeyHashes.ofValue(key[0]);
+      page =
+          schema.surveys().get(index.ordinal()) instanceof IndexSurvey seen
+                  && seen.lacks(valueHash)
+                  && isUnchanged(stored.keyHash(valueHash), seen.version)
+              ? Page.EMPTY
+              : readHashIndex(stored, key, valueHash, distinct);
+    }
+    if (page == null) {
+      byte[] prefix = Events.prefix(stored.id(), key);
+      return scan(stored, Snapshot.keyHash(index, key), prefix, prefix, distinct);
+    }
+    try {
+      state.checkReadable(version);
+      return page;
+    } catch (StoreFailedException e) {
+      throw e.asUnreadable();
+    }
+  }
+
+  /** Null if no hash index can say. */
+  private @Nullable Page readHashIndex(
+      StoredIndex index, Value[] key, int valueHash, boolean distinct) {
+    HashIndex file = state.hashIndexes().fileOf(index);
+    if (file == null) {
+      return null;
+    }
+    if (lastRecord != null && !lastRecord.isOf(file, key[0])) {
+      HashIndex.KeyRecord other = recordBefore;
+      recordBefore = lastRecord;
+      lastRecord = other;
+    }
+    HashIndex.KeyRecord record =
+        lastRecord != null && lastRecord.isOf(file, key[0]) ? lastRecord : null;
+    if (!isUnchanged(index.keyHash(valueHash), file.version())) {
+      return null;
+    }
+    try {
+      if (record == null) {
+        Heartbeat.beat(); // A worker whose reads return is not stuck, however slow they are.
+        record = file.find(key[0], valueHash);
+        lastRecord = record;
+      }
+      return record.read(index, key, distinct);
+    } catch (IOException e) {
+      state.hashIndexes().failed(file, e);
+      return null;
+    }
+  }
+
+  private Page scan(StoredIndex index, int keyHash, byte[] prefix, byte[] from, boolean distinct) {
+    Heartbeat.beat();
+    try {
+      Scan facts = state.scans().read(index, keyHash, prefix, from, version);
+      state.checkReadable(version);
+      facts = distinct ? facts.distinctAfter(prefix) : facts;
+      byte[] resume = facts.resume();
+      return new Page(
+          facts.cells(index),
+          facts.events().size(),
+          resume == null ? null : () -> scan(index, keyHash, prefix, resume, distinct));
+    } catch (StoreFailedException e) {
+      throw e.asUnreadable();
+    }
+  }
+
+  /** The file that has an index now, if any. */
+  @Nullable HashIndex hashIndexOf(Index index) {
+    return state.hashIndexes().fileOf(schema.index(index.ordinal()));
+  }
+}

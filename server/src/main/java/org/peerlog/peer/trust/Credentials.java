@@ -1,0 +1,68 @@
+package org.peerlog.peer.trust;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.PrivateKey;
+import java.security.cert.X509Certificate;
+import java.security.interfaces.ECPrivateKey;
+import java.util.List;
+import javax.crypto.KDF;
+import javax.crypto.SecretKey;
+import javax.crypto.spec.HKDFParameterSpec;
+
+/** What one node shows to others, and the authority's keys that it believes. */
+public record Credentials(
+    PrivateKey key, X509Certificate certificate, List<X509Certificate> authorities) {
+  /** Checks that the three belong together. */
+  public Credentials {
+    if (!isIssuedByOneOf(authorities, certificate)) {
+      throw new TrustException(
+          "the certificate was not signed by this consortium's authority, or its key has been"
+              + " retired; install the latest certificate and directory");
+    }
+    if (!Keys.match(key, certificate.getPublicKey())) {
+      throw new TrustException("the certificate was issued for another key than this node's");
+    }
+  }
+
+  public static boolean isIssuedByOneOf(
+      List<X509Certificate> authorities, X509Certificate certificate) {
+    return authorities.stream().anyMatch(authority -> isIssuer(authority, certificate));
+  }
+
+  private static boolean isIssuer(X509Certificate authority, X509Certificate certificate) {
+    try {
+      certificate.verify(authority.getPublicKey());
+      return true;
+    } catch (GeneralSecurityException _) {
+      return false;
+    }
+  }
+
+  public KeyPair keys() {
+    return new KeyPair(certificate.getPublicKey(), key);
+  }
+
+  /** A key for codes that this node alone makes and checks, derived from its private key. */
+  public SecretKey secret() {
+    byte[] scalar = ((ECPrivateKey) key).getS().toByteArray();
+    try {
+      return KDF.getInstance("HKDF-SHA256")
+          .deriveKey(
+              "HmacSHA256",
+              HKDFParameterSpec.ofExtract()
+                  .addIKM(scalar)
+                  .thenExpand("peerlog node secret".getBytes(US_ASCII), 32));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("this JDK lacks HKDF", e);
+    }
+  }
+
+  /** Leaves out the key. */
+  @Override
+  public String toString() {
+    return "credentials of " + certificate.getSubjectX500Principal();
+  }
+}

@@ -1,6 +1,0 @@
-/**
- * What the engine runs: a {@link org.peerlog.plan.Plan} for each {@code Goal}, which is a tree of
- * {@code Step}s over a frame of variables. Plans are made in {@code plan.compiler}. Depends on
- * {@code language}.
- */
-package org.peerlog.plan;

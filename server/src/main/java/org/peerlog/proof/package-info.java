@@ -1,2 +1,0 @@
-/** Proofs, in the form in which they travel. Depends only on {@code value}. */
-package org.peerlog.proof;

@@ -1,5 +1,0 @@
-/**
- * What a node signs when it answers, and how anyone checks that later with no network. Start at
- * {@link org.peerlog.record.RecordSignature}. It depends on {@code trust} and the client's values.
- */
-package org.peerlog.record;

@@ -1,5 +1,0 @@
-/**
- * What this release of Peerlog is called, and which formats it reads and writes. Start with {@link
- * org.peerlog.release.Release}. It depends on no other package.
- */
-package org.peerlog.release;

@@ -1,8 +1,0 @@
-package org.peerlog.replication;
-
-/** A write was not acknowledged. It may or may not take effect, perhaps later. */
-public final class UnavailableException extends RuntimeException {
-  public UnavailableException(String reason) {
-    super(reason, null, false, false);
-  }
-}

@@ -1,8 +1,0 @@
-/**
- * The protocol between a peer's two copies, as a state machine with no threads, sockets or clock.
- * It depends on {@code store}, and {@code copy} is its shell.
- *
- * <p>Read {@link org.peerlog.replication.Replicator} first, then {@link
- * org.peerlog.replication.ReplicationMessage} for the conversation.
- */
-package org.peerlog.replication;

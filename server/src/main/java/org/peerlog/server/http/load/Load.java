@@ -1,0 +1,238 @@
+package org.peerlog.server.http.load;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.vertx.core.Future;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import org.peerlog.datalog.language.Program;
+import org.peerlog.datalog.memory.Fuel;
+import org.peerlog.datalog.store.ConflictException;
+import org.peerlog.datalog.store.Snapshot;
+import org.peerlog.datalog.store.StaleException;
+import org.peerlog.datalog.store.StoreFailedException;
+import org.peerlog.datalog.store.UnreadableException;
+import org.peerlog.datalog.store.Write;
+import org.peerlog.peer.copy.WriteHold;
+import org.peerlog.peer.replication.UnavailableException;
+import org.peerlog.peer.store.load.Comparison;
+import org.peerlog.peer.store.load.Staging;
+import org.peerlog.server.http.exchange.Call;
+import org.peerlog.server.http.exchange.Exchange;
+import org.peerlog.server.http.exchange.Json;
+import org.peerlog.server.http.exchange.Refusal;
+import org.peerlog.server.http.load.LoadProgress.Phase;
+import org.peerlog.supply.gate.EmptyPeer;
+import org.peerlog.supply.gate.LoadNotes;
+import org.peerlog.supply.gate.LoadRequest;
+import org.peerlog.supply.gate.Merge;
+import org.peerlog.supply.gate.RepeatedLines;
+import org.peerlog.supply.gate.SlipGate;
+import org.peerlog.supply.gate.WayIn;
+
+/**
+ * Takes a write whose rows have all arrived through its merge and the {@link SlipGate}, to one
+ * version.
+ *
+ * <p>Invariant: an attempt is a function of the upload and one snapshot, and is saved only if all
+ * that it read, the rules included, is unchanged. Other writes go on meanwhile. If one changes any
+ * of that, the store refuses the attempt, and the next is made while such writes are held.
+ */
+final class Load {
+  /**
+   * Beyond one for each relation that is newly held. They are for copies that have met afresh
+   * meanwhile.
+   */
+  private static final int SPARE_ATTEMPTS = 3;
+
+  private final LoadRequest request;
+  private final Call call;
+  private final Staging staging;
+  private final LoadProgress progress;
+  private final LoadTurn turn;
+  private final Merge merge;
+
+  /** The relations that the client sent. A check may add others, for its own records. */
+  private final List<String> reported;
+
+  private OptionalLong ifVersion;
+  private boolean isInDoubt;
+
+  Load(LoadRequest request, Staging staging, LoadProgress progress, LoadTurn turn, Merge merge) {
+    this.merge = merge;
+    this.request = request;
+    this.call = request.call();
+    this.staging = staging;
+    this.progress = progress;
+    this.turn = turn;
+    this.reported = List.copyOf(staging.relations());
+    this.ifVersion = request.options().ifVersion();
+  }
+
+  /**
+   * The latest snapshot, if it has that version. A client takes a conflict to mean that its earlier
+   * attempt was saved, so one names only a version that could be acknowledged.
+   */
+  static Snapshot latestIfAt(OptionalLong ifVersion, Call call) {
+    Snapshot latest = call.latest();
+    if (ifVersion.orElse(latest.version()) == latest.version()) {
+      return latest;
+    }
+    long acknowledged = await(call.copy().acknowledgedVersion());
+    if (acknowledged != ifVersion.getAsLong()) {
+      throw new ConflictException(ifVersion.getAsLong(), acknowledged);
+    }
+    return call.latest(); // The store checks the version again.
+  }
+
+  /** Blocks until it has an outcome, and returns the reply. */
+  ObjectNode run() throws InterruptedException {
+    RepeatedLines.sum(request, staging);
+    for (int left = SPARE_ATTEMPTS; ; left--) {
+      try {
+        return runOnLatest();
+      } catch (UnreadableException forgottenMeanwhile) {
+        if (left == 0) {
+          throw forgottenMeanwhile;
+        }
+      }
+    }
+  }
+
+  private ObjectNode runOnLatest() throws InterruptedException {
+    Snapshot latest = latestIfAt(ifVersion, call);
+    boolean needsRules = latest.version() == 0 && request.options().way() != WayIn.RULES;
+    if (request.isDryRun()) {
+      return judge(needsRules ? new EmptyPeer(staging.program()) : latest)
+          .report()
+          .put("dry_run", true);
+    }
+    if (needsRules && installRules()) {
+      return save().put("installed_rules", true);
+    }
+    return save();
+  }
+
+  /** A new peer gets the rules that its rows were read by, unless the load is refused. */
+  private boolean installRules() {
+    var _ = judge(new EmptyPeer(staging.program()));
+    boolean isInstalled = installFirstRules(call, staging.program());
+    if (isInstalled && ifVersion.isPresent()) {
+      ifVersion = OptionalLong.of(1);
+    }
+    return isInstalled;
+  }
+
+  /** Returns whether they became the peer's version 1. */
+  static boolean installFirstRules(Call call, Program rules) {
+    try {
+      var _ = await(call.copy().write(new Write.Rules(rules.source(), OptionalLong.of(0))));
+      return true;
+    } catch (ConflictException _) {
+      return false; // Another write was first, and its rules may do.
+    }
+  }
+
+  private ObjectNode save() throws InterruptedException {
+    Set<String> contended = new HashSet<>();
+    for (int left = SPARE_ATTEMPTS; left > 0; ) {
+      Snapshot named = ifVersion.isPresent() ? latestIfAt(ifVersion, call) : null;
+      try (WriteHold hold = contended.isEmpty() ? null : call.copy().holdWrites(contended)) {
+        return attempt(
+            named == null ? call.latest() : named, hold == null ? call.copy()::write : hold::write);
+      } catch (StaleException e) {
+        left -= contended.addAll(e.relations()) ? 0 : 1;
+      }
+    }
+    throw Refusal.unavailable("the copies keep losing touch, and nothing was saved; send it again");
+  }
+
+  private ObjectNode attempt(Snapshot stored, Function<Write, CompletableFuture<Long>> writer) {
+    Judged judged = judge(stored);
+    Comparison staged = judged.staged();
+    ObjectNode report = judged.report();
+    progress.begin(Phase.SAVING, report.path("added").asLong() + report.path("removed").asLong());
+    Write write = merge.toWrite(staged, ifVersion, progress::reached);
+    turn.close(); // It may have to wait for another load's hold, and that load for a turn.
+    try {
+      return report.put("version", await(writer.apply(write)));
+    } catch (UnavailableException | StoreFailedException e) {
+      isInDoubt = true;
+      throw Refusal.unavailable(e.getMessage() + "; the write may or may not take effect");
+    }
+  }
+
+  private record Judged(Comparison staged, ObjectNode report) {}
+
+  private Judged judge(Snapshot stored) {
+    return Fuel.paidBy(turn, () -> mergeAndCheck(Staging.recording(stored)));
+  }
+
+  private Judged mergeAndCheck(Snapshot before) {
+    progress.begin(Phase.COMPARING, staging.rows());
+    Staging attempt = staging.fork(before.program());
+    var merged = new LoadRequest(call, request.directory(), request.options(), attempt.sections());
+    merge.merge(merged, attempt, before);
+    merge.complete(merged, attempt, attempt.compareWith(before, progress::reached));
+    Comparison staged = attempt.compareWith(before, _ -> {});
+    return new Judged(staged, check(merged, staged));
+  }
+
+  private ObjectNode check(LoadRequest request, Comparison staged) {
+    progress.begin(Phase.CHECKING, 0);
+    var notes = new LoadNotes(request);
+    merge.check(request, staged, notes);
+    RepeatedLines.check(request, staging, notes);
+    SlipGate.judge(request, staged, merge.rulesAfter(staged.before()), notes);
+    ObjectNode report = LoadReport.of(request, staged, reported);
+    try {
+      notes.conclude(report);
+    } catch (Refusal e) {
+      noteMatches(
+          staged, e.details().path("problems").size() + e.details().path("more_problems").asLong());
+      throw e;
+    }
+    noteMatches(staged, /* problems= */ 0);
+    Fuel.spend(0, 2L * report.toString().length()); // See reply.
+    return report;
+  }
+
+  /** Any problem may be a clash with a stored row, so each counts as one. */
+  private void noteMatches(Comparison staged, long problems) {
+    for (String relation : staged.relations()) {
+      Comparison.Counts counts = staged.counts(relation);
+      long unmatched = Math.max(0, counts.added() - problems);
+      long stored = Math.max(counts.rows() - unmatched, counts.removed());
+      if (stored > 0 || counts.rows() > 0 || reported.contains(relation)) {
+        call.exchange()
+            .noteMatches(
+                new Exchange.Matches(relation, staged.before().version(), counts.rows(), stored));
+      }
+    }
+  }
+
+  /** Whether its write was handed to the copies, which failed to say if they have saved it. */
+  boolean isInDoubt() {
+    return isInDoubt;
+  }
+
+  /** After a write it reserves no memory, since a refusal would say that nothing was saved. */
+  static Future<?> reply(Exchange exchange, ObjectNode report) {
+    return report.has("dry_run")
+        ? exchange.reply(report)
+        : exchange.sent(Json.send(exchange.response(), report));
+  }
+
+  /** Nothing stops a write now: a refusal would say that it has not happened. */
+  static long await(CompletableFuture<Long> outcome) {
+    try {
+      return outcome.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException reason ? reason : e;
+    }
+  }
+}

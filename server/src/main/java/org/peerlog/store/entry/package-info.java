@@ -1,5 +1,0 @@
-/**
- * How a write becomes a log entry: its checks, and its bytes. Knows nothing of how facts are laid
- * out on disk. Start at {@link org.peerlog.store.entry.Preparer}.
- */
-package org.peerlog.store.entry;

@@ -1,6 +1,0 @@
-/**
- * Turns rows of any number into one write, in bounded memory. Start at {@link
- * org.peerlog.store.load.Staging}, which sorts them on disk. A {@code Comparison} merges them with
- * the stored facts, and makes a {@code Write.Difference} of what differs.
- */
-package org.peerlog.store.load;

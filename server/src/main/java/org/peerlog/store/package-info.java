@@ -1,5 +1,0 @@
-/**
- * One copy's versioned facts and rules. Depends on {@code language} and {@code value}. Readers
- * start at {@link org.peerlog.store.Snapshot}.
- */
-package org.peerlog.store;

@@ -1,0 +1,71 @@
+package org.peerlog.supply.feed.csv;
+
+import java.nio.charset.Charset;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What the mapping file says of one relation's files.
+ *
+ * @param separators those to try on the header
+ * @param isMultiline whether a quoted field of several lines is never a pair of stray quotes
+ * @param header the columns' names, for a file that has none; otherwise empty
+ * @param columns the file's name for each column that it calls otherwise, or that has a role
+ * @param defaults the values of columns that are absent or blank
+ * @param blanks the fields that count as blank, such as NULL
+ * @param skips by the file's column, the values whose rows are left out
+ * @param kept by the file's column, the only values whose rows are taken
+ * @param ignored the file's columns that are known not to matter
+ * @param conversions by the canonical name of a unit
+ * @param repeated {@code sum}, {@code one}, or empty if repeated lines are a mistake
+ * @param productLevel the level of the lines that name a product, in an indented bill
+ */
+record Layout(
+    Charset encoding,
+    String separators,
+    NumberStyle numbers,
+    DateStyle dates,
+    boolean trims,
+    boolean isRagged,
+    boolean isMultiline,
+    List<String> header,
+    Map<String, String> columns,
+    Map<String, String> defaults,
+    Set<String> blanks,
+    Map<String, Set<String>> skips,
+    Map<String, Set<String>> kept,
+    Set<String> ignored,
+    Map<String, Conversion> conversions,
+    String repeated,
+    int productLevel,
+    boolean skipsInsideMembersParts) {
+
+  /** Depth as a number: 1, 2, or .1, ..2. */
+  static final String LEVEL = "level";
+
+  /** Depth as an outline number: 1, 1.1, 1.1.2. */
+  static final String OUTLINE = "outline";
+
+  static final String VALID_FROM = "valid_from";
+
+  /** The last day on which a row is valid. */
+  static final String VALID_TO = "valid_to";
+
+  /** The first day on which a row is not valid. */
+  static final String VALID_BEFORE = "valid_before";
+
+  /** How many of the assembly a line's quantity is for. */
+  static final String PER = "per";
+
+  /** The unit of a line's quantity. */
+  static final String UNIT = "unit";
+
+  /** The columns that say something about a row, and are not stored. */
+  static final List<String> ROLES =
+      List.of(LEVEL, OUTLINE, VALID_FROM, VALID_TO, VALID_BEFORE, PER, UNIT);
+
+  boolean isIndented() {
+    return columns.containsKey(LEVEL) || columns.containsKey(OUTLINE);
+  }
+}

@@ -1,0 +1,270 @@
+package org.peerlog.supply.form;
+
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.engine.collection.Chains;
+import org.peerlog.datalog.memory.Fuel;
+import org.peerlog.datalog.memory.MemoryAccount;
+import org.peerlog.datalog.value.Row;
+import org.peerlog.datalog.value.Value;
+
+/**
+ * The bills of an audit's parts, as their own makers give them. The parts come through suppliers,
+ * who could leave some out, so the two are checked against each other. A part is known by its
+ * number in the set of parts, and a line is a part's name, its maker's and its supplier's.
+ */
+final class Bills {
+  static final int COLUMNS = 3;
+
+  private static final int ENTRY_BYTES = 96;
+
+  private final Parts parts;
+  private final MemoryAccount memory;
+  private final Tally tally;
+  private final BitSet withLines = new BitSet();
+  private final BitSet traced = new BitSet();
+
+  // A use is one line of one bill. Uses are numbered as they come.
+  private final Ints assemblies;
+  private final Ints components;
+  private int uses;
+
+  /** By component. It is filled on first need, since an audit that passes has none. */
+  private final Chains usesOf;
+
+  private int chainedUses;
+  private final BitSet boughtOutside = new BitSet();
+  private final Int2ObjectMap<Value> nonMembers = new Int2ObjectOpenHashMap<>();
+
+  // The last lines, whose parts are still to be numbered.
+  private final Parts.Group group;
+
+  /** By assembly: the first part of its bill that was not reached. */
+  private final Int2IntMap firstUnreached = new Int2IntOpenHashMap();
+
+  /**
+   * One way in which a part comes into the bills.
+   *
+   * @param nonMember whom the part's maker buys it from, or null if it comes from the maker itself
+   */
+  record Supply(@Nullable Value nonMember, IntList uses) {
+    static final Supply BY_NO_LINE = new Supply(null, IntList.of());
+  }
+
+  Bills(Parts parts, MemoryAccount memory) {
+    this.parts = parts;
+    this.memory = memory;
+    group = parts.new Group();
+    tally = new Tally(memory);
+    usesOf = new Chains(memory);
+    assemblies = new Ints(memory);
+    components = new Ints(memory);
+  }
+
+  /** Counts the lines that came outside a pack. */
+  Tally tally() {
+    return tally;
+  }
+
+  /** Only a part's own maker can say that it bought the part from a non-member. */
+  void add(int assembly, Row line) {
+    int maker = line.after(line.from());
+    int supplier = line.after(maker);
+    int use = uses + group.size();
+    if (line.to() - supplier != supplier - maker
+        || !Row.areEqual(line.bytes(), maker, line.bytes(), supplier, supplier - maker)) {
+      noteSupplier(use, assembly, line);
+    }
+    assemblies.set(use, assembly);
+    if (group.add(line.bytes(), line.from(), supplier)) {
+      numberLines();
+    }
+  }
+
+  private void noteSupplier(int use, int assembly, Row line) {
+    if (line.columns(1, 1).equals(parts.row(assembly).dropFirst(1))) {
+      Row supplier = line.columns(2, 1);
+      memory.reserve((long) ENTRY_BYTES + supplier.length());
+      nonMembers.put(use, supplier.reader().getValue());
+    }
+  }
+
+  /** The lines that were added count only after this. */
+  void numberLines() {
+    int count = group.numberAll();
+    for (int i = 0; i < count; i++, uses++) {
+      int component = group.number(i);
+      components.set(uses, component);
+      if (!nonMembers.isEmpty() && nonMembers.containsKey(uses)) {
+        boughtOutside.set(component);
+      }
+      if (component != assemblyOf(uses)) {
+        withLines.set(assemblyOf(uses));
+      }
+    }
+  }
+
+  /**
+   * A part may travel to the origin by way of its maker. If that fails, its buyer's line counts.
+   */
+  void listPartsOf(Predicate<Value> isFailedMaker) {
+    for (int use = 0; use < uses; use++) {
+      int part = componentOf(use);
+      if (!parts.isListed(part) && isFailedMaker.test(parts.makerOf(part))) {
+        parts.list(part);
+      }
+    }
+  }
+
+  /** A line that names only the part itself is no bill. */
+  boolean hasLines(int part) {
+    return withLines.get(part);
+  }
+
+  /** The first line of the part's bill that was not reached, or null if they all were. */
+  Value @Nullable [] unreachedLine(int part) {
+    int first = firstUnreached.isEmpty() ? -1 : firstUnreached.getOrDefault(part, -1);
+    return first < 0 ? null : parts.row(first).values(2);
+  }
+
+  /**
+   * Finds the parts whose bills lead to an end, at any depth. Call it once all rows have come. A
+   * line to a part that was not reached counts as an end, since it is a finding in itself.
+   */
+  void trace(IntPredicate isEnd, boolean isComplete) {
+    for (int part = parts.nextListed(0); part >= 0; part = parts.nextListed(part + 1)) {
+      if (isEnd.test(part)) {
+        traced.set(part);
+      }
+    }
+    // A bill mostly comes before those of its parts, so going backwards few lines are left open.
+    var open = new Ints(memory);
+    var openUsesOf = new Chains(memory);
+    var waiting = new IntArrayList();
+    int openCount = 0;
+    memory.reserve((long) Integer.BYTES * parts.size());
+    for (int use = uses - 1; use >= 0; use--) {
+      int assembly = assemblyOf(use);
+      int component = componentOf(use);
+      boolean isReached = parts.isReached(component);
+      if (!isReached) {
+        noteUnreached(assembly, component);
+      }
+      if (traced.get(assembly)) {
+        continue;
+      }
+      // In an incomplete answer the part may yet be reached, and lead round a loop.
+      if (!traced.get(component) && (isReached || !isComplete)) {
+        open.set(openCount++, assembly);
+        openUsesOf.add(component);
+        continue;
+      }
+      traced.set(assembly);
+      waiting.add(assembly);
+      while (!waiting.isEmpty()) {
+        int part = waiting.popInt();
+        for (int at = openUsesOf.newest(part); at != Chains.END; at = openUsesOf.older(at)) {
+          if (!traced.get(open.get(at))) {
+            traced.set(open.get(at));
+            waiting.add(open.get(at));
+          }
+        }
+      }
+    }
+  }
+
+  private void noteUnreached(int assembly, int component) {
+    Value[] first = unreachedLine(assembly);
+    if (first == null) {
+      memory.reserve(ENTRY_BYTES);
+    }
+    if (first == null || Arrays.compare(parts.row(component).values(2), first) < 0) {
+      firstUnreached.put(assembly, component);
+    }
+  }
+
+  IntList usesOf(int part) {
+    var found = new IntArrayList();
+    for (int use = newestUse(part); use != Chains.END; use = olderUse(use)) {
+      found.add(use);
+    }
+    Fuel.spend(found.size(), 0);
+    return found;
+  }
+
+  /** The uses of the parts that are listed. */
+  IntStream uses() {
+    return IntStream.range(0, uses).filter(use -> parts.isListed(componentOf(use)));
+  }
+
+  int assemblyOf(int use) {
+    return assemblies.get(use);
+  }
+
+  int componentOf(int use) {
+    return components.get(use);
+  }
+
+  /** Whom the line names as the supplier, if that is not the part's maker. */
+  @Nullable Value nonMemberOf(int use) {
+    return nonMembers.get(use);
+  }
+
+  /** Whether some line gives a non-member as the part's supplier. */
+  boolean isBoughtOutside(int part) {
+    return boughtOutside.get(part);
+  }
+
+  /**
+   * At least one, with the non-members in order. A maker whose bill for a part has nothing but that
+   * same part from non-members only resells it, and so supplies none of its own.
+   */
+  List<Supply> supplies(int part, boolean isProduct) {
+    var bought = new TreeMap<Value, IntList>();
+    var made = new IntArrayList();
+    boolean isResold = false;
+    for (int use : usesOf(part).toIntArray()) {
+      if (nonMemberOf(use) instanceof Value supplier) {
+        bought.computeIfAbsent(supplier, _ -> new IntArrayList()).add(use);
+        isResold |= assemblyOf(use) == part && !hasLines(part);
+      } else if (assemblyOf(use) != part || hasLines(part)) { // Such a line alone is no bill.
+        made.add(use);
+      }
+    }
+    List<Supply> all = new ArrayList<>();
+    bought.forEach((supplier, some) -> all.add(new Supply(supplier, some)));
+    if (!isResold && (isProduct || !made.isEmpty() || bought.isEmpty())) {
+      all.add(new Supply(null, made));
+    }
+    return all;
+  }
+
+  /** With {@link #olderUse}, it gives each use of the part, and then {@link Chains#END}. */
+  int newestUse(int part) {
+    for (; chainedUses < uses; chainedUses++) {
+      usesOf.add(componentOf(chainedUses));
+    }
+    return usesOf.newest(part);
+  }
+
+  int olderUse(int use) {
+    return usesOf.older(use);
+  }
+
+  boolean isTraced(int part) {
+    return traced.get(part);
+  }
+}

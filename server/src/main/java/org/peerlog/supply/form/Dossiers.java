@@ -1,0 +1,209 @@
+package org.peerlog.supply.form;
+
+import java.util.BitSet;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.engine.collection.RowSet;
+import org.peerlog.datalog.memory.MemoryAccount;
+import org.peerlog.datalog.value.ByteWriter;
+import org.peerlog.datalog.value.Row;
+import org.peerlog.datalog.value.Value;
+
+/**
+ * Takes the rows of an {@link EvidenceQuery} apart as they arrive, and keeps what they say by the
+ * parts' numbers. A maker's rules may put any value in any column of its dossiers.
+ *
+ * <p>Invariant: a part's evidence is whole only if exactly one summary of it has come, with a sound
+ * pack or with as many loose rows as it announces. So are its lines. A maker that changes its rules
+ * during a query may give a part both a full and a sparse dossier, which count as one if they
+ * agree.
+ */
+final class Dossiers extends PartRows {
+  // The kinds of a dossier's rows that hold something; see language.DossierRules.
+  static final int SUMMARY = 0;
+  private static final int LOOSE_EVIDENCE = 1;
+  static final int LOOSE_LINE = 2;
+
+  /** In place of a pack: the origin asks for these rows itself. */
+  static final Row WITHHELD = Row.of(Value.of(-1));
+
+  private static final Value NO_LOOSE_ROWS = Value.of(0);
+
+  final EvidenceRows evidence;
+  final Bills bills;
+  final Holders holders;
+  final Standards standards;
+  final Outlook outlook;
+  final Waivers waivers;
+
+  private final MemoryAccount memory;
+  private final boolean looksAhead;
+  private final BitSet sparse = new BitSet();
+  private final BitSet ofBothKinds = new BitSet();
+  private @Nullable EvidenceRows repeatedEvidence;
+  private final Row view = new Row();
+  private final Row column = new Row();
+  private final RowSet roots;
+  private final BitSet rootParts = new BitSet();
+  private final RowSet packsOfStandards;
+  private final ByteWriter makerAndPack = new ByteWriter(0);
+  private final PackReader packs = new PackReader();
+  private final ObjIntConsumer<Row> addLine;
+
+  Dossiers(EvidenceQuery query, MemoryAccount memory) {
+    super(new Parts(memory));
+    this.memory = memory;
+    looksAhead = query.withinDays() != null;
+    evidence = new EvidenceRows(memory);
+    bills = new Bills(parts, memory);
+    holders = new Holders(memory);
+    standards = new Standards(parts, memory);
+    outlook = new Outlook(memory);
+    waivers = new Waivers(memory);
+    roots = new RowSet(memory);
+    packsOfStandards = new RowSet(memory);
+    addLine = query.followsBills() ? (row, part) -> bills.add(part, row) : (_, _) -> {};
+  }
+
+  /** The last lines count only after {@link Bills#numberLines}. */
+  void add(Row row) {
+    int kind = row.leadingSmallNumber();
+    if (kind == EvidenceQuery.DOSSIER) {
+      add(partIn(row), view.wrap(row).dropFirst(1 + KEY_COLUMNS));
+    } else {
+      addOther(kind, row);
+    }
+  }
+
+  @Override
+  public void add(int part, Row dossier) {
+    parts.reach(part);
+    switch (dossier.leadingSmallNumber()) {
+      case SUMMARY -> {
+        column.wrap(dossier).keepFirst(1);
+        column.nextIn(dossier, 1);
+        if (!(evidence.tally().hasCount(part) && repeatsEvidence(part, dossier))) {
+          expect(
+              evidence.tally(), part, PackReader.isPack(column) && evidence.addPack(part, column));
+        }
+        if (column.nextIn(dossier, 1).equals(WITHHELD)) {
+          sparse.set(part);
+        }
+        expect(
+            bills.tally(),
+            part,
+            PackReader.isPack(column) && packs.read(part, column, Bills.COLUMNS, addLine) >= 0);
+        if (looksAhead) {
+          addStandards(parts.encodedMakerOf(part), column.nextIn(dossier, 1));
+        }
+      }
+      case LOOSE_EVIDENCE -> {
+        evidence.add(part, dossier.columns(1, Evidence.COLUMNS));
+        evidence.tally().countRow(part);
+      }
+      case LOOSE_LINE -> addLooseLine(part, dossier.columns(1, Bills.COLUMNS));
+      default -> {} // The query has acted on it.
+    }
+  }
+
+  /** Whether a part's second summary is of the other kind, and has the same evidence. */
+  private boolean repeatsEvidence(int part, Row summary) {
+    if (ofBothKinds.get(part) || sparse.get(part) == summary.hasAt(2, WITHHELD)) {
+      return false;
+    }
+    ofBothKinds.set(part);
+    if (!PackReader.isPack(column)) {
+      return evidence.tally().expects(part, column.reader().getValue());
+    }
+    if (repeatedEvidence == null) {
+      repeatedEvidence = new EvidenceRows(memory);
+    }
+    return repeatedEvidence.addPack(part, column)
+        && repeatedEvidence.of(part).equals(evidence.of(part));
+  }
+
+  /** If so, the lines that the origin has asked for itself are repeats. */
+  private boolean hasFullDossier(int part) {
+    return evidence.tally().hasCount(part) && (!sparse.get(part) || ofBothKinds.get(part));
+  }
+
+  /** Unless the column was a sound pack, it counts loose rows. A malformed pack is no count. */
+  private void expect(Tally tally, int part, boolean wasSoundPack) {
+    if (wasSoundPack) {
+      tally.expect(part, NO_LOOSE_ROWS);
+    } else if (!column.equals(WITHHELD)) {
+      tally.expect(part, column.reader().getValue());
+    }
+  }
+
+  /** Each of an undated maker's parts brings the same pack. */
+  private void addStandards(Row maker, Row cell) {
+    makerAndPack.clear();
+    if (PackReader.isPack(cell)
+        && RowSet.isNew(packsOfStandards.add(0, makerAndPack.putRaw(maker).putRaw(cell).asRow()))) {
+      int count = packs.read(0, cell, 1, (standard, _) -> standards.addMakers(maker, standard));
+      standards.expectMakers(maker, Value.of(count));
+      outlook.addUndated(maker);
+    }
+  }
+
+  private void addLooseLine(int part, Row line) {
+    addLine.accept(line, part);
+    bills.tally().countRow(part);
+  }
+
+  private void addOther(int kind, Row row) {
+    if ((kind == EvidenceQuery.LINE || kind == EvidenceQuery.LINE_COUNT)
+        && hasFullDossier(partIn(row))) {
+      return;
+    }
+    switch (kind) {
+      case EvidenceQuery.ACCEPTED -> standards.addOrigins(valueIn(row, 6), valueIn(row, 5));
+      case EvidenceQuery.LINE -> {
+        addLooseLine(partIn(row), row.columns(3, Bills.COLUMNS));
+        if (looksAhead) {
+          outlook.add(EvidenceQuery.LATER_LINE, row, () -> partIn(row));
+        }
+      }
+      case EvidenceQuery.LINE_COUNT -> bills.tally().expect(partIn(row), valueIn(row, 3));
+      case EvidenceQuery.MAKERS_STANDARD ->
+          standards.addMakers(row.columns(2, 1), row.columns(3, 1));
+      case EvidenceQuery.MAKERS_STANDARD_COUNT ->
+          standards.expectMakers(row.columns(2, 1), valueIn(row, 3));
+      case EvidenceQuery.IS_DATED,
+          EvidenceQuery.LATER_EVIDENCE,
+          EvidenceQuery.LATER_LINE,
+          EvidenceQuery.LATER_SOURCE,
+          EvidenceQuery.LATER_WAIVER,
+          EvidenceQuery.LATER_ACCEPTED ->
+          outlook.add(kind, row, () -> partIn(row));
+      case EvidenceQuery.WAIVER -> waivers.add(row.columns(1, Waivers.COLUMNS));
+      case EvidenceQuery.WAIVER_COUNT -> waivers.setCount(row.columns(3, 1));
+      case EvidenceQuery.ROOT -> {
+        int part = partIn(row);
+        rootParts.set(part);
+        roots.add(part, row.columns(3, 1));
+      }
+      case EvidenceQuery.ADDED_SOURCE ->
+          holders.add(parts.number(row.columns(1, 2)), parts.number(row.columns(3, 2)));
+      default -> partIn(row);
+    }
+  }
+
+  private int partIn(Row row) {
+    return parts.reach(row.columns(1, 2));
+  }
+
+  private static Value valueIn(Row row, int column) {
+    return row.columns(column, 1).reader().getValue();
+  }
+
+  boolean isRoot(int part) {
+    return rootParts.get(part);
+  }
+
+  /** Whether the part is one of the query's many roots, and of that kind. */
+  boolean isRoot(int part, Value kind) {
+    return roots.size() > 0 && roots.find(part, Row.of(kind)) >= 0;
+  }
+}

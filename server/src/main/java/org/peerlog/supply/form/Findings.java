@@ -1,0 +1,54 @@
+package org.peerlog.supply.form;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.engine.api.Missing;
+import org.peerlog.datalog.value.Value;
+
+/** A summary whose rows begin with a part and its maker, and each have a {@link Result}. */
+public interface Findings extends Summary {
+  // The last columns say for programs and records what a person is told in words.
+  String REASONS = "Reasons";
+  String SETTLED = "Settled";
+  String SUPPLIER = "Supplier";
+  String COVERS = "Covers";
+  Set<String> FOR_PROGRAMS = Set.of(REASONS, SETTLED, SUPPLIER, COVERS);
+
+  /**
+   * Only a form that looks ahead has this column. Each of its rows is a finding, or soon will be.
+   */
+  String DAYS_LEFT = "DaysLeft";
+
+  /**
+   * The rules and body of a query that is true of all that this row rests on, and whose columns are
+   * its part and maker. Null if the form has no such row, or if the row might be otherwise had the
+   * missing peers answered.
+   */
+  @Nullable String grounds(Value[] row, List<Missing> missing);
+
+  /** The values may stop before the columns for programs, which a table does not show. */
+  default boolean isNamedBy(Value[] row, Value[] values) {
+    return values.length <= row.length
+        && Arrays.equals(row, 0, values.length, values, 0, values.length)
+        && FOR_PROGRAMS.containsAll(columns().subList(values.length, row.length));
+  }
+
+  @Override
+  default RowCursor cursor(List<Missing> missing) {
+    int column = columns().indexOf(Result.COLUMN);
+    return RowCursor.over(
+        rows(missing), (row, previous) -> continues(row, previous) ? null : Result.of(row[column]));
+  }
+
+  /** Whether the row only has what did not fit in the one before. */
+  default boolean continues(Value[] row, Value[] previous) {
+    return false;
+  }
+
+  /** The members whose products were looked through, in order. */
+  default List<String> covers() {
+    return List.of();
+  }
+}

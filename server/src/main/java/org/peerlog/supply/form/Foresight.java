@@ -1,0 +1,174 @@
+package org.peerlog.supply.form;
+
+import static java.util.Comparator.comparing;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static org.peerlog.supply.form.Evidence.BLANK;
+import static org.peerlog.supply.form.Evidence.CERTIFIED;
+
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.memory.Fuel;
+import org.peerlog.datalog.value.Date;
+import org.peerlog.datalog.value.Value;
+import org.peerlog.supply.form.Reason.Fault;
+
+/**
+ * Works out the last day on which a part passes or is accepted, for a form that looks so many days
+ * ahead.
+ */
+record Foresight(
+    Standards standards,
+    Outlook outlook,
+    Value origin,
+    Date today,
+    long days,
+    boolean followsBills) {
+  private static final Fault UNFORESEEN =
+      Reason.UNFORESEEN.saying("its evidence for the coming days may not all have come");
+  private static final int STEPS_PER_DAY = 10;
+
+  /**
+   * By certificates alone. A pass needs one that the origin accepts, and one that the maker does.
+   */
+  Date lastDay(int part, Evidence current, List<Evidence> all) {
+    all.sort(comparing(Evidence::from));
+    var last = (Date) current.until();
+    if (last.epochDay() < today.epochDay()) {
+      return last;
+    }
+    Date forOrigin = Evidence.coveredUntil(today, all, standards::isAccepted);
+    Date forMaker = Evidence.coveredUntil(today, all, each -> standards.makerAccepts(part, each));
+    if (forOrigin == null) {
+      return requireNonNullElse(forMaker, last);
+    }
+    return forMaker != null && forMaker.compareTo(forOrigin) < 0 ? forMaker : forOrigin;
+  }
+
+  /**
+   * Whether, in a complete answer, a part with one certificate passes for as long as that holds.
+   */
+  boolean restsOnCertificates(int part, Parts parts) {
+    return standards.areMakersKnown(part)
+        && !(outlook.isAnyDated()
+            && (outlook.isDated(origin) || outlook.isDated(parts.makerOf(part))));
+  }
+
+  /** Judges a part that passes today on each coming day, if its certificates alone can't tell. */
+  Outcome lookAhead(int part, Value maker, Outcome passed, List<Evidence> all, boolean isComplete) {
+    if (!canForesee(maker, isComplete)) {
+      return unforeseen(passed);
+    }
+    boolean isMakerDated = outlook.isDated(maker);
+    if (!isMakerDated && !outlook.isDated(origin)) {
+      return watchBill(part, maker, passed, all, isComplete);
+    }
+    Date last =
+        lastDayWhile(
+            day ->
+                isMakerDated
+                    ? passesOn(day, outlook.evidence(part, day))
+                    : passesOn(day, all) && makerAcceptsOn(day, part, all));
+    return watchBill(part, maker, Outcome.pass(passed.basis(), last), all, isComplete);
+  }
+
+  /**
+   * The outcome of a part that passes or is accepted, unless its bill changes meanwhile. Nothing
+   * closes that finding, since it is about parts that the audit has not seen.
+   */
+  Outcome watchBill(int part, Value maker, Outcome good, List<Evidence> all, boolean isComplete) {
+    if (!canForesee(maker, isComplete)) {
+      return unforeseen(good);
+    }
+    Date stated = Evidence.billChange(all);
+    Date last;
+    if (followsBills && outlook.isDated(maker)) {
+      last =
+          lastDayWhile(day -> !billDiffersOn(day, part, good.basis(), outlook.evidence(part, day)));
+    } else if (stated != null && stated.compareTo(today) > 0) {
+      last = requireNonNull(Date.ofEpochDay(stated.epochDay() - 1L));
+    } else {
+      return good;
+    }
+    if (!(dayAfter(last) instanceof Date day) || last.compareTo(good.lastDay()) > 0) {
+      return good;
+    }
+    String why = "its bill changes on " + day + ", and only today's has been audited";
+    return Outcome.finding(Reason.BILL_CHANGES.saying(why), good.basis(), last)
+        .from(good.supplier());
+  }
+
+  /**
+   * @param byCertificates the last day of the supplier's site certificates, by today's standards
+   */
+  Date lastDayVouchedFor(
+      int part, Value maker, Value supplier, List<Evidence> all, Date byCertificates) {
+    boolean isMakerDated = outlook.isDated(maker);
+    if (!isMakerDated && !outlook.isDated(origin)) {
+      return byCertificates;
+    }
+    return lastDayWhile(
+        day -> {
+          List<Evidence> then = isMakerDated ? outlook.evidence(part, day) : all;
+          return then.size() <= EvidenceRows.MOST_ROWS
+              && Evidence.onlySayBought(then)
+              && then.stream().anyMatch(each -> each.vouchesFor(supplier) && countsOn(day, each));
+        });
+  }
+
+  Date lastDayOf(Waivers.Waiver waiver) {
+    return outlook.originWaives(waiver, today)
+        ? lastDayWhile(day -> outlook.originWaives(waiver, day))
+        : waiver.until();
+  }
+
+  private boolean canForesee(Value maker, boolean isComplete) {
+    return isComplete || (outlook.isKnownUndated(maker) && outlook.isKnownUndated(origin));
+  }
+
+  private static Outcome unforeseen(Outcome today) {
+    return Outcome.finding(UNFORESEEN, today.basis(), BLANK)
+        .from(today.supplier())
+        .settledOnlyIf(false);
+  }
+
+  /** Today at the earliest, and the day after the period at the latest. */
+  private Date lastDayWhile(Predicate<Date> holds) {
+    Date last = today;
+    while (dayAfter(last) instanceof Date day && holds.test(day)) {
+      Fuel.spend(STEPS_PER_DAY, 0);
+      last = day;
+    }
+    return last;
+  }
+
+  /** Null if that day was not asked about. */
+  private @Nullable Date dayAfter(Date day) {
+    return day.epochDay() - today.epochDay() <= days ? Date.ofEpochDay(day.epochDay() + 1L) : null;
+  }
+
+  private boolean passesOn(Date day, List<Evidence> then) {
+    return then.size() <= EvidenceRows.MOST_ROWS
+        && Evidence.agree(then)
+        && then.stream()
+            .allMatch(each -> each.status().equals(CERTIFIED) && !each.shownBasis().equals(BLANK))
+        && then.stream().anyMatch(each -> countsOn(day, each));
+  }
+
+  private boolean countsOn(Date day, Evidence certificate) {
+    return certificate.holdsOn(day)
+        && (outlook.isDated(origin)
+            ? outlook.originAccepts(certificate.standard(), day)
+            : standards.isAccepted(certificate));
+  }
+
+  private boolean makerAcceptsOn(Date day, int part, List<Evidence> all) {
+    return all.stream().anyMatch(each -> each.holdsOn(day) && standards.makerAccepts(part, each));
+  }
+
+  private boolean billDiffersOn(Date day, int part, Evidence now, List<Evidence> then) {
+    return then.stream().anyMatch(each -> !each.basis().equals(now.basis()))
+        || !outlook.hasSameBill(part, today, day);
+  }
+}

@@ -1,0 +1,34 @@
+package org.peerlog.supply.form;
+
+import org.peerlog.datalog.engine.api.KeyedRows;
+import org.peerlog.datalog.value.Row;
+import org.peerlog.datalog.value.Value;
+
+/**
+ * Takes each dossier straight from the walk, by the number that its part has among the {@link
+ * Parts}.
+ */
+abstract class PartRows implements KeyedRows {
+  private static final Row KIND = Row.of(Value.of(EvidenceQuery.DOSSIER));
+
+  final Parts parts;
+
+  PartRows(Parts parts) {
+    this.parts = parts;
+  }
+
+  @Override
+  public final Row kind() {
+    return KIND;
+  }
+
+  @Override
+  public final void number(Row[] keys, int count, int[] numbers) {
+    parts.numberAll(keys, count, numbers);
+  }
+
+  @Override
+  public final Row key(int number) {
+    return parts.row(number);
+  }
+}

@@ -1,0 +1,254 @@
+package org.peerlog.supply.gate;
+
+import static org.peerlog.supply.gate.StandardTables.BOM;
+import static org.peerlog.supply.gate.StandardTables.CERTIFICATE;
+import static org.peerlog.supply.gate.StandardTables.COMING_LINE;
+import static org.peerlog.supply.gate.StandardTables.PART;
+import static org.peerlog.supply.gate.StandardTables.PRODUCT;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.client.Check;
+import org.peerlog.datalog.language.ast.Literal;
+import org.peerlog.datalog.language.ast.Relation;
+import org.peerlog.datalog.value.Value;
+import org.peerlog.peer.store.load.RowCursor;
+import org.peerlog.peer.store.load.RowSorter;
+import org.peerlog.peer.store.load.StagedRow;
+import org.peerlog.supply.feed.Identifiers;
+
+/**
+ * Refuses each new or changed bill that no audit would reach, since its assembly is neither listed
+ * nor used. If that name is a mistake, the real assembly passes without these lines.
+ *
+ * <p>A peer that lists no part passes no audit, so its bills may come first. They are all judged
+ * when its first parts come. If its rules can certify an unlisted part, its products and
+ * certificates count as that list.
+ *
+ * <p>An unused assembly that is listed is refused if a part in use is like it, since one export may
+ * have misspelt it in both files, or have respelt it where it was used.
+ */
+final class AssemblyCheck implements GateCheck {
+  private static final String CERTIFIED = "certified";
+
+  @Override
+  public Check name() {
+    return Check.ASSEMBLIES;
+  }
+
+  @Override
+  public List<String> tables() {
+    return List.of(BOM, PART, PRODUCT);
+  }
+
+  @Override
+  public void check(Proposal write, LoadNotes notes) {
+    if (write.changesRules() || SlipGate.guards(write.after.rules(), write.staged.relations())) {
+      new Run(write, notes).checkAll();
+    }
+  }
+
+  /** Whether any audit of the peer's parts could pass. */
+  private static boolean hasList(PeerState peer) {
+    return peer.all(PART).next()
+        || (certifiesUnlisted(peer)
+            && (peer.all(PRODUCT).next() || RevocationCheck.hasCertificates(peer)));
+  }
+
+  private static boolean certifiesUnlisted(PeerState peer) {
+    Predicate<Literal> readsPart =
+        literal -> literal instanceof Literal.Atom atom && atom.relation().equals(PART);
+    return peer.hasRules(PART)
+        || (peer.rules().relation(CERTIFIED) instanceof Relation certified
+            && certified.rules().stream()
+                .anyMatch(rule -> rule.body().stream().noneMatch(readsPart)));
+  }
+
+  private static final class Run {
+    private final Proposal write;
+    private final PeerState after;
+    private final LoadNotes notes;
+    private final boolean hasList;
+    private final boolean isFirstList;
+    private final boolean certifiesUnlisted;
+    private final UnknownNames unlisted;
+    private final LookAlikes unused;
+
+    Run(Proposal write, LoadNotes notes) {
+      this.write = write;
+      this.after = write.after;
+      this.notes = notes;
+      hasList = hasList(after);
+      isFirstList = hasList && !hasList(write.before);
+      certifiesUnlisted = certifiesUnlisted(after);
+      unused = LookAlikes.bySkeleton(write.staged);
+      unlisted =
+          new UnknownNames(
+              write,
+              hasList ? LookAlikes.bySlips(write.staged) : LookAlikes.bySkeleton(write.staged));
+    }
+
+    void checkAll() {
+      if (!isFirstList && !write.staged.changes(BOM) && !write.addedComingLines().next()) {
+        return;
+      }
+      checkBills(isFirstList ? after.all(BOM) : write.staged.added(BOM));
+      checkBills(write.staged.removed(BOM));
+      addBillsThatLoseTheirUse();
+      addComingBills();
+      unlisted.report(this::forEachKnown, this::hasKnownContents, notes, this::unreached);
+      refuseTwinsOfUsedParts();
+    }
+
+    /** Those to which these lines belong. */
+    private void checkBills(RowCursor lines) {
+      var bills = new KeyGroups(after.all(BOM));
+      var parts = new KeyGroups(after.all(PART));
+      var products = new KeyGroups(after.all(PRODUCT));
+      for (var changed = new KeyGroups(lines); changed.hasNext(); ) {
+        byte[] key = changed.key();
+        StagedRow line = changed.takeFirst();
+        Value assembly = line.row()[0];
+        if (products.has(key)
+            || !bills.has(key)
+            || after.usesOwn(assembly)
+            || isProductByRule(assembly)) {
+          continue;
+        }
+        if (parts.has(key) || isListedOtherwise(assembly)) {
+          if (isFirstList || write.staged.changes(PART) || !write.before.has(BOM, assembly)) {
+            unused.add(assembly, line.origin());
+          }
+        } else {
+          addUnlisted(assembly, line);
+        }
+      }
+    }
+
+    /** A new assembly need not be listed before its first day, unless its name looks misspelt. */
+    private void addComingBills() {
+      var changed = new KeyGroups(write.addedComingLines());
+      RowSorter parts = write.staged.newSorter();
+      for (RowCursor lines = after.all(COMING_LINE); changed.hasNext() && lines.next(); ) {
+        if (!lines.row()[0].equals(lines.row()[1])) {
+          parts.add(new Value[] {lines.row()[1]}, null);
+        }
+      }
+      for (var coming = new KeyGroups(parts.sorted()); changed.hasNext(); ) {
+        boolean comesIntoUse = coming.has(changed.key());
+        StagedRow line = changed.takeFirst();
+        Value assembly = line.row()[0];
+        if (comesIntoUse || after.isInUse(assembly)) {
+          continue;
+        }
+        if (after.has(PART, assembly) || isListedOtherwise(assembly)) {
+          unused.add(assembly, line.origin());
+        } else {
+          unlisted.addIfNear(assembly, line.origin());
+        }
+      }
+    }
+
+    private void addUnlisted(Value assembly, StagedRow line) {
+      if (after.has(BOM, 1, assembly, use -> write.request.isAnotherMember(use[2]))) {
+        return; // BoughtPartCheck judges it.
+      }
+      if (hasList && !isRefusedAsDamaged(line)) {
+        unlisted.add(assembly, line.origin());
+      } else {
+        unlisted.addIfNear(assembly, line.origin());
+      }
+    }
+
+    private boolean hasKnownContents(Value part) {
+      return Stream.of(BOM, "raw", "is_raw").anyMatch(relation -> after.has(relation, part));
+    }
+
+    private boolean isProductByRule(Value assembly) {
+      return after.hasRules(PRODUCT) && after.has(PRODUCT, assembly);
+    }
+
+    private boolean isListedOtherwise(Value assembly) {
+      return certifiesUnlisted
+          && Stream.of(PART, Coverage.CERTIFICATE_OF).anyMatch(list -> after.has(list, assembly));
+    }
+
+    private boolean isRefusedAsDamaged(StagedRow line) {
+      return !write.request.skips(Check.NAMES)
+          && line.origin() != null
+          && Identifiers.problem(line.row()[0].toString()) != null;
+    }
+
+    private void addBillsThatLoseTheirUse() {
+      RowSorter parts = write.staged.newSorter();
+      for (RowCursor lines = write.staged.removed(BOM); lines.next(); ) {
+        parts.add(new Value[] {lines.row()[1]}, null);
+      }
+      var bills = new KeyGroups(after.all(BOM));
+      var products = new KeyGroups(after.all(PRODUCT));
+      for (var dropped = new KeyGroups(parts.sorted()); dropped.hasNext(); ) {
+        byte[] key = dropped.key();
+        Value part = dropped.takeFirst().row()[0];
+        if (bills.has(key) && !products.has(key) && !after.usesOwn(part)) {
+          unused.add(part, null);
+        }
+      }
+    }
+
+    private void forEachListed(Consumer<Value> action) {
+      for (String list : certifiesUnlisted ? List.of(PART, PRODUCT, CERTIFICATE) : List.of(PART)) {
+        for (RowCursor rows = after.all(list); rows.next(); ) {
+          action.accept(rows.row()[0]);
+        }
+      }
+    }
+
+    private void forEachKnown(Consumer<Value> action) {
+      forEachListed(action);
+      for (RowCursor lines = write.staged.given(BOM); lines.next(); ) {
+        action.accept(lines.row()[1]);
+      }
+    }
+
+    private void refuseTwinsOfUsedParts() {
+      if (unused.isEmpty()) {
+        return;
+      }
+      forEachListed(unused::offer);
+      RowSorter pairs =
+          unused.pairs((one, other) -> !one.equals(other) && TouchedParts.mayBeOne(one, other));
+      for (var twins = new KeyGroups(pairs.sorted(), 2); twins.hasNext(); ) {
+        StagedRow pair = twins.take(twins.key()).getLast();
+        Value assembly = pair.row()[0];
+        Value twin = pair.row()[1];
+        boolean isOld =
+            !isFirstList && write.before.isInUse(assembly) && write.before.isInUse(twin);
+        if (after.isInUse(twin) && !isOld) {
+          notes.problem(
+              pair.origin(),
+              ("assembly \"%s\" goes into nothing, but \"%s\" %s, and its audits don't read these"
+                      + " lines; spell them alike, or if this is a product of its own, list it in"
+                      + " product.csv")
+                  .formatted(
+                      write.quote(assembly, pair.origin()),
+                      write.quote(twin),
+                      after.usesOwn(twin) ? "does" : "is a product"));
+        }
+      }
+    }
+
+    private String unreached(StagedRow name, @Nullable Value meant) {
+      return ("assembly \"%s\" is not a listed part, and goes into nothing, so no product's audit"
+              + " reads its lines; %s")
+          .formatted(
+              write.quote(name.row()[0], name.origin()),
+              meant == null
+                  ? "correct it in bom.csv, or list it in part.csv, in this command"
+                  : "if it is \"%s\", spell it so, and otherwise list it in a part.csv in the same command"
+                      .formatted(write.quote(meant)));
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package org.peerlog.supply.gate;
+
+import static java.util.Objects.requireNonNull;
+import static org.peerlog.supply.gate.StandardTables.REVOKED;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.language.Program;
+import org.peerlog.datalog.language.ast.Literal;
+import org.peerlog.datalog.language.ast.Relation;
+import org.peerlog.datalog.language.ast.Rule;
+import org.peerlog.datalog.language.ast.Term;
+import org.peerlog.datalog.memory.Fuel;
+
+/**
+ * The stored relations on which a part's certificates depend, under one program. They are read off
+ * its rules, so a member's own tables count as the standard ones do.
+ */
+final class AuditInputs {
+  /** In place of a column, where any row may matter to any part. */
+  static final int ANY_PART = -1;
+
+  /**
+   * @param column the one that names the part to which a row matters
+   */
+  record Input(String relation, int column) {}
+
+  /** What some calls lead to. */
+  private record Reach(Set<Input> inputs, boolean asksOthers) {
+    boolean includes(String relation) {
+      return inputs.stream().anyMatch(input -> input.relation.equals(relation));
+    }
+  }
+
+  private final Program rules;
+  private final List<Input> ofCertificates;
+  private final Set<String> ofAudits = new HashSet<>();
+  private final boolean asksOthers;
+
+  private AuditInputs(Program rules) {
+    this.rules = rules;
+    Reach reach =
+        reach(
+            List.of(
+                new Input(Coverage.CERTIFICATE_OF, 0),
+                new Input(Coverage.VOUCHED_FOR, 0),
+                new Input(REVOKED, 0),
+                new Input(Coverage.ACCEPTED, ANY_PART)));
+    ofCertificates = reach.inputs.stream().filter(this::isStored).toList();
+    asksOthers = reach.asksOthers;
+    ofCertificates.forEach(input -> ofAudits.add(input.relation));
+  }
+
+  static AuditInputs of(Program rules) {
+    return rules.attachment(AuditInputs.class, AuditInputs::new);
+  }
+
+  List<Input> all() {
+    return ofCertificates;
+  }
+
+  boolean includes(String relation) {
+    return ofAudits.contains(relation);
+  }
+
+  /** Whether they depend on another peer too. */
+  boolean asksOthers() {
+    return asksOthers;
+  }
+
+  /** Whether a rule takes certificates from another peer as they are, whatever is revoked here. */
+  boolean takesOthersCertificatesUnrevoked() {
+    if (!asksOthers || !(rules.relation(Coverage.CERTIFICATE_OF) instanceof Relation relation)) {
+      return false;
+    }
+    for (Rule rule : relation.rules()) {
+      List<Input> calls = new ArrayList<>();
+      boolean isRemote = addCalls(rule.body(), null, calls::add);
+      Reach reach = reach(calls);
+      if ((isRemote || reach.asksOthers) && !reach.includes(REVOKED)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isStored(Input input) {
+    return requireNonNull(rules.relation(input.relation)).declaration() != null;
+  }
+
+  private Reach reach(List<Input> calls) {
+    Set<Input> seen = new LinkedHashSet<>();
+    boolean isRemote = false;
+    for (Deque<Input> next = new ArrayDeque<>(calls); next.poll() instanceof Input call; ) {
+      if (rules.relation(call.relation) instanceof Relation relation
+          && call.column < relation.arity()
+          && seen.add(call)) {
+        for (Rule rule : relation.rules()) {
+          Term part = call.column == ANY_PART ? null : rule.head().arguments().get(call.column);
+          isRemote |= addCalls(rule.body(), part, next::add);
+        }
+      }
+    }
+    return new Reach(seen, isRemote);
+  }
+
+  /** Returns whether one of them may go to another peer. */
+  private static boolean addCalls(List<Literal> body, @Nullable Term part, Consumer<Input> calls) {
+    boolean isRemote = false;
+    for (Literal literal : body) {
+      Fuel.spend(1, 0);
+      isRemote |=
+          switch (literal) {
+            case Literal.Atom atom -> {
+              calls.accept(new Input(atom.relation(), columnOf(part, atom)));
+              yield atom.peer() != null;
+            }
+            case Literal.Negation negation -> addCalls(List.of(negation.atom()), part, calls);
+            case Literal.Aggregate aggregate -> addCalls(aggregate.body(), part, calls);
+            case Literal.Comparison _ -> false;
+          };
+    }
+    return isRemote;
+  }
+
+  private static int columnOf(@Nullable Term part, Literal.Atom atom) {
+    for (int i = 0; i < atom.arguments().size(); i++) {
+      if (part instanceof Term.Variable wanted
+          && atom.arguments().get(i) instanceof Term.Variable given
+          && given.name().equals(wanted.name())) {
+        return i;
+      }
+    }
+    return ANY_PART;
+  }
+}

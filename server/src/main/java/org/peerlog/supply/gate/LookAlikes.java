@@ -1,0 +1,118 @@
+package org.peerlog.supply.gate;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.memory.Fuel;
+import org.peerlog.datalog.value.Value;
+import org.peerlog.peer.store.load.Comparison;
+import org.peerlog.peer.store.load.Origin;
+import org.peerlog.peer.store.load.RowCursor;
+import org.peerlog.peer.store.load.RowSorter;
+import org.peerlog.peer.store.load.StagedRow;
+import org.peerlog.supply.feed.Spelling;
+
+/**
+ * Pairs some names with those of many others that are like them. They meet by their keys in an
+ * external sort, so there may be any number of both. First {@link #add} all of the former, and then
+ * {@link #offer} the others.
+ */
+final class LookAlikes {
+  private static final int FILTER_BITS_PER_KEY = 256;
+  private static final int MOST_FILTER_BITS = 1 << 23;
+
+  private final Comparison staged;
+  private final Function<String, Set<String>> keysOf;
+  private final RowSorter names;
+  private final RowSorter others;
+  private long keys;
+
+  /** A Bloom filter of the added names' keys. Only the others that pass it are sorted. */
+  private @Nullable BitSet filter;
+
+  private LookAlikes(Comparison staged, Function<String, Set<String>> keysOf) {
+    this.staged = staged;
+    this.keysOf = keysOf;
+    this.names = staged.newSorter();
+    this.others = staged.newSorter();
+  }
+
+  /** Names meet if they have one {@linkplain Spelling#skeleton skeleton}. */
+  static LookAlikes bySkeleton(Comparison staged) {
+    return new LookAlikes(staged, name -> Set.of(Spelling.skeleton(name)));
+  }
+
+  /** Names meet at least if {@link #areNear}. */
+  static LookAlikes bySlips(Comparison staged) {
+    return new LookAlikes(staged, Spelling::keys);
+  }
+
+  /** Whether two names differ, but only in their spelling or by one slip of the hand. */
+  static boolean areNear(String one, String other) {
+    return Spelling.isOneSlipApart(one, other)
+        || Spelling.isOneSwapApart(one, other)
+        || (!one.equals(other) && Spelling.skeleton(one).equals(Spelling.skeleton(other)));
+  }
+
+  void add(Value name, @Nullable Origin origin) {
+    for (String key : keysOf.apply(name.toString())) {
+      names.add(new Value[] {sortable(key), name}, origin);
+      keys++;
+    }
+  }
+
+  boolean isEmpty() {
+    return keys == 0;
+  }
+
+  void offer(Value other) {
+    BitSet bits = filter == null ? newFilter() : filter;
+    filter = bits;
+    for (String key : keysOf.apply(other.toString())) {
+      Value sortable = sortable(key);
+      if (bits.get(Math.floorMod(sortable.hashCode(), bits.size()))) {
+        others.add(new Value[] {sortable, other}, null);
+      }
+    }
+  }
+
+  /** A key may have half of a surrogate pair, which no text has. */
+  private static Value sortable(String key) {
+    return Value.of(new String(key.getBytes(UTF_8), UTF_8));
+  }
+
+  private BitSet newFilter() {
+    int size = Math.clamp(FILTER_BITS_PER_KEY * keys, Long.SIZE, MOST_FILTER_BITS);
+    Fuel.spend(1, size / Byte.SIZE);
+    var bits = new BitSet(size);
+    for (RowCursor all = names.sorted(); all.next(); ) {
+      bits.set(Math.floorMod(all.row()[0].hashCode(), bits.size()));
+    }
+    return bits;
+  }
+
+  /** The rows (name, other) that meet and pass a test, with the name's origin. They may repeat. */
+  RowSorter pairs(BiPredicate<String, String> test) {
+    RowSorter pairs = staged.newSorter();
+    var byKey = new KeyGroups(names.sorted());
+    List<StagedRow> group = List.of();
+    for (RowCursor offered = others.sorted(); offered.next(); ) {
+      Value[] other = offered.row();
+      if (group.isEmpty() || !group.getFirst().row()[0].equals(other[0])) {
+        group = byKey.take(offered.sortKey(1));
+      }
+      for (StagedRow name : group) {
+        Fuel.spend(1, 0);
+        if (test.test(name.row()[1].toString(), other[1].toString())) {
+          pairs.add(new Value[] {name.row()[1], other[1]}, name.origin());
+        }
+      }
+    }
+    return pairs;
+  }
+}

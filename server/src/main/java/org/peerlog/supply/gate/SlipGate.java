@@ -1,0 +1,89 @@
+package org.peerlog.supply.gate;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Set;
+import org.peerlog.client.Check;
+import org.peerlog.client.StandardRules;
+import org.peerlog.datalog.language.Program;
+import org.peerlog.peer.store.load.Comparison;
+import org.peerlog.peer.store.load.Origin;
+import org.peerlog.supply.feed.SectionOptions;
+
+/**
+ * The one gate for every {@link WayIn}. It refuses a write that adds a <i>slip</i>: something in
+ * the rules and facts by which an audit could pass wrongly.
+ *
+ * <p>Invariant: no check is left out in silence. One that can't finish refuses the write, and one
+ * that can't read the peer's tables says so in every reply.
+ */
+public final class SlipGate {
+  private static final List<GateCheck> OF_SINGLE_ROWS =
+      List.of(new IdentifierCheck(), new QuantityCheck(), new NegativeQuantityCheck());
+  private static final List<GateCheck> OF_AUDITS =
+      List.of(
+          new ShortBillCheck(),
+          new ShortProductListCheck(),
+          new LiftedRevocationCheck(),
+          new UnitCheck(),
+          new AssemblyCheck(),
+          new BoughtPartCheck(),
+          new RevocationCheck(),
+          new LeftBehindRevocationCheck(),
+          new SupplierCheck(),
+          new UnknownSupplierCheck(),
+          new WaiverCheck());
+
+  private SlipGate() {}
+
+  /** Whether a write to these relations alone could add a slip. */
+  public static boolean guards(Program rules, Set<String> relations) {
+    return StandardTables.underlie(rules)
+        && relations.stream()
+            .anyMatch(
+                name ->
+                    StandardRules.RELATIONS.contains(name) || AuditInputs.of(rules).includes(name));
+  }
+
+  /**
+   * @param rules those that the write would leave
+   */
+  public static void judge(LoadRequest request, Comparison staged, Program rules, LoadNotes notes) {
+    try (var write = new Proposal(request, staged, rules)) {
+      if (checksSingleRows(request, rules)) {
+        OF_SINGLE_ROWS.forEach(check -> run(check, write, notes));
+      }
+      if (StandardTables.underlie(rules)) {
+        OF_AUDITS.forEach(check -> run(check, write, notes));
+      }
+    }
+  }
+
+  /** Under other rules, only if the client has asked, as the commands do. */
+  static boolean checksSingleRows(LoadRequest request, Program rules) {
+    return StandardTables.underlie(rules)
+        || request.sections().stream()
+            .anyMatch(section -> section.options().containsKey(SectionOptions.REPEATED));
+  }
+
+  private static void run(GateCheck check, Proposal write, LoadNotes notes) {
+    if (check.name() instanceof Check name && write.request.skips(name)) {
+      return;
+    }
+    for (String table : check.tables()) {
+      if (!StandardTables.fits(write.after.rules(), table)) {
+        notes.warnOnce(
+            "%s does not begin with its standard columns, so it is not checked for slips"
+                .formatted(table));
+        return;
+      }
+    }
+    notes.begin(check.name());
+    try {
+      check.check(write, notes);
+    } catch (PeerState.UnansweredException e) {
+      notes.problem((Origin) null, requireNonNull(e.getMessage()));
+    }
+  }
+}

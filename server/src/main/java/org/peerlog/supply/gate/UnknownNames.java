@@ -1,0 +1,76 @@
+package org.peerlog.supply.gate;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.value.Value;
+import org.peerlog.peer.store.load.Origin;
+import org.peerlog.peer.store.load.RowSorter;
+import org.peerlog.peer.store.load.StagedRow;
+
+/**
+ * The names in a write that match nothing. One is always refused if it nearly matches a part whose
+ * audit could pass. For the others, see {@link LoadNotes#unmatched}.
+ */
+final class UnknownNames {
+  interface Wording {
+    /**
+     * @param name the first of its row
+     * @param meant a known name that is like it, if there is one
+     */
+    String of(StagedRow name, @Nullable Value meant);
+  }
+
+  private final RowSorter names;
+  private final LookAlikes lookAlikes;
+
+  UnknownNames(Proposal write, LookAlikes lookAlikes) {
+    this.names = write.staged.newSorter();
+    this.lookAlikes = lookAlikes;
+  }
+
+  void add(Value name, @Nullable Origin origin) {
+    names.add(new Value[] {name}, origin);
+    addIfNear(name, origin);
+  }
+
+  /** This one is no mistake unless it nearly matches. */
+  void addIfNear(Value name, @Nullable Origin origin) {
+    lookAlikes.add(name, origin);
+  }
+
+  /**
+   * @param known gives each known name to its argument. It is run only if there is need
+   */
+  void report(
+      Consumer<Consumer<Value>> known,
+      Predicate<Value> couldPass,
+      LoadNotes notes,
+      Wording wording) {
+    if (lookAlikes.isEmpty()) {
+      return;
+    }
+    known.accept(lookAlikes::offer);
+    RowSorter pairs = lookAlikes.pairs(LookAlikes::areNear);
+    for (var near = new KeyGroups(pairs.sorted()); near.hasNext(); ) {
+      List<StagedRow> all = near.take(near.key());
+      StagedRow first = all.getFirst();
+      all.stream()
+          .map(pair -> pair.row()[1])
+          .filter(couldPass)
+          .findFirst()
+          .ifPresentOrElse(
+              meant -> notes.problem(first.origin(), wording.of(first, meant)),
+              () -> notes.unmatched(first.origin(), wording.of(first, first.row()[1])));
+    }
+    var near = new KeyGroups(pairs.sorted());
+    for (var all = new KeyGroups(names.sorted()); all.hasNext(); ) {
+      boolean isNear = near.has(all.key());
+      StagedRow name = all.takeFirst();
+      if (!isNear) {
+        notes.unmatched(name.origin(), wording.of(name, null));
+      }
+    }
+  }
+}

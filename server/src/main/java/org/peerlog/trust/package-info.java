@@ -1,6 +1,0 @@
-/**
- * Keys, certificates and the signed directory: how a node knows who is at the other end of a link.
- * Depends on {@code directory} and {@code value}. Start at {@link
- * org.peerlog.trust.SignedDirectory#identify}.
- */
-package org.peerlog.trust;

@@ -1,8 +1,0 @@
-package org.peerlog.value;
-
-/** Bytes that do not follow the format that they claim to. */
-public final class MalformedException extends RuntimeException {
-  public MalformedException(String problem) {
-    super(problem);
-  }
-}

@@ -1,0 +1,402 @@
+package org.peerlog.datalog.engine;
+
+import static org.peerlog.datalog.engine.EngineBenchmark.WORLD;
+
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.peerlog.datalog.directory.Directory;
+import org.peerlog.datalog.directory.Peer;
+import org.peerlog.datalog.engine.api.AnswerListener;
+import org.peerlog.datalog.engine.api.EngineLimits;
+import org.peerlog.datalog.engine.api.Question;
+import org.peerlog.datalog.engine.api.Snapshots;
+import org.peerlog.datalog.engine.api.Verdict;
+import org.peerlog.datalog.engine.evaluation.ExpansionCache;
+import org.peerlog.datalog.engine.path.Hints;
+import org.peerlog.datalog.engine.path.Link;
+import org.peerlog.datalog.engine.path.PathForgeries;
+import org.peerlog.datalog.engine.path.PathSettings;
+import org.peerlog.datalog.engine.site.SiteContext;
+import org.peerlog.datalog.engine.wire.Codec;
+import org.peerlog.datalog.language.Program;
+import org.peerlog.datalog.memory.MemoryBudget;
+import org.peerlog.datalog.plan.compiler.Planner;
+import org.peerlog.datalog.store.Pin;
+import org.peerlog.datalog.store.Reading;
+import org.peerlog.datalog.transport.Seals;
+import org.peerlog.datalog.value.Row;
+import org.peerlog.keelworks.Ask;
+import org.peerlog.keelworks.Audits;
+import org.peerlog.keelworks.Writes;
+
+/**
+ * What the relay and verified paths do to an audit's wait: real engines, on a network and a clock
+ * that are made up. A node has one core, which spends a fixed time on each frame, on each byte and
+ * on each visit of a mapping. There is no admission control. See journal/relay-rounds.md and
+ * journal/verified-paths.md.
+ *
+ * <p>Arguments: the number of nodes, and then any number of runs, each as "rate,round
+ * trip,jitter,loss,resend,audits", such as "100,40,10,0.5,200,600". Times are in milliseconds, and
+ * the loss is a percentage. Each run asks new audits, so only the first is cold. Between runs,
+ * "rest" waits until no frame has been sent for a while, and "forget,N" restarts node N without its
+ * paths.
+ *
+ * <p>{@code -Dseed}, {@code -Dfacts} and {@code -DmanyLoops=true} choose the graph, and {@code
+ * -Dwrites} how many writes it takes each second. {@code -DpathsMegabytes} is a node's memory for
+ * paths, which may be 0, and {@code -Dvisit} the microseconds for a visit. {@code -Dmodes=true}
+ * gives the audit the modes of the standard rules. {@code -Dstream} chooses the first run's audits,
+ * and {@code -Dsubjects} how they are drawn. {@code -Dspread} makes the machines unequal. {@code
+ * -Dframe}, {@code -Dpacket} and {@code -Dwake} are the microseconds for each frame, for the first
+ * on its link in a turn, and for ending a sleep.
+ */
+public final class RelayBenchmark implements Snapshots {
+  private static final long FRAME_MICROS = Long.getLong("frame", 60);
+  private static final long PACKET_MICROS = Long.getLong("packet", 0);
+  private static final long WAKE_MICROS = Long.getLong("wake", 0);
+  private static final double BYTE_MICROS = 0.03;
+  private static final long VISIT_MICROS = Long.getLong("visit", 50);
+  private static final double SPREAD = Double.parseDouble(System.getProperty("spread", "0"));
+  private static final double BUSY_MEMORY_MICROS = 200_000;
+  private static final int BUSIEST_ORIGINS = 6;
+  private static final long WRITES_PER_SECOND = Long.getLong("writes", 250);
+  private static final long PATHS_BYTES = Long.getLong("pathsMegabytes", 170) << 20;
+  private static final PathSettings PATHS =
+      PATHS_BYTES == 0 ? PathSettings.OFF : PathSettings.of(PATHS_BYTES, PathSettings.USUAL_DEEP);
+  private static final String MODES =
+      Boolean.getBoolean("modes") ? ".mode source(+, ?, ?). .mode status(+, ?)." : "";
+  private static final Audits.Subjects SUBJECTS =
+      Audits.Subjects.valueOf(System.getProperty("subjects", "ZIPF"));
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final PriorityQueue<Event> events =
+      new PriorityQueue<>(Comparator.comparingLong(Event::micros).thenComparingLong(Event::number));
+  private final List<Machine> machines = new ArrayList<>();
+  private final List<Long> waits = new ArrayList<>();
+  private final Writes writes = new Writes(WORLD);
+  private final List<Program> programs = new ArrayList<>();
+  private final Directory directory;
+  private double roundTrip;
+  private double jitter;
+  private double loss;
+  private double resend;
+  private int stream = Integer.getInteger("stream", 1);
+  private long micros;
+  private long made;
+  private long frames;
+  private long packets;
+  private long lastFrameAt;
+
+  private record Event(long micros, long number, Runnable action) {}
+
+  private RelayBenchmark(int nodes) {
+    directory = EngineBenchmark.directoryOf(nodes);
+    directory
+        .peers()
+        .forEach(peer -> programs.add(Program.parse(WORLD.practice(peer.id()).rules() + MODES)));
+    IntStream.range(0, nodes).forEach(node -> machines.add(new Machine(node, nodes)));
+    var audits = new Audits(WORLD, SUBJECTS, 0);
+    for (int rank = 0; rank < BUSIEST_ORIGINS; rank++) {
+      machines.get(audits.origin(rank) % nodes).cores = 4;
+      machines.get(rank).cores = 4; // The most popular suppliers.
+    }
+    var speeds = new SplittableRandom(Long.getLong("seed", 1));
+    machines.forEach(each -> each.slowness = Math.exp(SPREAD * speeds.nextGaussian()));
+  }
+
+  public static void main(String[] arguments) {
+    var model = new RelayBenchmark(Integer.parseInt(arguments[0]));
+    for (String run : Arrays.asList(arguments).subList(1, arguments.length)) {
+      System.out.println(run + ": " + model.run(run.split(",", -1)));
+    }
+  }
+
+  @Override
+  public Reading open(Peer peer, Pin pin) {
+    long version = 1 + micros * WRITES_PER_SECOND / programs.size() / 1_000_000;
+    return new Reading.Ready(
+        new ComputedFacts(WORLD, writes, peer.id(), programs.get(peer.id()), version));
+  }
+
+  private String run(String[] words) {
+    if (words[0].equals("forget")) {
+      machines.get(Integer.parseInt(words[1])).restart();
+      return "done";
+    }
+    Map<Hints.Event, Long> before = pathEvents();
+    String result =
+        words[0].equals("rest")
+            ? rest()
+            : measure(Arrays.stream(words).mapToDouble(Double::parseDouble).toArray());
+    Map<Hints.Event, Long> counts = pathEvents();
+    counts.replaceAll((event, count) -> count - before.getOrDefault(event, 0L));
+    return "%s; now %d s%n  %s; %d links, %d of them whole, in at most %d KB a node"
+        .formatted(
+            result,
+            micros / 1_000_000,
+            counts,
+            machines.stream().mapToInt(each -> each.hints.size()).sum(),
+            machines.stream()
+                .flatMap(each -> each.hints.links().stream())
+                .filter(Link::isWhole)
+                .count(),
+            machines.stream().mapToLong(each -> each.hints.memoryBytes()).max().orElseThrow()
+                >> 10);
+  }
+
+  private String rest() {
+    runWhile(() -> micros < lastFrameAt + 60_000_000);
+    return "the last frame was at %d s".formatted(lastFrameAt / 1_000_000);
+  }
+
+  private String measure(double[] run) {
+    roundTrip = run[1];
+    jitter = run[2];
+    loss = run[3] / 100;
+    resend = run[4];
+    int count = (int) run[5];
+    waits.clear();
+    frames = 0;
+    packets = 0;
+    machines.forEach(each -> each.busyMicros = 0);
+    long learningBefore = pathEvents().getOrDefault(Hints.Event.FRAMES, 0L);
+    var audits = new Audits(WORLD, SUBJECTS, stream++);
+    long began = micros;
+    long due = began;
+    for (int i = 0; i < count; i++) {
+      due += (long) (random.nextExponential() / run[0] * 1e6);
+      Ask ask = audits.next();
+      at(due, () -> ask(ask));
+    }
+    runWhile(() -> waits.size() < count);
+    waits.sort(null);
+    long lasted = due - began;
+    return "mean %.0f, p50 %d, p90 %d, p99 %d, most %d ms, %.1f%% over 1 s; %d frames an audit, in %d packets, %.1f%% for learning; busiest nodes %s%%, mean %.0f%%"
+        .formatted(
+            waits.stream().mapToLong(wait -> wait).average().orElseThrow(),
+            waits.get(count / 2),
+            waits.get(count * 90 / 100),
+            waits.get(count * 99 / 100),
+            waits.getLast(),
+            100.0 * waits.stream().filter(wait -> wait > 1000).count() / count,
+            frames / count,
+            packets / 2 / count,
+            100.0 * (pathEvents().getOrDefault(Hints.Event.FRAMES, 0L) - learningBefore) / frames,
+            machines.stream()
+                .sorted(Comparator.comparingLong(each -> -each.busyMicros))
+                .limit(8)
+                .map(
+                    each ->
+                        "n%d%s %d"
+                            .formatted(
+                                each.node,
+                                each.cores > 1 ? "*" : "",
+                                100 * each.busyMicros / lasted))
+                .toList(),
+            100.0
+                * machines.stream().mapToLong(each -> each.busyMicros).sum()
+                / machines.size()
+                / lasted);
+  }
+
+  private void runWhile(BooleanSupplier condition) {
+    while (condition.getAsBoolean() && events.poll() instanceof Event next) {
+      micros = next.micros;
+      next.action.run();
+    }
+  }
+
+  private Map<Hints.Event, Long> pathEvents() {
+    Map<Hints.Event, Long> counts = new EnumMap<>(Hints.Event.class);
+    for (Hints.Event event : Hints.Event.values()) {
+      counts.put(event, machines.stream().mapToLong(each -> each.hints.count(event)).sum());
+    }
+    return counts;
+  }
+
+  private void ask(Ask ask) {
+    Question question = EngineBenchmark.read(directory, ask);
+    long askedAt = micros;
+    long query = random.nextLong();
+    Machine origin = machines.get(question.origin().primary());
+    var listener =
+        new AnswerListener() {
+          @Override
+          public void rows(List<Row> rows) {}
+
+          @Override
+          public void verdict(Verdict verdict) {
+            if (!verdict.isComplete()) {
+              throw new AssertionError(verdict.missing());
+            }
+            waits.add((micros - askedAt) / 1000);
+          }
+        };
+    origin.submit(() -> origin.engine.ask(query, question, listener));
+  }
+
+  private void at(long time, Runnable action) {
+    events.add(new Event(Math.max(micros, time), made++, action));
+  }
+
+  /** Like a real worker, it takes in all that has come, and then gives one query one slice. */
+  private final class Machine extends FakeHost {
+    private final int node;
+    private final Queue<Runnable> arrivals = new ArrayDeque<>();
+
+    /** Frames arrive in order, so a lost one holds up those behind it. */
+    private final long[] lastArrivals;
+
+    // By query.
+    private final Long2LongMap writtenAt = new Long2LongOpenHashMap();
+    private final Long2LongMap readAt = new Long2LongOpenHashMap();
+
+    /** By the sum of a query and an addressee. */
+    private final Long2LongMap lastOfQuery = new Long2LongOpenHashMap();
+
+    // In this turn.
+    private final IntSet writtenTo = new IntOpenHashSet();
+    private final IntSet readFrom = new IntOpenHashSet();
+
+    private Engine engine;
+    private Hints hints;
+    private int cores = 1;
+    private double slowness = 1;
+    private long countedAt;
+    private double recentMicros;
+    private long freeAt;
+    private long busyMicros;
+    private long alarmAt = Long.MAX_VALUE;
+    private boolean isTurnPlanned;
+
+    Machine(int node, int nodes) {
+      super(() -> micros / 1000, random);
+      this.node = node;
+      lastArrivals = new long[nodes];
+      restart();
+    }
+
+    void restart() {
+      hints = PathForgeries.hints(PATHS, node, () -> 0);
+      Map<Program, Planner> planners = new HashMap<>();
+      var context =
+          new SiteContext(
+              node,
+              () -> directory,
+              RelayBenchmark.this,
+              program -> planners.computeIfAbsent(program, Planner::new),
+              _ -> {},
+              EngineLimits.usual(0),
+              new MemoryBudget(2L << 30),
+              new ExpansionCache(2 << 20, node),
+              hints);
+      engine = new Engine(context, this);
+    }
+
+    void submit(Runnable event) {
+      arrivals.add(event);
+      planTurn();
+    }
+
+    @Override
+    public void send(int to, byte[] frame) {
+      frames++;
+      lastFrameAt = micros;
+      spendOnFrame(writtenTo.add(to));
+      double millis = (roundTrip + random.nextDouble() * jitter) / 2;
+      millis += random.nextDouble() < loss ? resend : 0;
+      long flight = (long) (millis * 1000);
+      lastArrivals[to] = Math.max(lastArrivals[to], freeAt + flight);
+      long arrival = Math.max(lastArrivals[to], spendOnBytes(frame, writtenAt, freeAt) + flight);
+      at(
+          lastOfQuery.mergeLong(Codec.queryOf(frame) + to, arrival, Math::max),
+          () -> machines.get(to).receive(node, frame));
+    }
+
+    private void receive(int from, byte[] frame) {
+      Runnable take =
+          () -> {
+            spendOnFrame(readFrom.add(from));
+            engine.receive(from, frame);
+          };
+      at(spendOnBytes(frame, readAt, micros), () -> submit(take));
+    }
+
+    /** Bytes stand for evaluation, which takes turns. So they hold up only their own query. */
+    private long spendOnBytes(byte[] frame, Long2LongMap doneAt, long from) {
+      long cost = (long) (slowness * BYTE_MICROS * frame.length) / cores;
+      long done = Math.max(from, doneAt.get(Codec.queryOf(frame))) + cost;
+      doneAt.put(Codec.queryOf(frame), done);
+      count(cost);
+      return done;
+    }
+
+    @Override
+    public Seals seals() {
+      return new ClearSeals(node);
+    }
+
+    @Override
+    public int busyPercent() {
+      count(0);
+      return (int) Math.min(100, 100 * recentMicros / BUSY_MEMORY_MICROS);
+    }
+
+    private void count(long cost) {
+      busyMicros += cost;
+      recentMicros = cost + recentMicros * Math.exp((countedAt - micros) / BUSY_MEMORY_MICROS);
+      countedAt = micros;
+    }
+
+    private void spendOnFrame(boolean isFirstOnItsLink) {
+      packets += isFirstOnItsLink ? 1 : 0;
+      spend((FRAME_MICROS + (isFirstOnItsLink ? PACKET_MICROS : 0)) / cores);
+    }
+
+    private void spend(long usualCost) {
+      long cost = Math.round(slowness * usualCost);
+      freeAt = Math.max(freeAt, micros) + cost;
+      count(cost);
+    }
+
+    private void planTurn() {
+      if (!isTurnPlanned) {
+        isTurnPlanned = true;
+        at(freeAt, this::turn);
+      }
+    }
+
+    private void turn() {
+      writtenTo.clear();
+      readFrom.clear();
+      spend(micros > freeAt ? WAKE_MICROS / cores : 0);
+      while (arrivals.poll() instanceof Runnable arrival) {
+        arrival.run();
+      }
+      long visits = hints.count(Hints.Event.VISITS);
+      engine.work();
+      spend(VISIT_MICROS * (hints.count(Hints.Event.VISITS) - visits));
+      isTurnPlanned = false;
+      if (engine.hasWork()) {
+        planTurn();
+      } else if (engine.wakesAt() < alarmAt) {
+        alarmAt = engine.wakesAt();
+        at(alarmAt * 1000, () -> submit(() -> alarmAt = Long.MAX_VALUE));
+      }
+    }
+  }
+}
