@@ -125,6 +125,10 @@ class LauncherIT {
         until compgen -G 'training.*' > /dev/null; do ((SECONDS < 60)); sleep 0.1; done
         ./peerlog train
         main
+        for cache in peerlog-*.aot{,.commands}; do
+          PEERLOG_JAVA_OPTS="-XX:AOTCache=$cache -Xmx512m -XX:+AOTAdapterCaching -Xlog:aot+codecache+init" \\
+            ./peerlog --version | grep -o 'AOT Code Cache is empty'
+        done
         PEERLOG_JAVA_OPTS=-XX:-UseCompactObjectHeaders ./peerlog --version
         cache=$(echo peerlog-*.aot)
         cp -p "$cache" sound
@@ -148,6 +152,8 @@ class LauncherIT {
         .satisfiesExactly(
             line -> assertThat(line).startsWith("Trained"),
             line -> assertThat(line).endsWith("shared objects file"),
+            line -> assertThat(line).as("machine code for nodes").endsWith("is empty"),
+            line -> assertThat(line).as("machine code for commands").endsWith("is empty"),
             line -> assertThat(line).startsWith("peerlog "),
             line -> assertThat(line).as("with a damaged cache").endsWith("peerlog.jar"),
             line -> assertThat(line).endsWith("peerlog.jar"));
