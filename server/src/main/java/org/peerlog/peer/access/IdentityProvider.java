@@ -30,6 +30,8 @@ import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.security.Key;
+import java.security.interfaces.RSAKey;
 import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
@@ -60,6 +62,9 @@ public final class IdentityProvider {
 
   /** These claims hold several values in one text, with spaces between. */
   private static final Set<List<String>> SCOPES = Set.of(List.of("scope"), List.of("scp"));
+
+  /** RFC 7518, section 3.3. */
+  private static final int LEAST_RSA_BITS = 2048;
 
   private static final int MAX_KEY_SET_BYTES = 1 << 20;
   private static final int MAX_NAME_BYTES = SizeLimits.NAME_BYTES - "jwt:".length();
@@ -96,7 +101,9 @@ public final class IdentityProvider {
     this.required = required;
     var algorithms = new HashSet<JWSAlgorithm>(JWSAlgorithm.Family.RSA);
     algorithms.addAll(JWSAlgorithm.Family.EC);
-    processor.setJWSKeySelector(new JWSVerificationKeySelector<>(algorithms, source(keys)));
+    var selector = new JWSVerificationKeySelector<>(algorithms, source(keys));
+    processor.setJWSKeySelector(
+        (header, context) -> strong(selector.selectJWSKeys(header, context)));
     processor.setJWSTypeVerifier(
         new DefaultJOSEObjectTypeVerifier<>(
             JOSEObjectType.JWT,
@@ -164,6 +171,11 @@ public final class IdentityProvider {
       if (!expires.toInstant().isAfter(Instant.now())) {
         throw expired();
       }
+      if (isIdToken(claims)) {
+        throw new UnauthenticatedException(
+            "the JWT is an ID token, which only tells a program who signed in; send an access"
+                + " token");
+      }
       checkRequired(claims);
       // The prefix keeps a provider's user apart from a named token, in the disclosure log.
       var caller = new Caller("jwt:" + name, Role.AUDITOR, aliases.aliasOf("jwt:" + name));
@@ -190,6 +202,34 @@ public final class IdentityProvider {
   /** The name behind a {@link Caller#alias}, for this peer's own disclosure log. */
   public String nameOf(String alias) {
     return aliases.nameOf(alias);
+  }
+
+  private static List<Key> strong(List<Key> keys) {
+    List<Key> strong =
+        keys.stream()
+            .filter(
+                key ->
+                    !(key instanceof RSAKey rsa && rsa.getModulus().bitLength() < LEAST_RSA_BITS))
+            .toList();
+    if (strong.isEmpty() && !keys.isEmpty()) {
+      throw new UnauthenticatedException(
+          "the JWT's RSA key has fewer than %d bits, so it could be forged; the identity provider needs a longer key"
+              .formatted(LEAST_RSA_BITS));
+    }
+    return strong;
+  }
+
+  /**
+   * Most providers give both kinds of token the type {@code JWT}, so only the claims tell them
+   * apart. Some copy the nonce into their access tokens, which then have a scope too.
+   */
+  private static boolean isIdToken(JWTClaimsSet claims) {
+    Set<String> names = claims.getClaims().keySet();
+    return names.contains("at_hash")
+        || names.contains("c_hash")
+        || "id".equals(claims.getClaim("token_use"))
+        || "ID".equals(claims.getClaim("typ"))
+        || (names.contains("nonce") && !names.contains("scope") && !names.contains("scp"));
   }
 
   private void checkRequired(JWTClaimsSet claims) {

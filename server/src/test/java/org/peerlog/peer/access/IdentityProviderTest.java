@@ -5,9 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerlog.peer.access.Issuer.goodClaims;
 
+import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jose.crypto.RSASSASigner;
+import com.nimbusds.jose.crypto.opts.AllowWeakRSAKey;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.RSAKey;
+import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
@@ -22,8 +28,10 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -66,6 +74,54 @@ class IdentityProviderTest {
               .hasMessageNotContaining(jwt);
           assertThat(provider.recognise(jwt, 0)).as(why).isNull();
         });
+  }
+
+  @Test
+  void refusesAShortRsaKeyAndTakesALongOneFromTheSameSet(@TempDir Path folder) throws Exception {
+    RSAKey weak = new RSAKeyGenerator(1024, true).keyID("weak").generate();
+    RSAKey strong = new RSAKeyGenerator(2048).keyID("strong").generate();
+    String keys = new JWKSet(List.of(weak, strong)).toString();
+    var provider = Issuer.trusting(Files.writeString(folder.resolve("keys"), keys).toUri());
+
+    assertThatThrownBy(() -> provider.verify(signed(weak, "weak"))).hasMessageContaining("2048");
+    assertThatThrownBy(() -> provider.verify(signed(weak, null)))
+        .isInstanceOf(UnauthenticatedException.class);
+    assertThat(provider.verify(signed(strong, "strong")).role()).isEqualTo(Role.AUDITOR);
+    assertThat(provider.verify(signed(strong, null)).role()).isEqualTo(Role.AUDITOR);
+  }
+
+  private static String signed(RSAKey key, @Nullable String keyId) throws JOSEException {
+    var header = new JWSHeader.Builder(JWSAlgorithm.RS256).keyID(keyId).build();
+    var jwt = new SignedJWT(header, goodClaims().build());
+    jwt.sign(new RSASSASigner(key, Set.of(AllowWeakRSAKey.getInstance())));
+    return jwt.serialize();
+  }
+
+  @Test
+  void refusesIdTokensAndTakesAccessTokensOfTheSameType(@TempDir Path folder) throws Exception {
+    var issuer = new Issuer();
+    var provider =
+        Issuer.trusting(Files.writeString(folder.resolve("keys"), issuer.publicKeys()).toUri());
+
+    for (JWTClaimsSet.Builder idToken :
+        List.of(
+            goodClaims().claim("nonce", "n-1"),
+            goodClaims().claim("at_hash", "x"),
+            goodClaims().claim("c_hash", "x"),
+            goodClaims().claim("token_use", "id"),
+            goodClaims().claim("typ", "ID"))) {
+      assertThatThrownBy(() -> provider.verify(issuer.sign(idToken)))
+          .isInstanceOf(UnauthenticatedException.class)
+          .hasMessageContaining("send an access token");
+    }
+    for (JWTClaimsSet.Builder accessToken :
+        List.of(
+            goodClaims().claim("azp", "console").claim("auth_time", 1),
+            goodClaims().claim("token_use", "access"),
+            goodClaims().claim("typ", "Bearer").claim("nonce", "n-1").claim("scope", "openid"),
+            goodClaims().claim("nonce", "n-1").claim("scp", "audit"))) {
+      assertThat(provider.verify(issuer.sign(accessToken)).role()).isEqualTo(Role.AUDITOR);
+    }
   }
 
   @Test
