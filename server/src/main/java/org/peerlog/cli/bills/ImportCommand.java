@@ -27,6 +27,9 @@ import org.peerlog.supply.bills.Import.Product;
 import org.peerlog.supply.bills.Line;
 import org.peerlog.supply.bills.Tables;
 import org.peerlog.supply.feed.csv.BoughtParts;
+import org.peerlog.supply.sbom.BillOfMaterials;
+import org.peerlog.supply.sbom.Naming;
+import org.peerlog.supply.sbom.QuantityProperties;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -139,14 +142,14 @@ public final class ImportCommand implements Callable<Integer> {
     var bill =
         new BillOfMaterials(
             new Naming(peer.peer(), members, isStandard, peersBySupplier, withVersions, withGroups),
+            new QuantityProperties(quantityProperties, otherQuantities),
             skipped);
-    var quantities = new QuantityProperties(quantityProperties, otherQuantities);
     for (Path file : files) {
-      boolean isInput = file.toString().equals("-");
-      bill.add(
-          isInput
-              ? Documents.read("input", System.in.readAllBytes(), quantities)
-              : Documents.read(file.toString(), bytesOf(file), quantities));
+      if (file.toString().equals("-")) {
+        bill.add("input", System.in.readAllBytes());
+      } else {
+        bill.add(file.toString(), bytesOf(file));
+      }
     }
     bill.finish();
     bill.remarks().objections().forEach(Screen::note);

@@ -8,6 +8,7 @@ import java.nio.file.NoSuchFileException;
 import org.peerlog.client.RefusedException;
 import org.peerlog.peer.config.ConfigException;
 import org.peerlog.peer.trust.TrustException;
+import org.peerlog.supply.sbom.BadDocumentException;
 
 /** Ends a command with a message for a person and an exit code for a script. */
 public final class Failure extends RuntimeException {
@@ -30,7 +31,8 @@ public final class Failure extends RuntimeException {
       case RefusedException e -> new Failure(exitCodeFor(e), message);
       case NoSuchFileException _ -> badInput(message + ": there is no such file or folder");
       case AccessDeniedException _ -> badInput(message + ": permission is denied");
-      case ConfigException _, TrustException _, FileNotFoundException _ -> badInput(message);
+      case BadDocumentException _, ConfigException _, TrustException _, FileNotFoundException _ ->
+          badInput(message);
       case OutOfMemoryError _ -> new Failure(Exit.FAILED, MemoryAlarm.MESSAGE);
       case IOException _ -> new Failure(Exit.FAILED, message);
       default -> bug(problem);

@@ -8,6 +8,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.peerlog.supply.sbom.Naming;
+import org.peerlog.supply.sbom.ReadBills;
 
 class LargeImportTest extends ImportFixture {
   /** It takes seconds, and would take many minutes if its work were quadratic. */

@@ -1,8 +1,8 @@
-package org.peerlog.cli.bills;
+package org.peerlog.supply.sbom;
 
 import java.math.BigDecimal;
-import org.peerlog.cli.bills.Document.Component;
 import org.peerlog.supply.bills.PartKey;
+import org.peerlog.supply.sbom.Document.Component;
 
 /**
  * One component of a document, as a part. Two may name the same part, each with a quantity of its

@@ -1,7 +1,7 @@
-package org.peerlog.cli.bills;
+package org.peerlog.supply.sbom;
 
 import static java.util.Objects.requireNonNull;
-import static org.peerlog.cli.bills.Document.tidy;
+import static org.peerlog.supply.sbom.Document.tidy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -17,10 +17,9 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.cli.bills.Document.Completeness;
-import org.peerlog.cli.bills.Document.Component;
-import org.peerlog.cli.bills.Document.Dependency;
-import org.peerlog.cli.output.Failure;
+import org.peerlog.supply.sbom.Document.Completeness;
+import org.peerlog.supply.sbom.Document.Component;
+import org.peerlog.supply.sbom.Document.Dependency;
 import org.spdx.core.InvalidSPDXAnalysisException;
 import org.spdx.jacksonstore.JacksonDeSerializer;
 import org.spdx.jacksonstore.MultiFormatStore.Format;
@@ -73,12 +72,13 @@ final class SpdxBill {
 
   static Document read(String name, ObjectNode json) {
     if (!json.path("spdxVersion").asText().startsWith("SPDX-2.")) {
-      throw Failure.badInput(name + " is SPDX, but not of version 2; export it as SPDX 2.3 JSON");
+      throw new BadDocumentException(
+          name + " is SPDX, but not of version 2; export it as SPDX 2.3 JSON");
     }
     try {
       return new SpdxBill(name).read(json);
     } catch (InvalidSPDXAnalysisException e) {
-      throw Failure.badInput("%s is not valid SPDX: %s".formatted(name, e.getMessage()));
+      throw new BadDocumentException("%s is not valid SPDX: %s".formatted(name, e.getMessage()));
     }
   }
 
@@ -120,7 +120,7 @@ final class SpdxBill {
       products.addAll(packages.keySet());
     }
     if (products.size() != 1) {
-      throw Failure.badInput(
+      throw new BadDocumentException(
           "%s is an SPDX document that DESCRIBES %d packages; make it describe just the product"
               .formatted(name, products.size()));
     }
@@ -168,7 +168,7 @@ final class SpdxBill {
                     .asText()
                     .replaceFirst("^DocumentRef-.*", SpdxLinks.UNKNOWN)));
       } catch (IllegalArgumentException _) {
-        throw Failure.badInput(
+        throw new BadDocumentException(
             "%s is not valid SPDX: '%s' is no relationship".formatted(name, kind));
       }
     }
@@ -220,12 +220,12 @@ final class SpdxBill {
   /** A package whose supplier is misspelt would be taken for the peer's own. */
   private void checkIsRead(String field, JsonNode value) {
     if (!READ_FIELDS.contains(field)) {
-      throw Failure.badInput(
+      throw new BadDocumentException(
           "%s: a package has '%s', which SPDX 2.3 does not define; correct it or remove it"
               .formatted(name, field));
     }
     if (!value.isTextual() && !value.isNull()) {
-      throw Failure.badInput("%s: a package's '%s' is not text".formatted(name, field));
+      throw new BadDocumentException("%s: a package's '%s' is not text".formatted(name, field));
     }
   }
 

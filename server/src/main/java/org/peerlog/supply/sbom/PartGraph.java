@@ -1,4 +1,4 @@
-package org.peerlog.cli.bills;
+package org.peerlog.supply.sbom;
 
 import static java.util.stream.Collectors.toCollection;
 
@@ -16,10 +16,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.peerlog.cli.bills.Document.Component;
-import org.peerlog.cli.bills.Document.Dependency;
-import org.peerlog.cli.output.Failure;
 import org.peerlog.datalog.language.check.StrongComponents;
+import org.peerlog.supply.sbom.Document.Component;
+import org.peerlog.supply.sbom.Document.Dependency;
 
 /**
  * What goes into what in one document.
@@ -202,7 +201,7 @@ final class PartGraph {
     Item earlier = reference == null ? null : itemsByReference.putIfAbsent(reference, item);
     // Any repeat other than the product might be one part or two.
     if (earlier != null && !(earlier.equals(root) && item.isSamePart(root))) {
-      throw Failure.badInput(
+      throw new BadDocumentException(
           "%s: two components have the bom-ref '%s'; give each its own"
               .formatted(document.name(), reference));
     }
@@ -227,7 +226,7 @@ final class PartGraph {
   private Item referred(String reference) {
     Item item = itemsByReference.get(reference);
     if (item == null) {
-      throw Failure.badInput(
+      throw new BadDocumentException(
           "%s: a dependency refers to '%s', which is no component's bom-ref"
               .formatted(document.name(), reference));
     }

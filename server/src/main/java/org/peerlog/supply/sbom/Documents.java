@@ -1,4 +1,4 @@
-package org.peerlog.cli.bills;
+package org.peerlog.supply.sbom;
 
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -10,7 +10,6 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import org.peerlog.cli.output.Failure;
 import org.xml.sax.SAXException;
 import org.xml.sax.SAXParseException;
 
@@ -36,17 +35,18 @@ final class Documents {
       return CycloneDxDocument.read(name, xml(name, bytes), quantities);
     }
     if (first == 0) {
-      throw Failure.badInput(name + " is empty");
+      throw new BadDocumentException(name + " is empty");
     }
     if (first != '{') {
-      throw Failure.badInput(
+      throw new BadDocumentException(
           name
               + " does not start with { or <, so it is not CycloneDX (JSON or XML) or SPDX 2"
               + " (JSON). Export it in one of those forms, or use `peerlog load` for CSV");
     }
     JsonNode json = json(name, bytes);
     if (json.has("@context")) {
-      throw Failure.badInput(name + " is JSON-LD, as SPDX 3 is; export it as SPDX 2.3 JSON");
+      throw new BadDocumentException(
+          name + " is JSON-LD, as SPDX 3 is; export it as SPDX 2.3 JSON");
     }
     return json.has("spdxVersion") || json.has("SPDXID")
         ? SpdxBill.read(name, (ObjectNode) json)
@@ -58,7 +58,7 @@ final class Documents {
       return EXACT_JSON.readTree(bytes);
     } catch (JsonProcessingException e) {
       String problem = e.getOriginalMessage().replaceFirst("(?s)\\s*(\\(start marker|\\n).*", "");
-      throw Failure.badInput(
+      throw new BadDocumentException(
           "%s: this is not valid JSON: %s"
               .formatted(
                   e.getLocation() instanceof JsonLocation at
@@ -66,7 +66,8 @@ final class Documents {
                       : name,
                   problem));
     } catch (IOException e) {
-      throw Failure.badInput("%s: this is not valid JSON: %s".formatted(name, e.getMessage()));
+      throw new BadDocumentException(
+          "%s: this is not valid JSON: %s".formatted(name, e.getMessage()));
     }
   }
 
@@ -74,7 +75,7 @@ final class Documents {
     try {
       return CycloneDxXml.read(new ByteArrayInputStream(bytes));
     } catch (SAXParseException e) {
-      throw Failure.badInput(
+      throw new BadDocumentException(
           "%s: this is not valid XML: %s%s"
               .formatted(
                   place(name, e.getLineNumber(), e.getColumnNumber()),
@@ -83,7 +84,7 @@ final class Documents {
                       ? " Check that the file is saved in the encoding that it declares."
                       : ""));
     } catch (SAXException | IOException e) {
-      throw Failure.badInput("%s is not CycloneDX: %s".formatted(name, e.getMessage()));
+      throw new BadDocumentException("%s is not CycloneDX: %s".formatted(name, e.getMessage()));
     }
   }
 

@@ -1,11 +1,10 @@
-package org.peerlog.cli.bills;
+package org.peerlog.supply.sbom;
 
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.cli.output.Failure;
 
 /**
  * Finds a component's quantity among its CycloneDX properties. One under an unknown prefix may be
@@ -14,7 +13,7 @@ import org.peerlog.cli.output.Failure;
  * @param chosen the properties that the user calls a line's quantity
  * @param ignored those that the user says are not
  */
-record QuantityProperties(List<String> chosen, List<String> ignored) {
+public record QuantityProperties(List<String> chosen, List<String> ignored) {
   /** It is in CycloneDX's own list of properties for hardware. */
   private static final String STANDARD = "cdx:device:quantity";
 
@@ -54,7 +53,7 @@ record QuantityProperties(List<String> chosen, List<String> ignored) {
     }
     for (Map.Entry<String, String> unread : properties) {
       if (!unread.getValue().matches("|1(\\.0*)?")) {
-        throw Failure.badInput(
+        throw new BadDocumentException(
             ("%s has %s = %s, which may or may not be how many go into its assembly. If it is, give"
                     + " --quantity '%2$s'; if not, give --not-quantity '%2$s'")
                 .formatted(component, unread.getKey(), unread.getValue()));

@@ -1,4 +1,4 @@
-package org.peerlog.cli.bills;
+package org.peerlog.supply.sbom;
 
 import static java.util.stream.Collectors.toSet;
 
@@ -13,8 +13,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.cli.bills.Document.Completeness;
-import org.peerlog.cli.output.Failure;
 import org.peerlog.client.Check;
 import org.peerlog.supply.bills.Import.Part;
 import org.peerlog.supply.bills.Import.Product;
@@ -23,6 +21,7 @@ import org.peerlog.supply.bills.PartKey;
 import org.peerlog.supply.bills.Remarks;
 import org.peerlog.supply.feed.Identifiers;
 import org.peerlog.supply.feed.UnitNames;
+import org.peerlog.supply.sbom.Document.Completeness;
 
 /**
  * Some documents as one peer's facts: the parts that it makes, and what goes into them.
@@ -30,8 +29,9 @@ import org.peerlog.supply.feed.UnitNames;
  * <p>What goes into another company's part is for that company to say, so such links are left out.
  * A company that is not a member can't be asked, so its links are kept.
  */
-final class BillOfMaterials {
+public final class BillOfMaterials {
   private final Naming naming;
+  private final QuantityProperties quantities;
   private final List<Product> products = new ArrayList<>();
   private final Set<String> partial = new LinkedHashSet<>();
   private final Remarks remarks;
@@ -46,12 +46,18 @@ final class BillOfMaterials {
 
   private record Use(String document, Item item) {}
 
-  BillOfMaterials(Naming naming, Set<Check> skipped) {
+  public BillOfMaterials(Naming naming, QuantityProperties quantities, Set<Check> skipped) {
     this.remarks = new Remarks(/* isForced= */ false, skipped, /* maySeeStoredValues= */ true);
     this.naming = naming;
+    this.quantities = quantities;
   }
 
-  void add(Document document) {
+  /**
+   * @param name of the file, for messages
+   * @throws BadDocumentException if no option lets the document be read
+   */
+  public void add(String name, byte[] bytes) {
+    Document document = Documents.read(name, bytes, quantities);
     var graph = new PartGraph(document, naming);
     Item root = graph.root();
     Completeness completeness = document.completeness();
@@ -152,7 +158,7 @@ final class BillOfMaterials {
         firstUses.computeIfAbsent(
             new PartKey(item.id(), maker), _ -> new Use(document.name(), item));
     if (!UnitNames.canonical(item.unit()).equals(UnitNames.canonical(first.item.unit()))) {
-      throw Failure.badInput(
+      throw new BadDocumentException(
           ("'%s' has the unit '%s' as %s in %s, and '%s' as %s in %s, so its total would be wrong;"
                   + " give it one unit")
               .formatted(
@@ -167,7 +173,7 @@ final class BillOfMaterials {
   }
 
   /** Refuses documents that are ambiguous when they are taken together. Call it after the last. */
-  void finish() {
+  public void finish() {
     own.checkNoneBorrowsABill();
     ofNonMembers.checkNoneBorrowsABill();
     remarks.object(
@@ -177,7 +183,7 @@ final class BillOfMaterials {
         partial);
   }
 
-  List<Product> products() {
+  public List<Product> products() {
     return products;
   }
 
@@ -189,7 +195,7 @@ final class BillOfMaterials {
     return partial;
   }
 
-  Remarks remarks() {
+  public Remarks remarks() {
     return remarks;
   }
 
@@ -211,7 +217,7 @@ final class BillOfMaterials {
               if (part.equals(assembly) || !part.hasNumberAndMakerOf(assembly)) {
                 sums.merge(part.key(), quantity, BigDecimal::add);
               } else {
-                throw Failure.badInput(
+                throw new BadDocumentException(
                     "%s: %s holds %s, and both would be '%s', which would seem to contain itself. %s"
                         .formatted(
                             document.name(),

@@ -1,4 +1,4 @@
-package org.peerlog.cli.bills;
+package org.peerlog.supply.sbom;
 
 import java.util.HashMap;
 import java.util.HashSet;
@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.cli.output.Failure;
 import org.peerlog.supply.bills.Line;
 import org.peerlog.supply.bills.PartKey;
 
@@ -67,8 +66,8 @@ final class Descriptions {
         });
   }
 
-  private static Failure clash(String problem, Mention first, Mention second) {
-    return Failure.badInput(
+  private static BadDocumentException clash(String problem, Mention first, Mention second) {
+    return new BadDocumentException(
         "%s: %s '%s', and a peer keeps one bill for each number. The two are %s%s and %s. %s"
             .formatted(
                 second.file,

@@ -1,12 +1,11 @@
-package org.peerlog.cli.bills;
+package org.peerlog.supply.sbom;
 
 import java.math.BigDecimal;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import org.peerlog.cli.bills.Document.Component;
-import org.peerlog.cli.output.Failure;
 import org.peerlog.datalog.value.Names;
+import org.peerlog.supply.sbom.Document.Component;
 
 /**
  * Turns a document's names into a peer's part numbers and suppliers.
@@ -14,7 +13,7 @@ import org.peerlog.datalog.value.Names;
  * @param knowsNonMembers false under rules that have no way to speak of a non-member, where every
  *     supplier is taken for a peer
  */
-record Naming(
+public record Naming(
     String owner,
     Set<String> members,
     boolean knowsNonMembers,
@@ -40,14 +39,14 @@ record Naming(
               ? ""
               : ". If that is your company, give --supplier '%s=%s'"
                   .formatted(product.company(), owner);
-      throw Failure.badInput(
+      throw new BadDocumentException(
           "%s describes a product of %s, not of %s%s"
               .formatted(document.name(), maker, owner, advice));
     }
     if (product.company() == null
         && !document.publishers().isEmpty()
         && document.publishers().stream().map(this::nameFor).noneMatch(owner::equals)) {
-      throw Failure.badInput(
+      throw new BadDocumentException(
           ("%1$s does not say who makes its product, which may be %2$s. Name its manufacturer, or"
                   + " if that is your company, give --supplier '%2$s=%3$s'")
               .formatted(document.name(), document.publishers().getFirst(), owner));
@@ -68,11 +67,11 @@ record Naming(
 
   private Item itemOf(Component component, String maker) {
     if (component.name().isEmpty()) {
-      throw Failure.badInput("a component has no name; give it one");
+      throw new BadDocumentException("a component has no name; give it one");
     }
     String quantity = component.quantity() == null ? "1" : component.quantity();
     if (!quantity.matches("\\d{1,18}(\\.\\d{1,18})?")) {
-      throw Failure.badInput(
+      throw new BadDocumentException(
           "the quantity of '%s' is not a number: '%s'".formatted(component.name(), quantity));
     }
     return new Item(number(component), maker, new BigDecimal(quantity), component);
@@ -85,7 +84,7 @@ record Naming(
   private String peerFor(String company) {
     String peer = nameFor(company);
     if (!Names.isValid(peer) && isPeer(peer)) {
-      throw Failure.badInput(
+      throw new BadDocumentException(
           "no peer's name can be made from the supplier '%s'; give one with --supplier '%s=PEER'"
               .formatted(company, company));
     }
@@ -94,7 +93,7 @@ record Naming(
     }
     // Listing a member's name in `outside` would change every product that has its parts.
     if (isPeer(company)) {
-      throw Failure.badInput(
+      throw new BadDocumentException(
           "--supplier takes the member %s for %s, which is not a member".formatted(company, peer));
     }
     return company;

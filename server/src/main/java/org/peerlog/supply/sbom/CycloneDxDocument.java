@@ -1,8 +1,8 @@
-package org.peerlog.cli.bills;
+package org.peerlog.supply.sbom;
 
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
-import static org.peerlog.cli.bills.Document.tidy;
+import static org.peerlog.supply.sbom.Document.tidy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
@@ -16,11 +16,10 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.cli.bills.Document.Completeness;
-import org.peerlog.cli.bills.Document.Component;
-import org.peerlog.cli.bills.Document.Dependency;
-import org.peerlog.cli.output.Failure;
 import org.peerlog.supply.feed.UnitNames;
+import org.peerlog.supply.sbom.Document.Completeness;
+import org.peerlog.supply.sbom.Document.Component;
+import org.peerlog.supply.sbom.Document.Dependency;
 
 /**
  * Reads a CycloneDX document.
@@ -116,7 +115,7 @@ final class CycloneDxDocument {
   private Component product() {
     JsonNode metadata = bom.path("metadata");
     if (!metadata.hasNonNull("component")) {
-      throw Failure.badInput(
+      throw new BadDocumentException(
           name + " does not say which product it describes; add metadata.component");
     }
     checkFields(metadata, "the metadata", METADATA_FIELDS);
@@ -140,7 +139,7 @@ final class CycloneDxDocument {
     String inside = company(bom.at("/metadata/component"), "manufacturer");
     String beside = company(bom.path("metadata"), "manufacture");
     if (inside != null && beside != null && !inside.equals(beside)) {
-      throw Failure.badInput(
+      throw new BadDocumentException(
           "%s gives its product two manufacturers, '%s' and '%s'".formatted(name, inside, beside));
     }
     return inside != null ? inside : beside;
@@ -152,7 +151,7 @@ final class CycloneDxDocument {
       String from = user.reference();
       String to = used.reference();
       if (!nonParts.contains(from) && onlyInsideExcluded.contains(to)) {
-        throw Failure.badInput(
+        throw new BadDocumentException(
             "%s: '%s' depends on '%s', which is listed inside an excluded component; list it outside"
                 .formatted(name, from, to));
       }
@@ -237,7 +236,7 @@ final class CycloneDxDocument {
     checkFields(node, "a component", COMPONENT_FIELDS);
     String reference = text(node, "bom-ref");
     if (nonParts.contains(reference)) {
-      throw Failure.badInput(
+      throw new BadDocumentException(
           "%s: two components have the bom-ref '%s'; give each its own".formatted(name, reference));
     }
     String company = manufacturer != null ? manufacturer : company(node, "supplier");
@@ -279,7 +278,7 @@ final class CycloneDxDocument {
             .filter(unit -> !unit.isEmpty())
             .toList();
     if (units.stream().map(UnitNames::canonical).distinct().count() > 1) {
-      throw Failure.badInput(
+      throw new BadDocumentException(
           "%s: the properties of '%s' give the units %s; leave only that of its quantity"
               .formatted(name, tidy(text(component, "name")), String.join(" and ", units)));
     }
@@ -316,7 +315,7 @@ final class CycloneDxDocument {
     }
     // To name no company means "we make it", but this one is somebody.
     if (company.propertyStream().anyMatch(field -> !field.getKey().equals("name"))) {
-      throw Failure.badInput("%s: a %s has no name; give it one".formatted(name, role));
+      throw new BadDocumentException("%s: a %s has no name; give it one".formatted(name, role));
     }
     return null;
   }
@@ -391,7 +390,7 @@ final class CycloneDxDocument {
   }
 
   private static RuntimeException malformed(String name, String problem) {
-    return Failure.badInput(name + " is not CycloneDX: " + problem);
+    return new BadDocumentException(name + " is not CycloneDX: " + problem);
   }
 
   private static Set<String> words(String text) {

@@ -1,4 +1,4 @@
-package org.peerlog.cli.bills;
+package org.peerlog.supply.sbom;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,7 +9,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.peerlog.cli.output.Failure;
 
 /** A document becomes exactly the bills that it states, or it is refused. */
 class AmbiguousBillTest {
@@ -33,7 +32,7 @@ class AmbiguousBillTest {
       })
   void differentComponentsAreNeverMerged(String components) {
     assertThatThrownBy(() -> read("components: [" + components + "]"))
-        .isInstanceOf(Failure.class)
+        .isInstanceOf(BadDocumentException.class)
         .hasMessageContaining("'X'");
   }
 

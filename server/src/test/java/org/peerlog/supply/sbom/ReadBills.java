@@ -1,4 +1,4 @@
-package org.peerlog.cli.bills;
+package org.peerlog.supply.sbom;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -8,24 +8,23 @@ import java.util.stream.Stream;
 import org.peerlog.supply.bills.Import.Part;
 
 /** Documents as acme reads them, with no peer. */
-final class ReadBills {
+public final class ReadBills {
   private final BillOfMaterials bill;
 
-  ReadBills(Naming naming) {
-    bill = new BillOfMaterials(naming, Set.of());
+  public ReadBills(Naming naming) {
+    bill = new BillOfMaterials(naming, new QuantityProperties(List.of(), List.of()), Set.of());
   }
 
-  void read(String name, String text) {
-    bill.add(
-        Documents.read(name, text.getBytes(UTF_8), new QuantityProperties(List.of(), List.of())));
+  public void read(String name, String text) {
+    bill.add(name, text.getBytes(UTF_8));
   }
 
-  void finish() {
+  public void finish() {
     bill.finish();
   }
 
   /** As {@code (assembly, part, supplier, quantity)}. */
-  List<List<String>> rows() {
+  public List<List<String>> rows() {
     return all()
         .flatMap(part -> Stream.ofNullable(part.bill()).flatMap(List::stream))
         .map(l -> List.of(l.assembly(), l.part(), l.supplier(), l.quantity().toPlainString()))
@@ -33,7 +32,7 @@ final class ReadBills {
         .toList();
   }
 
-  List<String> lines() {
+  public List<String> lines() {
     return rows().stream().map(row -> String.join(" ", row)).toList();
   }
 
