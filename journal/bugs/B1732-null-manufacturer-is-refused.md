@@ -17,4 +17,5 @@ The mend of B1528 takes every null for a blank name, though many programs write 
 
 ## Why it is open
 
-A bought sub-assembly whose maker is an empty field of a database is written in just the same way. To take the null for "ours" would let it pass on the member's site certificate, as in B1528. No mend was tried.
+A bought sub-assembly whose maker is an empty field of a database is written in just the same way. To take the null for "ours" would let it pass on the member's site certificate, as in B1528.
+To take a null for "ours" where the document's own product has one too was considered. But the tool of B1528 writes its product in that way as well. The two documents have the same bytes, so only the user can tell them apart.

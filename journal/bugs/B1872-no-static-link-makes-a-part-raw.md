@@ -16,3 +16,4 @@ A link of any kind to `NONE` was read as "contains nothing".
 
 Only `CONTAINS NONE` and `DEPENDS_ON NONE` say so, and any other link to `NONE` says nothing.
 `DEPENDS_ON NONE` was suspected too, but stays. Dependencies are a bill's lines, the manual of 0.2.0 promises it, and it is what an empty entry says in CycloneDX. A package that also contains something, or `NOASSERTION`, is not raw.
+[B2202](B2202-no-dependencies-makes-an-assembly-raw.md) has since reversed that.

@@ -17,8 +17,8 @@ def case(w: Week, trigger: bool) -> bool:
     """DOOR does not pass."""
     w.sync("acme", site_certificate=[site("acme")])
     w.run("acme", "import", w.file("door.json", document("DOOR", {"supplier": {"name": ""}})), must=True)
-    empty = [{"ref": "pin", "dependsOn": []}] if trigger else []
-    wing = w.file("wing.json", document("WING", {}, dependencies=empty))
+    empty = [{"aggregate": "complete", "assemblies": ["pin"]}] if trigger else []
+    wing = w.file("wing.json", document("WING", {}, compositions=empty))
     w.run("acme", "import", "--force", wing)
     return w.audit("DOOR") == 6
 

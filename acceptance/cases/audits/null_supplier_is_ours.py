@@ -13,7 +13,7 @@ def case(w: Week, trigger: bool) -> bool:
         "specVersion": "1.6",
         "metadata": {"component": {"name": "DOOR"}},
         "components": [{"name": "PIN", "bom-ref": "pin", "supplier": None if trigger else {"name": ""}}],
-        "dependencies": [{"ref": "pin", "dependsOn": []}],
+        "compositions": [{"aggregate": "complete", "assemblies": ["pin"]}],
     }
     w.run("acme", "import", w.file("door.json", json.dumps(document)))
     return w.audit("DOOR") == 6

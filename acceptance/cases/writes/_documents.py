@@ -19,7 +19,7 @@ def product(name: str, *parts: Json, empty: str | None = None) -> Json:
         "specVersion": "1.6",
         "metadata": {"component": part(name, None)},
         "components": list(parts),
-        "dependencies": [{"ref": empty, "dependsOn": []}] if empty else [],
+        "compositions": [{"aggregate": "complete", "assemblies": [empty]}] if empty else [],
     }
 
 

@@ -95,8 +95,8 @@ class LoadAndImportIT {
         """
         "components": [{"name": "ingot", "bom-ref": "i"}, {"name": "sand", "bom-ref": "s"},
                        {"name": "gearbox", "bom-ref": "g"}, {"name": "motor", "bom-ref": "m"}],
-        "dependencies": [{"ref": "i", "dependsOn": [%s]}, {"ref": "m"}],
-        "compositions": [{"aggregate": "complete", "assemblies": ["s"]},
+        "dependencies": [{"ref": "i", "dependsOn": [%s]}, {"ref": "g"}],
+        "compositions": [{"aggregate": "complete", "assemblies": ["i", "s", "m"]},
                          {"aggregate": "unknown", "assemblies": ["m"]}]
         """;
     assertThat(importProduct("press", press.formatted("")).err())

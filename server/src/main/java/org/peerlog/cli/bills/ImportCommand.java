@@ -22,6 +22,7 @@ import org.peerlog.cli.output.Table;
 import org.peerlog.client.Check;
 import org.peerlog.client.PeerClient;
 import org.peerlog.datalog.value.Value;
+import org.peerlog.supply.bills.Edition;
 import org.peerlog.supply.bills.Import.Part;
 import org.peerlog.supply.bills.Import.Product;
 import org.peerlog.supply.bills.Line;
@@ -118,8 +119,16 @@ public final class ImportCommand implements Callable<Integer> {
   @Option(
       names = "--force",
       order = 6,
-      description = "Save a bill that overrules other sources or products.")
+      description = "Save an older bill, or one that overrules other sources or products.")
   boolean force;
+
+  // It saves a document that is much shorter than the last. It is off because a cut export looks
+  // the same. Use it when a product has really lost those parts. See journal/document-editions.md.
+  @Option(
+      names = "--allow-removals",
+      order = 6,
+      description = "Save a bill that is much shorter than the last.")
+  boolean allowsRemovals;
 
   @Option(
       names = "--skip-check",
@@ -189,29 +198,42 @@ public final class ImportCommand implements Callable<Integer> {
 
   private JsonNode send(PeerClient peer, List<Product> products, boolean onlyChecks)
       throws IOException {
-    Map<String, ?> request =
-        Map.of(
-            "products",
-            products.stream().map(ImportCommand::json).toList(),
-            "part_relation",
-            partRelation,
-            "link_relation",
-            linkRelation,
-            "force",
-            force,
-            "skip_check",
-            skipped.stream().map(Check::toString).toList(),
-            "dry_run",
-            onlyChecks);
+    var request =
+        new HashMap<String, Object>(
+            Map.of(
+                "products",
+                products.stream().map(ImportCommand::json).toList(),
+                "part_relation",
+                partRelation,
+                "link_relation",
+                linkRelation,
+                "force",
+                force,
+                "skip_check",
+                skipped.stream().map(Check::toString).toList(),
+                "dry_run",
+                onlyChecks));
+    if (allowsRemovals) {
+      request.put("allow_removals", true);
+    }
     return peer.importBills(request);
   }
 
   private static Map<String, ?> json(Product product) {
-    return Map.of(
-        "id", product.id(),
-        "name", product.name(),
-        "parts", product.parts().stream().map(ImportCommand::json).toList(),
-        "excluded", product.excluded());
+    var json =
+        new HashMap<String, Object>(
+            Map.of(
+                "id", product.id(),
+                "name", product.name(),
+                "parts", product.parts().stream().map(ImportCommand::json).toList(),
+                "excluded", product.excluded()));
+    if (product.edition().serial() instanceof Edition.Serial(String number, long version)) {
+      json.putAll(Map.of("serial_number", number, "version", version));
+    }
+    if (product.edition().created() != null) {
+      json.put("created", product.edition().created().toString());
+    }
+    return json;
   }
 
   private static Map<String, ?> json(Part part) {

@@ -10,7 +10,12 @@ import org.peerlog.datalog.memory.Fuel;
 
 /** What some documents say about a peer's products, whatever their format was. */
 public record Import(
-    List<Product> products, Tables tables, boolean force, Set<Check> skipped, boolean dryRun) {
+    List<Product> products,
+    Tables tables,
+    boolean force,
+    boolean allowsRemovals,
+    Set<Check> skipped,
+    boolean dryRun) {
   /** Those of all the documents, with any repeats. */
   Stream<Part> parts() {
     return products.stream().flatMap(product -> product.parts.stream()).peek(_ -> Fuel.spend(1, 0));
@@ -23,7 +28,8 @@ public record Import(
    * @param parts the product, and the peer's own and non-members' parts in it at any depth
    * @param excluded the numbers that the document says are not in the product
    */
-  public record Product(String id, String name, List<Part> parts, Set<String> excluded) {}
+  public record Product(
+      String id, String name, Edition edition, List<Part> parts, Set<String> excluded) {}
 
   /**
    * @param bill null if the document does not say what is in the part, and empty if nothing is

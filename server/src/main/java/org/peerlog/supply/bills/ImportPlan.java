@@ -103,6 +103,9 @@ public final class ImportPlan {
   }
 
   private void check() {
+    var setbacks = new Setbacks(request, lines, stored, provenance);
+    setbacks.checkEditions(remarks);
+    setbacks.checkLengths(remarks);
     if (isStandard) {
       new SharedNumbers(given, lines, stored, provenance, owner, remarks).check();
       new OtherProducts(given, lines, stored).check(raw, remarks);

@@ -1,5 +1,6 @@
 package org.peerlog.supply.bills;
 
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -10,7 +11,7 @@ import org.peerlog.datalog.value.Value;
 
 /**
  * The sources of a peer's rows: its files, or a product's document. The relation {@code imported}
- * records them, in five kinds of row, and no audit reads it.
+ * records them, in six kinds of row, and no audit reads it.
  *
  * <ul>
  *   <li>A line of {@code bom} and a source that gave it. A line with no such row is the files'.
@@ -20,6 +21,8 @@ import org.peerlog.datalog.value.Value;
  *   <li>{@code (number, "", statement, 0, product)}: what a document says that no line shows.
  *   <li>{@code (number, "", "was bought from S", 0, "")}: whose bill it is, after an import has
  *       dropped the line that said so.
+ *   <li>{@code (product, "", "has version V of N", 0, "")} and {@code "was written at T"}: the
+ *       {@link Edition} of its last document.
  *   <li>{@code (number, "", mark, 0, "")}: {@link #HAS_STATEMENTS}, {@link #RAW_IN_DOUBT} or {@link
  *       #RAW_BY_FILES}.
  * </ul>
@@ -77,6 +80,8 @@ public final class Provenance {
   private static final List<String> COLUMNS =
       List.of("assembly", "part", "supplier", "quantity", "product");
   private static final String BOUGHT_FROM = "was bought from ";
+  private static final String HAS_VERSION = "has version ";
+  private static final String WRITTEN_AT = "was written at ";
   private static final int SOURCE = 4;
   private static final Value NO_PART = Value.of("");
 
@@ -147,10 +152,42 @@ public final class Provenance {
 
   /** The non-members from which a number was bought, in lines that imports have dropped since. */
   Stream<String> formerSuppliers(String number) {
+    return statementsAfter(BOUGHT_FROM, number);
+  }
+
+  private Stream<String> statementsAfter(String start, String number) {
     return entries(Value.of(number), NO_PART)
         .map(entry -> entry.line.supplier())
-        .filter(statement -> statement.startsWith(BOUGHT_FROM))
-        .map(statement -> statement.substring(BOUGHT_FROM.length()));
+        .filter(statement -> statement.startsWith(start))
+        .map(statement -> statement.substring(start.length()));
+  }
+
+  Edition editionOf(String product) {
+    return new Edition(
+        statementsAfter(HAS_VERSION, product)
+            .map(text -> text.split(" of ", 2))
+            .map(words -> new Edition.Serial(words[1], Long.parseLong(words[0])))
+            .findAny()
+            .orElse(null),
+        statementsAfter(WRITTEN_AT, product).map(Instant::parse).findAny().orElse(null));
+  }
+
+  void setEdition(String product, Edition edition) {
+    for (String start : List.of(HAS_VERSION, WRITTEN_AT)) {
+      statementsAfter(start, product).forEach(rest -> set(product, start + rest, FILES, false));
+    }
+    if (edition.serial() instanceof Edition.Serial(String number, long version)) {
+      set(product, HAS_VERSION + version + " of " + number, FILES, true);
+    }
+    if (edition.created() != null) {
+      set(product, WRITTEN_AT + edition.created(), FILES, true);
+    }
+  }
+
+  /** Of a product that is retired. */
+  public void forgetDocument(String product) {
+    retract(product, HAS_STATEMENTS);
+    setEdition(product, Edition.UNKNOWN);
   }
 
   void setFormerSupplier(String number, String supplier, boolean isOne) {

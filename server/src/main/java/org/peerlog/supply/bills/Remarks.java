@@ -28,6 +28,7 @@ public final class Remarks {
   private final Set<Check> skipped;
   private final boolean maySeeStoredValues;
   private boolean needsForce;
+  private boolean needsRemovals;
 
   /**
    * @param maySeeStoredValues false for a loader's token, which may write but not read
@@ -67,6 +68,10 @@ public final class Remarks {
     needsForce |= add(objections, template, names) && !isForced;
   }
 
+  void objectToRemovals(boolean areAllowed, String template, Stream<?> names) {
+    needsRemovals |= add(objections, template, names) && !areAllowed;
+  }
+
   /** As {@link #note}, for what refuses the import unless that check is skipped. */
   public void object(Check check, String template, Collection<?> names) {
     object(check, template, names.stream());
@@ -92,6 +97,7 @@ public final class Remarks {
   /** The options without which the objections refuse the import. Empty if they do not. */
   public String missingOptions() {
     return ((needsForce ? "--force " : "")
+            + (needsRemovals ? "--allow-removals " : "")
             + (failed.isEmpty() ? "" : "--skip-check " + Check.join(failed)))
         .strip();
   }

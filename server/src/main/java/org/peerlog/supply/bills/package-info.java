@@ -20,6 +20,8 @@
  *       it gets another bill, is first listed, enters or leaves {@code raw}, or is one of your
  *       numbers that is now also bought from a non-member.
  *   <li>{@code --force}: The document says that its product is empty, and the product has a bill.
+ *   <li>{@code --force}: The document is older than its product's last.
+ *   <li>{@code --allow-removals}: A product would be left with far fewer lines.
  *   <li>{@code --skip-check assemblies}: The product is new, and looks like one that has a bill:
  *       {@code Door}, {@code DOOR rev B}, {@code DOOR@B} or {@code doors/DOOR} beside {@code DOOR}.
  *       An audit of {@code DOOR} would still be of the old bill. So it is with a new component that
@@ -39,8 +41,8 @@
  * <p>These are ambiguous, and are always refused, here or by the command:
  *
  * <ul>
- *   <li>The product's maker is not you. Or it names none, and {@code metadata.supplier}, {@code
- *       metadata.manufacturer} or its {@code publisher} name only others.
+ *   <li>The product's maker is not you. Or it names none, and {@code metadata.supplier} or its
+ *       {@code publisher} is another company, or another member wrote the document.
  *   <li>Two components get one number, in one file or in two, and they have different bills or
  *       groups, or one is inside the other. The message names both.
  *   <li>A part would get, or change, the bill of another maker's or version's part with that

@@ -167,7 +167,7 @@ final class ImportedListings {
   private void forget(String list, String number) {
     forgetSource(list, number);
     if (list.equals(PART)) {
-      provenance.retract(number, Provenance.HAS_STATEMENTS);
+      provenance.forgetDocument(number);
     }
     if (list.equals(RAW) || list.equals(PART)) {
       provenance.retract(number, EMPTY);

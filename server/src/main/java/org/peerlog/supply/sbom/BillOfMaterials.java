@@ -69,14 +69,12 @@ public final class BillOfMaterials {
     Set<PartKey> doubtedParts = doubted.stream().map(Item::key).collect(toSet());
     Set<PartKey> doubtedByName =
         graph.items(completeness.doubted()).stream().map(Item::key).collect(toSet());
-    Set<Item> statedEmpty = graph.items(document.statedEmpty());
+    Set<Item> listedWhole = graph.items(document.listedWhole());
     Set<PartKey> describedElsewhere =
         Stream.concat(graph.kept().stream(), graph.leftOut().stream())
             .filter(Item::hasItsOwnDocument)
             .map(Item::key)
             .collect(toSet());
-    statedEmpty.removeIf(
-        item -> doubtedParts.contains(item.key()) || describedElsewhere.contains(item.key()));
     Set<Item> complete = graph.items(completeness.complete());
     boolean mayBeAnExcerpt = completeness.mayBeAnExcerpt() && !complete.contains(root);
     List<Part> parts = new ArrayList<>();
@@ -89,7 +87,11 @@ public final class BillOfMaterials {
         ofMembers.add(document.name(), item, null);
         continue;
       }
-      List<Line> bill = billOf(document, graph, item, statedEmpty.contains(item));
+      boolean mayBeEmpty =
+          listedWhole.contains(item)
+              && !doubtedParts.contains(item.key())
+              && !describedElsewhere.contains(item.key());
+      List<Line> bill = billOf(document, graph, item, mayBeEmpty);
       boolean isOwn = item.maker().equals(naming.owner());
       (isOwn ? own : ofNonMembers).add(document.name(), item, bill);
       boolean isComponent = !item.hasNumberAndMakerOf(root);
@@ -97,7 +99,9 @@ public final class BillOfMaterials {
       boolean isIncomplete =
           bill == null
               ? doubtedByName.contains(item.key())
-              : isComponent && describedElsewhere.contains(item.key()) && !complete.contains(item);
+              : isComponent
+                  && describedElsewhere.contains(item.key())
+                  && !listedWhole.contains(item);
       parts.add(
           new Part(
               item.id(),
@@ -121,6 +125,7 @@ public final class BillOfMaterials {
         new Product(
             root.id(),
             document.product().name(),
+            document.edition(),
             List.copyOf(parts),
             document.excluded().stream()
                 .filter(each -> !each.name().isEmpty())

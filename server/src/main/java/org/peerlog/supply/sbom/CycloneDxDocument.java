@@ -10,12 +10,14 @@ import java.net.URISyntaxException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.supply.bills.Edition;
 import org.peerlog.supply.feed.UnitNames;
 import org.peerlog.supply.sbom.Document.Completeness;
 import org.peerlog.supply.sbom.Document.Component;
@@ -24,15 +26,24 @@ import org.peerlog.supply.sbom.Document.Dependency;
 /**
  * Reads a CycloneDX document.
  *
- * <p>A missing field has a meaning, such as "contains nothing" or "is our own". So a field that
+ * <p>A missing field has a meaning, such as "is in the product" or "is our own". So a field that
  * CycloneDX does not define is refused wherever it could be a misspelling of one that is read.
  */
 final class CycloneDxDocument {
   private record Entry(String reference, List<Entry> dependsOn) {}
 
-  private record Composition(String aggregate, List<String> subjects, boolean hasVulnerabilities) {
+  private record Composition(
+      String aggregate, List<String> assemblies, List<String> users, boolean hasVulnerabilities) {
+    List<String> subjects() {
+      return Stream.concat(assemblies.stream(), users.stream()).toList();
+    }
+
+    boolean isComplete() {
+      return aggregate.equals("complete");
+    }
+
     boolean isDoubt() {
-      return !aggregate.equals("complete") && !aggregate.equals("not_specified");
+      return !isComplete() && !aggregate.equals("not_specified");
     }
   }
 
@@ -77,6 +88,11 @@ final class CycloneDxDocument {
     this.name = name;
     this.bom = bom;
     this.quantities = quantities;
+    if (text(bom, "specVersion") instanceof String version && version.matches("[2-9]\\..*")) {
+      throw new BadDocumentException(
+          "%s is CycloneDX %s, and versions up to 1.7 are read; export it as 1.7"
+              .formatted(name, version));
+    }
     checkFields(bom, "the document", DOCUMENT_FIELDS);
     linkToSelf =
         "urn:cdx:%s/%s#"
@@ -102,14 +118,32 @@ final class CycloneDxDocument {
     List<Component> components = partsIn(bom);
     List<Dependency> dependencies = new ArrayList<>();
     entries.forEach(entry -> addDependencies(entry, dependencies));
-    Completeness completeness = completeness();
-    // In CycloneDX silence means "unknown". "None" takes an empty entry or a complete composition.
-    Set<String> statedEmpty = new HashSet<>(completeness.complete());
-    entries.stream()
-        .filter(entry -> entry.dependsOn().isEmpty())
-        .forEach(entry -> statedEmpty.add(entry.reference()));
+    // What a part depends on is not what it is made of, so an empty entry says nothing of that.
+    Set<String> listedWhole =
+        compositions.stream()
+            .filter(Composition::isComplete)
+            .flatMap(composition -> composition.assemblies().stream())
+            .collect(toSet());
     return new Document(
-        name, product, publishers(), components, dependencies, excluded, statedEmpty, completeness);
+        name,
+        edition(),
+        product,
+        company(bom.path("metadata"), "manufacturer"),
+        seller(),
+        components,
+        dependencies,
+        excluded,
+        listedWhole,
+        completeness());
+  }
+
+  private Edition edition() {
+    String serial = tidy(text(bom, "serialNumber")).toLowerCase(Locale.ROOT);
+    String version = Objects.toString(text(bom, "version"), "1").strip();
+    boolean isNumbered = !serial.isEmpty() && version.matches("\\d{1,18}");
+    return new Edition(
+        isNumbered ? new Edition.Serial(serial, Long.parseLong(version)) : null,
+        Document.time(text(bom.path("metadata"), "timestamp")));
   }
 
   private Component product() {
@@ -122,16 +156,10 @@ final class CycloneDxDocument {
     return component(metadata.path("component"), manufacturer());
   }
 
-  private List<String> publishers() {
-    List<String> companies =
-        Stream.of("manufacturer", "supplier")
-            .flatMap(role -> Stream.ofNullable(company(bom.path("metadata"), role)))
-            .toList();
-    return companies.isEmpty()
-            && text(bom.at("/metadata/component"), "publisher") instanceof String publisher
-            && !publisher.isBlank()
-        ? List.of(tidy(publisher))
-        : companies;
+  private @Nullable String seller() {
+    String supplier = company(bom.path("metadata"), "supplier");
+    String publisher = tidy(text(bom.at("/metadata/component"), "publisher"));
+    return supplier != null || publisher.isEmpty() ? supplier : publisher;
   }
 
   /** The product's. Before 1.6, it stood beside the product and not in it. */
@@ -165,7 +193,7 @@ final class CycloneDxDocument {
   private Completeness completeness() {
     return new Completeness(
         compositions.stream()
-            .filter(composition -> composition.aggregate().equals("complete"))
+            .filter(Composition::isComplete)
             .flatMap(composition -> composition.subjects().stream())
             .collect(toSet()),
         compositions.stream()
@@ -333,9 +361,8 @@ final class CycloneDxDocument {
     checkFields(node, "a composition", COMPOSITION_FIELDS);
     return new Composition(
         Objects.toString(text(node, "aggregate"), "not_specified").strip(),
-        Stream.concat(list(node, "assemblies"), list(node, "dependencies"))
-            .map(this::reference)
-            .toList(),
+        list(node, "assemblies").map(this::reference).toList(),
+        list(node, "dependencies").map(this::reference).toList(),
         list(node, "vulnerabilities").findAny().isPresent());
   }
 

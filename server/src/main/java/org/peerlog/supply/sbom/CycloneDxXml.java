@@ -34,6 +34,7 @@ final class CycloneDxXml {
           "name",
           "group",
           "version",
+          "timestamp",
           "aggregate",
           "scope",
           "isExternal",
@@ -63,10 +64,11 @@ final class CycloneDxXml {
     Element root = parser().parse(xml).getDocumentElement();
     if (!root.getLocalName().equals("bom")) {
       throw new SAXException(
-          "it begins with <%s>, not with <bom>; SPDX is read only as JSON"
+          "it begins with <%s>, not with <bom>; only CycloneDX, and SPDX as JSON, are read"
               .formatted(root.getTagName()));
     }
-    return object(root);
+    String namespace = Objects.toString(root.getNamespaceURI(), "");
+    return object(root).put("specVersion", namespace.substring(namespace.lastIndexOf('/') + 1));
   }
 
   private static DocumentBuilder parser() {

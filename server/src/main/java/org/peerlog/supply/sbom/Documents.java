@@ -44,9 +44,13 @@ final class Documents {
               + " (JSON). Export it in one of those forms, or use `peerlog load` for CSV");
     }
     JsonNode json = json(name, bytes);
+    if (json.path("@context").toString().contains("spdx.org")) {
+      throw new BadDocumentException(name + " is SPDX 3; export it as SPDX 2.3 JSON");
+    }
     if (json.has("@context")) {
       throw new BadDocumentException(
-          name + " is JSON-LD, as SPDX 3 is; export it as SPDX 2.3 JSON");
+          "%s is %s, and not a bill in CycloneDX or SPDX 2; use `peerlog load` for CSV"
+              .formatted(name, json.path("type").asText("JSON-LD")));
     }
     return json.has("spdxVersion") || json.has("SPDXID")
         ? SpdxBill.read(name, (ObjectNode) json)

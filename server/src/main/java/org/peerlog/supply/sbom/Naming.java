@@ -1,9 +1,11 @@
 package org.peerlog.supply.sbom;
 
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.peerlog.datalog.value.Names;
 import org.peerlog.supply.sbom.Document.Component;
 
@@ -43,13 +45,20 @@ public record Naming(
           "%s describes a product of %s, not of %s%s"
               .formatted(document.name(), maker, owner, advice));
     }
+    // A contractor may write a document. A member that does most likely describes its own product.
+    List<String> likelyMakers =
+        Stream.concat(
+                Stream.ofNullable(document.author())
+                    .filter(author -> members.contains(nameFor(author))),
+                Stream.ofNullable(document.seller()))
+            .toList();
     if (product.company() == null
-        && !document.publishers().isEmpty()
-        && document.publishers().stream().map(this::nameFor).noneMatch(owner::equals)) {
+        && !likelyMakers.isEmpty()
+        && likelyMakers.stream().map(this::nameFor).noneMatch(owner::equals)) {
       throw new BadDocumentException(
           ("%1$s does not say who makes its product, which may be %2$s. Name its manufacturer, or"
                   + " if that is your company, give --supplier '%2$s=%3$s'")
-              .formatted(document.name(), document.publishers().getFirst(), owner));
+              .formatted(document.name(), likelyMakers.getFirst(), owner));
     }
     return itemOf(product, owner);
   }

@@ -90,7 +90,8 @@ final class PartGraph {
 
   /**
    * Tools list a module's main package inside it, under the same name and version. The two are one
-   * part, which holds all that either does.
+   * part, which holds all that either does. With no version, one that is nested or counted may be a
+   * piece of the other, so only a bare link joins them.
    */
   private void mergeRepeatsInsideThemselves() {
     Map<Item, List<Item>> twins = new LinkedHashMap<>();
@@ -99,7 +100,9 @@ final class PartGraph {
           for (Item part : parts.keySet()) {
             if (!part.equals(assembly)
                 && part.isSamePart(assembly)
-                && (assembly.equals(root) || !(assembly.version() + part.version()).isEmpty())) {
+                && (assembly.equals(root)
+                    || !(assembly.version() + part.version()).isEmpty()
+                    || !(nestedIn.containsKey(part) || part.hasQuantity()))) {
               twins.computeIfAbsent(assembly, _ -> new ArrayList<>()).add(part);
               twins.computeIfAbsent(part, _ -> new ArrayList<>()).add(assembly);
             }

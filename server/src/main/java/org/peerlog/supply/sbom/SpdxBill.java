@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.supply.bills.Edition;
 import org.peerlog.supply.sbom.Document.Completeness;
 import org.peerlog.supply.sbom.Document.Component;
 import org.peerlog.supply.sbom.Document.Dependency;
@@ -83,6 +84,8 @@ final class SpdxBill {
   }
 
   private Document read(ObjectNode json) throws InvalidSPDXAnalysisException {
+    // Each version of an SPDX document has another namespace, so only their times give an order.
+    var edition = new Edition(null, Document.time(json.at("/creationInfo/created").asText()));
     List<Link> setAside = takeLinksFromOtherDocuments(json);
     for (JsonNode each : json.path("packages")) {
       each.path("hasFiles")
@@ -140,8 +143,10 @@ final class SpdxBill {
     }
     return new Document(
         name,
+        edition,
         requireNonNull(packages.remove(product)),
-        List.of(),
+        null,
+        null,
         packages.values().stream().filter(each -> !notShipped.contains(each.reference())).toList(),
         dependencies,
         packages.values().stream().filter(each -> notShipped.contains(each.reference())).toList(),
@@ -231,8 +236,8 @@ final class SpdxBill {
 
   private void add(Link link) {
     if (link.to.equals(NONE)) {
-      // To have no static link, say, is not to be empty.
-      if (link.kind == RelationshipType.CONTAINS || link.kind == RelationshipType.DEPENDS_ON) {
+      // To depend on nothing, say, is not to be empty.
+      if (link.kind == RelationshipType.CONTAINS) {
         statedEmpty.add(link.from);
       }
       return;

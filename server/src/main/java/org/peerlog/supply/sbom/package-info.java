@@ -15,9 +15,9 @@
  *       {@code isExternal}. SPDX: build, development, test and provided dependencies and tools, and
  *       all that goes into them, unless a link of the kinds above leads there from another package
  *       or file.
- *   <li>"contains nothing". CycloneDX: an empty entry in {@code dependencies}, or a {@code
- *       complete} composition, unless the component links to a {@code bom} of its own. SPDX: {@code
- *       CONTAINS} or {@code DEPENDS_ON} {@code NONE}.
+ *   <li>"contains nothing". CycloneDX: it is among the {@code assemblies} of a {@code complete}
+ *       composition, and links to no {@code bom} of its own. SPDX: {@code CONTAINS NONE}. In both,
+ *       to have no dependencies says nothing of a part's contents.
  *   <li>"incomplete". CycloneDX: a composition that is {@code incomplete} or {@code unknown}; or
  *       {@code vulnerabilities}, unless a composition calls the product {@code complete}. SPDX:
  *       such a link to {@code NOASSERTION}, or into another document.

@@ -260,7 +260,14 @@ abstract class ImportFixture {
       return with("scope", "excluded");
     }
 
-    /** An entry in the graph. With nothing used, it states that the component is empty. */
+    /** States that nothing is in the component but what the document lists. */
+    Json empty(String assembly) {
+      ObjectNode composition = node.withArrayProperty("compositions").addObject();
+      composition.put("aggregate", "complete").putArray("assemblies").add(assembly);
+      return this;
+    }
+
+    /** An entry in the graph. */
     @CanIgnoreReturnValue
     Json dependency(String user, String... used) {
       ArrayNode list =

@@ -69,14 +69,14 @@ class ImportedAuditTest extends ImportFixture {
 
   @ParameterizedTest
   @ValueSource(strings = {"a file", "its own document", "a deeper document of the door"})
-  void anEmptyEntryErasesNoBill(String source) throws IOException {
+  void aComponentThatIsCalledEmptyLosesNoBill(String source) throws IOException {
     Json[] contents = {part("00417").times(4), pin()};
     switch (source) {
       case "a file" -> add("bom HINGE PIN rivet-co 1");
       case "its own document" -> imports(product("HINGE", contents));
       default -> imports(product("DOOR", part("HINGE", contents)));
     }
-    Json shallow = door().dependency("DOOR", "HINGE", "LATCH").dependency("HINGE");
+    Json shallow = door().dependency("DOOR", "HINGE", "LATCH").empty("HINGE");
     assertThat(imports(shallow)).contains("keep their stored bills: HINGE.");
     imports(shallow, "--force");
     assertThat(audit("DOOR")).containsEntry("PIN", EXPIRED);
@@ -93,7 +93,7 @@ class ImportedAuditTest extends ImportFixture {
         .put("type", "bom")
         .put("url", "urn:cdx:1");
     certify("FRAME");
-    imports(door(frame).dependency("FRAME"));
+    imports(door(frame).empty("FRAME"));
     assertThat(audit("DOOR")).containsEntry("FRAME", NO_BILL);
   }
 
@@ -128,7 +128,7 @@ class ImportedAuditTest extends ImportFixture {
 
   @Test
   void anEmptyDocumentErasesItsProductsBillOnlyByForce() throws IOException {
-    Json empty = product("HINGE").dependency("HINGE");
+    Json empty = product("HINGE").empty("HINGE");
     assertThat(refuses(empty)).contains("which have bills: HINGE");
     imports(empty, "--force");
     assertThat(rows("raw")).containsOnly("00417", "HINGE");
@@ -197,8 +197,8 @@ class ImportedAuditTest extends ImportFixture {
   void aComponentThatNamesOnlyAPublisherOrAuthorIsThatCompanys(String role) throws IOException {
     imports(
         door(part("PIN").with(role, "Rivet Co"), part("tiny-crc").with(role, "Zenith"))
-            .dependency("PIN")
-            .dependency("tiny-crc"));
+            .empty("PIN")
+            .empty("tiny-crc"));
     assertThat(audit("DOOR"))
         .containsEntry("PIN", EXPIRED)
         .containsEntry("tiny-crc", "bought from non-member Zenith");

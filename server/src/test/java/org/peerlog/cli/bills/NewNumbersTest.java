@@ -64,21 +64,21 @@ class NewNumbersTest extends ImportFixture {
       })
   void aNameThatOnlyBeginsLikeAStoredOneIsAnotherPart(String name) throws IOException {
     expect(0, 0, product(name, latch()), "--dry-run");
-    imports(product("WING", part(name)).dependency(name));
+    imports(product("WING", part(name)).empty(name));
     assertThat(rows("raw")).containsOnly(name);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"Hinge", "HINGE@B", "HINGE_Rev_B", "doors/HINGE", "Gear-box"})
   void aRespeltComponentIsNoNewRawPart(String name) throws IOException {
-    assertThat(refuses(product("WING", part(name)).dependency(name)))
+    assertThat(refuses(product("WING", part(name)).empty(name)))
         .contains(name + " beside", "--skip-check assemblies");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"PIN", "Pin"})
   void aBoughtPartDoesNotBecomeOursForWantOfAMaker(String name) throws IOException {
-    assertThat(refuses(product("HINGE", part(name)).dependency(name)))
+    assertThat(refuses(product("HINGE", part(name)).empty(name)))
         .contains("name no maker", "--skip-check makers");
     imports(product("HINGE", part(name).from("acme")));
   }
@@ -93,8 +93,7 @@ class NewNumbersTest extends ImportFixture {
   @ValueSource(strings = {"Cam-Shaft", "CAMSHAFT rev B", "Latch"})
   void aLookAlikeInAnotherDocumentOfTheImportCountsToo(String name) throws IOException {
     Json flap = product("FLAP", part("CAMSHAFT", latch()));
-    assertThat(refuses(flap, product("WING", part(name)).dependency(name)))
-        .contains(name + " beside");
+    assertThat(refuses(flap, product("WING", part(name)).empty(name))).contains(name + " beside");
   }
 
   @Test
@@ -107,7 +106,7 @@ class NewNumbersTest extends ImportFixture {
   @Test
   void anAccentThatFollowsItsLetterNamesTheSamePart() throws IOException {
     add("part B\u00dcGEL", "bom B\u00dcGEL PIN rivet-co 1");
-    imports(product("WING", part("BU\u0308GEL")).dependency("BU\u0308GEL"));
+    imports(product("WING", part("BU\u0308GEL")).empty("BU\u0308GEL"));
     assertThat(audit("WING")).containsEntry("PIN", EXPIRED);
   }
 

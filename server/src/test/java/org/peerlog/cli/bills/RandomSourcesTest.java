@@ -243,6 +243,12 @@ class RandomSourcesTest extends ImportFixture {
     }
     var _ =
         acme.importBills(
-            Map.of("products", List.of(Map.of("id", product, "parts", parts)), "force", force));
+            Map.of(
+                "products",
+                List.of(Map.of("id", product, "parts", parts)),
+                "force",
+                force,
+                "allow_removals",
+                true));
   }
 }

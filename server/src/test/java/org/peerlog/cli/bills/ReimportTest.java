@@ -170,7 +170,7 @@ class ReimportTest extends ImportFixture {
   @Test
   void anEmptyEntryDoesNotMakeAListedPartRaw() throws IOException {
     add("part HINGE");
-    imports(product("A", part("HINGE"), part("SHIM")).dependency("HINGE").dependency("SHIM"));
+    imports(product("A", part("HINGE"), part("SHIM")).empty("HINGE").empty("SHIM"));
     assertThat(rows("raw")).containsOnly("SHIM");
   }
 
@@ -243,8 +243,8 @@ class ReimportTest extends ImportFixture {
 
   @Test
   void anImportDoesNotChangeAProductThatItDrops() throws IOException {
-    imports(product("PUMP", part("KIT", part("OLD-SEAL"))).dependency("OLD-SEAL"));
-    Json withoutPump = product("RIG", part("KIT", part("NEW-SEAL"))).dependency("NEW-SEAL");
+    imports(product("PUMP", part("KIT", part("OLD-SEAL"))).empty("OLD-SEAL"));
+    Json withoutPump = product("RIG", part("KIT", part("NEW-SEAL"))).empty("NEW-SEAL");
     refuses(withoutPump);
     imports(product("RIG", part("PUMP")));
     refuses(withoutPump);
@@ -262,7 +262,7 @@ class ReimportTest extends ImportFixture {
   void anImportIntoOtherLinksMakesNoPartRaw() throws IOException {
     certify("OLD", "GEAR");
     add("part OLD", "bom OLD GEAR acme 1");
-    Json document = product("NEW", part("GEAR")).dependency("GEAR");
+    Json document = product("NEW", part("GEAR")).empty("GEAR");
     refuses(document);
     imports(document, "--links", "draft_bom", "--parts", "draft");
     imports(document, "--links", "draft_bom");
@@ -275,7 +275,7 @@ class ReimportTest extends ImportFixture {
     imports(product("PUMP", part("SEAL")));
     refuses(vex(product("PUMP", part("CHIP"))));
     imports(vex(product("PUMP")));
-    refuses(vex(product("PUMP").dependency("PUMP")));
+    refuses(vex(product("PUMP").empty("PUMP")));
     assertThat(rows("bom")).containsOnly("PUMP SEAL acme 1");
     assertThat(rows("raw")).isEmpty();
   }
@@ -404,7 +404,7 @@ class ReimportTest extends ImportFixture {
     imports(product("D", part("GEAR", part("JIG"))));
     Json corrected = product("D", part("GEAR", part("JIG").excluded()));
     assertThat(refuses(AS_OWNER, corrected)).contains("JIG in GEAR");
-    imports(corrected.dependency("GEAR"));
+    imports(corrected.empty("GEAR"));
     assertThat(rows("bom")).containsOnly("D GEAR acme 1");
   }
 

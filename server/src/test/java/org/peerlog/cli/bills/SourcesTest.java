@@ -117,7 +117,7 @@ class SourcesTest extends ImportFixture {
   @Test
   void aBlankSupplierBorrowsNothingFromALaterDocument() throws IOException {
     Json door = product("DOOR", part("SHIM").from(""));
-    Json wing = product("WING", part("SHIM")).dependency("SHIM");
+    Json wing = product("WING", part("SHIM")).empty("SHIM");
     imports(door);
     imports(door);
     assertThat(refuses(wing, "--force")).contains("numbers: SHIM", "--skip-check makers");
@@ -129,7 +129,7 @@ class SourcesTest extends ImportFixture {
 
   @Test
   void aBlankSupplierIsRememberedForAsLongAsItsLineStays() throws IOException {
-    Json wing = product("WING", part("SHIM")).dependency("SHIM");
+    Json wing = product("WING", part("SHIM")).empty("SHIM");
     imports(product("DOOR", part("HINGE", part("SHIM").from(""))));
     imports(product("DOOR", part("HINGE")));
     assertThat(refuses(wing, "--force")).contains("--skip-check makers");
@@ -139,7 +139,7 @@ class SourcesTest extends ImportFixture {
 
   @Test
   void whatIsBelowAnAssemblyThatIsOnlyNamedStaysRaw() throws IOException {
-    imports(product("DOOR", part("HINGE", part("SHIM"))).dependency("SHIM"));
+    imports(product("DOOR", part("HINGE", part("SHIM"))).empty("SHIM"));
     imports(product("DOOR", part("HINGE")));
     acme.load(sync("part", "raw", "bom"));
     assertThat(rows("raw")).containsOnly("SHIM");
@@ -162,7 +162,7 @@ class SourcesTest extends ImportFixture {
 
   @Test
   void aRowThatWasAlsoWrittenByHandOutlivesItsDocument() throws IOException {
-    imports(product("DOOR", part("GEARBOX"), part("HINGE", pin())).dependency("GEARBOX"));
+    imports(product("DOOR", part("GEARBOX"), part("HINGE", pin())).empty("GEARBOX"));
     add("raw GEARBOX", "bom HINGE PIN rivet-co 1");
     imports(product("DOOR", part("GEARBOX")));
     assertThat(rows("raw")).containsOnly("GEARBOX");
@@ -243,7 +243,7 @@ class SourcesTest extends ImportFixture {
   void aLoadedBillOfANonMembersPartOutlivesARevisionThatLacksIt() throws IOException {
     add("part DOOR", "outside Forge", "bom DOOR PANEL Forge 1", "bom PANEL PIN rivet-co 4");
     imports(product("DOOR", part("PIPE")));
-    imports(product("DOOR", part("PANEL").from("Forge")).dependency("PANEL"));
+    imports(product("DOOR", part("PANEL").from("Forge")).empty("PANEL"));
     assertThat(audit("DOOR")).containsEntry("PIN", EXPIRED);
   }
 
@@ -300,7 +300,7 @@ class SourcesTest extends ImportFixture {
   }
 
   private static Json withEmptyGearbox() {
-    return product("DOOR", part("GEARBOX")).dependency("GEARBOX");
+    return product("DOOR", part("GEARBOX")).empty("GEARBOX");
   }
 
   private static Json pin() {

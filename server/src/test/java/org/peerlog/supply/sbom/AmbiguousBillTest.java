@@ -131,9 +131,9 @@ class AmbiguousBillTest {
   }
 
   @Test
-  void norIsItsEmptyEntryAWholeBill() {
+  void anEmptyEntryInAReportOfVulnerabilitiesGivesNoBill() {
     read("dependencies: [{ref: 'p'}], vulnerabilities: [{id: 'CVE-1', affects: [{ref: 'p'}]}]");
-    assertThat(bill.partial()).containsOnly("P");
+    assertThat(bill.described()).isEmpty();
   }
 
   @Test

@@ -107,8 +107,11 @@ class BillOfMaterialsTest {
           </components>
           <dependencies>
             <dependency ref="w"><dependency ref="b"/><dependency ref="g"/></dependency>
-            <dependency ref="b"/>
+            <dependency ref="g"/>
           </dependencies>
+          <compositions><composition>
+            <aggregate>complete</aggregate><assemblies><assembly ref="b"/></assemblies>
+          </composition></compositions>
         </bom>
         """);
     assertThat(bill.raw()).containsExactly("billet");

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A document is read exactly, or refused. */
@@ -16,6 +17,42 @@ class MisreadDocumentTest {
 
   private final ReadBills bill =
       new ReadBills(new Naming("acme", MEMBERS, true, Map.of(), false, false));
+
+  @Test
+  void aContractorMayWriteTheDocumentOfOurProduct() {
+    withMetadata("manufacturer", "Bills R Us");
+    assertThat(lines()).containsOnly("P a Waves 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "dependencies: [{ref: 'a'}]",
+        "dependencies: [{ref: 'a', dependsOn: []}]",
+        "compositions: [{aggregate: 'complete', dependencies: ['a']}]"
+      })
+  void toHaveNoDependenciesIsNotToBeEmpty(String statement) {
+    json("name: 'P'", "components: [{name: 'a', 'bom-ref': 'a'}], " + statement);
+    assertThat(bill.described()).containsOnly("P");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"specFormat\": \"CycloneDX\", \"specVersion\": \"2.0\"}",
+        "<bom xmlns='http://cyclonedx.org/schema/bom/2.0'><novelty/></bom>"
+      })
+  void aLaterMajorVersionIsNamed(String document) {
+    assertThatThrownBy(() -> bill.read("p", document)).hasMessageContaining("is CycloneDX 2.0");
+  }
+
+  @Test
+  void aDocumentOfEventsIsNotTakenForSpdx() {
+    String events = "{\"@context\": [\"urn:example\"], \"type\": \"EPCISDocument\"}";
+    assertThatThrownBy(() -> bill.read("p", events))
+        .hasMessageContaining("is EPCISDocument, and not a bill")
+        .hasMessageNotContaining("export");
+  }
 
   @Test
   void aNewerVersionsFieldsHideNothingThatFollowsThem() {
@@ -133,9 +170,10 @@ class MisreadDocumentTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"supplier", "manufacturer"})
-  void aDocumentThatNamesOnlyAnotherCompanyMayBeThatOnesOwn(String field) {
-    assertThatThrownBy(() -> withMetadata(field, "Waves")).hasMessageContaining("may be Waves");
+  @CsvSource({"supplier, Waves", "manufacturer, Steel"})
+  void aDocumentThatNamesOnlyAnotherCompanyMayBeThatOnesOwn(String field, String company) {
+    assertThatThrownBy(() -> withMetadata(field, company))
+        .hasMessageContaining("may be " + company);
     withMetadata(field, "Acme");
     assertThat(lines()).containsOnly("P a Waves 1");
   }
@@ -287,7 +325,7 @@ class MisreadDocumentTest {
   void aBlankCompanyIsNotTakenForUs(String company) {
     json(
         "name: 'P'",
-        "components: [{name: 'a', 'bom-ref': 'a', %s}], dependencies: [{ref: 'a'}]"
+        "components: [{name: 'a', 'bom-ref': 'a', %s}], compositions: [{aggregate: 'complete', assemblies: ['a']}]"
             .formatted(company));
     assertThat(bill.remarks()).contains("could pass them: a.");
   }
@@ -306,7 +344,8 @@ class MisreadDocumentTest {
     json(
         "name: 'P'",
         "components: [{name: 'a', author: 'Ann', components: [{name: 'c', 'bom-ref': 'c'}]}, {name:"
-            + " 'b', author: 'Bob', components: [{name: 'c'}]}], dependencies: [{ref: 'c'}]");
+            + " 'b', author: 'Bob', components: [{name: 'c'}]}], "
+            + " compositions: [{aggregate: 'complete', assemblies: ['c']}]");
     assertThat(bill.remarks()).contains("could pass them: c.");
   }
 
@@ -315,8 +354,8 @@ class MisreadDocumentTest {
     json(
         "name: 'P'",
         "components: [{name: 'a', 'bom-ref': 'left'}, {name: 'a', 'bom-ref': 'right'}],"
-            + " dependencies: [{ref: 'left'}], compositions: [{aggregate: 'incomplete', assemblies:"
-            + " ['right']}]");
+            + " compositions: [{aggregate: 'complete', assemblies: ['left']}, {aggregate:"
+            + " 'incomplete', assemblies: ['right']}]");
     assertThat(bill.raw()).isEmpty();
   }
 

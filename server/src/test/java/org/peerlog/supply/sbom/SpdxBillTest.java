@@ -34,6 +34,26 @@ class SpdxBillTest {
     assertThat(bill.lines()).containsOnly("DOOR HINGE acme 1", "HINGE PIN acme 1");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", 'versionInfo': 'NOASSERTION'", ", 'versionInfo': '1'"})
+  void aPackageAndTheOneOfItsNameInsideItAreOnePart(String version) {
+    String document =
+        """
+        {'spdxVersion': 'SPDX-2.3', 'relationships': [%s],
+         'packages': [{'SPDXID': 'SPDXRef-DOOR', 'name': 'DOOR'}, {'SPDXID': 'SPDXRef-a', 'name': 'a'},
+           {'SPDXID': 'SPDXRef-b', 'name': 'b'}, {'SPDXID': 'SPDXRef-out', 'name': 'm'%2$s},
+           {'SPDXID': 'SPDXRef-in', 'name': 'm'%2$s}]}
+        """
+            .formatted(
+                Stream.of(DESCRIBES, "out CONTAINS in", "out CONTAINS a", "in CONTAINS b")
+                    .map(SpdxBillTest::relationship)
+                    .collect(joining(", ")),
+                version);
+    bill.read("door.json", document.replace('\'', '"'));
+    bill.finish();
+    assertThat(bill.lines()).containsOnly("DOOR m acme 1", "m a acme 1", "m b acme 1");
+  }
+
   @Test
   void aLinkThatIsStatedTwiceCountsOnce() {
     read("", "DOOR DESCRIBED_BY DOCUMENT", "HINGE CONTAINS PIN", "PIN CONTAINED_BY HINGE");
@@ -171,7 +191,7 @@ class SpdxBillTest {
         "PIN HAS_PREREQUISITE NONE",
         "PIN TEST_OF NONE",
         "HINGE DEPENDS_ON NONE");
-    assertThat(bill.raw()).containsOnly("HINGE");
+    assertThat(bill.raw()).isEmpty();
     assertThat(bill.lines()).contains("DOOR PIN acme 1");
   }
 
@@ -221,7 +241,7 @@ class SpdxBillTest {
   @ValueSource(
       strings = {
         "SPDXVersion: SPDX-2.3",
-        "{\"@context\": \"urn:example\", \"@graph\": []}",
+        "{\"@context\": \"https://spdx.org/rdf/3.0.1/spdx-context.jsonld\", \"@graph\": []}",
         "{\"spdxVersion\": \"SPDX-3.0\"}",
         "<Document><spdxVersion>SPDX-2.3</spdxVersion></Document>"
       })

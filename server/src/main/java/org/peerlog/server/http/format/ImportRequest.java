@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,6 +22,7 @@ import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.datalog.value.Numeric;
 import org.peerlog.datalog.value.Text;
 import org.peerlog.datalog.value.Value;
+import org.peerlog.supply.bills.Edition;
 import org.peerlog.supply.bills.Import;
 import org.peerlog.supply.bills.Import.Part;
 import org.peerlog.supply.bills.Import.Product;
@@ -88,6 +91,7 @@ public final class ImportRequest {
     String parts = Tables.USUAL.parts();
     String links = Tables.USUAL.links();
     boolean force = false;
+    boolean allowsRemovals = false;
     List<Check> skipped = List.of();
     boolean dryRun = false;
     for (String field = in.nextKey(); field != null; field = in.nextKey()) {
@@ -96,6 +100,7 @@ public final class ImportRequest {
         case "part_relation" -> parts = name(in);
         case "link_relation" -> links = name(in);
         case "force" -> force = in.flag();
+        case "allow_removals" -> allowsRemovals = in.flag();
         case "skip_check" -> skipped = list(in, this::check);
         case "dry_run" -> dryRun = in.flag();
         default -> throw in.unknownField();
@@ -107,7 +112,8 @@ public final class ImportRequest {
     if (products.isEmpty()) {
       throw in.invalid("the body has no products");
     }
-    return new Import(products, new Tables(parts, links), force, Set.copyOf(skipped), dryRun);
+    return new Import(
+        products, new Tables(parts, links), force, allowsRemovals, Set.copyOf(skipped), dryRun);
   }
 
   private Product product(JsonInput in) throws IOException {
@@ -116,11 +122,17 @@ public final class ImportRequest {
     String name = null;
     List<Part> parts = List.of();
     List<String> excluded = List.of();
+    String serial = null;
+    long version = 1;
+    Instant created = null;
     for (String field = in.nextField(); field != null; field = in.nextField()) {
       switch (field) {
         case "id" -> id = name(in);
         case "name" -> name = name(in);
         case "parts" -> parts = list(in, this::part);
+        case "serial_number" -> serial = name(in);
+        case "version" -> version = in.number(0, Long.MAX_VALUE);
+        case "created" -> created = time(in);
         case "excluded" -> excluded = list(in, this::name);
         default -> throw in.unknownField();
       }
@@ -128,7 +140,16 @@ public final class ImportRequest {
     if (id == null || parts.stream().map(Part::id).noneMatch(id::equals)) {
       throw in.mustBe("a product whose id is among its parts");
     }
-    return new Product(id, name == null ? id : name, parts, new HashSet<>(excluded));
+    var edition = new Edition(serial == null ? null : new Edition.Serial(serial, version), created);
+    return new Product(id, name == null ? id : name, edition, parts, new HashSet<>(excluded));
+  }
+
+  private static Instant time(JsonInput in) throws IOException {
+    try {
+      return Instant.parse(in.text());
+    } catch (DateTimeParseException _) {
+      throw in.mustBe("a time like 2026-01-31T12:00:00Z");
+    }
   }
 
   private Part part(JsonInput in) throws IOException {
