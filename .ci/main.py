@@ -2,6 +2,7 @@
 
 import argparse
 import os
+import shlex
 import shutil
 import signal
 import subprocess
@@ -13,6 +14,7 @@ from scheduler import LOGS, PRIVATE_NETWORK, Job, Part, Scheduler, say
 
 TIMES = Path(".ci/minutes.txt")
 FULL_RUN_CORES = 16  # A machine with fewer runs what it has time and cores for, and says what it left out.
+BUILD_CORES = 12
 LONG_MINUTES = 4
 SMALL_MACHINE_MINUTES = 65  # A run may take 90, and the recorded times are those of a fast machine.
 
@@ -40,7 +42,14 @@ def in_order(parts: list[Part]) -> list[Part]:
     return sorted(parts, key=rank, reverse=True)
 
 
-def plan(names: list[str], cores: int) -> tuple[list[Part], list[Part]]:
+def with_those_needed(chosen: list[Part], parts: list[Part]) -> list[Part]:
+    needed = {name for part in chosen for name in part.after}
+    return [part for part in parts if part.name in needed and part not in chosen] + chosen
+
+
+def plan(
+    names: list[str], cores: int, is_long_run: bool = False, has_gate: bool = True
+) -> tuple[list[Part], list[Part]]:
     """The parts to run, in order, and those for which this machine is too small, or this clone too shallow."""
     if names == ["quick"]:
         return quick_parts(), []
@@ -48,19 +57,20 @@ def plan(names: list[str], cores: int) -> tuple[list[Part], list[Part]]:
     parts, times = all_parts(is_full_run), read_times()
     for part in parts:
         part.expected_minutes = times.get(part.name, part.expected_minutes)
+    if not names:
+        chosen = [part for part in parts if (is_long_run if part.is_long else has_gate)]
+        parts = with_those_needed(chosen, parts)
     impossible = unbuildable_parts()
     if names:
         if unknown := [name for name in names if not any(part.name.startswith(name) for part in parts)]:
             raise SystemExit(f"No part is named {', '.join(unknown)}; --list shows them.")
-        chosen = [part for part in parts if part.name.startswith(tuple(names))]
-        needed = {name for part in chosen for name in part.after}
-        parts = [part for part in parts if part.name in needed and part not in chosen] + chosen
+        parts = with_those_needed([part for part in parts if part.name.startswith(tuple(names))], parts)
     elif is_full_run:
         parts = in_order(parts)
     else:
         impossible |= {part.name for part in parts if part.least_cores > cores}
         for part in parts:
-            if part.name not in ("release", "readme", "lint"):
+            if part.name not in ("release", "readme", "lint-install", "lint") and not is_long_run:
                 part.must_end_by = SMALL_MACHINE_MINUTES
     return [part for part in parts if part.name not in impossible], [part for part in parts if part.name in impossible]
 
@@ -95,30 +105,35 @@ def can_isolate() -> bool:
 def main() -> int:
     parser = argparse.ArgumentParser(prog=".ci/run", description=__doc__)
     parser.add_argument(
-        "names", nargs="*", metavar="PART", help="a part's name, its beginning, or `quick`; by default, all"
+        "names", nargs="*", metavar="PART", help="a part's name, its beginning, or `quick`; by default, the gate"
     )
+    parser.add_argument("--long", action="store_true", help="add the parts that must pass before a release")
+    parser.add_argument("--only-long", action="store_true", help="run just those, as after a gate that passed")
     parser.add_argument("--list", action="store_true", help="print the parts, with their cores and minutes")
     parser.add_argument("--no-build", action="store_true", help="use what the last run built")
     parser.add_argument("--sequential", action="store_true", help="run one part at a time, on all the cores")
     parser.add_argument("--record-times", action="store_true", help=f"write the parts' times in {TIMES}")
     options = parser.parse_args()
-    parts, impossible = plan(options.names, FULL_RUN_CORES if options.list else len(os.sched_getaffinity(0)))
+    cores = FULL_RUN_CORES if options.list else len(os.sched_getaffinity(0))
+    parts, impossible = plan(options.names, cores, options.long or options.only_long, not options.only_long)
     if options.list:
         print(*(f"{part.cores} cores {part.expected_minutes:4.1f} min  {part.name}" for part in parts), sep="\n")
         return 0
 
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
-    build = QUICK_BUILD if options.names == ["quick"] else BUILD
-    if not options.no_build and any(subprocess.run(command).returncode for command in build):
-        say("FAILED: the build")
-        return 1
     LOGS.mkdir(parents=True, exist_ok=True)
     is_isolated = can_isolate()
     if not is_isolated:
         say("Network namespaces are not allowed here, so the parts run one at a time.")
-    say(f"Built. Each part's log is in {LOGS}.")
+    say(f"Each part's log is in {LOGS}.")
     scheduler = Scheduler(is_isolated, is_sequential=options.sequential or not is_isolated, left_out=impossible)
-    scheduler.run(parts)
+    # A small machine fetches each thing in its turn, since it may have no time for the part that needs it.
+    first = [part for part in parts if part.is_preparation and part.must_end_by is None]
+    steps = QUICK_BUILD if options.names == ["quick"] else BUILD
+    build = Part("build", BUILD_CORES, ["sh", "-c", " && ".join(map(shlex.join, steps))], needs_registries=True)
+    scheduler.run(first if options.no_build else [build, *first])
+    if all(job.passed for job in scheduler.ended):
+        scheduler.run([part for part in parts if part not in first])
     if options.record_times:
         record_times(scheduler.ended)
     return 0 if report(scheduler.ended, scheduler.left_out) else 1

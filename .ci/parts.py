@@ -1,6 +1,7 @@
 """What CI builds and runs. docs/contributing.md says how to add to it."""
 
 import os
+import secrets
 import subprocess
 import sys
 from collections.abc import Iterator, Sequence
@@ -10,11 +11,12 @@ from xml.etree import ElementTree
 from scheduler import LOGS, Part
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "acceptance/cases"))
-from bugs import read_bugs
-from releases import FORMAT_ONE, RELEASE_0_1_0, RELEASE_0_2_0, home_of
+from bugs import Bug, read_bugs
+from releases import FORMAT_ONE, RELEASE_0_1_0, RELEASE_0_2_0, RELEASE_0_3_0, home_of
 
 CONFORMANCE = Path("../shared/conformance/run.py")
 CASES = Path("acceptance/cases")
+LONG_RUN_BUGS = Path(".ci/long-run.txt")
 
 os.environ.setdefault("PEERLOG_RELEASES", str((LOGS / "releases").resolve()))
 
@@ -89,6 +91,7 @@ CASE_NEEDS = {
     "FORMAT_ONE": f"build-{FORMAT_ONE}",
     "RELEASE_0_1_0": f"build-{RELEASE_0_1_0}",
     "RELEASE_0_2_0": f"build-{RELEASE_0_2_0}",
+    "RELEASE_0_3_0": f"build-{RELEASE_0_3_0}",
 }
 
 # An open bug may be a hang, which must not hold its cores for long.
@@ -186,6 +189,12 @@ def conformance_parts() -> Iterator[Part]:
         yield Part("conformance-loops", 4, loops, least_cores=3, after=("release",))
 
 
+def preparation(name: str, cores: int, command: Sequence[str]) -> Part:
+    """It tests nothing, so it may try a registry again."""
+    thrice = ["sh", "-c", '"$@" || "$@" || "$@"', "sh"]
+    return Part(name, cores, [*thrice, *command], needs_registries=True, is_preparation=True)
+
+
 def promise_part(name: str, scenario: str, seed: int, python: Sequence[str] = RELEASED_PYTHON) -> Part:
     check = ["acceptance/promise-check/check.py", scenario, f"--seed={seed}", "--as-listed"]
     command = [*python, *check, f"--keep={LOGS}/promises-{name}"]
@@ -194,7 +203,7 @@ def promise_part(name: str, scenario: str, seed: int, python: Sequence[str] = RE
 
 
 def promise_parts() -> Iterator[Part]:
-    """The seeds are fixed, so that a change is judged on the faults that the code before it withstood."""
+    """The gate's seeds are fixed, so that a change is judged on the faults that the code before it withstood."""
     seeds = {"crash": 5201, "disk": 5202, "power": 5203, "network": 5204, "move": 5205, "three-copies": 5206}
     for test in (Path(test) for bug in read_bugs() if bug.is_open for test in bug.tests):
         if test.parent.name == "promise-check" and test.name != "upgrade":
@@ -202,17 +211,21 @@ def promise_parts() -> Iterator[Part]:
     for scenario, seed in seeds.items():
         yield promise_part(scenario, scenario, seed)
     yield promise_part("next-release", "upgrade", 5206)
-    builds = [f"PEERLOG={home_of(RELEASE_0_2_0)}/peerlog", f"PEERLOG_NEXT={RELEASE}/peerlog"]
+    builds = [f"PEERLOG={home_of(RELEASE_0_3_0)}/peerlog", f"PEERLOG_NEXT={RELEASE}/peerlog"]
     upgrade = promise_part("upgrade", "upgrade", 5206, ["env", *builds, *BUILT_PYTHON])
-    upgrade.after += (f"build-{RELEASE_0_2_0}",)
+    upgrade.after += (f"build-{RELEASE_0_3_0}",)
     yield upgrade
+    for scenario in dict.fromkeys([*seeds, "two-disks", "storm", "hostile", "spy", "saboteur"]):
+        part = promise_part(f"new-seed-{scenario}", scenario, secrets.randbelow(1_000_000))
+        part.is_long, part.expected_minutes = True, 2.5
+        yield part
 
 
 def old_build_parts() -> Iterator[Part]:
-    """The last release is trained, since the rolling upgrade from it judges deadlines."""
-    for commit, command in {FORMAT_ONE: "--version", RELEASE_0_1_0: "--version", RELEASE_0_2_0: "train"}.items():
-        build = ["python3", "-B", str(CASES / "releases.py"), commit, command]
-        yield Part(f"build-{commit}", 2, build, needs_registries=True)
+    """The last two releases are trained, since the tests that run their nodes judge deadlines."""
+    for commit in (FORMAT_ONE, RELEASE_0_1_0, RELEASE_0_2_0, RELEASE_0_3_0):
+        command = "train" if commit in (RELEASE_0_2_0, RELEASE_0_3_0) else "--version"
+        yield preparation(f"build-{commit}", 4, ["python3", "-B", str(CASES / "releases.py"), commit, command])
 
 
 def unbuildable_parts() -> set[str]:
@@ -232,7 +245,17 @@ def upgrade_parts() -> Iterator[Part]:
     # That release shares no wire version with later ones.
     cross = ["acceptance/upgrade/across_a_break.py", f"{home_of(RELEASE_0_1_0)}/peerlog", "--base-port=7500"]
     yield Part("upgrade-across-a-break", 2, [*RELEASED_PYTHON, *cross], after=("release", f"build-{RELEASE_0_1_0}"))
-    yield Part("monitoring", 1, ["tools/check-monitoring"], needs_registries=True)
+    yield preparation("monitoring-install", 1, ["tools/check-monitoring", "install"])
+    yield Part("monitoring", 1, ["tools/check-monitoring"], after=("monitoring-install",))
+
+
+def is_left_to_the_long_run(case: str, bugs: Sequence[Bug]) -> bool:
+    """An open bug's case can fail the build only if it runs a scenario of the promise check."""
+    if all(bug.is_open for bug in bugs):
+        file = CASES / f"{case}.py"
+        return file.exists() and "_scenario" not in file.read_text()
+    listed = {line.split()[0] for line in LONG_RUN_BUGS.read_text().splitlines() if line.startswith("B")}
+    return all(f"B{bug.number}" in listed and any("/" not in test for test in bug.tests) for bug in bugs)
 
 
 def needs_of(case: str) -> list[str]:
@@ -256,7 +279,9 @@ def case_parts(of_open_bugs: bool) -> Iterator[Part]:
             command.append(f"--seconds={OPEN_LIGHT_CASE_SECONDS if is_light else OPEN_CASE_SECONDS}")
         name = f"{'open' if of_open_bugs else 'case'}-{case.replace('/', '-')}"
         after = ("release", *needs_of(case))
-        yield Part(name, cores, command, cores, after, lends=is_light, expected_minutes=0.25 if is_light else 1.0)
+        part = Part(name, cores, command, cores, after, lends=is_light, expected_minutes=0.25 if is_light else 1.0)
+        part.is_long = is_left_to_the_long_run(case, [each for each in bugs if f"{case}.py" in each.tests])
+        yield part
 
 
 def all_parts(is_full_run: bool = False) -> list[Part]:
@@ -264,8 +289,9 @@ def all_parts(is_full_run: bool = False) -> list[Part]:
     return [
         Part("release", 4, ["bash", "-c", UNPACK], least_cores=2),
         Part("readme", 2, ["bash", "-c", README], needs_registries=True),
-        Part("lint", 1, ["tools/lint"], needs_registries=True),
-        Part("python-install", 1, ["tools/test-python", "install"], needs_registries=True),
+        preparation("lint-install", 1, ["tools/lint", "--install"]),
+        Part("lint", 1, ["tools/lint"], after=("lint-install",)),
+        preparation("python-install", 1, ["tools/test-python", "install"]),
         Part("python-tests", 2, [*AS_BUILT, "tools/test-python", "run"], after=("python-install",)),
         *conformance_parts(),
         *sorted(junit_parts(is_full_run), key=lambda part: part.name not in ("unit", "acceptance")),

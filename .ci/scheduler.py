@@ -40,6 +40,8 @@ class Part:
     needs_registries: bool = False
     lends: bool = False  # It has no close deadline, so a part that borrows may run while it waits.
     borrows: bool = False
+    is_preparation: bool = False  # It fetches or builds what others need, before any test starts.
+    is_long: bool = False  # Only the long run has it.
     expected_minutes: float = 1.0
     must_end_by: float | None = None  # On a small machine, it is left out if it would end later.
 

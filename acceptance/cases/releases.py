@@ -6,7 +6,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-FORMAT_ONE, RELEASE_0_1_0, RELEASE_0_2_0 = "f03994ff", "8997f7a2", "a82eeb51"
+FORMAT_ONE, RELEASE_0_1_0, RELEASE_0_2_0, RELEASE_0_3_0 = "f03994ff", "8997f7a2", "a82eeb51", "9c8c6f1b"
 
 
 def home_of(commit: str) -> Path:
