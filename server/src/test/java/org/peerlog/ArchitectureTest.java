@@ -35,9 +35,11 @@ class ArchitectureTest {
   private static final Set<String> USERS_OF_A_HIGHER_LAYER =
       Set.of(
           "org.peerlog.datalog.store.Write",
+          "org.peerlog.datalog.store.entry.Preparer",
           "org.peerlog.supply.gate.LoadNotes",
           "org.peerlog.supply.gate.LoadOptions",
           "org.peerlog.supply.gate.LoadRequest",
+          "org.peerlog.supply.gate.Proposal",
           "org.peerlog.supply.gate.RepeatedLines");
 
   private static final JavaClasses PEERLOG =
