@@ -21,7 +21,7 @@ with small(["acme", "rival"]) as cluster:
 
     query = (
         "".join(
-            f'hit(1) :- waived@acme(P, rival, _, _, _), P = "R-{i}", waived_{i}@rival(P).\n'
+            f'hit(1) :- waived@acme(P, rival, _, _, _, _, _), P = "R-{i}", waived_{i}@rival(P).\n'
             f'hit(1) :- catalogue@acme(P, product), contains(P, "{i}"), product_{i}@rival(P).\n'
             for i in range(10)
         )

@@ -74,7 +74,7 @@ class ConsoleUploadIT extends ConsoleFixture {
     console.button("Save").click();
 
     assertThat(console.find(".notice.good")).containsText("150 removed");
-    assertThat(rowsOf("?- waiver(P, _, _, _, _).")).hasSize(50);
+    assertThat(rowsOf("?- waiver(P, _, _, _, _, _, _).")).hasSize(50);
   }
 
   @Test

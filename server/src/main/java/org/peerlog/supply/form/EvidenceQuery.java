@@ -93,17 +93,17 @@ record EvidenceQuery(
 
   private static final String WAIVER_RULES =
       """
-      form_row(13, P, M, Reason, By, Until, "", "", "", "") :-
-          waived(P, M, Reason, By, Until), Until >= today.
+      form_row(13, P, M, Reason, By, Until, WIDTH, "", "", "") :-
+          waived(P, M, Reason, By, UntilSCOPE), Until >= today.
       form_row(14, "", "", Rows, "", "", "", "", "", "") :-
-          Rows = count { P, M, Reason, By, Until : waived(P, M, Reason, By, Until), Until >= today }.
+          Rows = count { P, M, Reason, By, Until : waived(P, M, Reason, By, UntilSCOPE), Until >= today }.
       """;
 
   /** Only if the origin's own rules make its waivers depend on the day. */
   private static final String LATER_WAIVER_RULE =
       """
       form_row(18, P, M, "", "", "", "", "", "", D) :- O = self, form__is_dated@O(K), K != 0,
-          form__steady__waived@O(0), form_day(D), form__on_day__waived@O(P, M, _, _, Until, D), Until >= D.
+          form__steady__waived@O(0), form_day(D), form__on_day__waived@O(P, M, _, _, UntilSCOPE, D), Until >= D.
       """;
 
   private static final String STANDARD_RULES =
@@ -157,16 +157,19 @@ record EvidenceQuery(
   }
 
   /**
-   * @param hasWaivers whether the origin's rules offer any to its auditors
+   * @param waiverColumns those of the origin's {@code waived}, or 0 if its auditors can't read that
    * @param rootTerm what stands for the root, if there is one
    * @param isRecall whether the form is where-used
    */
-  String text(boolean hasWaivers, String rootTerm, boolean isRecall) {
+  String text(int waiverColumns, String rootTerm, boolean isRecall) {
+    String waiverRules =
+        (WAIVER_RULES + (withinDays == null ? "" : LATER_WAIVER_RULE))
+            .replace("WIDTH", Integer.toString(waiverColumns))
+            .replace("SCOPE", Waivers.noScope(waiverColumns));
     boolean climbsBills = roots != null || isRecall;
     String rows =
         ACCEPTED_RULE
-            + (hasWaivers ? WAIVER_RULES : "")
-            + (hasWaivers && withinDays != null ? LATER_WAIVER_RULE : "")
+            + (waiverColumns == 0 ? "" : waiverRules)
             + (followsBills() ? LINE_RULES : "")
             + (withinDays == null ? "" : STANDARD_RULES + LATER_RULES)
             + (withinDays == null || !followsBills() ? "" : LATER_LINE_RULES)

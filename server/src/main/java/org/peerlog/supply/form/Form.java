@@ -94,8 +94,8 @@ public final class Form {
             .orElse(null);
     evidence = has("judge") ? evidenceQuery(filled(this::constantOf)) : null;
     UnaryOperator<String> term = each -> each.equals(subject) ? Query.SUBJECT : constantOf(each);
-    shape = text(true, term);
-    shapeWithoutWaivers = evidence == null ? shape : text(false, term);
+    shape = text(Waivers.COLUMNS, term);
+    shapeWithoutWaivers = evidence == null ? shape : text(0, term);
   }
 
   private Form(Form like, Map<String, Value> values) {
@@ -133,18 +133,18 @@ public final class Form {
 
   /** What the engine is asked at a peer with the standard rules. */
   public String query() {
-    return text(true, this::constantOf);
+    return text(Waivers.COLUMNS, this::constantOf);
   }
 
   /** What the engine is asked at a peer with these rules. */
   public String queryFor(Program program) {
     return withFreeNames(
-        text(hasWaivers(program), this::constantOf), taken -> program.relation(taken) != null);
+        text(waiverColumns(program), this::constantOf), taken -> program.relation(taken) != null);
   }
 
   /** As {@link #queryFor}, for some of the products of a form that {@link #isPortfolio}. */
   public String sliceFor(Program program, ProductRange range) {
-    String text = requireNonNull(evidence).within(range).text(hasWaivers(program), "", false);
+    String text = requireNonNull(evidence).within(range).text(waiverColumns(program), "", false);
     return withFreeNames(text, taken -> program.relation(taken) != null);
   }
 
@@ -154,27 +154,37 @@ public final class Form {
 
   /** As {@link #queryFor}, but the same for every subject, and before {@link #withFreeNames}. */
   public String shapeFor(Program program) {
-    return hasWaivers(program) ? shape : shapeWithoutWaivers;
+    return switch (waiverColumns(program)) {
+      case Waivers.COLUMNS -> shape;
+      case 0 -> shapeWithoutWaivers;
+      default ->
+          text(
+              Waivers.COLUMNS_WITHOUT_SCOPE,
+              each -> each.equals(subject) ? Query.SUBJECT : constantOf(each));
+    };
   }
 
   public @Nullable Text subject() {
     return subject == null ? null : (Text) value(subject);
   }
 
-  private static boolean hasWaivers(Program program) {
+  private static int waiverColumns(Program program) {
     return program.relation("waived") instanceof Relation waived
-        && waived.arity() == Waivers.COLUMNS
-        && !(waived.export() instanceof Export.Private);
+            && (waived.arity() == Waivers.COLUMNS
+                || waived.arity() == Waivers.COLUMNS_WITHOUT_SCOPE)
+            && !(waived.export() instanceof Export.Private)
+        ? waived.arity()
+        : 0;
   }
 
   /**
    * @param term what stands for each parameter
    */
-  private String text(boolean hasWaivers, UnaryOperator<String> term) {
+  private String text(int waiverColumns, UnaryOperator<String> term) {
     if (has("judge")) {
       String root = saved.at("/judge/root").textValue();
       return evidenceQuery(filled(term))
-          .text(hasWaivers, root == null ? "" : term.apply(root), has("recall"));
+          .text(waiverColumns, root == null ? "" : term.apply(root), has("recall"));
     }
     return has("totals") ? totalsQuery(term) : filled(term);
   }

@@ -20,14 +20,15 @@ import org.peerlog.datalog.value.Value;
  * <p>Invariant: none counts unless they are exactly as many as the origin says.
  */
 final class Waivers {
-  static final int COLUMNS = 5;
+  static final int COLUMNS = 7;
+  static final int COLUMNS_WITHOUT_SCOPE = 5;
 
   private final RowSet parts;
   private final RowGroups byPart;
   private long size;
   private long count = -1;
 
-  record Waiver(Value part, Value maker, Value reason, Value by, Date until) {
+  record Waiver(Value part, Value maker, Value reason, Value by, Date until, int columns) {
     String note() {
       return "waived by %.200s until %s: %.1000s".formatted(by, until, reason);
     }
@@ -36,7 +37,7 @@ final class Waivers {
     String atom() {
       return Stream.of(part, maker, reason, by, until)
           .map(Form::constant)
-          .collect(joining(", ", "waived(", ")"));
+          .collect(joining(", ", "waived(", noScope(columns) + ")"));
     }
   }
 
@@ -45,8 +46,13 @@ final class Waivers {
     byPart = new RowGroups(memory);
   }
 
+  /** The last arguments of a {@code waived} that names no product and no reasons. */
+  static String noScope(int columns) {
+    return columns == COLUMNS ? ", \"\", \"\"" : "";
+  }
+
   void add(Row waiver) {
-    byPart.add(RowSet.numberOf(parts.add(0, waiver.columns(0, 2))), waiver.columns(2, 3));
+    byPart.add(RowSet.numberOf(parts.add(0, waiver.columns(0, 2))), waiver.columns(2, 4));
     size++;
   }
 
@@ -82,8 +88,11 @@ final class Waivers {
     return group < 0
         ? Stream.empty()
         : byPart.of(group).stream()
-            .map(row -> row.values(3))
+            .map(row -> row.values(4))
             .filter(row -> row[2] instanceof Date)
-            .map(row -> new Waiver(part, maker, row[0], row[1], (Date) row[2]));
+            .map(
+                row ->
+                    new Waiver(
+                        part, maker, row[0], row[1], (Date) row[2], (int) ((Int) row[3]).value()));
   }
 }

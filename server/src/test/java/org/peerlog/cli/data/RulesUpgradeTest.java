@@ -40,7 +40,8 @@ class RulesUpgradeTest {
         new InProcessCluster(
             scratch.resolve("cluster"),
             List.of(
-                "old", "narrow", "own", "rival", "kept", "edited", "deleted", "closed", "busy"));
+                "old", "narrow", "own", "rival", "kept", "edited", "deleted", "closed", "busy",
+                "waiving"));
     cluster.owner("rival").installRules(NEW);
   }
 
@@ -65,6 +66,22 @@ class RulesUpgradeTest {
     assertThat(old.get("/status").path("warnings")).isEmpty();
     assertThat(rivalReads("uses@old(bolt, rival, A)")).isEmpty();
     assertThat(rivalReads("status@old(\"K\", S)")).contains(List.of("recalled"));
+  }
+
+  @Test
+  void storedWaiversCountBeforeAndAfterTheyGainAScope() throws Exception {
+    PeerClient waiving = member("waiving", StandardRules.releases().get(1));
+    waiving.write(new Changes().add("waiver", "bolt", "rival", "stock", "Dana", "2099-01-01"));
+    assertThat(cluster.run("waiving", "audit", "K").out()).contains("waived by Dana");
+
+    cluster.run("waiving", "rules", "upgrade").expect(0);
+    assertThat(waiving.rules()).isEqualTo(NEW);
+    assertThat(cluster.run("waiving", "audit", "K").out()).contains("waived by Dana");
+    assertThat(
+            cluster
+                .run("waiving", "query", "--format", "csv", "?- waiver(P, M, R, B, U, \"\", \"\").")
+                .out())
+        .contains("bolt,rival,stock,Dana,2099-01-01");
   }
 
   @Test

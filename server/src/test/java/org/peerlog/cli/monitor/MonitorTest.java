@@ -188,12 +188,12 @@ class MonitorTest {
     LocalDate soon = LocalDate.now(ZoneOffset.UTC).plusDays(20);
     certify("seal", soon.toString());
     certify("wheel", "2020-01-01");
-    acmeHas("waiver(wheel, wheel, stock, dana, %s).".formatted(soon));
+    acmeHas("waiver(wheel, wheel, stock, dana, %s, \"\", \"\").".formatted(soon));
     assertThat(monitor().expect(0).out())
         .contains("2 expiring, 1 accepted", "seal from seal: its last good day is " + soon);
     assertThat(monitor().expect(0).out())
         .contains("no change", "0 findings, 1 accepted, 2 expiring");
-    acmeHas("waiver(wheel, wheel, stock, dana, 2020-01-01).");
+    acmeHas("waiver(wheel, wheel, stock, dana, 2020-01-01, \"\", \"\").");
     assertThat(monitor().expect(0).out())
         .contains(": 1 new\n", "1 finding, 0 accepted, 1 expiring");
     cluster.run("acme", "verify", "--offline", folder.resolve("records/00003.json")).expect(0);
@@ -202,7 +202,7 @@ class MonitorTest {
   @Test
   void anOutageDoesNotMakeAnUnneededWaiverExpire() throws IOException {
     acmeHas(
-        "waiver(wheel, wheel, stock, dana, %s)."
+        "waiver(wheel, wheel, stock, dana, %s, \"\", \"\")."
             .formatted(LocalDate.now(ZoneOffset.UTC).plusDays(9)));
     breakRulesOf("wheel");
     assertThat(monitor().expect(3).out()).contains("for acme: INCOMPLETE\n");
@@ -210,7 +210,7 @@ class MonitorTest {
 
   @Test
   void aLostBillResolvesNothingInsideItButARepairElsewhereIsTold() throws IOException {
-    acmeHas("waiver(pump, pump, stock, dana, 2099-01-01). bom(jet, wheel, wheel, 1).");
+    acmeHas("waiver(pump, pump, stock, dana, 2099-01-01, \"\", \"\"). bom(jet, wheel, wheel, 1).");
     certify("wheel", "2020-01-01");
     certify("pump", "2020-01-01", "bom(pump, gasket, seal, 1).");
     assertThat(monitor().expect(0).out()).contains("2 new, 1 accepted");
@@ -293,7 +293,7 @@ class MonitorTest {
     breakRulesOf("wheel");
     acmeHas(OWN_PANEL);
     assertThat(monitor().expect(3).out()).contains("New findings:\n  gasket");
-    acmeHas(BOUGHT_PANEL + "waiver(panel, tesa, stock, dana, 2099-01-01).");
+    acmeHas(BOUGHT_PANEL + "waiver(panel, tesa, stock, dana, 2099-01-01, \"\", \"\").");
     monitor().expect(3);
     certify("wheel", VALID);
     assertThat(monitor().expect(0).out()).contains("still open:\n  gasket");
@@ -422,7 +422,8 @@ class MonitorTest {
   @Test
   void aPartThatComesToRestOnItsWaiverAloneIsTold() throws IOException {
     String tape =
-        "outside(tesa). bom(jet, tape, tesa, 1). waiver(tape, tesa, old, dana, 2099-06-01).";
+        "outside(tesa). bom(jet, tape, tesa, 1). waiver(tape, tesa, old, dana, 2099-06-01, \"\","
+            + " \"\").";
     acmeHas(tape + "site_certificate(tesa, \"AS9100\", n, i, 2020-01-01, 2099-01-01).");
     monitor().expect(0);
     acmeHas(tape);

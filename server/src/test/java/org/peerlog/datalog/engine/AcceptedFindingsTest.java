@@ -84,7 +84,7 @@ class AcceptedFindingsTest {
   @Test
   void aWaiverCountsOnlyAtThePeerThatIsAskedAndUntilItsDay() {
     String buyer = assembly("door", "pin", "b");
-    String waiver = "waiver(pin, b, replacing, quality, 2027-01-04).";
+    String waiver = "waiver(pin, b, replacing, quality, 2027-01-04, \"\", \"\").";
     var forms = new Forms(buyer + waiver, EXPIRED);
     assertThat(forms.ask("upstream", "part", "door").of("pin"))
         .startsWith("expired on 2026-01-01")
@@ -99,7 +99,7 @@ class AcceptedFindingsTest {
 
   @Test
   void anAcceptedFindingIsDueWhenItsWaiverOrSiteCertificateEnds() {
-    String waived = DOOR + "waiver(diode, zenith, trial, quality, 2027-01-14).";
+    String waived = DOOR + "waiver(diode, zenith, trial, quality, 2027-01-14, \"\", \"\").";
     assertThat(due(waived).of("diode"))
         .startsWith("2027-01-14", "10", "bought from non-member zenith", "accepted");
     assertThat(due(waived + site("zenith", "AS9100", "2027-01-24")).of("diode"))
@@ -111,7 +111,7 @@ class AcceptedFindingsTest {
   void nothingClosesTheFindingOfAMemberThatIsListedInOutside() {
     String buyer =
         assembly("door", "pin", "b")
-            + "outside(b). waiver(pin, a, old, quality, 2030-01-01)."
+            + "outside(b). waiver(pin, a, old, quality, 2030-01-01, \"\", \"\")."
             + site("b", "AS9100", "2030-01-01");
     assertThat(door(buyer, EXPIRED).of("pin"))
         .startsWith(
@@ -172,7 +172,8 @@ class AcceptedFindingsTest {
 
   @Test
   void aWaivedPartShowsThatItsBillIsMissing() {
-    String buyer = assembly("door", "pin", "b") + "waiver(pin, b, stock, dana, 2030-01-01).";
+    String buyer =
+        assembly("door", "pin", "b") + "waiver(pin, b, stock, dana, 2030-01-01, \"\", \"\").";
     Forms.Result audit = door(buyer, EXPIRED.replace("raw(pin).", ""));
     assertThat(audit.of("pin"))
         .startsWith("expired on 2026-01-01; no bill of materials, and not listed as raw")
@@ -190,7 +191,8 @@ class AcceptedFindingsTest {
 
   @Test
   void noWaiverHidesAComingChangeOfBill() {
-    String buyer = assembly("door", "latch", "b") + "waiver(latch, b, old, dana, 2030-01-01).";
+    String buyer =
+        assembly("door", "latch", "b") + "waiver(latch, b, old, dana, 2030-01-01, \"\", \"\").";
     String maker = assembly("latch", "pin", "b") + raw("pin");
     for (String change :
         List.of(
@@ -223,7 +225,9 @@ class AcceptedFindingsTest {
         List.of(
             iso + "accepted(iso) :- today <= 2027-01-14.",
             iso + "accepted(iso). status(diode, recalled) :- today > 2027-01-14.",
-            DOOR + "waiver(diode, zenith, trial, dana, 2030-01-01) :- today <= 2027-01-14.")) {
+            DOOR
+                + "waiver(diode, zenith, trial, dana, 2030-01-01, \"\", \"\") :- today <="
+                + " 2027-01-14.")) {
       assertThat(due(rules).of("diode")).startsWith("2027-01-14").contains("accepted");
     }
   }

@@ -219,7 +219,7 @@ final class ConsortiumModel {
   Forms forms() {
     Map<String, List<String>> programs = new HashMap<>();
     for (String member : MEMBERS) {
-      String rules = StandardRules.releases().get(withOlderRules.contains(member) ? 2 : 0);
+      String rules = StandardRules.releases().get(withOlderRules.contains(member) ? 3 : 0);
       if (member.equals(secretive)) {
         rules =
             rules.replace(
@@ -243,10 +243,11 @@ final class ConsortiumModel {
                 "site_certificate(%s, %s, n, i, 2020-01-01, %s)."
                     .formatted(
                         site.name, site.name.equals("y") ? "iso" : "\"AS9100\"", date(until))));
+    String scope = withOlderRules.contains("a") ? "" : ", \"\", \"\"";
     String waiver =
         waivesByRule
-            ? "waiver(%s, %s, why, who, 2030-01-01) :- today <= %s."
-            : "waiver(%s, %s, why, who, %s).";
+            ? "waiver(%s, %s, why, who, 2030-01-01" + scope + ") :- today <= %s."
+            : "waiver(%s, %s, why, who, %s" + scope + ").";
     waivers.forEach(
         (part, until) -> add(programs, "a", waiver.formatted(part.name, part.maker, date(until))));
     add(

@@ -175,7 +175,7 @@ class PortfolioTest {
       if (random.nextInt(3) == 0) {
         String part = random.nextInt(3) == 0 ? "tape" : name;
         String maker = pick(random.nextInt(4) == 0 ? NON_MEMBERS : MEMBERS, random);
-        text.append("waiver(%s, %s, r, q, 2030-01-01).".formatted(part, maker));
+        text.append("waiver(%s, %s, r, q, 2030-01-01, \"\", \"\").".formatted(part, maker));
       }
     }
     return text.toString();

@@ -27,7 +27,7 @@ class StandardExportsTest {
         "buys_from@b(a)",
         "catalogue@b(X, _)",
         "sharer@b(X)",
-        "waived@b(X, _, _, _, _)",
+        "waived@b(X, _, _, _, _, _, _)",
         "component@b(X, bolt, a, _, _)",
         "source@b(X, bolt, a)",
         "form__on_day__uses@b(bolt, a, X, today)",

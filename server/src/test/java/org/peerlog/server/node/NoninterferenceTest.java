@@ -93,7 +93,7 @@ class NoninterferenceTest {
         "form__bill@acme($p, K, A, B, C, D, E, F)",
         "form__on_day__status@acme($p, S, 2030-01-01)",
         "uses@acme($p, bolts, A)",
-        "waived@acme($p, _, R, _, _)",
+        "waived@acme($p, _, R, _, _, _, _)",
         "bom@acme(A, $p, _, _)"
       })
   void theStandardRulesGiveTheSameAnswersAndCounts(String body) throws Exception {

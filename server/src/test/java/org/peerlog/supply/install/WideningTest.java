@@ -86,8 +86,8 @@ class WideningTest {
           """
           true  | status(P, A) :- bom(A, P, _, _).
           true  | status(P, A) :- uses(P, self, A).
-          true  | bill_unit(P, R) :- waiver(P, _, R, _, _).
-          true  | standard(R) :- waiver(_, _, R, _, _).
+          true  | bill_unit(P, R) :- waiver(P, _, R, _, _, _, _).
+          true  | standard(R) :- waiver(_, _, R, _, _, _, _).
           false | accepted("ISO 9001"). same_standard("ISO 9001", "ISO9001").
           false | .decl stock(part: text). certified(P) :- stock(P).
           false | .decl recall(part: text, day: date). revoked(P, "AS9100", D) :- recall(P, D).
