@@ -216,7 +216,7 @@ class MappingFileTest {
         "bom.columns.valid_to = End|the header lacks End",
         "bom.repeated = add|repeated must be sum or one",
         "part.repeated = sum|repeated is only for bom",
-        "dates = \"d/M/yy\"|dates must be made of",
+        "dates = \"d/M/yyy\"|dates must be made of",
         "numbers = German|numbers must be",
         "encoding = ansi|encoding must be",
         "vendors {}|vendors needs file",

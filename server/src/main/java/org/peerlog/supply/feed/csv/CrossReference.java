@@ -27,15 +27,13 @@ final class CrossReference {
   static final String PARTS = "parts";
   static final Value BLANK = Value.of("");
 
-  static final Map<String, List<Column>> TABLES =
-      Map.of(
-          VENDORS,
-          List.of(new Column("vendor", Type.TEXT), new Column("supplier", Type.TEXT)),
-          PARTS,
-          List.of(
-              new Column("part", Type.TEXT),
-              new Column("supplier", Type.TEXT, BLANK),
-              new Column("maker_part", Type.TEXT, BLANK)));
+  static final List<Column> VENDOR_COLUMNS =
+      List.of(new Column("vendor", Type.TEXT), new Column("supplier", Type.TEXT));
+  static final List<Column> PART_COLUMNS =
+      List.of(
+          new Column("part", Type.TEXT),
+          new Column("supplier", Type.TEXT, BLANK),
+          new Column("maker_part", Type.TEXT, BLANK));
 
   private static final int ENTRY_BYTES = 448;
   private static final Value SELF = Value.of("self");

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.ast.Declaration;
 import org.peerlog.datalog.language.ast.Declaration.Column;
@@ -46,6 +47,7 @@ public final class Feed {
   private final Notes mistakes = new Notes();
   private final Notes remarks = new Notes();
   private final Map<String, IndentedBills> indented = new HashMap<>();
+  private @Nullable Manifest manifest;
 
   /**
    * @param rules the peer's, of which only the declarations matter
@@ -85,6 +87,9 @@ public final class Feed {
         for (Sheet sheet : sheets(files, mapping, tableFiles)) {
           read(sheet, output);
         }
+        if (manifest != null) {
+          manifest.reportMissing(isSync ? mistakes : remarks);
+        }
       }
     } catch (BadFileException e) {
       e.addTo(mistakes);
@@ -94,22 +99,36 @@ public final class Feed {
 
   private Set<Path> readTables(FeedFiles files, Mapping mapping) throws IOException {
     Set<Path> paths = new HashSet<>();
-    for (String table : List.of(CrossReference.VENDORS, CrossReference.PARTS)) {
+    for (String table : List.of(Manifest.TABLE, CrossReference.VENDORS, CrossReference.PARTS)) {
       if (!declared.containsKey(table) && mapping.tableFile(table) instanceof String name) {
-        Input file = files.tables().apply(name);
+        Input file = table.equals(Manifest.TABLE) ? manifestAmong(files, mapping) : null;
+        file = file == null ? files.tables().apply(name) : file;
         if (file == null) {
           throw new BadFileException(
               name, 0, "the mapping file names this table, which is missing");
         }
         paths.add(file.path());
-        tables.begin(table);
-        List<Column> columns = requireNonNull(CrossReference.TABLES.get(table));
-        read(
-            new Sheet(file, table, columns, mapping.layout(table, file)),
-            (_, _, _) -> (_, row) -> tables.add(table, row));
+        List<Column> columns = requireNonNull(Mapping.TABLES.get(table));
+        var sheet = new Sheet(file, table, columns, mapping.layout(table, file));
+        if (table.equals(Manifest.TABLE)) {
+          var listed = new Manifest(file);
+          read(sheet, (_, _, _) -> listed::add);
+          manifest = listed;
+        } else {
+          tables.begin(table);
+          read(sheet, (_, _, _) -> (_, row) -> tables.add(table, row));
+        }
       }
     }
     return paths;
+  }
+
+  /** A manifest is exported with the files, so one among them outranks one beside the mapping. */
+  private static @Nullable Input manifestAmong(FeedFiles files, Mapping mapping) {
+    return files.data().stream()
+        .filter(file -> mapping.claiming(file).contains(Manifest.TABLE))
+        .findFirst()
+        .orElse(null);
   }
 
   private List<Sheet> sheets(FeedFiles files, Mapping mapping, Set<Path> tableFiles)
@@ -117,6 +136,9 @@ public final class Feed {
     List<Sheet> sheets = new ArrayList<>();
     Set<Path> seen = new HashSet<>();
     for (Input file : files.data()) {
+      if (manifest != null && manifest.isIn(file)) {
+        continue;
+      }
       String name = files.into() instanceof String into ? into : stem(file);
       List<String> relations = files.into() == null ? claiming(file, mapping) : named(name);
       if (relations.isEmpty() && !tableFiles.contains(file.path())) {
@@ -203,12 +225,18 @@ public final class Feed {
   private void read(Sheet sheet, Output output) throws IOException {
     Input file = sheet.input();
     List<Object> stamp = file.stamp();
+    if (manifest != null) {
+      manifest.noteGiven(file);
+    }
     try {
       file.refuseOtherFormats(sheet.layout().encoding());
       try (CsvFile csv = CsvFile.open(file, sheet.layout(), wanted(sheet))) {
         var reader = new RowReader(csv, sheet, tables, today);
         reader.skipTitle(file.name());
         readRows(sheet, reader, output);
+        if (manifest != null) {
+          manifest.check(file, reader.rows(), declared.containsKey(sheet.relation()));
+        }
       }
     } catch (BadFileException e) {
       e.addTo(mistakes);

@@ -9,6 +9,7 @@ import java.util.Set;
  * What the mapping file says of one relation's files.
  *
  * @param separators those to try on the header
+ * @param closingLine the last line, which has the number of rows
  * @param isMultiline whether a quoted field of several lines is never a pair of stray quotes
  * @param header the columns' names, for a file that has none; otherwise empty
  * @param columns the file's name for each column that it calls otherwise, or that has a role
@@ -26,6 +27,7 @@ record Layout(
     String separators,
     NumberStyle numbers,
     DateStyle dates,
+    ClosingLine closingLine,
     boolean trims,
     boolean isRagged,
     boolean isMultiline,

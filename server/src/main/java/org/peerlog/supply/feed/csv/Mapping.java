@@ -6,6 +6,7 @@ import com.typesafe.config.Config;
 import com.typesafe.config.ConfigException;
 import com.typesafe.config.ConfigFactory;
 import com.typesafe.config.ConfigUtil;
+import com.typesafe.config.ConfigValue;
 import com.typesafe.config.ConfigValueType;
 import java.io.IOException;
 import java.nio.charset.Charset;
@@ -33,11 +34,19 @@ import org.peerlog.supply.feed.UnitNames;
  * passed over would load lines that have ended.
  */
 final class Mapping {
+  /** The columns of the mapping file's own tables, which are read and not stored. */
+  static final Map<String, List<Column>> TABLES =
+      Map.of(
+          Manifest.TABLE, Manifest.COLUMNS,
+          CrossReference.VENDORS, CrossReference.VENDOR_COLUMNS,
+          CrossReference.PARTS, CrossReference.PART_COLUMNS);
+
   private static final Config DEFAULTS =
       ConfigFactory.parseString(
           """
           encoding = UTF-8, separator = ",;\\t", numbers = "", dates = "", trim = false
           ragged = false, multiline = false, blank = []
+          closing_line = "", first_year = ""
           """);
 
   private static final Config SECTION_DEFAULTS =
@@ -48,7 +57,8 @@ final class Mapping {
           """);
 
   private static final Config FRAME =
-      ConfigFactory.parseString("encoding = UTF-8, separator = \",\", header = []");
+      ConfigFactory.parseString(
+          "encoding = UTF-8, separator = \",\", header = [], closing_line = \"\"");
   private static final int MOST_WILDCARDS = 3;
 
   private final Config config;
@@ -67,9 +77,9 @@ final class Mapping {
    */
   static Mapping read(Input file, Map<String, List<Column>> relations) throws IOException {
     try {
-      var mapping = new Mapping(MappingSyntax.parse(file));
+      var mapping = new Mapping(withTableSections(MappingSyntax.parse(file), relations.keySet()));
       Map<String, List<Column>> sections = new TreeMap<>(relations);
-      CrossReference.TABLES.forEach(sections::putIfAbsent);
+      TABLES.forEach(sections::putIfAbsent);
       allow(mapping.config, keys(DEFAULTS), sections.keySet());
       for (String name : keys(mapping.config)) {
         if (sections.get(name) instanceof List<Column> columns) {
@@ -81,6 +91,19 @@ final class Mapping {
     } catch (ConfigException e) {
       throw new BadFileException("", 0, String.valueOf(e.getMessage()));
     }
+  }
+
+  /** {@code manifest = NAME} is short for {@code manifest.file = NAME}, as for the other tables. */
+  private static Config withTableSections(Config written, Set<String> relations) {
+    Config config = written;
+    for (String table : TABLES.keySet()) {
+      if (written.root().get(table) instanceof ConfigValue value
+          && value.valueType() == ConfigValueType.STRING
+          && !relations.contains(table)) {
+        config = config.withValue(table, value.atKey("file").root());
+      }
+    }
+    return config;
   }
 
   /** The relations and tables that have a section. */
@@ -160,6 +183,8 @@ final class Mapping {
             texts(object, key).stream()
                 .map(text -> blanks.contains(text) ? "" : text)
                 .collect(toSet());
+    String firstYear =
+        read(section, "first_year", s -> s.matches("|(19|20)\\d\\d") ? s : null, "such as 1950");
     return new Layout(
         read(section, "encoding", Mapping::charset, "such as UTF-8, windows-1252 or UTF-16"),
         read(section, "separator", s -> s.matches("[,;\t|~^:]{1,7}") ? s : null, "such as \"|\""),
@@ -171,8 +196,14 @@ final class Mapping {
         read(
             section,
             "dates",
-            text -> text.isEmpty() ? DateStyle.unstated() : DateStyle.like(text),
-            "made of d, M and yyyy, such as \"M/d/yyyy\""),
+            text -> text.isEmpty() ? DateStyle.unstated() : DateStyle.like(text, firstYear),
+            "made of d, M and yyyy or yy, such as \"M/d/yyyy\""),
+        read(
+            section,
+            "closing_line",
+            text -> text.isEmpty() ? ClosingLine.NONE : ClosingLine.like(text),
+            "the last line with {rows} for its count, and at most two * for any text, such as"
+                + " \"({rows} row* affected)\""),
         section.getBoolean("trim"),
         section.getBoolean("ragged"),
         section.getBoolean("multiline"),

@@ -32,6 +32,7 @@ final class RowReader {
   private final LineShape shape;
   private final RowValues values;
   private final StrayQuotes quotes;
+  private final RowCount count;
   private final boolean isLossSafe;
   private final boolean isStandard;
 
@@ -62,6 +63,7 @@ final class RowReader {
     this.isStandard = StandardRules.RELATIONS.contains(relation);
     this.isLossSafe = sheet.isLossSafe();
     this.csv = csv;
+    this.count = new RowCount(csv, sheet);
     this.validity = new Validity(csv, sheet, today);
     this.unread = new UnreadColumns(csv, sheet);
     this.places = new int[columns.size()];
@@ -160,6 +162,9 @@ final class RowReader {
     while (csv.next()) {
       if (!csv.repeatsHeader(() -> values.likeness() == Likeness.ROW)
           || (!isStandard && values.likeness().compareTo(Likeness.TEXTS) >= 0)) {
+        if (!count.takesAsRow()) {
+          continue;
+        }
         for (int place = empty.nextSetBit(0);
             place >= 0 && place < csv.width();
             place = empty.nextSetBit(place + 1)) {
@@ -168,7 +173,9 @@ final class RowReader {
         return true;
       }
       leftOut.add(csv.line(), "the header again");
+      count.passHeader();
     }
+    count.end();
     unread.checkMarks();
     return false;
   }
@@ -191,7 +198,12 @@ final class RowReader {
   }
 
   boolean lacksLineEnd() {
-    return csv.lacksLineEnd();
+    return csv.lacksLineEnd() && !count.isClosed();
+  }
+
+  /** See {@link RowCount}. */
+  long rows() {
+    return count.rows();
   }
 
   int line() {

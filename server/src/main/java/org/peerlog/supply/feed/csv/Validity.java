@@ -67,7 +67,9 @@ final class Validity {
   private final List<Integer> perhapsIssued = new ArrayList<>();
 
   private final List<DateStyle> ambiguousStyles =
-      Stream.of("M/d/yyyy", "d/M/yyyy").map(each -> requireNonNull(DateStyle.like(each))).toList();
+      Stream.of("M/d/yyyy", "d/M/yyyy")
+          .map(each -> requireNonNull(DateStyle.like(each, "")))
+          .toList();
   private final boolean hasIssued;
 
   /** The place of an approval's last day in its row, or -1. */
