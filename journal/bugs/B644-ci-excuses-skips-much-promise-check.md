@@ -1,10 +1,8 @@
 # B644: CI excuses or skips much of the promise check
 
-- Status: open
+- Status: mended
 - Promises: P34, P35, P48, P49, P52
 - Tests: operations/ci_leaves_out_scenarios.py
-- Kind: tests
-- Symptom: CI runs neither `storm` nor the hostile scenarios of the promise check, and no new seeds.
 
 ## How it showed
 
@@ -26,7 +24,7 @@ Nine kinds are excused, each by one open bug and up to [a cap](../excuses.md). T
 A scenario that is an open bug's case fails the build for any violation about data, answers or secrets. `restart`, `overload`, `lossy`, `hung` and `big-walks` run so.
 `selftest.py` spoils a history of `upgrade` in the first two ways.
 
-CI still has no time for `storm`, the hostile scenarios or new seeds, and below six cores it names the promise check as not run.
+The gate has no time for `storm`, the hostile scenarios or new seeds, so `.ci/run --long` has them, and must pass before a release. Below six cores, CI names the promise check as not run.
 
 ## Test
 
