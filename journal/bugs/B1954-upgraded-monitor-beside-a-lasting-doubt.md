@@ -1,13 +1,12 @@
 # B1954: a finding that is mended as the monitor is upgraded can stay open beside a lasting doubt
 
-- Status: open
+- Status: mended
 - Promises: P112
 - Tests: MonitorTest
-- Kind: answer
-- Symptom: If a part with a finding leaves a product between the last run of the monitor of 0.2.0 and the first of this release, it can stay open, as out of sight. That takes another part of the product whose bill loops or whose maker gives no evidence, or one with no bill if that last run was not complete.
-- Workaround: Change no bill between those two runs. Otherwise begin with a new folder.
 
 ## How it showed
+
+A part with a finding left a product between the last run of 0.2.0 and the first of a later release. It stayed open, as out of sight, beside a part whose bill had always looped.
 
 It is what the fix of [B1843](B1843-upgraded-monitor-keeps-a-mended-finding.md) leaves. The test has the loop, and a state that is put in format 1.
 
@@ -15,6 +14,9 @@ It is what the fix of [B1843](B1843-upgraded-monitor-keeps-a-mended-finding.md) 
 
 That format has no reasons, so the monitor can't tell an old doubt from one that arose that night.
 
-## Why it is open
+## Fix
 
-A maker can say that a part had no bill, but not that a loop or its silence hid the same parts before. The saved status names only the first fault. To guess would resolve a finding that is only out of sight.
+The monitor repeats the last complete audit, at its record's versions and date, and takes the reasons from that. This replaces B1843's question to the maker, which could tell only that a part had no bill.
+A finding that only a later, incomplete audit saw counts as older than every doubt, since it may have been inside one. Where a member no longer keeps the version, the finding stays open, as before.
+
+The saved status would not have done: it names only the first fault. Nor would the record's rows, which 0.2.0 wrote with no reasons.

@@ -73,17 +73,10 @@ final class Comparison {
 
   /**
    * A part that passes has no row, so a bought one may be new, or an assembly that has moved to a
-   * non-member. And a row that 0.2.0 saved does not say whether its part had a bill. Only the
-   * version that a complete audit read can tell that nothing was found inside it.
+   * non-member.
    */
   private boolean hasUnknownPast(PortfolioRow row) {
-    Open old = earlier(row);
-    return !hasReasons(old)
-        && (row.isBoughtWithoutBill()
-            || (old != null
-                && row.doubts().equals(List.of(Reason.NO_BILL, Reason.UNKNOWN_CONTENTS))
-                && before.outOfReach().isEmpty()
-                && before.versions().containsKey(row.maker())));
+    return !hasReasons(earlier(row)) && row.isBoughtWithoutBill();
   }
 
   /**
@@ -320,7 +313,7 @@ final class Comparison {
   }
 
   /** A part that is waived for only one of its suppliers has two rows, and is still a finding. */
-  private static Map<List<String>, PortfolioRow> byKey(List<PortfolioRow> rows) {
+  static Map<List<String>, PortfolioRow> byKey(List<PortfolioRow> rows) {
     Map<List<String>, PortfolioRow> all = new LinkedHashMap<>();
     for (PortfolioRow row : rows) {
       all.merge(

@@ -30,13 +30,13 @@ public final class Monitor {
   private final int withinDays;
   private final Duration deadline;
   private final StateFolder folder;
-  private final Comparison comparison;
   private final Set<String> auditedAlone = new HashSet<>();
 
   /** The keys of the open findings whose parts pass in those products. */
   private final Set<List<String>> passing = new HashSet<>();
 
   // What the run has come to.
+  private Comparison comparison;
   private @Nullable Verdict verdict;
   private @Nullable Failure failure;
   private String record = "";
@@ -78,6 +78,7 @@ public final class Monitor {
   }
 
   private void audit() throws IOException, InterruptedException {
+    comparison = new Comparison(FormerReasons.addTo(folder, this::ask), folder.nextNumber());
     Query portfolio = Query.ofForm("portfolio").signed();
     Answer today = ask(portfolio);
     Verdict reached = Verdicts.require(today.outcome());

@@ -118,6 +118,11 @@ record PortfolioRow(
     return has(Reason.NON_MEMBER) && doubts().equals(List.of(Reason.UNKNOWN_CONTENTS));
   }
 
+  PortfolioRow with(List<String> reasons) {
+    return new PortfolioRow(
+        part, maker, supplier, status, reasons, expires, result, note, products);
+  }
+
   PortfolioRow alsoIn(List<String> more) {
     if (more.isEmpty() || more.equals(products)) {
       return this;

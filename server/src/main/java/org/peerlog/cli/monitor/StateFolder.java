@@ -138,12 +138,16 @@ final class StateFolder implements Closeable {
   /** The value of {@code today} in the last audit that was reported. Null if no record is left. */
   @Nullable LocalDate lastDay() throws IOException {
     for (long number = state.made; number > 0; number--) {
-      Path record = numbered(root, "records", number);
-      if (Files.exists(record)) {
-        return LocalDate.parse(MonitorJson.readLarge(record).path("today").asText());
+      if (recordOf(number) instanceof JsonNode record) {
+        return LocalDate.parse(record.path("today").asText());
       }
     }
     return null;
+  }
+
+  @Nullable JsonNode recordOf(long digest) throws IOException {
+    Path record = numbered(root, "records", digest);
+    return Files.exists(record) ? MonitorJson.readLarge(record) : null;
   }
 
   /** Keeps the record for the next digest, and returns its file. */

@@ -37,7 +37,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.peerlog.KnownBug;
 import org.peerlog.cli.InProcessCluster;
 import org.peerlog.cli.InProcessCluster.Result;
 import org.peerlog.cli.output.Failure;
@@ -447,7 +446,7 @@ class MonitorTest {
   @CsvSource({
     "'',true,true,true",
     "'bom(panel, gasket, seal, 1).',true,true,false",
-    "'',false,true,false",
+    "'',false,true,true",
     "'',true,false,false"
   })
   void aStateOfTheFirstFormatResolvesAFindingOnlyBesideAPartKnownToHaveHadNoBill(
@@ -478,15 +477,40 @@ class MonitorTest {
     assertThat(monitor().expect(0).out().contains("1 resolved")).isEqualTo(isResolved);
   }
 
-  @Test
-  @KnownBug(id = "B1954", cause = "a state of the first format has no reasons")
-  void aStateOfTheFirstFormatResolvesAFindingBesideAPartThatInALastingLoop() throws IOException {
-    String loop = "part(a). part(b). bom(jet, a, acme, 1). bom(a, b, acme, 1). bom(b, a, acme, 1).";
-    acmeHas(loop + " bom(jet, gasket, seal, 1).");
+  @ParameterizedTest
+  @CsvSource({"true,true,true", "false,true,false", "true,false,false"})
+  void aStateOfTheFirstFormatResolvesAFindingOnlyBesideALoopKnownToHaveBeenThere(
+      boolean wasThere, boolean keepsVersions, boolean isResolved) throws IOException {
+    String loop = "part(a). part(b). bom(jet, a, acme, 1). bom(a, b, acme, 1).";
+    String back = " bom(b, a, acme, 1).";
+    acmeHas(loop + (wasThere ? back : " raw(b).") + " bom(jet, gasket, seal, 1).");
     monitor().expect(0);
     leaveAsFirstFormat(true);
-    acmeHas(loop);
-    assertThat(monitor().expect(0).out()).contains("1 resolved");
+    if (!keepsVersions) {
+      Path file = folder.resolve("records/00001.json");
+      var record = (ObjectNode) MonitorJson.MAPPER.readTree(file.toFile());
+      record.withObjectProperty("versions").put("acme", 1_000_000).put("departed", 1);
+      Files.writeString(file, record.toString());
+    }
+    acmeHas(loop + back);
+    assertThat(monitor().expect(0).out().contains("1 resolved")).isEqualTo(isResolved);
+  }
+
+  @Test
+  void aStateOfTheFirstFormatKeepsWhatOnlyAnIncompleteAuditFoundInsideADoubt() throws IOException {
+    String panel = "bom(jet, panel, acme, 1).";
+    acmeHas(panel + " bom(jet, shim, seal, 1).");
+    monitor().expect(0);
+    acmeHas(panel + " bom(panel, gasket, seal, 1).");
+    breakRulesOf("wheel");
+    monitor().expect(3);
+    leaveAsFirstFormat(false);
+    certify("wheel", VALID);
+    acmeHas(panel);
+    monitor().expect(0);
+    JsonNode digest = MonitorJson.MAPPER.readTree(folder.resolve("digests/00003.json").toFile());
+    assertThat(digest.path("out_of_sight").findValuesAsText("part")).containsOnly("gasket");
+    assertThat(digest.path("text").asText()).contains("1 resolved");
   }
 
   private void leaveAsFirstFormat(boolean wasComplete) throws IOException {
