@@ -14,11 +14,8 @@ import java.net.URL;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The values in one {@code node.conf}, which is HOCON.
@@ -27,18 +24,7 @@ import org.slf4j.LoggerFactory;
  * start, and not on the day that the setting is first used.
  */
 public final class Configuration {
-  private static final Logger LOG = LoggerFactory.getLogger(Configuration.class);
   private static final int COMMENT_WIDTH = 98;
-
-  /** Settings of earlier releases, which must not keep an upgraded node from starting. */
-  private static final Set<String> RETIRED =
-      Set.of(
-          "links.native",
-          "links.predial",
-          "links.threads",
-          "paths.opt-in",
-          "paths.walks",
-          "store.fact-cache");
 
   private final Path file;
   private final Config values;
@@ -63,13 +49,7 @@ public final class Configuration {
     List<String> known = Settings.all().stream().map(Setting::key).toList();
     for (var entry : written.entrySet()) {
       String key = entry.getKey();
-      if (RETIRED.contains(key)) {
-        LOG.warn(
-            "{}:{}: {} has no effect; delete that line",
-            file,
-            entry.getValue().origin().lineNumber(),
-            key);
-      } else if (!known.contains(key)) {
+      if (!known.contains(key)) {
         String nearest =
             known.stream().max(Comparator.comparingLong(k -> likeness(k, key))).orElseThrow();
         throw new ConfigException(

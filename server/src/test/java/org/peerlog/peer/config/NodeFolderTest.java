@@ -81,19 +81,6 @@ class NodeFolderTest {
   }
 
   @Test
-  void aRetiredSettingDoesNotStopTheStart() throws IOException {
-    Path file = home.resolve(NodeFolder.CONFIGURATION);
-    Files.write(
-        file,
-        List.of(
-            "paths.walks = 0",
-            "links.native = false",
-            "paths.opt-in = [acme]",
-            "paths.opt-out = [acme]"));
-    assertThat(Configuration.read(file).get(Settings.PATHS_OPT_OUT)).containsExactly("acme");
-  }
-
-  @Test
   void aTamperedDirectoryStopsTheStart() throws IOException {
     Path file = home.resolve(NodeFolder.DIRECTORY);
     Files.writeString(file, Files.readString(file).replace("acme 0 1", "acme 1 0"));
