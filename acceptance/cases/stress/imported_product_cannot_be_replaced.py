@@ -23,6 +23,7 @@ with running(["acme", "beta"], 2, "-Xmx512m") as cluster:
         print("the first import gave", status, reply[:200])
         sys.exit(0 if status == 413 else 2)
     parts = [{"id": "PART-000000", "maker": "acme", "bill": [["KIT", "beta", 1]]}]
-    status, reply = send(cluster, "acme", "POST", "/import", {"products": [{"id": "PART-000000", "parts": parts}]})
+    revision = {"products": [{"id": "PART-000000", "parts": parts}], "allow_removals": True}
+    status, reply = send(cluster, "acme", "POST", "/import", revision)
     print("the import of one line gave", status, reply[:200])
 conclude("the new document takes the place of the earlier one", status != 200 and f"it gave {status}")

@@ -1,5 +1,6 @@
 package org.peerlog.cli.bills;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -52,21 +53,21 @@ class SetbacksTest extends ImportFixture {
               door.with("serialNumber", SERIAL + edition),
               time.replace(":00:00", ":%02d:00".formatted(edition)));
       case "xml" ->
-          new StringBuilder(
-              """
-              <bom xmlns="http://cyclonedx.org/schema/bom/1.6"><metadata>
-              <timestamp>2026-01-%02dT00:00:00</timestamp><component><name>DOOR</name></component>
-              </metadata><components><component><name>P%1$d</name></component></components></bom>
-              """
-                  .formatted(edition));
+          """
+          <bom xmlns="http://cyclonedx.org/schema/bom/1.6"><metadata>
+          <timestamp>2026-01-%02dT00:00:00</timestamp><component><name>DOOR</name></component>
+          </metadata><components><component><name>P%1$d</name></component></components></bom>
+          """
+              .formatted(edition)
+              .getBytes(UTF_8);
       default ->
-          new StringBuilder(
-              """
-              {"spdxVersion": "SPDX-2.3", "creationInfo": {"created": "2026-01-%02dT00:00:00Z"},
-               "documentDescribes": ["SPDXRef-d"], "packages": [
-                 {"SPDXID": "SPDXRef-d", "name": "DOOR"}, {"SPDXID": "SPDXRef-p", "name": "P%1$d"}]}
-              """
-                  .formatted(edition));
+          """
+          {"spdxVersion": "SPDX-2.3", "creationInfo": {"created": "2026-01-%02dT00:00:00Z"},
+           "documentDescribes": ["SPDXRef-d"], "packages": [
+             {"SPDXID": "SPDXRef-d", "name": "DOOR"}, {"SPDXID": "SPDXRef-p", "name": "P%1$d"}]}
+          """
+              .formatted(edition)
+              .getBytes(UTF_8);
     };
   }
 
