@@ -13,7 +13,7 @@ def case(w: Week, trigger: bool) -> bool:
         "specVersion": "1.6",
         "metadata": {"component": {"name": "DOOR"}},
         "components": [{"name": "PIN", "bom-ref": "pin", "properties": [quantity]}],
-        "dependencies": [{"ref": "pin", "dependsOn": []}],
+        "compositions": [{"aggregate": "complete", "assemblies": ["pin"]}],
     }
     done = w.run("acme", "import", w.file("door.json", json.dumps(document)))
     return done.returncode == 2 or [row["Quantity"] for row in w.form("quantities", "DOOR")[1]] == ["12"]
