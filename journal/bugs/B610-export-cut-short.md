@@ -1,10 +1,8 @@
 # B610: an export that was cut short makes a failing product pass
 
-- Status: open
+- Status: mended
 - Promises: P210, P158
-- Tests: caveats/export_cut_short.py
-- Kind: false-pass
-- Symptom: An export that was cut short by under ten lines, or under a tenth, makes a failing product pass, if the cut is at the end of a line, or takes only lines that stood apart from the rest of their bills, or only the old source of a part that has gained a new one. Such a cut may be longer in a bill that has a new number that night. One in `product.csv` takes products out of the portfolio, wherever it falls.
+- Tests: RowCountsTest, FileUploadTest, caveats/export_cut_short.py
 
 ## How it showed
 
@@ -16,7 +14,7 @@ Tonight's `bom.csv` has only the first 5 of 90 lines. `sync` exits with 0, and t
 
 RemovalGuard.java:13 starts at 100 rows and a tenth. I6 allows that, so the fix is partial: let the mapping name a count or trailer line, and refuse a shorter file whose last line has no end.
 
-## Mended so far
+## Guards that need no count
 
 `ShortBillCheck` refuses a sync or `PUT` that takes ten lines or more, and over a tenth, out of bills that stay in use (`SlipGateTest`). It also refuses a file that ends with no line break inside a bill that would lose lines, however few (`SyncCommandTest`, `SourcesTest`).
 In an indented bill, that is every assembly above the last line. The bills that a cut takes whole are findings anyway, but for [a bought assembly's](B1831-cut-takes-a-bought-assemblys-bill.md).
@@ -25,7 +23,12 @@ If what is left of a flat file is not grouped by assembly, any bill could have g
 
 Some programs never end their last line. Their grouped files are refused only on a night when that last bill loses a line, and a line break lets them pass. To refuse them for a loss in any bill would hit every deletion.
 
-## Why the rest can't be mended
+## Why the rest needs the exporter
 
 A file that is cut at the end of a line has the same bytes as the whole export of a bill that has lost those lines. The case now cuts so.
-Removing a failing part is the usual way to close a finding, and I6 and P153 have `sync` take that with no option. Only the exporter can tell the two apart, by giving its file its name when it is whole.
+Removing a failing part is the usual way to close a finding, and I6 and P153 have `sync` take that with no option. Only the exporter can tell the two apart.
+
+## Fix
+
+A mapping names a manifest or a closing line, and a file with another number of rows is refused: see [row counts](../row-counts.md). The case gained a manifest, and is otherwise as it was.
+With neither, the cut still passes. No fix can exist for that, and docs/limits.md says so.

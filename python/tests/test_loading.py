@@ -48,6 +48,14 @@ def test_a_mapping_file_and_its_tables_are_sent_along(acme, tmp_path):
     assert report.relations["bom"]["sample_added"] == [["K-7731", "ZINC", "smelt", Decimal("2.5")]]
 
 
+def test_a_manifest_refuses_a_file_that_was_cut_short(acme, tmp_path):
+    (tmp_path / "standard.csv").write_text("name\nX\n")
+    (tmp_path / "list.csv").write_text("file,rows\nstandard.csv,2\n")
+    (tmp_path / "erp.conf").write_text("manifest = list.csv")
+    with pytest.raises(peerlog.RefusedError, match="it has 1 row, but line 2 of the manifest"):
+        acme.sync(tmp_path.glob("*.csv"), mapping=tmp_path / "erp.conf")
+
+
 def test_a_bad_row_is_named_and_changes_nothing(acme):
     before = acme.query("?- part(_).").versions
     frames = {"standard": pandas.DataFrame({"name": ["X"]}), "outside": pandas.DataFrame({"supplier": ["A", "smelt"]})}

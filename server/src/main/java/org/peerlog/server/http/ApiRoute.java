@@ -28,6 +28,7 @@ record ApiRoute(HttpMethod method, String path, Audience audience, Needs needs, 
             "this request takes no parameter in its address but skip_check and allow_removals");
       }
     }
+    RequestHeaders.check(method, call.exchange().request().headers());
     return action.serve(call);
   }
 

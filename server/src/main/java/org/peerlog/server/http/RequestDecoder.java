@@ -56,7 +56,8 @@ final class RequestDecoder extends VertxHttpRequestDecoder {
     var decoder = new RequestDecoder(config, dropClient);
     pipeline.replace("httpDecoder", "httpDecoder", decoder);
     pipeline.addAfter("httpEncoder", "replies", decoder.new Replies(pipeline.context(decoder)));
-    pipeline.addAfter("replies", "refusals", refusals);
+    pipeline.addAfter("replies", "headers", new ReplyHeaders());
+    pipeline.addAfter("headers", "refusals", refusals);
   }
 
   /**

@@ -7,6 +7,7 @@ import static io.vertx.core.http.HttpMethod.OPTIONS;
 import static io.vertx.core.http.HttpMethod.POST;
 import static io.vertx.core.http.HttpMethod.PUT;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 import static org.peerlog.server.http.ApiRoute.Needs.CURRENT_TOKENS;
 import static org.peerlog.server.http.ApiRoute.Needs.NOTHING;
 import static org.peerlog.server.http.ApiRoute.Needs.PRIMARY;
@@ -20,9 +21,14 @@ import io.vertx.core.Future;
 import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.ext.web.Route;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.peerlog.datalog.directory.Directory;
@@ -59,6 +65,7 @@ final class Routes {
   static final String PREFIX = "/v1/peers/:peer";
 
   private static final String JSON = "application/json";
+  private static final List<HttpMethod> READS = List.of(GET, HEAD);
 
   private final Services services;
   private final Connections connections;
@@ -159,21 +166,24 @@ final class Routes {
   /** For one event loop. */
   Router router(Vertx vertx) {
     Router router = Router.router(vertx);
+    Map<String, List<HttpMethod>> methods = new LinkedHashMap<>();
     for (ApiRoute route : table) {
-      router.route(route.method(), PREFIX + route.path()).handler(guarded(route));
+      List<HttpMethod> own = route.method().equals(GET) ? READS : List.of(route.method());
+      methods.computeIfAbsent(PREFIX + route.path(), _ -> new ArrayList<>()).addAll(own);
+      Route served = router.route(PREFIX + route.path());
+      own.forEach(served::method);
+      served.handler(guarded(route));
     }
-    router
-        .route(PREFIX + "/*")
-        .handler(guarded(new ApiRoute(GET, "/*", ANY, NOTHING, _ -> noRoute())));
-    router.get("/healthz").method(HEAD).method(OPTIONS).handler(open(this::health));
-    router.get("/metrics").handler(open(this::metrics));
-    router.get("/openapi.json").handler(open(exchange -> files.serve(exchange, "openapi.json")));
-    router
-        .get("/standard-rules.dl")
-        .handler(open(exchange -> files.serve(exchange, "org/peerlog/client/standard.dl")));
-    router.get("/").handler(open(exchange -> files.serve(exchange, "console/index.html")));
-    router.get("/console/*").handler(folder(""));
-    router.get("/webjars/*").handler(folder("META-INF/resources/"));
+    methods.forEach(
+        (path, allowed) -> router.route(path).handler(guarded(_ -> notAllowed(allowed))));
+    router.route(PREFIX + "/*").handler(guarded(_ -> noRoute()));
+    router.route("/healthz").handler(open(List.of(GET, HEAD, OPTIONS), this::health));
+    router.route("/metrics").handler(open(READS, this::metrics));
+    router.route("/openapi.json").handler(file("openapi.json"));
+    router.route("/standard-rules.dl").handler(file("org/peerlog/client/standard.dl"));
+    router.route("/").handler(file("console/index.html"));
+    router.route("/console/*").handler(folder(""));
+    router.route("/webjars/*").handler(folder("META-INF/resources/"));
     router.route().handler(open(_ -> noRoute()));
     router.errorHandler(
         400, open(_ -> Future.failedFuture(Refusal.invalid("the request's address is malformed"))));
@@ -185,10 +195,29 @@ final class Routes {
     return open(exchange -> gate.admit(exchange, route).compose(route::serve));
   }
 
+  /** For what any of the peer's tokens may learn. */
+  private Handler<RoutingContext> guarded(ApiRoute.Action refusal) {
+    return guarded(new ApiRoute(GET, "/*", ANY, NOTHING, refusal));
+  }
+
+  private Handler<RoutingContext> file(String name) {
+    return open(READS, exchange -> files.serve(exchange, name));
+  }
+
   private Handler<RoutingContext> folder(String root) {
     return open(
+        READS,
         exchange ->
             files.serve(exchange, root + requireNonNull(exchange.request().path()).substring(1)));
+  }
+
+  private Handler<RoutingContext> open(
+      List<HttpMethod> allowed, Function<Exchange, Future<?>> action) {
+    return open(
+        exchange ->
+            allowed.contains(exchange.request().method())
+                ? action.apply(exchange)
+                : notAllowed(allowed));
   }
 
   private Handler<RoutingContext> open(Function<Exchange, Future<?>> action) {
@@ -269,8 +298,13 @@ final class Routes {
         .compose(text -> exchange.reply("text/plain; version=0.0.4; charset=utf-8", text));
   }
 
+  private static Future<?> notAllowed(List<HttpMethod> allowed) {
+    return Future.failedFuture(
+        Refusal.methodNotAllowed(allowed.stream().map(HttpMethod::name).collect(joining(", "))));
+  }
+
   private static Future<?> noRoute() {
     return Future.failedFuture(
-        Refusal.notFound("nothing answers that method and path; /openapi.json lists what does"));
+        Refusal.notFound("nothing answers that path; /openapi.json lists what does"));
   }
 }

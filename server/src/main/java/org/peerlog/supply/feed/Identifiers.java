@@ -28,6 +28,9 @@ public final class Identifiers {
               + "\\x{2065}\\x{2800}\\x{3164}\\x{FE00}-\\x{FE0F}\\x{FFA0}\\x{FFF0}-\\x{FFF8}"
               + "\\x{E0000}-\\x{E0FFF}]");
 
+  /** What programs and people write for "none". A lone star means "any", where a table takes it. */
+  private static final Pattern MARKS_ALONE = Pattern.compile("(?!\\*$)[\\p{Punct}\\p{Pd} ]+");
+
   private static final Pattern EXPONENT_FORM = Pattern.compile("\\d([.,]\\d+)?[Ee]\\+\\d{2,3}");
 
   private static final Pattern FORMULA_ERROR =
@@ -92,7 +95,7 @@ public final class Identifiers {
   /** As {@link #problem(Text)}. */
   public static @Nullable String problem(String name) {
     if (name.codePoints().allMatch(Identifiers::isInvisible)) {
-      return "is blank; fill it in, or delete the line";
+      return "is blank; fill it in, or leave such lines out with skip in the mapping file";
     }
     String problem = null;
     if (isInvisible(name.codePointAt(0)) || isInvisible(name.codePointBefore(name.length()))) {
@@ -113,6 +116,10 @@ public final class Identifiers {
               + " column as text";
     } else if (FORMULA_ERROR.matcher(name).matches()) {
       problem = "is a spreadsheet's formula or error, and not a name; put the name there";
+    } else if (MARKS_ALONE.matcher(name).matches()) {
+      problem =
+          "has no letter or digit, so it names nothing; put the name there, or list it under blank"
+              + " in the mapping file";
     }
     return problem == null ? null : '"' + name + "\" " + problem;
   }
@@ -125,15 +132,17 @@ public final class Identifiers {
     boolean hasDigit = false;
     boolean hasGap = false;
     boolean hasSmallLetter = false;
+    boolean hasLetter = false;
     for (byte next : name) {
       if (next < ' ' || next == 0x7F || next == '+' || next == '#' || next == '=') {
         return false;
       }
       hasDigit |= next >= '0' && next <= '9';
+      hasLetter |= Character.isLetter(next);
       hasSmallLetter |= next >= 'a';
       hasGap |= next < '0' || next == ':';
     }
-    return !(hasDigit && hasGap && hasSmallLetter);
+    return (hasDigit || hasLetter) && !(hasDigit && hasGap && hasSmallLetter);
   }
 
   private static boolean isInvisible(int point) {

@@ -84,6 +84,26 @@ class FileUploadTest {
   }
 
   @Test
+  void aManifestRefusesACutFileByEveryWayIn() throws Exception {
+    String mapping = "manifest = list.csv";
+    String list = "file,rows\nbom.csv,3\n";
+    String cut = DOOR.substring(0, DOOR.indexOf("HINGE,00417"));
+    String cause = "it has 2 rows, but line 2 of the manifest list.csv says 3";
+    acme.write("list.csv", list);
+    for (String mode : List.of("sync", "load")) {
+      assertThat(acme.file("bom.csv", cut).map(mapping).refusal(mode)).contains(cause);
+      acme.file("bom.csv", DOOR).file("list.csv", list).map(mapping).run(mode).expect(0);
+      for (String role : List.of("file", "table")) {
+        String rest = part("map", "erp.conf", mapping) + part(role, "list.csv", list) + END;
+        assertThat(post("mode=" + mode, part("file", "bom.csv", cut) + rest, 400).toString())
+            .contains(cause);
+        var _ = post("mode=" + mode, part("file", "bom.csv", DOOR) + rest, 200);
+      }
+    }
+    assertThat(acme.bill()).hasSize(3);
+  }
+
+  @Test
   void modeLoadOnlyAdds() throws Exception {
     var _ = post("mode=load", part("file", "bom.csv", BOM + "DOOR,PIN,rivet-co,1") + END, 200);
     assertThat(acme.bill()).hasSize(4);

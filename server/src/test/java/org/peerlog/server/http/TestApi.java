@@ -160,6 +160,19 @@ final class TestApi implements AutoCloseable {
         CLIENT.send(build(request, token, body), HttpResponse.BodyHandlers.ofString()));
   }
 
+  /** An owner's request, with one header such as "If-Match: *". */
+  Reply withHeader(String request, String header, byte[] body) throws Exception {
+    String[] pair = header.split(": ", 2);
+    HttpRequest plain = build(request, tokens.owner, "");
+    return new Reply(
+        CLIENT.send(
+            HttpRequest.newBuilder(plain, (_, _) -> true)
+                .header(pair[0], pair[1])
+                .method(plain.method(), HttpRequest.BodyPublishers.ofByteArray(body))
+                .build(),
+            HttpResponse.BodyHandlers.ofString()));
+  }
+
   PeerClient client(String token) {
     return new PeerClient(CLIENT, List.of(URI.create("http://127.0.0.1:" + port)), "acme", token);
   }

@@ -28,6 +28,9 @@ class IdentifiersTest {
         "Ara.10|into a date",
         "10-Ara|into a date",
         "'#N/A'|formula or error",
+        "~|names nothing",
+        "- -|names nothing",
+        "—|names nothing",
         "=\"00417\"|formula or error"
       })
   void aDamagedNameIsToldByItsCause(String name, String cause) {
@@ -36,7 +39,19 @@ class IdentifiersTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"00417", "O ring", "1E10", "#10-32", "Mar-5000", "Ara-10", "GEHÄUSE", "C++", "螺钉"})
+      strings = {
+        "00417",
+        "O ring",
+        "1E10",
+        "#10-32",
+        "Mar-5000",
+        "Ara-10",
+        "GEHÄUSE",
+        "C++",
+        "螺钉",
+        "*",
+        "-5"
+      })
   void anOrdinaryNameHasNoProblem(String name) {
     assertThat(Identifiers.problem(Value.of(name))).isNull();
   }

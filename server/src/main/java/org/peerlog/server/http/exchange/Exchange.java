@@ -12,6 +12,7 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.internal.ContextInternal;
+import io.vertx.ext.web.MIMEHeader;
 import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -105,6 +106,11 @@ public final class Exchange {
   public String pathAndQuery() {
     String query = request().query();
     return request().path() + (query == null ? "" : "?" + query);
+  }
+
+  /** The types in the request's {@code Accept}, the most wanted first. */
+  public List<MIMEHeader> acceptedTypes() {
+    return routing.parsedHeaders().accept();
   }
 
   public String pathParameter(String name) {

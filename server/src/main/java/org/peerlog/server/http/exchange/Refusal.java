@@ -32,6 +32,8 @@ import org.slf4j.LoggerFactory;
 public final class Refusal extends RuntimeException {
   private static final Logger LOG = LoggerFactory.getLogger(Refusal.class);
 
+  private static final String CHALLENGE = "Bearer realm=\"peerlog\"";
+
   private final int status;
   private final transient ObjectNode body = Json.object();
   private final transient ObjectNode error = body.putObject("error");
@@ -57,7 +59,7 @@ public final class Refusal extends RuntimeException {
   }
 
   public static Refusal unauthenticated(@Nullable String message) {
-    return new Refusal(401, "unauthenticated", message).header("WWW-Authenticate", "Bearer");
+    return new Refusal(401, "unauthenticated", message).header("WWW-Authenticate", CHALLENGE);
   }
 
   public static Refusal forbidden(String message) {
@@ -66,6 +68,27 @@ public final class Refusal extends RuntimeException {
 
   public static Refusal notFound(String message) {
     return new Refusal(404, "not_found", message);
+  }
+
+  /**
+   * @param methods those that the path takes, with commas between them
+   */
+  public static Refusal methodNotAllowed(String methods) {
+    return new Refusal(405, "method_not_allowed", "this path takes only " + methods)
+        .header("Allow", methods);
+  }
+
+  public static Refusal preconditionFailed(String message) {
+    return new Refusal(412, "precondition_failed", message);
+  }
+
+  static Refusal unsupported(String message) {
+    return new Refusal(415, "unsupported_media_type", message);
+  }
+
+  public static Refusal compressed() {
+    return unsupported("the body is compressed; unpack it, and send it as it is")
+        .header("Accept-Encoding", "identity");
   }
 
   static Refusal tooLarge(int limitBytes) {
@@ -122,7 +145,9 @@ public final class Refusal extends RuntimeException {
       case Refusal refusal -> refusal;
       case CompletionException e when e.getCause() != null -> of(requireNonNull(e.getCause()));
       case InvalidException e -> of(e.diagnostic());
-      case UnauthenticatedException e -> unauthenticated(e.getMessage());
+      case UnauthenticatedException e ->
+          unauthenticated(e.getMessage())
+              .header("WWW-Authenticate", CHALLENGE + ", error=\"invalid_token\"");
       case MemoryLimitException e ->
           e.isTooLargeAlone()
               ? tooLarge(e.getMessage() + "; split it into smaller ones")

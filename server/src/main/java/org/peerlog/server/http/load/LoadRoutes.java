@@ -8,6 +8,7 @@ import io.vertx.core.Future;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +36,7 @@ import org.peerlog.server.http.exchange.FairSemaphore;
 import org.peerlog.server.http.exchange.HttpLimits;
 import org.peerlog.server.http.exchange.Json;
 import org.peerlog.server.http.exchange.Refusal;
+import org.peerlog.server.http.exchange.TextBody;
 import org.peerlog.server.http.format.CsvRows;
 import org.peerlog.server.http.format.LoadLines;
 import org.peerlog.supply.feed.Identifiers;
@@ -123,10 +125,11 @@ public final class LoadRoutes {
               name + " is not a stored relation; declare it in the rules, with .decl")
           .with("rows", 0);
     }
+    var text = new TextBody(call.exchange());
     BodyReader reader =
         (body, staging, onProgress) -> {
           staging.begin(new Section(name, mode));
-          var csv = new CsvRows(body, declaration.columns());
+          var csv = new CsvRows(text.asUtf8(body), declaration.columns());
           Value[] last = null;
           while (csv.nextRow() instanceof Value[] row) {
             staging.add(row, csv.line());
@@ -203,6 +206,7 @@ public final class LoadRoutes {
 
   static Refusal refusal(Exception failure, Exchange exchange) {
     return switch (failure) {
+      case CharacterCodingException _ -> TextBody.notInItsCharset();
       case IOException _ -> Refusal.invalid("the upload was cut short; send it again");
       case UncheckedIOException _ when Thread.interrupted() -> exchange.whyInterrupted();
       case UncheckedIOException e ->

@@ -3,6 +3,7 @@ package org.peerlog.server.http.owner;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpVersion;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -35,6 +36,9 @@ public final class BackupRoute {
 
   public Future<?> backUp(Call call) {
     Exchange exchange = call.exchange();
+    if (exchange.request().method().equals(HttpMethod.HEAD)) {
+      return exchange.reply("application/zip", Buffer.buffer());
+    }
     int peer = call.peer().id();
     if (!underWay.add(peer)) {
       if (exchange.sinceArrival().compareTo(PATIENCE) < 0) {

@@ -25,8 +25,8 @@ import org.peerlog.server.http.exchange.Exchange;
 import org.peerlog.server.http.exchange.FairSemaphore;
 import org.peerlog.server.http.exchange.Json;
 import org.peerlog.server.http.exchange.Refusal;
+import org.peerlog.server.http.exchange.TextBody;
 import org.peerlog.server.http.load.GatedWrites;
-import org.peerlog.supply.feed.text.Utf8;
 
 /** What an owner can learn of its rules and relations without changing them. */
 public final class RulesRoutes {
@@ -70,7 +70,7 @@ public final class RulesRoutes {
     InstallOptions options = InstallOptions.read(exchange.request().query());
     return bodies.read(
         exchange,
-        Utf8::decode,
+        new TextBody(exchange)::decode,
         source ->
             exchange
                 .compute(() -> check(options.write(source), call.latest()))

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.vertx.core.Future;
-import io.vertx.core.http.HttpHeaders;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -79,7 +78,6 @@ public final class TokenRoutes {
     Token.Minted minted =
         Token.mint(request.name(), request.role(), expires, keyrings.placement(call.peer()));
     log(call, "made", minted.token());
-    call.exchange().response().putHeader(HttpHeaders.CACHE_CONTROL, "no-store");
     return replyOnceConfirmed(
             call,
             keyrings.addOrWithdraw(call.peer(), minted.token()),

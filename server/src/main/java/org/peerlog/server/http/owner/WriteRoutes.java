@@ -10,9 +10,9 @@ import org.peerlog.server.http.exchange.Bodies;
 import org.peerlog.server.http.exchange.Call;
 import org.peerlog.server.http.exchange.Exchange;
 import org.peerlog.server.http.exchange.Json;
+import org.peerlog.server.http.exchange.TextBody;
 import org.peerlog.server.http.format.FactsRequest;
 import org.peerlog.server.http.load.GatedWrites;
-import org.peerlog.supply.feed.text.Utf8;
 
 /** An owner's changes of rules and facts. Each is answered once it is on both disks. */
 public final class WriteRoutes {
@@ -28,7 +28,7 @@ public final class WriteRoutes {
     InstallOptions options = InstallOptions.read(call.exchange().request().query());
     return bodies.read(
         call.exchange(),
-        Utf8::decode,
+        new TextBody(call.exchange())::decode,
         rules ->
             call.exchange()
                 .compute(() -> RulesRoutes.parse(rules))

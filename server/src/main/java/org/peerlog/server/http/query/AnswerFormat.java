@@ -1,10 +1,12 @@
 package org.peerlog.server.http.query;
 
 import io.vertx.core.Future;
-import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerResponse;
+import io.vertx.ext.web.MIMEHeader;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.api.Verdict;
 import org.peerlog.datalog.engine.api.Wait;
@@ -14,6 +16,8 @@ import org.peerlog.server.http.exchange.Call;
 
 /** How one answer is written. It is used on the event loop, unless a method says not. */
 interface AnswerFormat {
+  Set<String> CHOICES = Set.of("application/x-ndjson", "application/json", "text/csv", "*/*");
+
   /** If not, nothing is sent before the verdict, and an incomplete answer is an error. */
   boolean hasVerdict();
 
@@ -40,12 +44,14 @@ interface AnswerFormat {
     return Future.succeededFuture(part(rows, waiting));
   }
 
-  /** Whether this is the first type that the request accepts. */
+  /** Whether the request prefers this type to an answer's other types, and to any type at all. */
   static boolean isWanted(Call call, String mediaType) {
-    String accepted = call.exchange().request().getHeader(HttpHeaders.ACCEPT);
-    return accepted != null
-        && accepted.regionMatches(true, 0, mediaType, 0, mediaType.length())
-        && (accepted.length() == mediaType.length()
-            || ",; ".indexOf(accepted.charAt(mediaType.length())) >= 0);
+    for (MIMEHeader accepted : call.exchange().acceptedTypes()) {
+      String type = accepted.value().strip().toLowerCase(Locale.ROOT);
+      if (accepted.weight() > 0 && CHOICES.contains(type)) {
+        return type.equals(mediaType);
+      }
+    }
+    return false;
   }
 }

@@ -32,9 +32,9 @@ final class JsonAnswer implements AnswerFormat {
       String queryId,
       AnswerStream.Shared shared) {
     this.isDocument =
-        call.exchange().request().method().equals(HttpMethod.GET)
-            ? !AnswerFormat.isWanted(call, LINES)
-            : AnswerFormat.isWanted(call, DOCUMENT);
+        call.exchange().request().method().equals(HttpMethod.POST)
+            ? AnswerFormat.isWanted(call, DOCUMENT)
+            : !AnswerFormat.isWanted(call, LINES);
     this.lines = new AnswerLines(columns, isDocument);
     this.request = request;
     this.queryId = queryId;

@@ -69,7 +69,7 @@ public final class QueryChecker {
    */
   Future<?> check(Call call, boolean isOnlyRun, Function<CheckedQuery, Future<?>> use) {
     HttpServerRequest http = call.exchange().request();
-    if (http.method().equals(HttpMethod.GET)) {
+    if (!http.method().equals(HttpMethod.POST)) {
       byte[] body = FormAddress.asBody(call.exchange().pathParameter("name"), http.uri());
       return persist(call, QueryRequest.read(body, this::form), isOnlyRun, use);
     }

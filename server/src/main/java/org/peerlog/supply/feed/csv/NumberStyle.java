@@ -14,6 +14,12 @@ final class NumberStyle {
 
   private static final Pattern EXAMPLE = Pattern.compile("1([.,' ]?)234([.,])5");
   private static final Pattern ONE_OR_THOUSAND = Pattern.compile("[+-]?[1-9]\\d{0,2}[.,]\\d{3}");
+
+  /**
+   * As SAP writes a negative number. With no digit before it, as in {@code 12,-}, it means none.
+   */
+  private static final Pattern TRAILING_MINUS = Pattern.compile("^([^+-]*\\d)-$");
+
   private static final int LONGEST_SAFE_DIGITS = 18;
 
   private final @Nullable Pattern written;
@@ -50,20 +56,21 @@ final class NumberStyle {
     if (isDigits(field)) {
       return Value.of(Long.parseLong(field));
     }
-    String plain = field;
+    String signed = field.endsWith("-") ? TRAILING_MINUS.matcher(field).replaceFirst("-$1") : field;
+    String plain = signed;
     if (written != null) {
       plain =
-          written.matcher(field).matches()
-              ? field.replaceAll("[^-+eE0-9" + decimalMark + "]", "").replace(',', '.')
+          written.matcher(signed).matches()
+              ? signed.replaceAll("[^-+eE0-9" + decimalMark + "]", "").replace(',', '.')
               : "";
     } else if (separator != ',') {
-      if (ONE_OR_THOUSAND.matcher(field).matches()) {
+      if (ONE_OR_THOUSAND.matcher(signed).matches()) {
         throw new BadFieldException(
             ("%s is \"%s\", in which the mark may stand before decimals or between thousands; say"
                     + " which in the mapping file, with numbers = \"1,234.5\" or \"1.234,5\"")
                 .formatted(column, field));
       }
-      plain = field.replace(',', '.');
+      plain = signed.replace(',', '.');
     }
     Numeric number = Numeric.parse(plain);
     // In a whole number, an exponent means that a spreadsheet has rounded it.

@@ -1,0 +1,49 @@
+package org.peerlog.server.http;
+
+import io.vertx.core.MultiMap;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import org.peerlog.server.http.exchange.Refusal;
+
+/**
+ * The headers that change what a request means, and that no route acts on (RFC 9110).
+ *
+ * <p>Invariant: none is passed over. A part of a file would be saved as the whole, and a write with
+ * a condition as one without.
+ */
+final class RequestHeaders {
+  private static final String NO_VALIDATORS =
+      "nothing here has an ETag or a time of change, so %s can't hold; to write only on top of a"
+          + " known version, give if_version";
+
+  private RequestHeaders() {}
+
+  static void check(HttpMethod method, MultiMap headers) {
+    if (hasOtherThan(headers, "If-Match", "*")) {
+      throw Refusal.preconditionFailed(NO_VALIDATORS.formatted("If-Match"));
+    }
+    if (method.equals(HttpMethod.GET)) {
+      return;
+    }
+    if (headers.contains(HttpHeaders.CONTENT_RANGE)) {
+      throw Refusal.invalid("a body can't be sent in pieces; send it whole, with no Content-Range");
+    }
+    if (hasOtherThan(headers, HttpHeaders.CONTENT_ENCODING, "identity")
+        || hasOtherThan(headers, HttpHeaders.TRANSFER_ENCODING, "chunked")) {
+      throw Refusal.compressed();
+    }
+    if (headers.contains("If-Unmodified-Since")) {
+      throw Refusal.preconditionFailed(NO_VALIDATORS.formatted("If-Unmodified-Since"));
+    }
+    if (headers.contains(HttpHeaders.IF_NONE_MATCH, "*", true)) {
+      throw Refusal.preconditionFailed(
+          "it exists already, so If-None-Match: * does not hold; to write only to a peer that is"
+              + " new, give if_version");
+    }
+  }
+
+  private static boolean hasOtherThan(MultiMap headers, CharSequence name, String harmless) {
+    return headers.contains(name)
+        && !headers.getAll(name).stream().allMatch(harmless::equalsIgnoreCase);
+  }
+}
