@@ -56,4 +56,4 @@ that it could not have asked for. The simulation could not see it, as it judges 
 - A call with free columns inside a peer's rule proves every one of its answers, in textbook tables. On a loop that is quadratic.
 - An aggregate shows its value, and not the rows behind it.
 - A relayed negation or aggregate over another peer's relation is withheld even if that is public, since the caller can't tell.
-- A proof is its peers' word. Steps are not signed, and a peer that relays one could alter it.
+- A proof is its peers' word. A peer that relays a step could alter it, so [the origin asks each peer for its own](confirmed-proofs.md).

@@ -1,5 +1,7 @@
 package org.peerlog.datalog.proof;
 
+import static java.util.stream.Collectors.joining;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +41,27 @@ public final class Proof {
     Claim as(By other) {
       return new Claim(other, peer, relation, arguments);
     }
+
+    static Claim withheld(Value peer) {
+      return new Claim(By.WITHHELD, peer, "", List.of());
+    }
+
+    /** What it says, whether a fact or a rule makes that true. */
+    Claim statement() {
+      return by == By.FACT || by == By.REPEATED ? as(By.RULE) : this;
+    }
+
+    /** Whether it is of a kind that no step derives. */
+    boolean isLeaf() {
+      return by == By.ABSENCE || by == By.WITHHELD;
+    }
+
+    @Override
+    public String toString() {
+      return arguments.stream()
+          .map(argument -> argument.map(Value::toString).orElse("_"))
+          .collect(joining(", ", (by == By.ABSENCE ? "not " : "") + relation + "(", ")"));
+    }
   }
 
   /** Hears a proof from the root down. */
@@ -47,6 +70,9 @@ public final class Proof {
 
     void leave();
   }
+
+  /** The {@link #hopsTo} a step that reached a proof's writer by way of a third peer. */
+  static final int RELAYED = 2;
 
   private static final List<By> KINDS = List.of(By.values());
 
@@ -78,7 +104,33 @@ public final class Proof {
   }
 
   public static Text withheld(Value peer) {
-    return of(new Claim(By.WITHHELD, peer, "", List.of()), List.of());
+    return of(Claim.withheld(peer), List.of());
+  }
+
+  /** How often the peer changes on the way from the root to a premise, up to {@link #RELAYED}. */
+  static int hopsTo(Claim premise, Claim parent, int hopsToParent) {
+    return Math.min(RELAYED, hopsToParent + (premise.peer.equals(parent.peer) ? 0 : 1));
+  }
+
+  /**
+   * @throws MalformedException as {@link #visit} does
+   */
+  public static Claim rootOf(Text proof) {
+    List<Claim> first = new ArrayList<>(1);
+    visit(
+        proof,
+        new Visitor() {
+          @Override
+          public void enter(Claim claim) {
+            if (first.isEmpty()) {
+              first.add(claim);
+            }
+          }
+
+          @Override
+          public void leave() {}
+        });
+    return first.getFirst();
   }
 
   /**

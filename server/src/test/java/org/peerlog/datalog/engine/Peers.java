@@ -48,6 +48,7 @@ import org.peerlog.datalog.language.Query;
 import org.peerlog.datalog.language.ast.Index;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.memory.MemoryBudget;
+import org.peerlog.datalog.plan.Evidence;
 import org.peerlog.datalog.plan.compiler.Planner;
 import org.peerlog.datalog.store.Generations;
 import org.peerlog.datalog.store.LossAges;
@@ -335,19 +336,25 @@ final class Peers {
   }
 
   Answer start(String text, boolean isOwner, boolean wantsProof, Map<String, Long> asOf) {
-    var question =
-        new Question(
-            directory.peers().getFirst(),
-            "tester",
-            isOwner,
-            Query.parse(text, programs.getFirst(), isOwner),
-            asOf,
-            Map.of(),
-            Dates.TODAY,
-            Duration.ofMinutes(1),
-            Duration.ZERO,
-            wantsProof,
-            keepsOriginsRules ? new Question.ReadBy(latestVersion, programs.getFirst()) : null);
+    return start(question(text, isOwner, wantsProof, asOf));
+  }
+
+  Question question(String text, boolean isOwner, boolean wantsProof, Map<String, Long> asOf) {
+    return new Question(
+        directory.peers().getFirst(),
+        "tester",
+        isOwner,
+        Query.parse(text, programs.getFirst(), isOwner),
+        asOf,
+        Map.of(),
+        Dates.TODAY,
+        Duration.ofMinutes(1),
+        Duration.ZERO,
+        wantsProof ? Evidence.DIRECT : Evidence.NONE,
+        keepsOriginsRules ? new Question.ReadBy(latestVersion, programs.getFirst()) : null);
+  }
+
+  Answer start(Question question) {
     var answer = new Answer();
     answer.query = series != 0 ? series : random.nextLong();
     origin().ask(answer.query, question, answer, answer);

@@ -47,6 +47,33 @@ class WhyTest {
   }
 
   @Test
+  void aRelayedStepThatItsPeerDoesNotConfirmIsRefusedByName(@TempDir Path folder) throws Exception {
+    try (var api = new TestApi(folder, TestApi.ROOMY)) {
+      var reply =
+          new FutureTask<>(
+              () -> api.asOwner("POST /why", "{\"query\": \"?- e(N, T).\", \"row\": [1, \"x\"]}"));
+      Thread.startVirtualThread(reply);
+      Text draft = restingOn(step("forge", "sound", step("smelt", "passed")));
+      Queries.Client first = api.asked().listener();
+      first.began(
+          () -> new Verdict(List.of(), Map.of("smelt", 4L), TestApi.COMPLETE.stats(), Map.of()));
+      first.rows(List.of(Row.of(draft)));
+
+      TestApi.Asked again = api.asked();
+      assertThat(again.question().asOf()).containsEntry("smelt", 4L);
+      again.listener().verdict(TestApi.COMPLETE);
+      assertThat(reply.get().status()).isEqualTo(503);
+      assertThat(reply.get().json().at("/error/message").asText())
+          .contains("forge rests a step on passed() at smelt");
+    }
+  }
+
+  private static Text step(String peer, String relation, Text... premises) {
+    return Proof.of(
+        new Proof.Claim(Proof.By.RULE, Value.of(peer), relation, List.of()), List.of(premises));
+  }
+
+  @Test
   void aReplyComesEvenIfTheEngineGivesNoVerdict(@TempDir Path folder) throws Exception {
     try (var api = new TestApi(folder, TestApi.ROOMY)) {
       String body = "{\"query\": \"?- e(N, T).\", \"row\": [1, \"x\"], \"deadline_ms\": 1}";

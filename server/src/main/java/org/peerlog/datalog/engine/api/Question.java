@@ -7,6 +7,8 @@ import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.fairness.Asker;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.Query;
+import org.peerlog.datalog.plan.Evidence;
+import org.peerlog.datalog.proof.ClaimQuery;
 import org.peerlog.datalog.value.Date;
 
 /**
@@ -22,7 +24,7 @@ import org.peerlog.datalog.value.Date;
  * @param today the value of {@code today} in every rule, at every peer
  * @param timeLeft until the deadline
  * @param waited since it was asked
- * @param wantsProof whether each row is to be a {@link org.peerlog.datalog.proof.Proof} of the body
+ * @param evidence unless it is none, each row ends with a {@link org.peerlog.datalog.proof.Proof}
  * @param readBy null if the origin's rules can't change before the query runs
  */
 public record Question(
@@ -35,7 +37,7 @@ public record Question(
     Date today,
     Duration timeLeft,
     Duration waited,
-    boolean wantsProof,
+    Evidence evidence,
     @Nullable ReadBy readBy) {
 
   /**
@@ -63,7 +65,7 @@ public record Question(
         today,
         timeLeft,
         Duration.ZERO,
-        wantsProof,
+        wantsProof ? Evidence.DIRECT : Evidence.NONE,
         null);
   }
 
@@ -82,12 +84,25 @@ public record Question(
     return new Asker(origin.id(), token);
   }
 
+  public boolean wantsProof() {
+    return evidence != Evidence.NONE;
+  }
+
   public int answerWidth() {
-    return wantsProof ? 1 : query.columns().size();
+    return query.columns().size() + (wantsProof() ? 1 : 0);
   }
 
   /** The same question, once some of its time has gone. */
   public Question after(Duration spent) {
+    return shortened(spent, waited.plus(spent));
+  }
+
+  /** The same question, with a deadline that is earlier by so much. */
+  public Question sooner(Duration by) {
+    return shortened(by, waited);
+  }
+
+  private Question shortened(Duration spent, Duration waitedInAll) {
     return new Question(
         origin,
         token,
@@ -97,8 +112,8 @@ public record Question(
         notBefore,
         today,
         spent.compareTo(timeLeft) < 0 ? timeLeft.minus(spent) : Duration.ZERO,
-        waited.plus(spent),
-        wantsProof,
+        waitedInAll,
+        evidence,
         readBy);
   }
 
@@ -114,7 +129,26 @@ public record Question(
         today,
         timeLeft,
         Duration.ZERO,
-        proof,
+        proof ? Evidence.DIRECT : Evidence.NONE,
+        readBy);
+  }
+
+  /**
+   * Asks for proofs of what other members have claimed. They chose the claims, so the owner's
+   * rights are not used. A relayed step is public, and is asked as such.
+   */
+  public Question about(ClaimQuery claims, Map<String, Long> versions) {
+    return new Question(
+        origin,
+        token,
+        /* isOwner= */ false,
+        claims.query(),
+        versions,
+        notBefore,
+        today,
+        timeLeft,
+        Duration.ZERO,
+        claims.isOfAbsences() ? Evidence.DIRECT : Evidence.RELAYED,
         readBy);
   }
 }

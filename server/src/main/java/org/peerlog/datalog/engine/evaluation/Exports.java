@@ -19,7 +19,6 @@ import org.peerlog.datalog.language.ast.Modes;
 import org.peerlog.datalog.language.ast.Relation;
 import org.peerlog.datalog.memory.MemoryLimitException;
 import org.peerlog.datalog.plan.Callee;
-import org.peerlog.datalog.plan.Evidence;
 import org.peerlog.datalog.plan.Goal;
 import org.peerlog.datalog.plan.Plan;
 import org.peerlog.datalog.plan.Target;
@@ -49,8 +48,7 @@ public final class Exports {
             question.query(),
             origin.snapshot.currentProgram(),
             relation -> query.isOwners || isExportedTo(origin, relation, origin.peer()));
-    return query.textPlanner.plan(
-        question.query(), question.wantsProof() ? Evidence.DIRECT : Evidence.NONE);
+    return query.textPlanner.plan(question.query(), question.evidence());
   }
 
   /** The plan for a call that stays at its peer, or null if it is refused. */

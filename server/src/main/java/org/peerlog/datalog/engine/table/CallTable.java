@@ -11,8 +11,11 @@ import org.peerlog.datalog.plan.Continuation;
 import org.peerlog.datalog.plan.Evidence;
 import org.peerlog.datalog.plan.Goal;
 import org.peerlog.datalog.plan.Target;
+import org.peerlog.datalog.proof.Proof;
 import org.peerlog.datalog.value.MalformedException;
 import org.peerlog.datalog.value.Row;
+import org.peerlog.datalog.value.Text;
+import org.peerlog.datalog.value.Value;
 
 /**
  * The caller's side of one call in one goal's rules: the bindings that it has sent, called seeds,
@@ -74,6 +77,9 @@ abstract class CallTable implements Inbox {
 
   @Override
   public final void answer(long tag, Row answer) {
+    if (hasProof()) {
+      checkProof(calleeOf(seedOf(tag)).values()[0], answer);
+    }
     if (Tags.isVertex(tag)) {
       graph().answer(tag, answer);
     } else {
@@ -148,9 +154,20 @@ abstract class CallTable implements Inbox {
     return context.headers.of(CallHeader.Kind.CALL, goal, address);
   }
 
+  /**
+   * A premise is copied into this peer's step unread. So it must be one whole tree, and begin with
+   * the callee's name, or the callee could add steps that pass for this peer's own.
+   */
+  private void checkProof(Value callee, Row answer) {
+    if (!callee.equals(caller.evaluator().peer().name())
+        && !(answer.values()[width - 1] instanceof Text proof
+            && Proof.rootOf(proof).peer().equals(callee))) {
+      throw new MalformedException("a proof that is not in the name of the peer that was called");
+    }
+  }
+
   /** Of an answer's proofs, only the first is kept. */
   private void answerSeed(int seed, Row answer) {
-
     int added = answers.add(seed, hasProof() ? answer.columns(0, width - 1) : answer, answer);
     if (RowSet.isNew(added)) {
       answered(seed, added);

@@ -55,7 +55,7 @@ sealed interface CheckedQuery {
               request.today(),
               request.deadline(),
               Duration.ZERO,
-              /* wantsProof= */ false,
+              Evidence.NONE,
               new Question.ReadBy(version, program))
           .after(call.exchange().sinceArrival());
     }
@@ -69,15 +69,14 @@ sealed interface CheckedQuery {
         return Future.succeededFuture();
       }
       Planner planner = Planner.of(program);
-      Evidence evidence = question.wantsProof() ? Evidence.DIRECT : Evidence.NONE;
       Predicate<String> mayRead =
-          Planner.readableAt(call.peer().name(), program, current, call.isOwner());
+          Planner.readableAt(call.peer().name(), program, current, question.isOwner());
       call.exchange().onEnd(() -> planner.forget(question.query()));
       return call.exchange()
           .compute(
               request.deadline(),
               () -> {
-                planner.prepare(question.query(), evidence, current, mayRead);
+                planner.prepare(question.query(), question.evidence(), current, mayRead);
                 return planner;
               });
     }

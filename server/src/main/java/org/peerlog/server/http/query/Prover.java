@@ -3,7 +3,9 @@ package org.peerlog.server.http.query;
 import static java.util.Objects.requireNonNull;
 
 import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +27,8 @@ import org.peerlog.datalog.language.Query;
 import org.peerlog.datalog.language.ast.Ordering;
 import org.peerlog.datalog.language.ast.Term;
 import org.peerlog.datalog.language.error.LanguageLimits;
+import org.peerlog.datalog.proof.ClaimQuery;
+import org.peerlog.datalog.proof.ConfirmedProof;
 import org.peerlog.datalog.value.MalformedException;
 import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.Text;
@@ -39,8 +43,10 @@ import org.peerlog.supply.form.Summary;
 
 /** Proves one row of an answer, by asking the query again with that row's values filled in. */
 final class Prover {
-  private final Queries queries;
+  /** How long after the deadline a proof that was found in time may still be turned into JSON. */
+  private static final Duration WRITING_GRACE = Duration.ofMillis(500);
 
+  private final Queries queries;
   private final Call call;
   private final CheckedQuery.Sound checked;
 
@@ -51,7 +57,11 @@ final class Prover {
   }
 
   /** Fails with a {@link Refusal} if the row is not in the answer, or if that can't be told. */
-  Future<Value> prove(Value[] row) {
+  Future<Buffer> proveAsJson(Value[] row) {
+    return prove(row).compose(proof -> reading(() -> Buffer.buffer(ProofJson.of(proof))));
+  }
+
+  private Future<Text> prove(Value[] row) {
     Question question = checked.askedIn(call);
     if (checked.summary(call) instanceof Summary summary) {
       return proveJudged(question, summary, row);
@@ -79,7 +89,7 @@ final class Prover {
   }
 
   /** Works out the form again, and proves that the row's part is reached and has that evidence. */
-  private Future<Value> proveJudged(Question question, Summary summary, Value[] row) {
+  private Future<Text> proveJudged(Question question, Summary summary, Value[] row) {
     if (!(summary instanceof Findings first)) {
       throw Refusal.invalid(
           "a total has no proof; add `.query` to the form's name to prove a line");
@@ -140,7 +150,7 @@ final class Prover {
   /**
    * Even a row of the answer may cause such an error, in a rule other than the one that gave it.
    */
-  private Future<Value> proveIfFound(Question question, Until until, Value[] row) {
+  private Future<Text> proveIfFound(Question question, Until until, Value[] row) {
     return findThen(
         question,
         until,
@@ -160,7 +170,7 @@ final class Prover {
         });
   }
 
-  private Future<Value> proveTrue(Question question, Value[] row) {
+  private Future<Text> proveTrue(Question question, Value[] row) {
     Query query = question.query();
     Query ground = query.filledIn(List.of(row));
     List<Term.Variable> hidden = Derivation.hiddenVariables(query.columns(), query.body());
@@ -179,7 +189,7 @@ final class Prover {
         (pinned, found) -> proveBy(new Derivation(witnesses.filledIn(List.of(found.row))), pinned));
   }
 
-  private Future<Value> proveBy(Derivation derivation, Question question) {
+  private Future<Text> proveBy(Derivation derivation, Question question) {
     if (!(derivation.nextSearch() instanceof Query search)) {
       return proofOf(question.about(derivation.query(), question.asOf(), true));
     }
@@ -194,13 +204,15 @@ final class Prover {
   }
 
   /** Finds a row, and goes on with the question at that answer's versions, in the time left. */
-  private Future<Value> findThen(
+  private Future<Text> findThen(
       Question question,
       Until until,
       Predicate<Value[]> isWanted,
-      BiFunction<Question, Found, Future<Value>> next) {
+      BiFunction<Question, Found, Future<Text>> next) {
     long started = System.nanoTime();
-    return firstRow(question, until, isWanted)
+    // A peer is unreachable only once the time is up, and some must be left for the proof.
+    Duration kept = until == Until.VERDICT ? question.timeLeft().dividedBy(4) : Duration.ZERO;
+    return firstRow(question.sooner(kept), until, isWanted)
         .compose(
             found -> {
               Map<String, Long> versions = new HashMap<>(question.asOf());
@@ -208,20 +220,6 @@ final class Prover {
               Question pinned = question.about(question.query(), versions, false);
               return next.apply(pinned.after(Duration.ofNanos(System.nanoTime() - started)), found);
             });
-  }
-
-  /** Premises travel unread from member to member, so only here does a damaged one show. */
-  static String toJson(Value proof) {
-    try {
-      if (proof instanceof Text bytes) {
-        return ProofJson.of(bytes);
-      }
-      throw new MalformedException("it is " + proof.kind());
-    } catch (MalformedException e) {
-      throw Refusal.unavailable(
-          "a member that took part sent a malformed proof (%s); the query's verdict lists those that did"
-              .formatted(e.getMessage()));
-    }
   }
 
   /**
@@ -233,14 +231,20 @@ final class Prover {
   private enum Until {
     /** A row of a plain query is true whatever the verdict, so a proof need not wait for one. */
     ROW,
-    /** Any verdict that leaves time for a proof. The caller must heed what is missing. */
+    /** As for a row, but the query may also end without one, if asking again would not help. */
+    ROW_OR_NONE,
+    /** The caller must heed what is missing, which may be peers that can't be reached. */
     VERDICT,
     COMPLETE;
 
     boolean isMetBy(Verdict verdict) {
       return switch (this) {
         case ROW -> true;
-        case VERDICT -> verdict.missing().stream().noneMatch(Until::isTemporary);
+        case ROW_OR_NONE -> verdict.missing().stream().noneMatch(Until::isTemporary);
+        case VERDICT ->
+            verdict.missing().stream()
+                .allMatch(
+                    each -> each.reason() == Missing.Reason.UNREACHABLE || !isTemporary(each));
         case COMPLETE -> verdict.isComplete();
       };
     }
@@ -260,8 +264,77 @@ final class Prover {
     }
   }
 
-  private Future<Value> proofOf(Question question) {
-    return firstRow(question, Until.ROW, _ -> true).map(found -> found.row[0]);
+  private Future<Text> proofOf(Question question) {
+    return findThen(
+        question,
+        Until.ROW,
+        _ -> true,
+        (pinned, found) ->
+            reading(() -> new ConfirmedProof(bytesOf(found.row[0])))
+                .compose(proof -> confirm(proof, List.of(), pinned, found.verdict)));
+  }
+
+  /**
+   * Asks each step that was relayed of its own peer, at the versions that have been read so far.
+   */
+  private Future<Text> confirm(
+      ConfirmedProof proof, List<Value> replies, Question question, Verdict last) {
+    long started = System.nanoTime();
+    return reading(
+            () -> {
+              replies.forEach(reply -> proof.add(bytesOf(reply)));
+              return proof.next();
+            })
+        .compose(
+            next ->
+                switch (next) {
+                  case ConfirmedProof.Done(Text whole) -> Future.succeededFuture(whole);
+                  case ConfirmedProof.Unconfirmed step -> throw unconfirmed(step, last);
+                  case ConfirmedProof.Ask(ClaimQuery claims) -> {
+                    List<Value> more = new ArrayList<>();
+                    yield findThen(
+                        question
+                            .about(claims, question.asOf())
+                            .after(Duration.ofNanos(System.nanoTime() - started)),
+                        Until.ROW_OR_NONE,
+                        row -> more.add(row[1]) && more.size() == claims.size(),
+                        (pinned, found) -> confirm(proof, more, pinned, found.verdict));
+                  }
+                });
+  }
+
+  private <T> Future<T> reading(Supplier<T> work) {
+    return call.exchange()
+        .compute(
+            checked.request().deadline().plus(WRITING_GRACE),
+            () -> {
+              try {
+                return work.get();
+              } catch (MalformedException e) {
+                throw Refusal.unavailable(
+                    "a member that took part sent a malformed proof (%s); the query's verdict lists those that did"
+                        .formatted(e.getMessage()));
+              }
+            });
+  }
+
+  private static Text bytesOf(Value proof) {
+    if (proof instanceof Text bytes) {
+      return bytes;
+    }
+    throw new MalformedException("it is " + proof.kind());
+  }
+
+  private static Refusal unconfirmed(ConfirmedProof.Unconfirmed step, Verdict last) {
+    String message =
+        "%s rests a step on %s at %s, which gave no proof of that when it was asked itself"
+            .formatted(step.citedBy().peer(), step.premise(), step.premise().peer());
+    return Refusal.unavailable(last.isComplete() ? message : message + ": " + describe(last));
+  }
+
+  private static String describe(Verdict incomplete) {
+    Missing missing = incomplete.cause();
+    return "%s is %s (%s)".formatted(missing.peer(), missing.reason().code(), missing.detail());
   }
 
   private Future<Found> firstRow(Question question, Until until, Predicate<Value[]> isWanted) {
@@ -297,7 +370,7 @@ final class Prover {
                         first = isWanted.test(row) && first == null ? row : first;
                       }
                       if (first != null
-                          && until == Until.ROW
+                          && (until == Until.ROW || until == Until.ROW_OR_NONE)
                           && result.complete(new Found(first, soFar.get()))) {
                         query.cancel();
                       }
@@ -327,8 +400,8 @@ final class Prover {
 
                     @Override
                     public void verdict(Verdict verdict) {
-                      if (first != null && until.isMetBy(verdict)) {
-                        result.complete(new Found(first, verdict));
+                      if ((first != null || until == Until.ROW_OR_NONE) && until.isMetBy(verdict)) {
+                        result.complete(new Found(first == null ? new Value[0] : first, verdict));
                       } else {
                         result.completeExceptionally(refusal(verdict));
                       }
@@ -366,9 +439,7 @@ final class Prover {
       return notInAnswer();
     }
     Missing missing = verdict.cause();
-    String message =
-        "no proof was found, and the answer is incomplete: %s is %s (%s)"
-            .formatted(missing.peer(), missing.reason().code(), missing.detail());
+    String message = "no proof was found, and the answer is incomplete: " + describe(verdict);
     return switch (missing.reason()) {
       case BUSY -> Refusal.crowdedOut(missing);
       case DENIED, NO_MODE -> Refusal.forbidden(message);

@@ -7,7 +7,6 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.vertx.core.Future;
-import io.vertx.core.buffer.Buffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
@@ -19,7 +18,6 @@ import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.record.RecordSignature;
 import org.peerlog.server.http.exchange.Call;
 import org.peerlog.server.http.exchange.DeadlineException;
-import org.peerlog.server.http.exchange.Exchange;
 import org.peerlog.server.http.exchange.HttpLimits;
 import org.peerlog.server.http.exchange.Json;
 import org.peerlog.server.http.exchange.Refusal;
@@ -29,9 +27,6 @@ import org.peerlog.supply.form.Summary;
 
 /** Streams a query's answer, proves a row of it, or explains it. */
 public final class QueryRoutes {
-  /** How long after the deadline a proof that was found in time may still be turned into JSON. */
-  private static final Duration WRITING_GRACE = Duration.ofMillis(500);
-
   private final Queries queries;
   private final QueryChecker checker;
   private final AnswerStream.Shared streams;
@@ -129,16 +124,9 @@ public final class QueryRoutes {
       throw Refusal.invalid(
           "the body has no row; add the one to prove, as in \"row\": [\"B-220\", \"rivet-co\"]");
     }
-    Exchange exchange = call.exchange();
-    var prover = new Prover(queries, call, checked);
-    return prover
-        .prove(row)
-        .compose(
-            proof ->
-                exchange.compute(
-                    checked.request().deadline().plus(WRITING_GRACE),
-                    () -> Buffer.buffer(Prover.toJson(proof))))
-        .compose(json -> exchange.reply("application/json", json));
+    return new Prover(queries, call, checked)
+        .proveAsJson(row)
+        .compose(json -> call.exchange().reply("application/json", json));
   }
 
   private static Future<?> describe(Call call, CheckedQuery.Sound checked) {
