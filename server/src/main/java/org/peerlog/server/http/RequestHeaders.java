@@ -28,9 +28,11 @@ final class RequestHeaders {
     if (headers.contains(HttpHeaders.CONTENT_RANGE)) {
       throw Refusal.invalid("a body can't be sent in pieces; send it whole, with no Content-Range");
     }
-    if (hasOtherThan(headers, HttpHeaders.CONTENT_ENCODING, "identity")
-        || hasOtherThan(headers, HttpHeaders.TRANSFER_ENCODING, "chunked")) {
+    if (hasOtherThan(headers, HttpHeaders.CONTENT_ENCODING, "identity")) {
       throw Refusal.compressed();
+    }
+    if (hasOtherThan(headers, HttpHeaders.TRANSFER_ENCODING, "chunked")) {
+      throw Refusal.invalid("the only Transfer-Encoding here is chunked");
     }
     if (headers.contains("If-Unmodified-Since")) {
       throw Refusal.preconditionFailed(NO_VALIDATORS.formatted("If-Unmodified-Since"));
