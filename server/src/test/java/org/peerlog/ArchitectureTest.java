@@ -34,8 +34,6 @@ class ArchitectureTest {
   /** Add none. */
   private static final Set<String> USERS_OF_A_HIGHER_LAYER =
       Set.of(
-          "org.peerlog.datalog.store.Write",
-          "org.peerlog.datalog.store.entry.Preparer",
           "org.peerlog.supply.gate.LoadNotes",
           "org.peerlog.supply.gate.LoadOptions",
           "org.peerlog.supply.gate.LoadRequest",
@@ -64,6 +62,17 @@ class ArchitectureTest {
           .forEach(_ -> upwardUses.add(outermost(each)));
     }
     assertThat(upwardUses).isSubsetOf(USERS_OF_A_HIGHER_LAYER);
+  }
+
+  @Test
+  void theEngineDoesNotUseTheClient() {
+    noClasses()
+        .that()
+        .resideInAPackage("org.peerlog.datalog..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(LIBRARIES)
+        .check(PEERLOG);
   }
 
   private static int layerOf(JavaClass each) {

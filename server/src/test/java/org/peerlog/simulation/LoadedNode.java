@@ -23,9 +23,11 @@ import org.peerlog.datalog.store.Reading;
 import org.peerlog.datalog.transport.Links;
 import org.peerlog.datalog.transport.PerfectLinks;
 import org.peerlog.datalog.transport.Seals;
+import org.peerlog.peer.disclosure.Guesses;
 import org.peerlog.server.admission.Admissions;
 import org.peerlog.server.admission.LoadMonitor;
 import org.peerlog.simulation.workload.AuditMix;
+import org.peerlog.supply.sweep.SweepGuard;
 
 /**
  * A node with one worker, which runs the real engine behind the real admission control. Its work
@@ -84,6 +86,7 @@ final class LoadedNode implements EngineHost, PerfectLinks {
                 this::open,
                 _ -> cluster.planner,
                 _ -> {},
+                SweepGuard.within(Guesses.UNLIMITED),
                 limits(),
                 new MemoryBudget(1L << 30),
                 new ExpansionCache(0, 0),

@@ -24,7 +24,9 @@ import org.peerlog.datalog.plan.compiler.Planner;
 import org.peerlog.datalog.transport.Links;
 import org.peerlog.datalog.transport.Seals;
 import org.peerlog.datalog.value.MalformedException;
+import org.peerlog.peer.disclosure.Guesses;
 import org.peerlog.simulation.workload.Dice;
+import org.peerlog.supply.sweep.SweepGuard;
 
 /** One process: an engine, the worker that turns it, and a clock that agrees with no other. */
 final class SimulatedNode implements EngineHost, Links, Seals {
@@ -95,6 +97,7 @@ final class SimulatedNode implements EngineHost, Links, Seals {
                 copies,
                 program -> planners.computeIfAbsent(program, Planner::new),
                 _ -> {},
+                SweepGuard.within(Guesses.UNLIMITED),
                 tuning.limits(),
                 budget,
                 // From a cache that holds next to nothing, to one that seldom drops an entry.

@@ -124,7 +124,7 @@ public final class Exposure {
           if (localRelation(atom) instanceof Relation local) {
             waiting.add(local);
           } else if (atom.peer() instanceof Term.Variable name
-              && FormRelations.writtenName(atom.relation()).equals(relation)
+              && ProgramExtension.installed().writtenName(atom.relation()).equals(relation)
               && secretsAt(atom, caller, rule).contains(name.name())) {
             return false;
           }

@@ -125,12 +125,14 @@ public final class Program {
     return relations.get(name);
   }
 
-  /** What a call of that name reaches: one of its own relations, or of {@link FormRelations}. */
+  /** What a call of that name reaches: one of its own relations, or a derived one. */
   public @Nullable Relation callable(String name) {
     Relation own = relations.get(name);
-    return own != null || !FormRelations.mayHave(name)
-        ? own
-        : FormRelations.of(this, name).relation(name);
+    return own == null
+            && ProgramExtension.installed().groupOf(this, name)
+                instanceof ProgramExtension.Group derived
+        ? derived.relations().get(name)
+        : own;
   }
 
   /**

@@ -47,7 +47,7 @@ final class QueryReader {
     Span end = StatementParser.read(text, Strictness.NEW_TEXT, this::statement);
     if (goal == null) {
       throw new InvalidException(
-          "no_goal", end, "the query asks nothing", "end it with a goal, as in `?- part(P).`");
+          "no_goal", end, "the query asks nothing", "end it with a goal, as in `?- item(X).`");
     }
     if (goal.columns().size() > LanguageLimits.ANSWER_COLUMNS) {
       throw LanguageLimits.exceeded(

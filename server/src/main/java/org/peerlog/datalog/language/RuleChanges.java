@@ -48,10 +48,10 @@ public record RuleChanges(List<Rule> added, List<Literal> conditions, boolean ma
   }
 
   private static List<Rule> notIn(List<Rule> rules, List<Rule> others) {
-    Set<Rule> shapes = others.stream().map(DatedRules::shapeOf).collect(toSet());
+    Set<Rule> shapes = others.stream().map(Rewrite::shapeOf).collect(toSet());
     return rules.stream()
-        .filter(rule -> !shapes.contains(DatedRules.shapeOf(rule)))
-        .map(DatedRules::withoutPlaces)
+        .filter(rule -> !shapes.contains(Rewrite.shapeOf(rule)))
+        .map(Rewrite::withoutPlaces)
         .toList();
   }
 }

@@ -12,8 +12,8 @@ import org.peerlog.datalog.value.Value;
 
 /**
  * A query's second call, where it is put to a peer that the first call's answer names, about values
- * in that answer: {@code source(K, Part, Maker), status@Maker(Part, Status)}. The answer can then
- * go to that peer by itself, and need not make a round trip by way of the origin.
+ * in that answer: {@code reach(home, Page, Site), title@Site(Page, Title)}. The answer can then go
+ * to that peer by itself, and need not make a round trip by way of the origin.
  *
  * @param optional whether the first call's answers also make rows by themselves. Then one that the
  *     peer has no answer for must still go to the origin.

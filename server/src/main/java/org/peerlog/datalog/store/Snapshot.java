@@ -74,7 +74,7 @@ public interface Snapshot {
   /**
    * Like {@link #read}, for a caller that wants only the values of the index's next column after
    * the key. Of the facts that share such a value, all but one may be left out. This is a <i>skip
-   * scan</i>: it finds the two suppliers of a rivet without reading the rivet's 10,000 uses.
+   * scan</i>: it finds the two sites that link to a page without reading its 10,000 links.
    *
    * @param key has at least one column, and fewer than the index
    */
@@ -84,7 +84,7 @@ public interface Snapshot {
 
   /**
    * True only if the index's relation has no facts. It may be false although it has none. Most
-   * peers leave several of the standard relations empty, and then no rule need look there.
+   * peers leave several of their declared relations empty, and then no rule need look there.
    */
   default boolean isEmpty(Index index) {
     return false;

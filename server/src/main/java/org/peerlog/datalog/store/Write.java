@@ -5,13 +5,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.ast.Declaration;
 import org.peerlog.datalog.language.ast.Relation;
 import org.peerlog.datalog.value.Text;
 import org.peerlog.datalog.value.Value;
-import org.peerlog.supply.install.InstallGuard;
 
 /** One change that an owner asks for. Each becomes one version, or is refused whole. */
 public sealed interface Write {
@@ -39,17 +39,20 @@ public sealed interface Write {
    */
   record Basis(long version, long epoch, @Nullable Program rules, Set<String> relationsRead) {}
 
+  /** May refuse a change of rules, by throwing an {@code InvalidException}. */
+  interface Guard {
+    Guard OFF = (_, _, _) -> {};
+
+    void check(Program installed, Program next, BooleanSupplier hasFacts);
+  }
+
   /**
    * Replaces the whole program.
    *
    * @param afresh whether a peer that has lost both its disks is to go on with no facts
    */
   record Rules(
-      String source,
-      OptionalLong ifVersion,
-      boolean afresh,
-      InstallGuard guard,
-      @Nullable Basis basis)
+      String source, OptionalLong ifVersion, boolean afresh, Guard guard, @Nullable Basis basis)
       implements Write {
     public Rules {
       if (afresh && ifVersion.isPresent()) {
@@ -57,12 +60,12 @@ public sealed interface Write {
       }
     }
 
-    public Rules(String source, OptionalLong ifVersion, boolean afresh, InstallGuard guard) {
+    public Rules(String source, OptionalLong ifVersion, boolean afresh, Guard guard) {
       this(source, ifVersion, afresh, guard, null);
     }
 
     public Rules(String source, OptionalLong ifVersion, boolean afresh) {
-      this(source, ifVersion, afresh, InstallGuard.OFF);
+      this(source, ifVersion, afresh, Guard.OFF);
     }
 
     public Rules(String source, OptionalLong ifVersion) {

@@ -14,7 +14,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Peer;
-import org.peerlog.datalog.language.StandardRelease;
+import org.peerlog.datalog.language.ProgramExtension;
 import org.peerlog.datalog.store.Checkpoint;
 import org.peerlog.datalog.store.LossAges;
 import org.peerlog.datalog.store.Pin;
@@ -440,7 +440,8 @@ final class HostedCopy implements Copy, Mailbox.Owner {
     if (next.serving()
         && !previous.serving()
         && open(new Pin.Latest()) instanceof Reading.Ready(Snapshot latest)) {
-      StandardRelease.warning(latest.program())
+      ProgramExtension.installed()
+          .warning(latest.program())
           .ifPresent(why -> LOG.warn("{}: {}", nameOf(peer), why));
     }
     if (next.paired() && !previous.paired()) {

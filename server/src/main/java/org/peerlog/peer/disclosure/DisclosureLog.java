@@ -202,7 +202,6 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
     }
   }
 
-  @Override
   public GuessBudgets guesses() {
     return guesses;
   }

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.peerlog.datalog.directory.Peer;
-import org.peerlog.datalog.engine.api.Guesses;
 import org.peerlog.datalog.value.Text;
 import org.peerlog.datalog.value.Value;
 import org.slf4j.Logger;

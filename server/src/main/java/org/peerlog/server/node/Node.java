@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.api.Disclosures;
-import org.peerlog.datalog.engine.api.Guesses;
 import org.peerlog.datalog.engine.path.Hints;
 import org.peerlog.datalog.memory.MemoryBudget;
 import org.peerlog.datalog.release.Release;
@@ -55,6 +54,7 @@ import org.peerlog.server.http.ApiServer;
 import org.peerlog.server.http.Services;
 import org.peerlog.server.http.health.MachineState;
 import org.peerlog.server.node.query.Workers;
+import org.peerlog.supply.sweep.SweepGuard;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -195,6 +195,7 @@ public final class Node implements AutoCloseable {
                 mesh.links(Lane.QUERY),
                 mesh,
                 withOwnAuditorsNamed(disclosures, providers),
+                SweepGuard.within(disclosures.guesses()),
                 budget.workers(hints),
                 metrics));
     copies.takeQuickTurnsAmong(mesh);
@@ -432,21 +433,12 @@ public final class Node implements AutoCloseable {
   /** A peer's own log has its auditors' names, where other peers' logs have aliases. */
   private static Disclosures withOwnAuditorsNamed(
       Disclosures log, Map<String, IdentityProvider> providers) {
-    return new Disclosures() {
-      @Override
-      public void record(Disclosure entry) {
+    return entry ->
         log.record(
             entry.caller().id() == entry.peer().id()
                     && providers.get(entry.peer().name().toString())
                         instanceof IdentityProvider provider
                 ? entry.withAsker(provider.nameOf(entry.asker()))
                 : entry);
-      }
-
-      @Override
-      public Guesses guesses() {
-        return log.guesses();
-      }
-    };
   }
 }

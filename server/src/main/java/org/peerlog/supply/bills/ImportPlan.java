@@ -9,10 +9,10 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.peerlog.client.Check;
 import org.peerlog.datalog.language.Program;
-import org.peerlog.datalog.language.StandardRelease;
 import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.supply.bills.Import.Product;
+import org.peerlog.supply.rules.StandardRelease;
 
 /** The one write that puts an import's documents in place of a peer's earlier ones. */
 public final class ImportPlan {

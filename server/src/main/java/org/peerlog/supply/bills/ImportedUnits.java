@@ -1,6 +1,6 @@
 package org.peerlog.supply.bills;
 
-import static org.peerlog.datalog.language.StandardRelease.UNITS;
+import static org.peerlog.supply.rules.StandardRelease.UNITS;
 
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -3,8 +3,8 @@ package org.peerlog.supply.bills;
 import java.util.List;
 import java.util.Set;
 import org.peerlog.datalog.language.Program;
-import org.peerlog.datalog.language.StandardRelease;
 import org.peerlog.datalog.language.ast.Relation;
+import org.peerlog.supply.rules.StandardRelease;
 
 /** The relations that get an import's parts and lines. */
 public record Tables(String parts, String links) {

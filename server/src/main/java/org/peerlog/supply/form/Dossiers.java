@@ -19,7 +19,7 @@ import org.peerlog.datalog.value.Value;
  * agree.
  */
 final class Dossiers extends PartRows {
-  // The kinds of a dossier's rows that hold something; see language.DossierRules.
+  // The kinds of a dossier's rows that hold something; see rules.DossierRules.
   static final int SUMMARY = 0;
   private static final int LOOSE_EVIDENCE = 1;
   static final int LOOSE_LINE = 2;

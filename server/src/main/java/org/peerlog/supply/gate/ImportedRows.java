@@ -1,7 +1,7 @@
 package org.peerlog.supply.gate;
 
-import static org.peerlog.datalog.language.StandardRelease.UNITS;
 import static org.peerlog.supply.gate.StandardTables.BOM;
+import static org.peerlog.supply.rules.StandardRelease.UNITS;
 
 import java.util.ArrayList;
 import java.util.Collections;

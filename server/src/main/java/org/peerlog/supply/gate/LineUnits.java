@@ -1,7 +1,7 @@
 package org.peerlog.supply.gate;
 
-import static org.peerlog.datalog.language.StandardRelease.UNITS;
 import static org.peerlog.supply.gate.StandardTables.BOM;
+import static org.peerlog.supply.rules.StandardRelease.UNITS;
 
 import java.util.Arrays;
 import java.util.List;
@@ -9,7 +9,6 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.client.Check;
 import org.peerlog.datalog.language.Program;
-import org.peerlog.datalog.language.StandardRelease;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.store.load.Comparison;
 import org.peerlog.peer.store.load.Origin;
@@ -20,6 +19,7 @@ import org.peerlog.peer.store.load.StagedSnapshot;
 import org.peerlog.peer.store.load.Staging;
 import org.peerlog.supply.feed.SectionOptions;
 import org.peerlog.supply.feed.UnitNames;
+import org.peerlog.supply.rules.StandardRelease;
 
 /**
  * Keeps {@code bom_unit} in step with an upload's lines. A line with no unit counts pieces.

@@ -1,10 +1,10 @@
 package org.peerlog.supply.gate;
 
 import java.util.Set;
-import org.peerlog.datalog.language.StandardRelease;
 import org.peerlog.peer.store.load.Comparison;
 import org.peerlog.peer.store.load.Origin;
 import org.peerlog.supply.bills.Provenance;
+import org.peerlog.supply.rules.StandardRelease;
 
 /** An export that was cut short or filtered looks like a file with most of its rows removed. */
 final class RemovalGuard {

@@ -6,12 +6,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.peerlog.datalog.language.Program;
-import org.peerlog.datalog.language.StandardRelease;
 import org.peerlog.datalog.language.ast.Declaration;
 import org.peerlog.datalog.language.ast.Declaration.Column;
 import org.peerlog.datalog.language.ast.Relation;
 import org.peerlog.datalog.store.entry.FactRows;
 import org.peerlog.supply.feed.Identifiers;
+import org.peerlog.supply.rules.StandardRelease;
 
 /** The standard relations, and what a peer's rules have made of them. */
 public final class StandardTables {

@@ -1,19 +1,19 @@
 package org.peerlog.supply.gate;
 
-import static org.peerlog.datalog.language.StandardRelease.UNITS;
 import static org.peerlog.supply.gate.StandardTables.BOM;
+import static org.peerlog.supply.rules.StandardRelease.UNITS;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.client.Check;
-import org.peerlog.datalog.language.StandardRelease;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.store.load.Origin;
 import org.peerlog.peer.store.load.RowCursor;
 import org.peerlog.peer.store.load.RowSorter;
 import org.peerlog.peer.store.load.StagedRow;
 import org.peerlog.supply.feed.UnitNames;
+import org.peerlog.supply.rules.StandardRelease;
 
 /** Refuses a write that gives a part a second unit, and warns of a line that loses its unit. */
 final class UnitCheck implements GateCheck {

@@ -6,22 +6,22 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.peerlog.datalog.language.Program;
-import org.peerlog.datalog.language.StandardRelease;
 import org.peerlog.datalog.language.error.Diagnostic;
 import org.peerlog.datalog.language.error.InvalidException;
+import org.peerlog.datalog.store.Write;
+import org.peerlog.supply.rules.StandardRelease;
 
 /**
  * Invariant: no install lets more be read, and the standard rules never take the place of a
  * member's own, unless the owner has allowed just that.
  */
-public record InstallGuard(boolean mayWiden, boolean mayDiscardOwnRules) {
-  public static final InstallGuard OFF = new InstallGuard(true, true);
-
+public record InstallGuard(boolean mayWiden, boolean mayDiscardOwnRules) implements Write.Guard {
   private static final int MOST_NAMED = 8;
 
   /**
    * @throws InvalidException if the change is not allowed. It names the relations.
    */
+  @Override
   public void check(Program installed, Program next, BooleanSupplier hasFacts) {
     if (!mayWiden) {
       refuse(

@@ -11,13 +11,13 @@ import java.util.stream.Stream;
 import org.peerlog.client.StandardRules;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.RuleChanges;
-import org.peerlog.datalog.language.StandardRelease;
 import org.peerlog.datalog.language.ast.Export;
 import org.peerlog.datalog.language.ast.Literal;
 import org.peerlog.datalog.language.ast.Modes;
 import org.peerlog.datalog.language.ast.Relation;
 import org.peerlog.datalog.language.ast.Rule;
 import org.peerlog.datalog.language.ast.Term;
+import org.peerlog.supply.rules.StandardRelease;
 
 /** Finds the relations of a new program that let more be read than the installed one does. */
 public final class Widening {

@@ -52,8 +52,10 @@ import org.peerlog.keelworks.Guard;
 import org.peerlog.keelworks.Keelworks;
 import org.peerlog.keelworks.Relation;
 import org.peerlog.keelworks.graph.Scale;
+import org.peerlog.peer.disclosure.Guesses;
 import org.peerlog.peer.store.rocks.RocksStores;
 import org.peerlog.server.http.format.AnswerLines;
+import org.peerlog.supply.sweep.SweepGuard;
 
 /**
  * What evaluation alone costs: real engines, stores, frames and JSON, on one thread and with no
@@ -238,6 +240,7 @@ public final class EngineBenchmark implements Snapshots {
               EngineBenchmark.this,
               program -> planners.computeIfAbsent(program, Planner::new),
               _ -> {},
+              SweepGuard.within(Guesses.UNLIMITED),
               EngineLimits.usual(0),
               new MemoryBudget(2L << 30),
               new ExpansionCache(CACHE_BYTES, node),

@@ -40,6 +40,8 @@ import org.peerlog.datalog.value.MalformedException;
 import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.Text;
 import org.peerlog.datalog.value.Value;
+import org.peerlog.peer.disclosure.Guesses;
+import org.peerlog.supply.sweep.SweepGuard;
 
 /**
  * Runs two queries at once on three engines, and damages the frames of one as the input says. That
@@ -188,6 +190,7 @@ public final class MessageFuzzer {
               (peer, _) -> new Reading.Ready(new RulesOnly(PROGRAMS.get(peer.id()))),
               program -> PLANNERS.get(PROGRAMS.indexOf(program)),
               _ -> {},
+              SweepGuard.within(Guesses.UNLIMITED),
               EngineLimits.usual(0),
               new MemoryBudget(1 << 20),
               new ExpansionCache(1 << 14, node),

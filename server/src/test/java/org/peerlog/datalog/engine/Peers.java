@@ -66,6 +66,8 @@ import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.copy.ReaderPair;
 import org.peerlog.peer.copy.Readers;
 import org.peerlog.peer.copy.VersionAges;
+import org.peerlog.peer.disclosure.Guesses;
+import org.peerlog.supply.sweep.SweepGuard;
 
 /**
  * Peers a, b, c and so on, with rules only, on a perfect network. No two share a node, so a test
@@ -276,6 +278,7 @@ final class Peers {
             new Copy(node),
             Planner::new,
             disclosed::add,
+            SweepGuard.within(Guesses.UNLIMITED),
             limits,
             memories.get(node),
             new ExpansionCache(1 << 16, node),

@@ -43,6 +43,8 @@ import org.peerlog.datalog.value.Row;
 import org.peerlog.keelworks.Ask;
 import org.peerlog.keelworks.Audits;
 import org.peerlog.keelworks.Writes;
+import org.peerlog.peer.disclosure.Guesses;
+import org.peerlog.supply.sweep.SweepGuard;
 
 /**
  * What the relay and verified paths do to an audit's wait: real engines, on a network and a clock
@@ -300,6 +302,7 @@ public final class RelayBenchmark implements Snapshots {
               RelayBenchmark.this,
               program -> planners.computeIfAbsent(program, Planner::new),
               _ -> {},
+              SweepGuard.within(Guesses.UNLIMITED),
               EngineLimits.usual(0),
               new MemoryBudget(2L << 30),
               new ExpansionCache(2 << 20, node),

@@ -30,8 +30,4 @@ public interface Disclosures {
   }
 
   void record(Disclosure disclosure);
-
-  default Guesses guesses() {
-    return Guesses.UNLIMITED;
-  }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param versions of every peer that took part
  * @param work what each of them did
  * @param isOrdered whether the rows came in an order that the query asked for
- * @param judged null unless the rows are those of a form that judges them
+ * @param judged null unless an application has judged the rows
  */
 public record Verdict(
     List<Missing> missing,
@@ -118,12 +118,8 @@ public record Verdict(
     }
   }
 
-  /**
-   * @param findings how many there are. One whose products fill several rows counts once.
-   * @param expiring in a form that looks ahead, how many more there will be within its period
-   * @param covers the members whose products were looked through; empty for an audit of one part
-   */
-  public record Judged(long findings, long accepted, long expiring, List<String> covers) {}
+  /** What an application has concluded from the rows. The engine only carries it. */
+  public interface Judged {}
 
   /**
    * @param writtenSeconds when the version that it read was written, since 1970, or 0 if unknown

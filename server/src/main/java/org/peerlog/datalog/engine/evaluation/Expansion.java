@@ -6,8 +6,8 @@ import org.peerlog.datalog.value.Row;
 
 /**
  * What comes of running a subgoal's rules as far as they go without another subgoal's help. Given
- * the fact {@code bom(wing, spar, forge)}, the subgoal {@code source(wing, X, M)} expands to two
- * effects: the answer {@code (spar, forge)}, and the tail call {@code source@forge(spar, X, M)}.
+ * the fact {@code link(home, news, bob)}, the subgoal {@code reach(home, X, S)} expands to two
+ * effects: the answer {@code (news, bob)}, and the tail call {@code reach@bob(news, X, S)}.
  *
  * <p>An expansion depends on the peer's rules and facts, but not on who asked, and so may serve
  * many queries. A worker has one of these objects, which is valid until it next evaluates.

@@ -11,8 +11,8 @@ import org.peerlog.datalog.engine.api.Question;
 import org.peerlog.datalog.engine.wire.FaultCause;
 import org.peerlog.datalog.engine.wire.FaultException;
 import org.peerlog.datalog.engine.wire.ReturnAddress;
-import org.peerlog.datalog.language.FormRelations;
 import org.peerlog.datalog.language.Program;
+import org.peerlog.datalog.language.ProgramExtension;
 import org.peerlog.datalog.language.Query;
 import org.peerlog.datalog.language.ast.Export;
 import org.peerlog.datalog.language.ast.Modes;
@@ -98,7 +98,8 @@ public final class Exports {
         : peer.missing(
             Missing.Reason.DENIED,
             "it does not export %s to %s, whose rule would get the answers"
-                .formatted(FormRelations.writtenName(goal.relation()), reader.name()));
+                .formatted(
+                    ProgramExtension.installed().writtenName(goal.relation()), reader.name()));
   }
 
   /** Null unless any peer at all may call the goal. */
@@ -122,8 +123,8 @@ public final class Exports {
         || was.export() instanceof Export.Private) {
       return false;
     }
-    if (FormRelations.allowedBy(relation, older).equals(relation)
-        && !FormRelations.allowedBy(relation, newer).equals(relation)) {
+    if (ProgramExtension.installed().allowedBy(relation, older).equals(relation)
+        && !ProgramExtension.installed().allowedBy(relation, newer).equals(relation)) {
       return true;
     }
     return !(newer.callable(relation) instanceof Relation now
@@ -139,7 +140,7 @@ public final class Exports {
 
   /** Says why {@link #plan} gave null. */
   public static Missing refusal(PeerContext peer, Goal goal, @Nullable Peer caller) {
-    String relation = FormRelations.writtenName(goal.relation());
+    String relation = ProgramExtension.installed().writtenName(goal.relation());
     Program current = peer.snapshot.currentProgram();
     if (caller != null && !isExportedTo(peer, relation, caller)) {
       if (doubted(peer, caller) instanceof Peer reader
@@ -175,8 +176,8 @@ public final class Exports {
             || peer.secrets()
                 .toOrigin(relation -> isExportedTo(peer, relation, peer.query.origin))
                 .showsCalleeOf(
-                    FormRelations.writtenNames(caller.goal().relation()),
-                    FormRelations.writtenName(goal.relation()))
+                    ProgramExtension.installed().writtenNames(caller.goal().relation()),
+                    ProgramExtension.installed().writtenName(goal.relation()))
         ? new Missing(
             name,
             Missing.Reason.UNKNOWN_PEER,
@@ -250,8 +251,8 @@ public final class Exports {
       return peer.planner.plan(goal);
     }
     Program current = peer.snapshot.currentProgram();
-    String own = FormRelations.answering(goal.relation(), peer.snapshot.program());
-    peer.isNarrowed |= !FormRelations.allowedBy(own, current).equals(own);
+    String own = ProgramExtension.installed().answering(goal.relation(), peer.snapshot.program());
+    peer.isNarrowed |= !ProgramExtension.installed().allowedBy(own, current).equals(own);
     return peer.planner.planForOutsider(goal, current);
   }
 

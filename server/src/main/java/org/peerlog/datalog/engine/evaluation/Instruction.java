@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.lang.ref.WeakReference;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.language.ProgramExtension;
 import org.peerlog.datalog.language.ast.Index;
 import org.peerlog.datalog.language.ast.Literal.Comparison.Operator;
 import org.peerlog.datalog.plan.Branch;
@@ -216,7 +217,7 @@ abstract class Instruction {
     final Index index;
     final int ordinal;
     final boolean isDistinct;
-    final boolean scansSuppliers;
+    final boolean isSecretScan;
 
     /** That of a key whose value's hash is 0. */
     final int keyHash;
@@ -234,7 +235,7 @@ abstract class Instruction {
       index = step.index();
       ordinal = index.ordinal();
       isDistinct = branch.distinct();
-      scansSuppliers = isDistinct && index.leadsToSuppliers();
+      isSecretScan = isDistinct && ProgramExtension.installed().isScanSecret(index);
       key = step.key();
       keySlot = key.size() == 1 ? slotOf(key.getFirst()) : NO_SLOT;
       int leadingColumn = key.isEmpty() ? 0 : index.columns().getFirst();

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.datalog.language.FormRelations;
+import org.peerlog.datalog.language.ProgramExtension;
 import org.peerlog.datalog.plan.Branch;
 import org.peerlog.datalog.plan.EvaluationException;
 import org.peerlog.datalog.plan.Folds;
@@ -220,7 +220,7 @@ class Interpreter {
     for (int row = 0, width = read.answerWidth(); row < answers.rows(); row++) {
       packed.count(Row.of(Arrays.copyOfRange(answers.cells(), row * width, (row + 1) * width)));
     }
-    List<String> shown = FormRelations.writtenNames(relation);
+    List<String> shown = ProgramExtension.installed().writtenNames(relation);
     for (int i = 0; i < shown.size(); i++) {
       usage.noteOwnRead(reader, shown.get(i), 1, answers.rows() + (int) packed.takeSurplus(i));
     }
@@ -253,7 +253,7 @@ class Interpreter {
     }
     Page answers = call.answers();
     if (usage.fuel - fuelBefore > CHEAP_FUEL
-        && !FormRelations.asksOncePerPart(caller.plan.goal().relation())) {
+        && !ProgramExtension.installed().makesEachCallOnce(caller.plan.goal().relation())) {
       peer.inlineResults().put(call.plan, frame, answers, /* lookups= */ null);
     } else if (recent.size() < RECENT_CALLS) {
       recent.add(call);
@@ -276,8 +276,9 @@ class Interpreter {
   private Page counted(Branch branch, Page page, boolean isFirst, Output out) {
     var lookup = (Step.Lookup) branch.step();
     usage.fuel += LOOKUP_FUEL;
-    boolean scansSuppliers = branch.distinct() && lookup.index().leadsToSuppliers();
-    usage.read(page, Usage.isUncounted(scansSuppliers, out.plan));
+    boolean isSecretScan =
+        branch.distinct() && ProgramExtension.installed().isScanSecret(lookup.index());
+    usage.read(page, Usage.isUncounted(isSecretScan, out.plan));
     usage.noteOwnRead(out.plan, lookup.index().relation(), isFirst ? 1 : 0, page.rows());
     return page;
   }

@@ -2,14 +2,14 @@ package org.peerlog.datalog.engine.evaluation;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.datalog.language.FormRelations;
+import org.peerlog.datalog.language.ProgramExtension;
 import org.peerlog.datalog.plan.Adornment;
 import org.peerlog.datalog.plan.Goal;
 import org.peerlog.datalog.value.Pack;
 import org.peerlog.datalog.value.Row;
 
 /**
- * Counts the rows inside the answers of one dossier, for the disclosure log. A dossier's third
+ * Counts the rows inside the answers of a derived relation, for the disclosure log. Its third
  * column packs the first relation that it shows, its fourth the second, and so on.
  */
 final class PackedRows {
@@ -27,12 +27,12 @@ final class PackedRows {
   private PackedRows(Goal goal, List<Integer> widths) {
     this.adornment = goal.adornment();
     this.widths = widths;
-    this.surplus = new long[FormRelations.writtenNames(goal.relation()).size()];
+    this.surplus = new long[ProgramExtension.installed().writtenNames(goal.relation()).size()];
   }
 
-  /** Null unless the goal is a dossier's. */
+  /** Null unless the goal's answers are packs. */
   static @Nullable PackedRows of(Goal goal) {
-    List<Integer> widths = FormRelations.packWidths(goal.relation());
+    List<Integer> widths = ProgramExtension.installed().packWidths(goal.relation());
     return widths.isEmpty() || goal.adornment().arity() < FIRST_PACK_COLUMN + widths.size()
         ? null
         : new PackedRows(goal, widths);

@@ -44,7 +44,9 @@ final class Solver extends Interpreter {
   /** Every call so far, in chains by plan. */
   private final @Nullable Call[] calls = new Call[BUCKETS];
 
-  /** By its index's ordinal, the last lookup of one value. A part's rules share most of theirs. */
+  /**
+   * By its index's ordinal, the last lookup of one value. A subgoal's rules share most of theirs.
+   */
   private final @Nullable Read[] reads = new Read[BUCKETS];
 
   /** A bit for each index that is empty, and that the usage is known to rest on as such. */
@@ -151,7 +153,7 @@ final class Solver extends Interpreter {
     Page page =
         counted(
             peer.read(lookup.index, whole, lookup.isDistinct),
-            Usage.isUncounted(lookup.scansSuppliers, out.plan));
+            Usage.isUncounted(lookup.isSecretScan, out.plan));
     reads[bucket] = new Read(lookup.ordinal, key, lookup.isDistinct, page);
     return page;
   }
@@ -161,7 +163,7 @@ final class Solver extends Interpreter {
     usage.dependOn(lookup.index, key);
     return counted(
         peer.read(lookup.index, key, lookup.isDistinct),
-        Usage.isUncounted(lookup.scansSuppliers, out.plan));
+        Usage.isUncounted(lookup.isSecretScan, out.plan));
   }
 
   Page nextPage(Page page) {

@@ -6,8 +6,8 @@ import org.peerlog.datalog.value.Row;
 
 /**
  * All that a walk needs of one subgoal, ready for the wire: its open calls, and the answers of the
- * query's second call. In the audit, those are a part's components and its status. A worker has one
- * of these views, which is valid until it next evaluates.
+ * query's second call. In a crawl, those are a page's links and its title. A worker has one of
+ * these views, which is valid until it next evaluates.
  */
 public final class SubgoalRecord {
   /** Calls or answers that take more are left to the tables, which send them little by little. */

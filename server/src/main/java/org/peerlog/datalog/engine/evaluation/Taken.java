@@ -40,9 +40,7 @@ public final class Taken {
     tuples += more;
   }
 
-  /**
-   * Counts the rows that an answer packs, if it is a dossier. It must be counted as a tuple too.
-   */
+  /** Counts the rows that an answer packs, if any. It must be counted as a tuple too. */
   public void unpack(Row answer) {
     if (packed != null) {
       packed.count(answer);
@@ -61,7 +59,7 @@ public final class Taken {
   /**
    * How many rows of a relation the tuples held. Ask once, before {@link #logged}.
    *
-   * @param relation its place in {@link org.peerlog.datalog.language.FormRelations#writtenNames}
+   * @param relation its place in {@link org.peerlog.datalog.language.ProgramExtension#writtenNames}
    */
   public long takeRowsOf(int relation) {
     return tuples + (packed == null ? 0 : packed.takeSurplus(relation));

@@ -88,11 +88,11 @@ final class Usage {
   }
 
   /**
-   * A count of a rule's skip scan for a part's suppliers would tell anyone which parts a peer buys.
-   * A query's own text reads only what its asker may.
+   * Anyone sees the count of facts read, so a rule's scan of a secret index is left out of it. A
+   * query's own text reads only what its asker may.
    */
-  static boolean isUncounted(boolean scansSuppliers, Plan reader) {
-    return scansSuppliers && !reader.source().isQueryText();
+  static boolean isUncounted(boolean isSecretScan, Plan reader) {
+    return isSecretScan && !reader.source().isQueryText();
   }
 
   /** Charges for a page of facts, any of which the expansion may keep. */

@@ -32,7 +32,7 @@ final class BatchRelay {
   private static final long LONGEST_ROUND_MILLIS = 200;
 
   /**
-   * A round to this many nodes is large. Chains, whose hops are an audit's wait, make small ones.
+   * A round to this many nodes is large. Chains, whose hops are a query's wait, make small ones.
    */
   private static final int LARGE_ROUND_NODES = 8;
 

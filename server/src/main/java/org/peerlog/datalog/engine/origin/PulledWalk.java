@@ -153,7 +153,9 @@ final class PulledWalk {
         });
   }
 
-  /** Before the verdict, so that no maker hides a part by failing, or by never answering for it. */
+  /**
+   * Before the verdict, so that no peer hides a subgoal by failing, or by never answering for it.
+   */
   void makeOwnRowsOfUnanswered() {
     if (leavesOutOwnRows()) {
       subgoals.forEachUnanswered(this::makeOwnRow);

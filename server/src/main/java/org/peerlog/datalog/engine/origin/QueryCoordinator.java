@@ -31,7 +31,7 @@ import org.peerlog.datalog.memory.MemoryLimitException;
  *
  * <p>Invariant: the verdict is complete only when one attempt's ledger is settled with nothing
  * missing, and that attempt has found every row that was sent. Otherwise a member could end an
- * attempt when half of what another says about a part had come, and leave the part out of the next.
+ * attempt when half of what another says about a subgoal had come, and leave that out of the next.
  */
 public final class QueryCoordinator {
   private static final long POLL_MILLIS = 200;
@@ -511,8 +511,8 @@ public final class QueryCoordinator {
   }
 
   /**
-   * A peer whose exports change gives a form the same facts in other rows. No row of a form has
-   * left yet, so it is worked out again from nothing, at the same versions.
+   * A peer whose exports change may give the same facts in other derived rows. If no row has left
+   * yet, the answer is worked out again from nothing, at the same versions.
    */
   private void discardRowsOrEnd() {
     become(new Retrying(context.nowMillis()));

@@ -18,7 +18,7 @@ import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.SizeLimits;
 
 /**
- * Makes a query's rows from the entries of its walk. The origin writes each maker's name itself. An
+ * Makes a query's rows from the entries of its walk. The origin writes each peer's name itself. An
  * answer on which the query does more work goes to the origin's own tables instead.
  *
  * <p>Invariant: a row is called distinct only if it holds its whole subgoal, and is that subgoal's

@@ -13,8 +13,8 @@
  *       timers look at 16,384 messages, and one more for each pair of nodes.
  *   <li>{@code BatchRelay}, {@code DueCalls}: the query's account; a bundle or a visit is closed at
  *       1 MiB.
- *   <li>{@code WalkSubgoals}: the query's account, and the node's space for spilled rows; a form
- *       that judges evidence keeps the subgoals itself, on the request's account.
+ *   <li>{@code WalkSubgoals}: the query's account, and the node's space for spilled rows; a client
+ *       that keys its rows keeps the subgoals itself, on the request's account.
  *   <li>{@code Beat}, {@code PullPolicy}, {@code PulledWalk.callers}: the directory's nodes and
  *       peers.
  *   <li>{@code ResultCollector.shares}, {@code DistinctRows}, {@code RowBuffer}: the query's

@@ -95,7 +95,7 @@ final class Candidate {
     successors.put(reply.call(), itsKey);
     List<SubgoalId> branch = new ArrayList<>(reply.path());
     branch.addFirst(new SubgoalId(reply.call().peer(), itsKey.id()));
-    // The longest branch goes first, or large sub-assemblies would crowd the chain out of the path.
+    // The longest branch goes first, or large side branches would crowd the chain out of the path.
     int at = toldLinks == 0 && branch.size() >= ids.size() - 1 ? 1 : ids.size();
     for (SubgoalId link : branch) {
       isOnLoop |= link.id() == ids.getLong(0);

@@ -16,7 +16,7 @@ import org.peerlog.datalog.engine.path.MappingStep.Beyond;
 import org.peerlog.datalog.engine.path.MappingStep.Copy;
 import org.peerlog.datalog.engine.path.MappingStep.Visit;
 import org.peerlog.datalog.engine.wire.Message;
-import org.peerlog.datalog.language.FormRelations;
+import org.peerlog.datalog.language.ProgramExtension;
 import org.peerlog.datalog.value.ByteReader;
 import org.peerlog.datalog.value.MalformedException;
 
@@ -257,7 +257,7 @@ public final class Mapper {
     }
     fuel -= calls.fuel();
     hints.counter(Hints.Event.VISITS).increment();
-    String relation = FormRelations.writtenName(call.goal().relation());
+    String relation = ProgramExtension.installed().writtenName(call.goal().relation());
     unlogged.merge(new Logged(at.peer(), caller, relation), 1L, Long::sum);
     logAt = Math.min(logAt, now + LOG_MILLIS);
     visitsPaidAt = Math.clamp(visitsPaidAt, now, now + 2 * BURST_MILLIS) + MILLIS_PER_VISIT;

@@ -57,7 +57,7 @@ final class BatchReceiver implements Batch, Visits.Tables {
     if (directory.node(header.address().node()) == null) {
       admitUnlisted(header.address().node());
     }
-    if (router.sweeps.refusal(header, caller, callee, binding) instanceof Missing refusal) {
+    if (router.charges.refusal(header, caller, callee, binding) instanceof Missing refusal) {
       router.fail(header.level(), refusal);
     } else if (this == router.local
         || !(directory.peer(callee) instanceof Peer to
@@ -82,9 +82,9 @@ final class BatchReceiver implements Batch, Visits.Tables {
   }
 
   @Override
-  public void billed(int caller, int callee, Row number) {
+  public void vouched(int caller, int callee, Row key) {
     var _ = callerOf(caller, callee);
-    router.sweeps.expectBilled(callee, number);
+    router.charges.expectVouched(callee, key);
   }
 
   private Peer callerOf(int id, int callee) {
@@ -177,7 +177,7 @@ final class BatchReceiver implements Batch, Visits.Tables {
   @Override
   public void answer(long inbox, long tag, Row answer) {
     if (this != router.local) {
-      router.billedParts.noteAnswer(inbox, answer);
+      router.meter.noteAnswer(inbox, answer);
     }
     inboxes.answer(inbox, tag, answer);
   }

@@ -9,13 +9,12 @@ import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.Peer;
-import org.peerlog.datalog.engine.api.Guesses;
+import org.peerlog.datalog.engine.api.BindingMeter;
 import org.peerlog.datalog.engine.api.Missing;
 import org.peerlog.datalog.engine.evaluation.Arguments;
 import org.peerlog.datalog.engine.evaluation.Evaluator;
 import org.peerlog.datalog.engine.evaluation.Exports;
 import org.peerlog.datalog.engine.evaluation.OwnReads;
-import org.peerlog.datalog.engine.evaluation.PartNumbers;
 import org.peerlog.datalog.engine.evaluation.PeerContext;
 import org.peerlog.datalog.engine.evaluation.QueryContext;
 import org.peerlog.datalog.engine.exchange.Outbox;
@@ -56,8 +55,8 @@ final class CallRouter implements Router {
   final Inboxes inboxes;
   final Consults consults;
   final BatchReceiver local;
-  final SweepGuard sweeps;
-  final BilledParts billedParts;
+  final Charges charges;
+  final BindingMeter meter;
 
   /** By node. */
   IntUnaryOperator wireVersions = _ -> 0;
@@ -82,7 +81,7 @@ final class CallRouter implements Router {
       SiteParts parts,
       QueryContext query,
       LocalPeers peers,
-      Guesses guesses,
+      BindingMeter.Factory meters,
       Function<Router, TableContext> tablesOf) {
     node = parts.node();
     directory = parts.directory();
@@ -98,8 +97,8 @@ final class CallRouter implements Router {
     subqueries = new Subqueries(tables, query, peers, route.originNode());
     consults = new Consults(parts, peers, tables);
     visits = new Visits(new Visits.Context(parts, query, peers, tables, consults, local));
-    billedParts = new BilledParts(tables.memory());
-    sweeps = new SweepGuard(query.origin(), peers, visits, guesses, tables.memory());
+    meter = meters.open(query.origin(), tables.memory());
+    charges = new Charges(meter, query.origin(), peers, visits);
   }
 
   Visits visits() {
@@ -198,7 +197,7 @@ final class CallRouter implements Router {
   @Override
   public void deliver(PeerContext from, ReturnAddress address, long tag, Row answer) {
     if (address.node() == node && from.id() != query.origin().id()) {
-      billedParts.noteAnswer(address.inbox(), answer);
+      meter.noteAnswer(address.inbox(), answer);
     }
     replyTo(from, address, answer).answer(address.inbox(), tag, answer);
   }
@@ -252,8 +251,8 @@ final class CallRouter implements Router {
       Evaluator caller, Callee callee, CallHeader header, Peer to, long tag, Row row) {
     PeerContext from = caller.peer();
     boolean isOrigins = from.id() == query.origin().id();
-    if (isOrigins) {
-      billedParts.noteCall(header);
+    if (isOrigins && header.kind() == CallHeader.Kind.CALL) {
+      meter.noteCall(header.goal(), header.address().inbox());
     }
     if (to.id() != from.id()) {
       Batch batch = tupleFor(from, to, header.level(), row);
@@ -277,12 +276,11 @@ final class CallRouter implements Router {
     return true;
   }
 
-  /** Tells a maker if the origin's next call, in the same batch, is for a number from a bill. */
-  private void vouch(Batch batch, PeerContext origin, Peer maker, CallHeader header, Row binding) {
-    if (PartNumbers.isAskedByNumber(header.goal())
-        && wireVersions.applyAsInt(route.nodeOf(maker)) >= Batch.FIRST_WITH_BILLED
-        && billedParts.includes(origin, binding.columns(0, 1), maker)) {
-      batch.billed(origin.id(), maker.id(), binding.columns(0, 1));
+  /** Tells a callee if the origin's next call, in the same batch, is for a key that is no guess. */
+  private void vouch(Batch batch, PeerContext origin, Peer callee, CallHeader header, Row binding) {
+    if (wireVersions.applyAsInt(route.nodeOf(callee)) >= Batch.FIRST_WITH_VOUCHED
+        && charges.vouchesFor(origin, callee, header.goal(), binding)) {
+      batch.vouched(origin.id(), callee.id(), binding.columns(0, 1));
     }
   }
 

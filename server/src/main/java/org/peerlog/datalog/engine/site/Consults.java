@@ -33,9 +33,9 @@ import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.SizeLimits;
 
 /**
- * Calls that are answered whole or not at all, and so need no table at either end. A maker makes
- * one when a part's status rests on its certifier. The callee declines unless everybody may call
- * the relation, and it can work out all the answers by itself. The caller then uses its tables.
+ * Calls that are answered whole or not at all, and so need no table at either end. A peer makes one
+ * when a subgoal rests on a third peer's word. The callee declines unless everybody may call the
+ * relation, and it can work out all the answers by itself. The caller then uses its tables.
  *
  * <p>Invariant: answers count only from the node that was asked. Every waiter is told in the end:
  * the attempt can't settle while one waits, and a release declines all that have had no reply.

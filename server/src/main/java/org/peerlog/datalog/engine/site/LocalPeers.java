@@ -29,8 +29,8 @@ import org.peerlog.datalog.engine.wire.FaultCause;
 import org.peerlog.datalog.engine.wire.FaultException;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.Terms;
-import org.peerlog.datalog.language.FormRelations;
 import org.peerlog.datalog.language.Program;
+import org.peerlog.datalog.language.ProgramExtension;
 import org.peerlog.datalog.language.ast.Relation;
 import org.peerlog.datalog.plan.Evidence;
 import org.peerlog.datalog.plan.compiler.Planner;
@@ -348,7 +348,7 @@ final class LocalPeers {
       String relation,
       long bindings,
       IntToLongFunction rows) {
-    List<String> shown = FormRelations.writtenNames(relation);
+    List<String> shown = ProgramExtension.installed().writtenNames(relation);
     for (int i = 0; i < shown.size(); i++) {
       String written = shown.get(i);
       long tuples = Math.max(0, rows.applyAsLong(i));

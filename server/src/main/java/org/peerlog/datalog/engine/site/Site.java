@@ -140,7 +140,7 @@ public final class Site {
             new SiteParts(node, id, directory, route, outbox, paths, inquiries),
             evaluation,
             peers,
-            context.disclosures().guesses(),
+            context.meters(),
             self ->
                 new TableContext(
                     node, id, tags, workspace, memory, agenda, self, reporter.waits()));

@@ -3,6 +3,7 @@ package org.peerlog.datalog.engine.site;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.peerlog.datalog.directory.Directory;
+import org.peerlog.datalog.engine.api.BindingMeter;
 import org.peerlog.datalog.engine.api.Disclosures;
 import org.peerlog.datalog.engine.api.EngineLimits;
 import org.peerlog.datalog.engine.api.Snapshots;
@@ -19,6 +20,7 @@ public record SiteContext(
     Snapshots snapshots,
     Function<Program, Planner> planners,
     Disclosures disclosures,
+    BindingMeter.Factory meters,
     EngineLimits limits,
     MemoryBudget memory,
     ExpansionCache expansions,

@@ -41,7 +41,7 @@
  *       for each.
  *   <li>A {@code Solver}'s calls and answers: the fuel of one inline call, and 256 steps of
  *       recursion; a record's calls and its answers take at most 64 KiB each.
- *   <li>{@code InlineResults}, {@code SweepGuard}, {@code BilledParts}: the site's account.
+ *   <li>{@code InlineResults}, a {@code BindingMeter}: the site's account.
  *   <li>{@code OwnReads}: the peer's relations, and the site's inboxes.
  *   <li>{@code ExpansionCache}: a fixed size for the node.
  * </ul>

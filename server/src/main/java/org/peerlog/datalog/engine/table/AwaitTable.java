@@ -31,7 +31,7 @@ import org.peerlog.datalog.value.Value;
  * A negation or an aggregate. Its call goes one level deeper.
  *
  * <p>Invariant: a frame goes on only once its seed is known to be complete, from the callee or by a
- * release. "Uncertified" never means "the certifier has not answered yet".
+ * release. "Not approved" never means "the approver has not answered yet".
  */
 final class AwaitTable extends CallTable {
   /** A seed's wait, and its outcome. */

@@ -12,8 +12,8 @@ import org.peerlog.datalog.value.MalformedException;
 import org.peerlog.datalog.value.Row;
 
 /**
- * Runs a query's {@link Continuation} at the peer that it is for. In the audit, each row that
- * arrives is a part and its maker, and leaves for the origin with the part's status added.
+ * Runs a query's {@link Continuation} at the peer that it is for. In a crawl, each row that arrives
+ * is a page and its peer, and leaves for the origin with the page's title added.
  */
 public final class ContinuedSubquery extends QueuedSubquery {
   private final ReturnAddress address;

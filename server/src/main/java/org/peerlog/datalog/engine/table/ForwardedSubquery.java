@@ -8,7 +8,7 @@ import org.peerlog.datalog.value.Row;
  * A call that is part of a chain of tail calls, so that the same binding may come by many paths.
  *
  * <p>Invariant: a binding is evaluated once for each return address and tag. This is what stops a
- * subquery from circling a supply loop forever.
+ * subquery from circling a loop forever.
  */
 public final class ForwardedSubquery extends QueuedSubquery {
   private final int bindingWidth;

@@ -5,9 +5,9 @@ import org.peerlog.datalog.value.MalformedException;
 import org.peerlog.datalog.value.Row;
 
 /**
- * Takes rows that stand for both an offer and a tail call to the same peer. In the audit, the row
- * {@code (spar, forge)} asks forge both for the status of the spar and for its sources. It is
- * shipped and checked for being a repeat once, which nearly halves the work for each part.
+ * Takes rows that stand for both an offer and a tail call to the same peer. In a crawl, the row
+ * {@code (news, bob)} asks bob both for the title of that page and for its links. It is shipped and
+ * checked for being a repeat once, which nearly halves the work for each page.
  */
 public final class FusedSubquery implements Subquery {
   private final Subquery offer;
@@ -44,7 +44,7 @@ public final class FusedSubquery implements Subquery {
       continued.enqueue(tag, kept);
       call.enqueue(tag, kept);
     } else if (call.context.keptRow(kept).length() == binding.length()) {
-      offer.add(tag, row); // The binding came earlier by itself, as a loop's first part does.
+      offer.add(tag, row); // The binding came earlier by itself, as a loop's first subgoal does.
     }
   }
 

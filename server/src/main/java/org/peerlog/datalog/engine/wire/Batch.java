@@ -8,8 +8,8 @@ import org.peerlog.datalog.value.Row;
  * BatchReader} feeds one.
  */
 public interface Batch {
-  /** The first wire version that has {@link #billed}. */
-  int FIRST_WITH_BILLED = 18;
+  /** The first wire version that has {@link #vouched}. */
+  int FIRST_WITH_VOUCHED = 18;
 
   /** One binding of a call from one peer to another. Its answers will carry the tag. */
   void call(CallHeader header, int caller, int callee, long tag, Row binding);
@@ -56,8 +56,8 @@ public interface Batch {
    */
   void consulted(long site, int number, @Nullable Row answers);
 
-  /** From the origin, before it asks about a part: that number came from a bill. */
-  default void billed(int caller, int callee, Row number) {}
+  /** From the origin, before a call: its key is no guess, and is not to be charged. */
+  default void vouched(int caller, int callee, Row key) {}
 
   /** Between two sites, and for neither's tables. */
   void inquiry(Inquiry inquiry);

@@ -70,7 +70,7 @@ public final class BatchReader {
       }
       case BatchWriter.CONSULTED -> receiver.consulted(consultingSite, in.getInt(), in.getRow(row));
       case BatchWriter.DECLINED -> receiver.consulted(consultingSite, in.getInt(), null);
-      case BatchWriter.BILLED -> receiver.billed(in.getInt(), in.getInt(), in.getRow(row));
+      case BatchWriter.VOUCHED -> receiver.vouched(in.getInt(), in.getInt(), in.getRow(row));
       default -> receiver.inquiry(Inquiry.readFrom(subject, in));
     }
   }

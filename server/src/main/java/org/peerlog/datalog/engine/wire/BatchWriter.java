@@ -20,7 +20,7 @@ public final class BatchWriter implements Batch {
 
   /**
    * With a subject of 0, gives the site's part of the inboxes that follow. Else an {@link Inquiry},
-   * a {@link #CONSULT}, its reply, or a {@link #BILLED}.
+   * a {@link #CONSULT}, its reply, or a {@link #VOUCHED}.
    */
   static final int SITE = 4;
 
@@ -29,7 +29,7 @@ public final class BatchWriter implements Batch {
   static final int CONSULT = 4;
   static final int CONSULTED = 5;
   static final int DECLINED = 6;
-  static final int BILLED = 7;
+  static final int VOUCHED = 7;
 
   static final int HINT = 5;
   static final int START = 6;
@@ -151,9 +151,9 @@ public final class BatchWriter implements Batch {
   }
 
   @Override
-  public void billed(int caller, int callee, Row number) {
-    reserve(number.length());
-    begin(SITE, BILLED).putVarint(caller).putVarint(callee).putRow(number);
+  public void vouched(int caller, int callee, Row key) {
+    reserve(key.length());
+    begin(SITE, VOUCHED).putVarint(caller).putVarint(callee).putRow(key);
   }
 
   private ByteWriter beginConsult(int subject, long site, int number) {

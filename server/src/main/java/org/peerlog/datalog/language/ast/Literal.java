@@ -84,7 +84,8 @@ public sealed interface Literal {
       MIN,
       MAX,
       /**
-       * All columns of each tuple, as a {@link org.peerlog.datalog.value.Pack}. Only for the forms.
+       * All columns of each tuple, as a {@link org.peerlog.datalog.value.Pack}. Only in derived
+       * relations.
        */
       PACK
     }

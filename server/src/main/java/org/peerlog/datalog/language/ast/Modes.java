@@ -7,8 +7,8 @@ import java.util.stream.IntStream;
 
 /**
  * The ways in which a relation may be called. A <i>mode</i> is a set of columns for which the
- * caller must give values, written as in {@code .mode source(+, ?, ?)}. A call must fit at least
- * one of its relation's modes, and giving further columns never spoils the fit.
+ * caller must give values, written as in {@code .mode reach(+, ?, ?)}. A call must fit at least one
+ * of its relation's modes, and giving further columns never spoils the fit.
  *
  * @param alternatives one for each mode, with bit <i>i</i> set if it requires column <i>i</i>
  */
@@ -63,7 +63,7 @@ public record Modes(List<Long> alternatives) {
         .filter(column -> (mode >>> column & 1) != 0);
   }
 
-  /** In words, such as {@code uses(+, ?) or uses(?, +)}. */
+  /** In words, such as {@code link(+, ?) or link(?, +)}. */
   public String describe(String relation, int arity) {
     return alternatives.stream()
         .map(mode -> pattern(relation, arity, column -> (mode >>> column & 1) != 0))

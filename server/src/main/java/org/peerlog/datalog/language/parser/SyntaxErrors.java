@@ -119,7 +119,7 @@ final class SyntaxErrors extends DefaultErrorStrategy {
     boolean isAtEnding =
         !expected.contains(NAME) && (expected.contains(LIMIT) || expected.contains(BY));
     if (isAtEnding && ENDING_WORD.matcher(found.getText()).matches()) {
-      return "write it in lower case, as in `?- part(P) order by P desc limit 10.`";
+      return "write it in lower case, as in `?- item(X) order by X desc limit 10.`";
     }
     ParserRuleContext in = parser.getContext();
     Token previous = parser.getTokenStream().LT(-1);

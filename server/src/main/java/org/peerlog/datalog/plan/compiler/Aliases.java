@@ -11,7 +11,7 @@ import org.peerlog.datalog.language.ast.Rule;
 import org.peerlog.datalog.language.ast.Term;
 
 /**
- * Unfolds a relation that is only another name for some other peer's, as in {@code certified(P) :-
+ * Unfolds a relation that is only another name for some other peer's, as in {@code trusted(P) :-
  * approved@lab(P)}. That saves its tables, and lets a negation hear straight from that peer that a
  * binding is complete, where it would have waited for the origin to say so.
  */

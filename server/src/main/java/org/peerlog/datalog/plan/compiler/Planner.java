@@ -18,8 +18,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.datalog.language.FormRelations;
 import org.peerlog.datalog.language.Program;
+import org.peerlog.datalog.language.ProgramExtension;
 import org.peerlog.datalog.language.Query;
 import org.peerlog.datalog.language.ast.Export;
 import org.peerlog.datalog.language.ast.Literal;
@@ -61,7 +61,7 @@ public final class Planner {
 
   private final AtomicReference<@Nullable Planner> asWritten = new AtomicReference<>();
 
-  private final Map<FormRelations, Planner> forForms = new ConcurrentHashMap<>(2);
+  private final Map<ProgramExtension.Group, Planner> forDerived = new ConcurrentHashMap<>(2);
 
   public Planner(Program program) {
     this(program, /* asWritten= */ false);
@@ -86,7 +86,7 @@ public final class Planner {
   }
 
   /** It shares the written rules' plans, and the bound on what is kept of them. */
-  private Planner(Planner written, FormRelations derived) {
+  private Planner(Planner written, ProgramExtension.Group derived) {
     program = written.program;
     plans = written.plans;
     scope = new Scope(derived, written.scope, this::plan);
@@ -198,12 +198,12 @@ public final class Planner {
       return null;
     }
     Goal own = answering(goal, program);
-    return plan(renamed(own, FormRelations.allowedBy(own.relation(), current)));
+    return plan(renamed(own, ProgramExtension.installed().allowedBy(own.relation(), current)));
   }
 
-  /** See {@link FormRelations#answering}. */
+  /** See {@link ProgramExtension#answering}. */
   private static Goal answering(Goal goal, Program rules) {
-    return renamed(goal, FormRelations.answering(goal.relation(), rules));
+    return renamed(goal, ProgramExtension.installed().answering(goal.relation(), rules));
   }
 
   private static Goal renamed(Goal goal, String name) {
@@ -289,11 +289,10 @@ public final class Planner {
       return known;
     }
     Relation relation = scope.own(goal.relation());
-    if (relation == null && FormRelations.mayHave(goal.relation())) {
-      return planForForm(goal);
+    if (relation == null) {
+      return planDerived(goal);
     }
-    if (relation == null
-        || relation.arity() != goal.adornment().arity()
+    if (relation.arity() != goal.adornment().arity()
         || !relation.modes().accept(goal.adornment()::isGiven)) {
       return null;
     }
@@ -301,19 +300,21 @@ public final class Planner {
   }
 
   /** A derived relation has no proof, since nobody wrote its rules. */
-  private @Nullable Plan planForForm(Goal goal) {
-    if (goal.evidence() != Evidence.NONE || program.callable(goal.relation()) == null) {
+  private @Nullable Plan planDerived(Goal goal) {
+    if (goal.evidence() != Evidence.NONE
+        || !(ProgramExtension.installed().groupOf(program, goal.relation())
+            instanceof ProgramExtension.Group derived)
+        || program.callable(goal.relation()) == null) {
       return null;
     }
     Goal answering = answering(goal, program);
     if (!answering.equals(goal)) {
       return plan(answering);
     }
-    FormRelations derived = FormRelations.of(program, goal.relation());
-    if (!forForms.containsKey(derived)) { // Making one spends fuel, so no lock may be held.
-      forForms.putIfAbsent(derived, new Planner(this, derived));
+    if (!forDerived.containsKey(derived)) { // Making one spends fuel, so no lock may be held.
+      forDerived.putIfAbsent(derived, new Planner(this, derived));
     }
-    return requireNonNull(forForms.get(derived)).plan(goal);
+    return requireNonNull(forDerived.get(derived)).plan(goal);
   }
 
   private Plan compile(Relation relation, Goal goal) {

@@ -382,7 +382,7 @@ final class RuleCompiler {
   /**
    * The call for a count of one remote atom's answers, or null if the aggregate is anything else.
    * The callee can then say that it has finished, as it does for a negation, and so the count does
-   * not wait for a peer that has nothing to do with it. The forms rely on that.
+   * not wait for a peer that has nothing to do with it. Applications rely on that.
    */
   private @Nullable Target directCount(Literal.Aggregate aggregate) {
     if (aggregate.fold() != Literal.Aggregate.Fold.COUNT

@@ -15,7 +15,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.datalog.language.FormRelations;
+import org.peerlog.datalog.language.ProgramExtension;
 import org.peerlog.datalog.language.ast.Declaration;
 import org.peerlog.datalog.language.ast.Literal;
 import org.peerlog.datalog.language.ast.Modes;
@@ -72,10 +72,10 @@ final class Scope {
     this(relations, outer, mayReadOuter, modes, asWritten, planner, 0, outer != null);
   }
 
-  /** The forms' relations see all of the peer's, and count as the peer's own. */
-  Scope(FormRelations derived, Scope written, Function<Goal, @Nullable Plan> planner) {
+  /** Derived relations see all of the peer's, and count as the peer's own. */
+  Scope(ProgramExtension.Group derived, Scope written, Function<Goal, @Nullable Plan> planner) {
     this(
-        derived.relations(),
+        derived.relations().values(),
         written,
         _ -> true,
         written.modes,

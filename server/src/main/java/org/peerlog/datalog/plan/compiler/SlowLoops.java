@@ -4,7 +4,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.datalog.language.FormRelations;
+import org.peerlog.datalog.language.ProgramExtension;
 import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.datalog.plan.Callee;
 import org.peerlog.datalog.plan.Goal;
@@ -41,7 +41,7 @@ final class SlowLoops {
     loops.visit(plan, /* isTail= */ true);
     return loops.cause() instanceof String cause
         ? "a long chain of %s is followed hop by hop, since %s"
-            .formatted(FormRelations.writtenName(plan.goal().relation()), cause)
+            .formatted(ProgramExtension.installed().writtenName(plan.goal().relation()), cause)
         : null;
   }
 

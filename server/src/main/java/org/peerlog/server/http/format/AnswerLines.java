@@ -27,6 +27,7 @@ import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.RowBlock;
 import org.peerlog.datalog.value.Text;
 import org.peerlog.datalog.value.Value;
+import org.peerlog.supply.form.FindingCounts;
 
 /**
  * Writes an answer as lines of JSON or as one document, in memory. Text is UTF-8 already, so a cell
@@ -251,7 +252,7 @@ public final class AnswerLines {
       if (verdict.isOrdered()) {
         json.writeBooleanField("ordered", true);
       }
-      if (verdict.judged() instanceof Verdict.Judged judged) {
+      if (verdict.judged() instanceof FindingCounts judged) {
         judged(judged);
       }
       stats(verdict.stats());
@@ -285,7 +286,7 @@ public final class AnswerLines {
     json.writeEndArray();
   }
 
-  private void judged(Verdict.Judged judged) throws IOException {
+  private void judged(FindingCounts judged) throws IOException {
     json.writeNumberField("findings", judged.findings());
     json.writeNumberField("accepted", judged.accepted());
     json.writeNumberField("expiring", judged.expiring());

@@ -16,7 +16,6 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.NodeAddress;
-import org.peerlog.datalog.language.StandardRelease;
 import org.peerlog.datalog.release.Release;
 import org.peerlog.datalog.store.Pin;
 import org.peerlog.datalog.store.Reading;
@@ -32,6 +31,7 @@ import org.peerlog.server.http.exchange.Call;
 import org.peerlog.server.http.exchange.FairSemaphore;
 import org.peerlog.server.http.exchange.Json;
 import org.peerlog.server.http.exchange.Refusal;
+import org.peerlog.supply.rules.StandardRelease;
 
 /** {@code GET /health}: all that needs an operator at one copy. */
 public final class HealthRoute {

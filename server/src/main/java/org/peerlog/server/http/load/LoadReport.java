@@ -1,6 +1,6 @@
 package org.peerlog.server.http.load;
 
-import static org.peerlog.datalog.language.StandardRelease.UNITS;
+import static org.peerlog.supply.rules.StandardRelease.UNITS;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;

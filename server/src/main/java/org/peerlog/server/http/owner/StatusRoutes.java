@@ -7,7 +7,6 @@ import java.util.function.Supplier;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.NodeAddress;
 import org.peerlog.datalog.directory.Peer;
-import org.peerlog.datalog.language.StandardRelease;
 import org.peerlog.datalog.release.Release;
 import org.peerlog.datalog.store.Pin;
 import org.peerlog.datalog.store.Reading;
@@ -18,6 +17,7 @@ import org.peerlog.peer.replication.CopyState;
 import org.peerlog.peer.replication.Status;
 import org.peerlog.server.http.exchange.Call;
 import org.peerlog.server.http.exchange.Json;
+import org.peerlog.supply.rules.StandardRelease;
 
 /** How a peer's copies stand, and who the other peers are. */
 public final class StatusRoutes {

@@ -2,8 +2,8 @@ package org.peerlog.server.http.query;
 
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.datalog.language.FormRelations;
 import org.peerlog.datalog.language.Program;
+import org.peerlog.datalog.language.ProgramExtension;
 import org.peerlog.datalog.language.Query;
 import org.peerlog.datalog.language.ast.Literal;
 import org.peerlog.datalog.language.ast.Relation;
@@ -70,7 +70,7 @@ final class ReadRight {
             atom ->
                 !(atom.peer() instanceof Term.Constant(var peer))
                     || peer.equals(call.peer().name()))
-        .flatMap(atom -> FormRelations.writtenNames(atom.relation()).stream());
+        .flatMap(atom -> ProgramExtension.installed().writtenNames(atom.relation()).stream());
   }
 
   private boolean isNarrowed(String name, Program newer) {

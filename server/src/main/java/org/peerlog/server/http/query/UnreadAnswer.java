@@ -8,6 +8,7 @@ import org.peerlog.datalog.engine.api.Verdict;
 import org.peerlog.datalog.value.RowBlock;
 import org.peerlog.server.http.exchange.Call;
 import org.peerlog.server.http.format.QueryRequest;
+import org.peerlog.supply.form.FindingCounts;
 import org.peerlog.supply.form.Findings;
 import org.peerlog.supply.form.Form;
 import org.peerlog.supply.form.Summary;
@@ -23,7 +24,7 @@ final class UnreadAnswer {
             ? form.summary(call.peer().name(), request.today(), call.exchange().memory())
             : null;
     Verdict own = OwnVerdicts.unfinished(call, unread.reason(), unread.detail());
-    var judged = summary instanceof Findings ? new Verdict.Judged(0, 0, 0, List.of()) : null;
+    var judged = summary instanceof Findings ? new FindingCounts(0, 0, 0, List.of()) : null;
     var verdict =
         new Verdict(own.missing(), own.versions(), own.stats(), own.work(), false, judged);
     String id = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());

@@ -39,9 +39,11 @@ import org.peerlog.datalog.transport.Links;
 import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.SecretSeed;
 import org.peerlog.datalog.value.Value;
+import org.peerlog.peer.disclosure.Guesses;
 import org.peerlog.supply.form.Form;
 import org.peerlog.supply.form.Summary;
 import org.peerlog.supply.form.SummaryAnswer;
+import org.peerlog.supply.sweep.SweepGuard;
 
 /**
  * Audits a made-up consortium on the caller's thread, so that the JVM loads and links the code of a
@@ -98,6 +100,7 @@ public final class QueryWarmUp {
               (peer, _) -> peer.equals(ASKED) ? ofAsked : ofSupplier,
               Planner::of,
               _ -> {},
+              SweepGuard.within(Guesses.UNLIMITED),
               EngineLimits.usual(NODES),
               memory,
               new ExpansionCache(CACHE_BYTES, SecretSeed.VALUE),

@@ -16,6 +16,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.engine.Engine;
+import org.peerlog.datalog.engine.api.BindingMeter;
 import org.peerlog.datalog.engine.api.Disclosures;
 import org.peerlog.datalog.engine.api.EngineLimits;
 import org.peerlog.datalog.engine.api.Queries;
@@ -65,6 +66,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
       Links links,
       Jobs jobs,
       Disclosures disclosures,
+      BindingMeter.Factory meters,
       Settings settings,
       MeterRegistry metrics) {
     MemoryBudget memory = settings.memory();
@@ -83,6 +85,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
             snapshots,
             Planner::of,
             disclosures,
+            meters,
             EngineLimits.usual(settings.fewNodes()),
             memory,
             cache,

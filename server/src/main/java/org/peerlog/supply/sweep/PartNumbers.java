@@ -1,4 +1,4 @@
-package org.peerlog.datalog.engine.evaluation;
+package org.peerlog.supply.sweep;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -6,9 +6,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.peerlog.datalog.language.FormRelations;
 import org.peerlog.datalog.language.Program;
+import org.peerlog.datalog.language.ProgramExtension;
 import org.peerlog.datalog.language.ast.Declaration;
+import org.peerlog.datalog.language.ast.Export;
 import org.peerlog.datalog.language.ast.Index;
 import org.peerlog.datalog.language.ast.Literal;
 import org.peerlog.datalog.language.ast.Modes;
@@ -17,10 +18,12 @@ import org.peerlog.datalog.language.ast.Rule;
 import org.peerlog.datalog.language.ast.Term;
 import org.peerlog.datalog.plan.Goal;
 import org.peerlog.datalog.store.Page;
+import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.value.Value;
+import org.peerlog.supply.rules.StandardRelease;
 
 /** The part numbers that a peer answers for. */
-public final class PartNumbers {
+final class PartNumbers {
   private static final Set<String> ASKED_BY_NUMBER =
       Set.of("source", "component", "status", "certified", "certificate_of", "evidence", "makes");
   private static final List<String> LED_BY_NUMBER = List.of("part", "bom", "raw", "certificate");
@@ -38,34 +41,33 @@ public final class PartNumbers {
   private PartNumbers() {}
 
   /** Whether the goal is open to every member that knows the number in its first column. */
-  public static boolean guards(PeerContext peer, Goal goal) {
-    String name = FormRelations.writtenName(goal.relation());
+  static boolean guards(Snapshot peer, Goal goal) {
+    String name = ProgramExtension.installed().writtenName(goal.relation());
     return isAskedByNumber(goal)
-        && peer.snapshot.currentProgram().relation(name) instanceof Relation relation
+        && peer.currentProgram().relation(name) instanceof Relation relation
         && !relation.modes().equals(Modes.ANY)
-        && Exports.isPublic(peer, name)
-        && indexes(peer, "bom").stream().anyMatch(index -> !peer.snapshot.isEmpty(index));
+        && peer.currentProgram().exportsSince(peer.program(), name, Export.Public.class::isInstance)
+        && indexes(peer, "bom").stream().anyMatch(index -> !peer.isEmpty(index));
   }
 
-  public static boolean isAskedByNumber(Goal goal) {
-    return ASKED_BY_NUMBER.contains(FormRelations.writtenName(goal.relation()))
+  static boolean isAskedByNumber(Goal goal) {
+    return ASKED_BY_NUMBER.contains(ProgramExtension.installed().writtenName(goal.relation()))
         && goal.adornment().arity() > 0
         && goal.adornment().isGiven(0);
   }
 
   /** Whether a stored bill of the peer's has that part from that supplier. */
-  public static boolean buys(PeerContext peer, Value part, Value supplier) {
+  static boolean buys(Snapshot peer, Value part, Value supplier) {
     return suppliersOf(peer, part).contains(supplier);
   }
 
   /**
    * The guarded relations tell as much. In particular, it is false for a part bought from a member.
    */
-  public static boolean has(PeerContext peer, Value number) {
+  static boolean has(Snapshot peer, Value number) {
     Value[] key = {number};
-    var own = peer.snapshot.program().attachment(OwnNumbers.class, PartNumbers::findOwnNumbers);
-    return own.indexes.stream()
-            .anyMatch(index -> peer.read(index, key, /* distinct= */ false).rows() > 0)
+    var own = peer.program().attachment(OwnNumbers.class, PartNumbers::findOwnNumbers);
+    return own.indexes.stream().anyMatch(index -> peer.read(index, key).rows() > 0)
         || suppliersOf(peer, number).stream().anyMatch(supplier -> isOutside(peer, supplier));
   }
 
@@ -109,10 +111,10 @@ public final class PartNumbers {
     return sources;
   }
 
-  private static List<Value> suppliersOf(PeerContext peer, Value part) {
+  private static List<Value> suppliersOf(Snapshot peer, Value part) {
     for (Index byPart : indexes(peer, "bom")) {
-      if (byPart.leadsToSuppliers()) {
-        Page lines = peer.read(byPart, new Value[] {part}, /* distinct= */ true);
+      if (StandardRelease.leadsToSuppliers(byPart)) {
+        Page lines = peer.readDistinct(byPart, new Value[] {part});
         return IntStream.range(0, lines.rows())
             .mapToObj(line -> lines.cells()[line * byPart.columns().size() + SUPPLIER_IN_BOM])
             .toList();
@@ -121,14 +123,13 @@ public final class PartNumbers {
     return List.of();
   }
 
-  private static boolean isOutside(PeerContext peer, Value supplier) {
+  private static boolean isOutside(Snapshot peer, Value supplier) {
     Value[] key = {supplier};
-    return indexes(peer, "outside").stream()
-        .anyMatch(index -> peer.read(index, key, /* distinct= */ false).rows() > 0);
+    return indexes(peer, "outside").stream().anyMatch(index -> peer.read(index, key).rows() > 0);
   }
 
-  private static List<Index> indexes(PeerContext peer, String table) {
-    return peer.snapshot.program().relation(table) instanceof Relation relation
+  private static List<Index> indexes(Snapshot peer, String table) {
+    return peer.program().relation(table) instanceof Relation relation
             && relation.declaration() instanceof Declaration stored
         ? stored.indexes()
         : List.of();

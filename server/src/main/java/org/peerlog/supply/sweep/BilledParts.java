@@ -1,14 +1,13 @@
-package org.peerlog.datalog.engine.site;
+package org.peerlog.supply.sweep;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import org.peerlog.datalog.directory.Peer;
-import org.peerlog.datalog.engine.evaluation.PartNumbers;
-import org.peerlog.datalog.engine.evaluation.PeerContext;
-import org.peerlog.datalog.engine.wire.CallHeader;
 import org.peerlog.datalog.memory.MemoryAccount;
+import org.peerlog.datalog.plan.Goal;
+import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.value.Row;
 
 /**
@@ -31,11 +30,8 @@ final class BilledParts {
   }
 
   /** Hears each call that the origin makes. */
-  void noteCall(CallHeader header) {
-    if (header.kind() == CallHeader.Kind.CALL
-        && header.goal().relation().equals("source")
-        && header.goal().answerWidth() == 2
-        && inboxes.add(header.address().inbox())) {
+  void noteCall(Goal goal, long inbox) {
+    if (goal.relation().equals("source") && goal.answerWidth() == 2 && inboxes.add(inbox)) {
       memory.reserve(ENTRY_BYTES);
     }
   }
@@ -49,7 +45,7 @@ final class BilledParts {
     }
   }
 
-  boolean includes(PeerContext origin, Row number, Peer maker) {
+  boolean includes(Snapshot origin, Row number, Peer maker) {
     return sources.contains(number.concat(Row.of(maker.name())).hashCode())
         || PartNumbers.buys(origin, number.reader().getValue(), maker.name());
   }

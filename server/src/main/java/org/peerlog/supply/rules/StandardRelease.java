@@ -1,9 +1,11 @@
-package org.peerlog.datalog.language;
+package org.peerlog.supply.rules;
 
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.ast.Declaration;
 import org.peerlog.datalog.language.ast.Export;
+import org.peerlog.datalog.language.ast.Index;
 import org.peerlog.datalog.language.ast.Relation;
 
 /** Tells from a program's relations whether it is built on the standard rules, and on which. */
@@ -28,6 +30,13 @@ public final class StandardRelease {
   static boolean storesDivisors(Program program) {
     return storesUnitsOfBills(program)
         && declares(program, DIVISORS, "[assembly: text, part: text, divisor: decimal]");
+  }
+
+  /** Whether it is the standard rules' {@code bom(part, supplier)}. */
+  public static boolean leadsToSuppliers(Index index) {
+    return index.columns().indexOf(1) == 0
+        && index.columns().indexOf(2) == 1
+        && index.relation().equals("bom");
   }
 
   private static boolean declares(Program program, String name, String columns) {

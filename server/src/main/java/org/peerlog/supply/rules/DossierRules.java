@@ -1,4 +1,4 @@
-package org.peerlog.datalog.language;
+package org.peerlog.supply.rules;
 
 import static java.util.Objects.requireNonNull;
 
@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.ast.Export;
 import org.peerlog.datalog.language.ast.Literal;
 import org.peerlog.datalog.language.ast.Literal.Aggregate;

@@ -1,4 +1,4 @@
-package org.peerlog.datalog.language;
+package org.peerlog.supply.rules;
 
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import org.peerlog.datalog.language.Rewrite;
 import org.peerlog.datalog.language.ast.Literal;
 import org.peerlog.datalog.language.ast.Literal.Atom;
 import org.peerlog.datalog.language.ast.Relation;
@@ -23,7 +24,7 @@ final class AddedSources {
   private AddedSources() {}
 
   static List<Rule> rules(Relation source, String name) {
-    Set<Rule> shapes = source.rules().stream().map(DatedRules::shapeOf).collect(toSet());
+    Set<Rule> shapes = source.rules().stream().map(Rewrite::shapeOf).collect(toSet());
     return source.rules().stream()
         .filter(rule -> !DatedRules.isStandard(rule) && !onlyFollowsALink(rule, shapes))
         .map(
@@ -48,7 +49,7 @@ final class AddedSources {
     var giving =
         new Rule(
             new Atom(head.relation(), null, link, head.span()), body.subList(0, body.size() - 1));
-    return shapes.contains(DatedRules.shapeOf(giving));
+    return shapes.contains(Rewrite.shapeOf(giving));
   }
 
   /** Whether the rule gives the last call's answers as they are. */
@@ -56,7 +57,7 @@ final class AddedSources {
     if (!last.relation().equals(rule.head().relation()) || last.arguments().size() != 3) {
       return false;
     }
-    List<String> variables = DatedRules.variablesIn(rule);
+    List<String> variables = Rewrite.variablesIn(rule);
     for (int column = 1; column < 3; column++) {
       if (!(last.arguments().get(column) instanceof Term.Variable answer)
           || !isNamed(rule.head().arguments().get(column), answer.name())

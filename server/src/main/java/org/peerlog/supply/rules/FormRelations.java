@@ -1,16 +1,19 @@
-package org.peerlog.datalog.language;
+package org.peerlog.supply.rules;
 
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.language.Program;
+import org.peerlog.datalog.language.ProgramExtension;
+import org.peerlog.datalog.language.ast.Index;
 import org.peerlog.datalog.language.ast.Relation;
 import org.peerlog.datalog.memory.Fuel;
 
@@ -20,7 +23,7 @@ import org.peerlog.datalog.memory.Fuel;
  *
  * <p>They come in two sets. The twins are about as large as the rules, and most audits need none.
  */
-public final class FormRelations {
+public final class FormRelations implements ProgramExtension {
   private static final String PREFIX = "form__";
 
   /** Before a relation's name: that relation on the day that is given in an added last column. */
@@ -39,40 +42,64 @@ public final class FormRelations {
    */
   public static final String IS_DATED = PREFIX + "is_dated";
 
-  private final Map<String, Relation> relations = new LinkedHashMap<>();
-  private final int firstNumber;
+  private static final class Derived implements Group {
+    private final Map<String, Relation> relations = new LinkedHashMap<>();
+    private final int firstNumber;
 
-  /** The dossiers that this peer gives in full. */
-  private final Set<String> open = new HashSet<>();
+    /** The dossiers that this peer gives in full. */
+    private final Set<String> open = new HashSet<>();
 
-  /** Those that its exports and modes would let it give in full. */
-  private final Set<String> allowed = new HashSet<>();
+    /** Those that its exports and modes would let it give in full. */
+    private final Set<String> allowed = new HashSet<>();
 
-  private record Twins(FormRelations set) {}
+    Derived(Program written, Stream<Relation> derived, int skipped) {
+      derived
+          .filter(each -> written.relation(each.name()) == null)
+          .forEach(each -> relations.put(each.name(), each));
+      firstNumber = written.relations().size() + skipped;
+    }
 
-  private FormRelations(Program written, Stream<Relation> derived, int skipped) {
-    derived
-        .filter(each -> written.relation(each.name()) == null)
-        .forEach(each -> relations.put(each.name(), each));
-    firstNumber = written.relations().size() + skipped;
+    @Override
+    public Map<String, Relation> relations() {
+      return relations;
+    }
+
+    @Override
+    public int firstNumber() {
+      return firstNumber;
+    }
   }
 
-  public static boolean mayHave(String name) {
+  private record Twins(Derived set) {}
+
+  @Override
+  public @Nullable Group groupOf(Program written, String name) {
+    return mayHave(name) ? of(written, name) : null;
+  }
+
+  /** A count of a part's suppliers would tell anyone which parts a peer buys. */
+  @Override
+  public boolean isScanSecret(Index index) {
+    return StandardRelease.leadsToSuppliers(index);
+  }
+
+  @Override
+  public Optional<String> warning(Program written) {
+    return StandardRelease.warning(written);
+  }
+
+  static boolean mayHave(String name) {
     return name.startsWith(PREFIX);
   }
 
   /** Whether the relation only passes on a part's evidence, which is then not worth keeping. */
-  public static boolean asksOncePerPart(String name) {
+  @Override
+  public boolean makesEachCallOnce(String name) {
     return mayHave(name) && !name.startsWith(ON_DAY);
   }
 
-  /** The name of the peer's own relation whose export a call of this one needs. */
-  public static String writtenName(String name) {
-    return writtenNames(name).getFirst();
-  }
-
-  /** The names of the peer's own relations that this one shows. */
-  public static List<String> writtenNames(String name) {
+  @Override
+  public List<String> writtenNames(String name) {
     if (isOfTwins(name) && name.length() > ON_DAY.length()) {
       return List.of(name.substring(ON_DAY.length()));
     }
@@ -81,7 +108,8 @@ public final class FormRelations {
   }
 
   /** For a dossier, how many columns it packs of the first of its {@link #writtenNames}. */
-  public static List<Integer> packWidths(String name) {
+  @Override
+  public List<Integer> packWidths(String name) {
     return switch (name) {
       case DossierRules.DOSSIER, DossierRules.RECALL -> List.of(6, 3);
       case DossierRules.OUTLOOK -> List.of(6, 3, 1);
@@ -94,7 +122,8 @@ public final class FormRelations {
   /**
    * The relation that answers a call of that name: itself, unless it is a dossier that is not open.
    */
-  public static String answering(String name, Program written) {
+  @Override
+  public String answering(String name, Program written) {
     if (!DossierRules.SHOWN.containsKey(name) || written.relation(name) != null) {
       return name;
     }
@@ -108,7 +137,8 @@ public final class FormRelations {
    * The same, where an earlier version is read. The newest rules decide only what may be shown:
    * whether they are dated has no bearing on that version's answers.
    */
-  public static String allowedBy(String name, Program newest) {
+  @Override
+  public String allowedBy(String name, Program newest) {
     return !DossierRules.SHOWN.containsKey(name)
             || newest.relation(name) != null
             || of(newest, name).allowed.contains(name)
@@ -117,10 +147,10 @@ public final class FormRelations {
   }
 
   /** The set that has the relation of that name, if any does. */
-  public static FormRelations of(Program written, String name) {
+  private static Derived of(Program written, String name) {
     return isOfTwins(name)
         ? attached(written, Twins.class, FormRelations::twins).set
-        : attached(written, FormRelations.class, FormRelations::others);
+        : attached(written, Derived.class, FormRelations::others);
   }
 
   private static boolean isOfTwins(String name) {
@@ -139,19 +169,6 @@ public final class FormRelations {
         });
   }
 
-  public @Nullable Relation relation(String name) {
-    return relations.get(name);
-  }
-
-  public Collection<Relation> relations() {
-    return relations.values();
-  }
-
-  /** How many relations come before these, in a numbering of all that the peer has. */
-  public int firstNumber() {
-    return firstNumber;
-  }
-
   /** A class whose initializer has once run out of its caller's fuel could never be used. */
   static Program parseForFree(String text) {
     return Fuel.paidBy((_, _) -> {}, () -> Program.parse(text));
@@ -159,10 +176,10 @@ public final class FormRelations {
 
   private static Twins twins(Program written) {
     List<Relation> twins = new DatedRules(written).twins();
-    return new Twins(new FormRelations(written, twins.stream(), DossierRules.mostRelations() + 1));
+    return new Twins(new Derived(written, twins.stream(), DossierRules.mostRelations() + 1));
   }
 
-  private static FormRelations others(Program written) {
+  private static Derived others(Program written) {
     var dated = new DatedRules(written);
     List<String> allowed =
         DossierRules.SHOWN.keySet().stream()
@@ -178,7 +195,7 @@ public final class FormRelations {
             .collect(Collectors.toSet());
     Stream<Relation> derived =
         Stream.concat(DossierRules.of(written, open).stream(), dated.isDatedRelation().stream());
-    var made = new FormRelations(written, derived, 0);
+    var made = new Derived(written, derived, 0);
     made.open.addAll(open);
     made.allowed.addAll(allowed);
     return made;

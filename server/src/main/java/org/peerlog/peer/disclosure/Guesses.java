@@ -1,4 +1,4 @@
-package org.peerlog.datalog.engine.api;
+package org.peerlog.peer.disclosure;
 
 import org.peerlog.datalog.directory.Peer;
 

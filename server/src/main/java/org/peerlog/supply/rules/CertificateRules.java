@@ -1,6 +1,7 @@
-package org.peerlog.datalog.language;
+package org.peerlog.supply.rules;
 
 import java.util.List;
+import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.ast.Expression;
 import org.peerlog.datalog.language.ast.Literal;
 import org.peerlog.datalog.language.ast.Literal.Atom;
