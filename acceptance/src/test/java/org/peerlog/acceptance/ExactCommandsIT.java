@@ -83,7 +83,9 @@ class ExactCommandsIT {
     importProduct("LAMP", "{'name': 'STEM'}").expect(0);
     String withContents = "{'name': 'STEM', 'components': [{'name': 'TUBE'}]}";
     assertThat(importProduct("STOOL", withContents).expect(2).err()).contains("STEM", "LAMP");
-    String statedEmpty = "{'name': 'STEM', 'bom-ref': 's'}], 'dependencies': [{'ref': 's'}";
+    String statedEmpty =
+        "{'name': 'STEM', 'bom-ref': 's'}],"
+            + " 'compositions': [{'aggregate': 'complete', 'assemblies': ['s']}";
     assertThat(importProduct("STOOL", statedEmpty).expect(2).err()).contains("STEM", "LAMP");
     importProduct("LAMP", statedEmpty).expect(0);
     importProduct("STOOL", statedEmpty).expect(0);
