@@ -135,8 +135,8 @@ class RefusalTest {
       delimiter = '|',
       textBlock =
           """
-          ^                                         | no_goal | `?- part
-          p(1).^                                    | no_goal | `?- part
+          ^                                         | no_goal | `?- item
+          p(1).^                                    | no_goal | `?- item
           ?- n(X). ^?- n(Y).                        | misplaced | one goal
           ?- n(X). ^p(1).                           | misplaced | before
           ^.export n. ?- n(X).                      | misplaced | peer's rules
