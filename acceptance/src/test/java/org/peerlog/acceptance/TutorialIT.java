@@ -20,7 +20,7 @@ class TutorialIT {
   private static final Pattern SESSION = Pattern.compile("(?s)```console\n(.*?)```");
 
   @ParameterizedTest
-  @ValueSource(strings = {"tutorial", "feed", "audit"})
+  @ValueSource(strings = {"tutorial", "feed", "audit", "language"})
   void everyCommandPrintsWhatTheGuideShows(String guide, @TempDir Path scratch) throws Exception {
     Path docs = Launcher.ROOT.resolve("docs");
     List<String> shown =
