@@ -31,8 +31,8 @@ class GeneralEngineTest {
   private static final Set<String> PLAIN_WORDS =
       Set.of(
           ("accepted basis certificate component covered_by ends evidence finding imported listed"
-               + " makes outside part product raw revoked sharer source standard status uses"
-               + " vouched_for")
+                  + " makes outside part product raw revoked sharer source standard status uses"
+                  + " vouched_for")
               .split(" "));
 
   private static final String OTHER_WORDS =
