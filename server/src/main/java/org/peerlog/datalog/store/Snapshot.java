@@ -23,6 +23,11 @@ public interface Snapshot {
    */
   long epoch();
 
+  /** Whether that is this version, or one from which only skips have led here. */
+  default boolean isUnwrittenSince(long earlier) {
+    return earlier == version();
+  }
+
   /**
    * The last write of facts up to this version, which passes over installs of rules and skipped
    * numbers. If there has been none, it is the first install.

@@ -24,7 +24,7 @@ public interface Store extends Contents, AutoCloseable {
    * into the next entry. Prepared entries must be appended in order, or be abandoned.
    *
    * @throws InvalidException if the write is refused
-   * @throws ConflictException if its {@code if_version} is not the version before it
+   * @throws ConflictException if another write has followed its {@code if_version}
    * @throws StaleException if it is a difference from facts that may have changed since
    */
   Entry prepare(Write write, long epoch);

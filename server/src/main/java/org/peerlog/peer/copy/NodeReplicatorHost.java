@@ -76,8 +76,13 @@ final class NodeReplicatorHost implements ReplicatorHost {
   }
 
   @Override
-  public void noteReached(Reached next, boolean isSynced) {
-    reached.write(next, isSynced);
+  public void noteReached(Reached next) {
+    reached.write(next);
+  }
+
+  @Override
+  public void syncReached() {
+    reached.sync();
   }
 
   @Override

@@ -18,12 +18,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What a node has {@link Reached} of one peer, in the node's own folder: nine longs and their
- * checksum. It is overwritten in place, and seldom synced, so a power cut may set it back.
+ * checksum, overwritten in place. The time of the owner's last signature follows, with a checksum
+ * of its own, since release 0.3.0 neither reads nor writes it.
  */
 final class ReachedFile implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReachedFile.class);
   private static final int BODY_BYTES = 9 * Long.BYTES;
   private static final int BYTES = BODY_BYTES + Integer.BYTES;
+  private static final int SIGNATURE_BYTES = Long.BYTES + Integer.BYTES;
 
   private final Path folder;
   private final Path file;
@@ -39,7 +41,7 @@ final class ReachedFile implements AutoCloseable {
   Reached read() {
     try {
       var in = ByteBuffer.wrap(Files.readAllBytes(file));
-      if (in.remaining() >= BYTES && in.getInt(BODY_BYTES) == checksum(in)) {
+      if (in.remaining() >= BYTES && in.getInt(BODY_BYTES) == checksum(in.slice(0, BODY_BYTES))) {
         return decode(in);
       }
       LOG.warn("{} is damaged", file);
@@ -67,8 +69,16 @@ final class ReachedFile implements AutoCloseable {
             rival,
             placedAtMillis,
             spentVersion,
-            new Forgotten(forgottenBefore, in.getLong()))
+            new Forgotten(forgottenBefore, in.getLong()),
+            signedAtMillis(in))
         : Reached.at(new Position(lostVersion, in.getLong()), placedAtMillis);
+  }
+
+  private static long signedAtMillis(ByteBuffer in) {
+    boolean isSound =
+        in.limit() >= BYTES + SIGNATURE_BYTES
+            && in.getInt(BYTES + Long.BYTES) == checksum(in.slice(BYTES, Long.BYTES));
+    return isSound ? in.getLong(BYTES) : 0;
   }
 
   private static Position position(ByteBuffer in) {
@@ -77,27 +87,37 @@ final class ReachedFile implements AutoCloseable {
 
   private static int checksum(ByteBuffer bytes) {
     var checksum = new CRC32C();
-    checksum.update(bytes.slice(0, BODY_BYTES));
+    checksum.update(bytes);
     return (int) checksum.getValue();
   }
 
-  void write(Reached reached, boolean isSynced) {
-    var out = ByteBuffer.allocate(BYTES);
+  void write(Reached reached) {
+    var out = ByteBuffer.allocate(BYTES + SIGNATURE_BYTES);
     put(put(out, reached.place()), reached.rival()).putLong(reached.placedAtMillis());
     out.putLong(reached.spentVersion()).putLong(reached.forgotten().before());
-    out.putLong(0).putLong(reached.forgotten().mac()).putInt(checksum(out));
+    out.putLong(0).putLong(reached.forgotten().mac()).putInt(checksum(out.slice(0, BODY_BYTES)));
+    out.putLong(reached.signedAtMillis()).putInt(checksum(out.slice(BYTES, Long.BYTES)));
     try {
       if (!exists && !Files.exists(file)) {
         create(out.array());
       }
       exists = true;
       writer.write(out.array());
-      if (isSynced) {
-        writer.sync();
-      }
     } catch (IOException e) {
-      throw new StoreFailedException("cannot write " + file + ": " + e.getMessage(), e);
+      throw cannotWrite(e);
     }
+  }
+
+  void sync() {
+    try {
+      writer.sync();
+    } catch (IOException e) {
+      throw cannotWrite(e);
+    }
+  }
+
+  private StoreFailedException cannotWrite(IOException e) {
+    return new StoreFailedException("cannot write " + file + ": " + e.getMessage(), e);
   }
 
   /** In one step, or a crash could leave a note that looks damaged. */

@@ -28,7 +28,7 @@ final class CatchUp {
     boolean isBehind =
         copy.skippableInItsRole() == Roster.NO_STAMP
             && copy.skippableUnder() == Roster.NO_STAMP
-            && !theirs.known().isIn(copy.store);
+            && !theirs.known().isReachedBy(copy.store);
     if (isEmptied || copy.summary().isDamaged() || isBehind) {
       copy.withdraw();
       copy.epochs.expect(theirs);

@@ -91,13 +91,13 @@ final class Epochs {
   LogSummary summary(boolean serving, Standing standing) {
     Position end = Position.endOf(store);
     return new LogSummary(
-        serving, end, store.lastMac(), adopted, ends, known, !known.isIn(store), standing, stamp());
+        serving, end, store.lastMac(), adopted, ends, known, !known.isReachedBy(store), standing, stamp());
   }
 
   /** It speaks of the log, so a store has none while it lacks entries or is being rebuilt. */
   long stamp() {
     boolean isWhole =
-        store.lostVersion() == 0 && adopted <= store.lastVersion() && known.isIn(store);
+        store.lostVersion() == 0 && adopted <= store.lastVersion() && known.isReachedBy(store);
     return isWhole ? stamp : Roster.NO_STAMP;
   }
 
@@ -175,17 +175,17 @@ final class Epochs {
 
   /** Whether this copy's log has every entry of the partner's that a client may have seen. */
   boolean covers(LogSummary partner) {
-    return partner.known().isIn(store)
+    return partner.known().isReachedBy(store)
         && covers(new Reach.Mark(partner.end(), partner.adopted()), partner.ends());
   }
 
   /** The same, for any log that ends at this mark. */
   boolean covers(Reach.Mark mark, List<End> partnersEnds) {
-    return mark.place().isIn(store)
+    return mark.place().isReachedBy(store)
         || Stream.concat(ends.stream(), partnersEnds.stream())
             .filter(end -> end.epoch() == mark.place().epoch())
             .map(End::position)
-            .anyMatch(last -> mark.adopted() <= last.version() && last.isIn(store));
+            .anyMatch(last -> mark.adopted() <= last.version() && last.isReachedBy(store));
   }
 
   /**

@@ -38,7 +38,7 @@ enum LogChoice {
         !mine.lacksKnown()
             && (primary.covers(theirs) || (isVouched && theirs.isSettledIn(primary.store)));
     // A write that reached two disks is never given up, so a log without it was left behind.
-    boolean isMineLeftBehind = isVouched || !theirs.known().isIn(primary.store);
+    boolean isMineLeftBehind = isVouched || !theirs.known().isReachedBy(primary.store);
     boolean theirsWillDo =
         !theirs.lacksKnown()
             && (welcome.holdsYours()

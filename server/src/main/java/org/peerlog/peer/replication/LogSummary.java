@@ -66,7 +66,7 @@ record LogSummary(
    * does not prove the rest unseen, since a power cut can take the last second's knowledge.
    */
   boolean isSettledIn(Store other) {
-    return adopted <= known.version() && known.isIn(other);
+    return adopted <= known.version() && known.isReachedBy(other);
   }
 
   /** Whether the log is known to have lost entries. */

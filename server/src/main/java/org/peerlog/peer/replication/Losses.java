@@ -3,7 +3,6 @@ package org.peerlog.peer.replication;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.datalog.directory.Moves;
 import org.peerlog.datalog.store.Store;
 
 /**
@@ -31,12 +30,11 @@ final class Losses {
   /** Null unless these replicas' nodes or this one remember a write that the log lacks. */
   @Nullable String describe(List<Reconciliation> met) {
     Assignment now = primary.host.assignment();
-    Moves moves = now.moves();
     List<Reached> notes = new ArrayList<>(List.of(memory.reached()));
     met.forEach(each -> notes.add(each.partnerReached));
     long version =
         notes.stream()
-            .filter(note -> note.isLostFrom(store, moves))
+            .filter(memory::isLost)
             .mapToLong(note -> note.place().version())
             .max()
             .orElse(0);

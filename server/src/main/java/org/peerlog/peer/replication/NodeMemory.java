@@ -15,6 +15,8 @@ final class NodeMemory {
   private final Store store;
   private CopyRecord record;
   private Reached reached;
+  private boolean isSynced = true;
+  private long witnessedVersion;
 
   NodeMemory(ReplicatorHost host, Store store) {
     this.host = host;
@@ -67,13 +69,10 @@ final class NodeMemory {
     if (isInRival || !hasLostWrite()) {
       Position end = Position.endOf(store);
       remember(
-          keepingTheRest(new Reached(end, rival, moves().placedAtMillis()))
+          reached
+              .withPlacesOf(new Reached(end, rival, moves().placedAtMillis()))
               .withSpent(Math.max(end.version(), rival.version())));
     }
-  }
-
-  private Reached keepingTheRest(Reached places) {
-    return places.withSpent(reached.spentVersion()).with(reached.forgotten());
   }
 
   /** Saves the order in the store, and outside it. */
@@ -90,7 +89,17 @@ final class NodeMemory {
   }
 
   private boolean hasLostWrite() {
-    return reached.isLostFrom(store, moves());
+    return isLost(reached);
+  }
+
+  /** Whether a note, of any node, shows a write that the store lacks and the owner still wants. */
+  boolean isLost(Reached note) {
+    return note.isLostFrom(store, moves(), reached.signedAtMillis());
+  }
+
+  /** The highest that a witness has shown this process, which may be the end of a skip. */
+  long witnessedVersion() {
+    return witnessedVersion;
   }
 
   /**
@@ -101,13 +110,14 @@ final class NodeMemory {
     boolean hasChanged = false;
     for (Iterator<Reached> notes = host.returnedNotes().iterator(); notes.hasNext(); ) {
       Reached note = notes.next();
-      if (note.place().version() <= reached.spentVersion() || !note.isLostFrom(store, moves())) {
+      if (note.place().version() <= reached.spentVersion() || !isLost(note)) {
         notes.remove();
-        if (!note.place().isIn(store)) {
-          remember(reached.withSpent(note.place().version())); // The directory forgets signatures.
+        witnessedVersion = Math.max(witnessedVersion, note.place().version());
+        if (!note.place().hasItsWritesIn(store)) {
+          remember(reached.withSpent(note.place().version()));
         }
       } else if (!hasLostWrite() || note.place().version() > reached.place().version()) {
-        remember(keepingTheRest(note));
+        remember(reached.withPlacesOf(note));
         hasChanged = true;
       }
     }
@@ -125,11 +135,24 @@ final class NodeMemory {
 
   private void remember(Reached next) {
     if (!next.equals(reached)) {
-      host.noteReached(
-          next,
-          /* isSynced= */ next.spentVersion() != reached.spentVersion()
-              || !next.forgotten().equals(reached.forgotten()));
+      boolean isUrgent =
+          next.place().isEndOfSkip()
+              || next.spentVersion() != reached.spentVersion()
+              || !next.forgotten().equals(reached.forgotten());
+      host.noteReached(next);
       reached = next;
+      isSynced = false;
+      if (isUrgent) {
+        sync();
+      }
+    }
+  }
+
+  /** Makes the note outlive a power cut. */
+  void sync() {
+    if (!isSynced) {
+      host.syncReached();
+      isSynced = true;
     }
   }
 

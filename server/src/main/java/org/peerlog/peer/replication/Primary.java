@@ -119,7 +119,7 @@ final class Primary extends Replicator {
   private void welcomed(Reconciliation current, Welcome welcome) {
     LogSummary theirs = welcome.summary();
     meet(current, theirs, welcome.introduction());
-    if (theirs.end().isIn(store) && !theirs.lacksKnown() && !theirs.known().isIn(store)) {
+    if (theirs.end().isIn(store) && !theirs.lacksKnown() && !theirs.known().isReachedBy(store)) {
       // Or the code of a write that this copy still has would pass for proof that it lost one.
       throw new MalformedException("the replica claims a place that its own log can't have");
     }

@@ -19,6 +19,7 @@ import org.peerlog.peer.replication.ReplicationMessage.Confirm;
  *
  * <p>Invariant: an entry is synced here, and can be read by its number, before it is confirmed. It
  * becomes the latest only on the primary's word, so the primary can repeat any such answer alone.
+ * And it is acknowledged only once this node's note of it, {@link Reached}, is synced too.
  */
 final class Replica extends Replicator {
   Replica(Text peer, Store store, ReplicatorHost host, ReplicationLimits limits) {
@@ -146,7 +147,7 @@ final class Replica extends Replicator {
   }
 
   private void requireMatch(Position end) {
-    if (!end.equals(Position.endOf(store)) || !epochs.known().isIn(store)) {
+    if (!end.equals(Position.endOf(store)) || !epochs.known().isReachedBy(store)) {
       throw new MalformedException("the primary opened an epoch before the logs matched");
     }
   }
@@ -156,7 +157,7 @@ final class Replica extends Replicator {
     Assignment now = host.assignment();
     lostWrites =
         Stream.of(memory.reached(), current.partnerReached)
-            .filter(note -> note.isLostFrom(store, now.moves()))
+            .filter(memory::isLost)
             .map(note -> note.place().version())
             .max(Long::compare)
             .map(version -> Wait.describeLoss(version, peer.toString(), now, Position.endOf(store)))
@@ -197,6 +198,7 @@ final class Replica extends Replicator {
     if (version < readable() || version > current.partnersEnd().version()) {
       throw new MalformedException("version " + version + " can't be shown");
     }
+    memory.sync(); // The primary acknowledges the write on this copy's word that it shows it.
     serve(version);
     current.shown = version;
     store.keepLogAfter(version);
@@ -220,6 +222,12 @@ final class Replica extends Replicator {
       readers.sendReaders(to(current));
     }
     send(current, confirm);
+  }
+
+  /** Here it overlaps the confirmation's round trip. */
+  @Override
+  void afterSending() {
+    memory.sync();
   }
 
   /** A knock may be lost too, and only a probe is sure to show it. */

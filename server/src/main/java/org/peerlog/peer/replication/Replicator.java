@@ -288,6 +288,7 @@ public abstract sealed class Replicator permits Primary, Replica {
     release(); // What is ready need not wait for the sync.
     guard(this::sync);
     release();
+    guard(this::afterSending);
     if (!mayBeAmidParts()) {
       guard(store::dropParts); // Now, so that the next write need not wait for it.
     }
@@ -349,6 +350,9 @@ public abstract sealed class Replicator permits Primary, Replica {
   abstract boolean acceptOrderToForget(long before, Receipt receipt);
 
   abstract void sync();
+
+  /** Work for the disk that the frames of a flush need not wait for. */
+  void afterSending() {}
 
   abstract boolean mayBeAmidParts();
 

@@ -32,7 +32,10 @@ public interface ReplicatorHost {
   void save(CopyRecord record);
 
   /** Notes, outside the data folder, a place that is on two disks. */
-  void noteReached(Reached reached, boolean isSynced);
+  void noteReached(Reached reached);
+
+  /** Makes that note outlive a power cut. */
+  void syncReached();
 
   /** What {@link #noteReached} last noted, or {@link Reached#NOTHING}. */
   Reached reached();

@@ -2,6 +2,7 @@ package org.peerlog.peer.replication;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.peerlog.datalog.store.SkipEpochs;
 import org.peerlog.datalog.store.Store;
 
 /**
@@ -10,61 +11,54 @@ import org.peerlog.datalog.store.Store;
  *
  * <p>Invariant: a version names one state for ever. No query may read a number that was skipped.
  * The version that ends the skip has the state from before it, and is the first that is served.
- *
- * <p>The last two bits of a version's epoch tell these apart, since a write's epoch is odd. So a
- * skip travels with every checkpoint and backup, and needs no format of its own.
+ * {@link SkipEpochs} tells these apart.
  */
 final class SkippedVersions {
-  private static final long KIND_BITS = 0b11;
-  private static final long SKIPPED = 0b00;
-  private static final long END_OF_SKIP = 0b10;
-
-  /**
-   * Set if the owner began afresh, or an operator chose between two histories. A signature sets
-   * none: it may be older than a lost write, and itself says which notes it excuses.
-   */
-  private static final long GIVES_WRITES_UP = 0b100;
-
   private SkippedVersions() {}
 
   static boolean isSkipped(long version, Store store) {
     return version > 0
         && version <= store.lastVersion()
-        && (store.epochAt(version) & KIND_BITS) == SKIPPED;
-  }
-
-  static boolean isEndOfSkip(Position place) {
-    return (place.epoch() & KIND_BITS) == END_OF_SKIP;
+        && SkipEpochs.isSkipped(store.epochAt(version));
   }
 
   /** Whether any write that had this number may be done without. */
   static boolean isGivenUp(long version, Store store) {
-    return isSkipped(version, store) && givesWritesUp(store.epochAt(version));
-  }
-
-  static boolean givesWritesUp(long epochOfSkip) {
-    return (epochOfSkip & GIVES_WRITES_UP) != 0;
+    return isSkipped(version, store) && SkipEpochs.givesWritesUp(store.epochAt(version));
   }
 
   /** Whether a node knows of a higher number than the log has, or a skip was cut short. */
   static boolean isKnownBeyond(Primary primary, List<Reconciliation> met) {
     long last = primary.store.lastVersion();
     return isSkipped(last, primary.store)
+        || primary.memory.witnessedVersion() > last
         || notes(primary, met).anyMatch(note -> note.lastNumber() > last);
   }
 
   static void skip(Primary primary, List<Reconciliation> met, boolean isRestore) {
     boolean givesWritesUp =
         primary.isBeginningAfresh() || notes(primary, met).anyMatch(Reached::leavesAChoice);
-    long used = Math.max(primary.store.lastVersion(), primary.memory.reached().place().version());
-    long name = (primary.host.random() >>> 5 | 1) << 3 | (givesWritesUp ? GIVES_WRITES_UP : 0);
-    var end = new Position(primary.host.unusedVersion(used + 1), name | END_OF_SKIP);
+    Position from = Position.endOf(primary.store);
+    Position noted = primary.memory.reached().place();
+    long confirmed = lastConfirmed(primary, met, isRestore);
+    // The peer has served these very facts under that number, which clients may still name.
+    if (noted.version() > from.version() + 1
+        && SkipEpochs.isEndAfter(noted.epoch(), from.version(), from.epoch())) {
+      skipTo(noted, confirmed, primary);
+      confirmed = noted.version();
+    }
+    long version = primary.host.unusedVersion(Math.max(from.version(), noted.version()) + 1);
+    long epoch = SkipEpochs.endAfter(from.version(), from.epoch(), givesWritesUp);
+    skipTo(new Position(version, epoch), confirmed, primary);
+  }
+
+  private static void skipTo(Position end, long lastConfirmed, Primary primary) {
     primary.store.skipTo(
         end.version(),
         end.epoch(),
         primary.codes.codeOfPresentAt(end),
-        name | SKIPPED,
-        lastConfirmed(primary, met, isRestore));
+        SkipEpochs.skippedBefore(end.epoch(), lastConfirmed < primary.store.lastVersion()),
+        lastConfirmed);
   }
 
   /** A later write may never have reached two disks, and then a lost one has had its number. */

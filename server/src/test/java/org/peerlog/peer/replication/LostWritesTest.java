@@ -11,6 +11,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.KnownBug;
+import org.peerlog.datalog.directory.Roster;
+import org.peerlog.datalog.store.ConflictException;
 import org.peerlog.datalog.store.Entry;
 import org.peerlog.datalog.store.Pin;
 import org.peerlog.datalog.store.Reading;
@@ -262,6 +264,131 @@ class LostWritesTest {
     pair.beginAfresh("rules");
     handBack(witnessed, pair.primary);
     assertThat(pair.primary.status().paired()).isTrue();
+  }
+
+  @Test
+  void aSecondRestoreOfAWholeBackupNeedsNoSignature() {
+    pair.save("kept");
+    Image backup = pair.primary.disk().asBackup(pair.primary.status().stamp());
+    restore(backup);
+    long first = pair.primary.status().version();
+    restore(backup);
+
+    assertThat(pair.primary.status().paired()).isTrue();
+    assertThat(pair.primary.status().version()).isGreaterThan(first);
+    assertThat(pair.replica.open(new Pin.AsOf(first))).isInstanceOf(Reading.Ready.class);
+  }
+
+  @ParameterizedTest(name = "the old disk is the primary''s: {0}")
+  @ValueSource(booleans = {true, false})
+  void neitherAWitnessNorADiskFromBetweenTwoRestoresStopsThePeer(boolean atPrimary) {
+    pair.save("kept");
+    Image backup = pair.primary.disk().asBackup(pair.primary.status().stamp());
+    Reached oldNote = pair.primary.reached;
+    restore(backup);
+    Reached witnessed = pair.primary.reached;
+    Image between = pair.primary.disk();
+    pair.primary.reached = oldNote;
+    pair.replica.reached = oldNote;
+    restore(backup);
+    pair.save("later");
+
+    handBack(witnessed, pair.primary);
+    assertThat(pair.primary.status().paired()).isTrue();
+    pair.restart(atPrimary ? pair.primary : pair.replica, between);
+    pair.settle();
+    assertThat(latest(pair.primary)).containsExactly("kept", "later");
+    assertThat(latest(pair.replica)).containsExactly("kept", "later");
+  }
+
+  @Test
+  void machinesThatGoBackBeforeASkipWhichAWitnessSawSkipAgain() {
+    pair.save("kept");
+    Image old = pair.primary.disk();
+    Reached oldNote = pair.primary.reached;
+    pair.save("given up");
+    restore(old.asBackup());
+    pair.signToGoOn();
+    pair.primary.returnedNotes.add(pair.primary.reached);
+    pair.primary.reached = oldNote;
+    pair.replica.reached = oldNote;
+    pair.restartBoth(old, old);
+    pair.settle();
+    pair.save("new");
+
+    assertThat(pair.primary.open(new Pin.AsOf(2))).isInstanceOf(Reading.VersionGone.class);
+  }
+
+  @Test
+  void aWriteIsTakenOnTheVersionBeforeARestoreUntilAnotherFollows() {
+    pair.save("kept");
+    pair.restartBoth(pair.primary.disk(), pair.primary.disk().asBackup(pair.primary.status().stamp()));
+    pair.settle();
+    var resent = pair.send(SimulatedStore.write("resent", 1));
+    var again = pair.send(SimulatedStore.write("again", 1));
+    pair.settle();
+
+    assertThat(resent).isCompleted();
+    assertThat(again).isCompletedExceptionally();
+    assertThat(latest(pair.replica)).containsExactly("kept", "resent");
+  }
+
+  @Test
+  void aWriteForALostVersionIsNotTakenOnAStrandedWriteOfThatNumber() {
+    pair.save("kept");
+    pair.primary.tick(Replicator.UNSAVED_TICKS);
+    Image kept = pair.primary.disk();
+    Image stranded = pair.strand("stranded");
+    pair.restart(pair.primary, kept);
+    pair.settle();
+    pair.save("lost");
+    pair.restartBoth(stranded, Image.EMPTY);
+    pair.signToGoOn();
+    var outcome = pair.send(SimulatedStore.write("on the lost one", 2));
+    pair.settle();
+
+    assertThat(outcome.exceptionNow()).isInstanceOf(ConflictException.class);
+  }
+
+  @Test
+  void aPowerCutTakesNoNoteOfAnAcknowledgedWrite() {
+    pair.save("kept");
+    pair.replica.syncReached(); // As the system does, within half a minute.
+    Image old = pair.primary.disk();
+    pair.save("lost");
+    pair.primary.cutPower();
+    pair.replica.cutPower();
+    pair.restartBoth(old, old);
+
+    assertReportsLoss("had reached version 2");
+  }
+
+  @ParameterizedTest(name = "the owner had signed: {0}")
+  @ValueSource(booleans = {true, false})
+  void aSignatureStillCountsOnceTheDirectoryHasForgottenIt(boolean isSigned) {
+    pair.save("kept");
+    Image backup = pair.primary.disk().asBackup(pair.primary.status().stamp());
+    Reached oldNote = pair.primary.reached;
+    pair.save("seen");
+    Reached witnessed = pair.primary.reached;
+    pair.primary.reached = oldNote;
+    pair.replica.reached = oldNote;
+    restore(backup);
+    if (isSigned) {
+      pair.signToGoOn();
+    }
+    for (int placements = 0; placements <= Roster.MOST; placements++) {
+      pair.place(null);
+    }
+    pair.restartBoth(pair.primary.disk(), pair.replica.disk());
+    handBack(witnessed, pair.primary);
+
+    assertThat(pair.primary.status().paired()).isEqualTo(isSigned);
+  }
+
+  private void restore(Image backup) {
+    pair.restartBoth(backup, Image.EMPTY);
+    pair.settle();
   }
 
   private void handBack(Reached note, SimulatedNode noter) {

@@ -6,6 +6,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.LogPlace;
 import org.peerlog.datalog.directory.Moves;
 import org.peerlog.datalog.directory.Roster;
@@ -104,11 +105,18 @@ final class Pair {
   /** The owner signs a placement on the same nodes, to go on from the end of the primary's log. */
   void signToGoOn() {
     settle();
+    place(Position.endOf(primary.store()).place());
+  }
+
+  /** A placement on the same nodes. As in a directory, only the latest are remembered. */
+  void place(@Nullable LogPlace goOnFrom) {
     Moves last = primary.assignment.moves();
     long placedAt = last.placedAtMillis() + 1;
     var history = new ArrayList<>(last.history());
-    LogPlace place = Position.endOf(primary.store()).place();
-    history.add(new Roster(placedAt + 1, placedAt, List.of(), false, place));
+    history.add(new Roster(placedAt + 1, placedAt, List.of(), false, goOnFrom));
+    if (history.size() > Roster.MOST) {
+      history.removeFirst();
+    }
     Moves next = new Moves(placedAt, 0, List.of()).withHistory(history);
     for (SimulatedNode node : List.of(primary, replica)) {
       Assignment now = node.assignment;

@@ -58,6 +58,9 @@ final class SimulatedNode implements ReplicatorHost, ReadIndex.Host {
   /** In that folder too. */
   Reached reached = Reached.NOTHING;
 
+  /** Null unless a later note is unsynced. */
+  private @Nullable Reached syncedReached;
+
   final List<Reached> returnedNotes = new ArrayList<>();
   boolean awaitsWitnesses;
   CopyRole role;
@@ -282,8 +285,21 @@ final class SimulatedNode implements ReplicatorHost, ReadIndex.Host {
   }
 
   @Override
-  public void noteReached(Reached next, boolean isSynced) {
+  public void noteReached(Reached next) {
+    syncedReached = syncedReached == null ? reached : syncedReached;
     reached = next;
+  }
+
+  @Override
+  public void syncReached() {
+    syncedReached = null;
+  }
+
+  /** A crash that also takes what the node's own folder had not synced. */
+  void cutPower() {
+    crash();
+    reached = syncedReached == null ? reached : syncedReached;
+    syncedReached = null;
   }
 
   @Override

@@ -30,6 +30,7 @@ import org.peerlog.datalog.store.Part;
 import org.peerlog.datalog.store.ReaderLoss;
 import org.peerlog.datalog.store.Reading;
 import org.peerlog.datalog.store.Reception;
+import org.peerlog.datalog.store.SkipEpochs;
 import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.store.Store;
 import org.peerlog.datalog.store.StoreFailedException;
@@ -260,8 +261,11 @@ final class SimulatedStore implements Store {
   @Override
   public Entry prepare(Write write, long epoch) {
     long newest = lastVersion() + prepared;
-    if (!(write instanceof Write.Rules) && write.ifVersion().orElse(newest) != newest) {
-      throw new ConflictException(write.ifVersion().getAsLong(), newest);
+    long wanted = write instanceof Write.Rules ? newest : write.ifVersion().orElse(newest);
+    if (prepared == 0
+        ? !SkipEpochs.isUnwrittenSince(wanted, newest, this::epochAt)
+        : wanted != newest) {
+      throw new ConflictException(wanted, newest);
     }
     String name =
         switch (write) {

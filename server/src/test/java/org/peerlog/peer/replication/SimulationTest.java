@@ -80,6 +80,13 @@ class SimulationTest {
   }
 
   @Test
+  void aPeerThatIsRestoredAgainAndAgainStopsOnlyForAKnownLoss() {
+    assertThat(runEach(300, seed -> new RestoresSimulation(seed).run()))
+        .as("true losses, and as many restores that lost nothing")
+        .isGreaterThan(300);
+  }
+
+  @Test
   void noCopyServesWithoutAVersionThatItKnew() {
     assertThat(runEach(2000, seed -> new ForgettingSimulation(seed).run()))
         .as("losses that only an operator could settle")

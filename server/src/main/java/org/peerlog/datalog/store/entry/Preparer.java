@@ -24,6 +24,7 @@ import org.peerlog.datalog.language.error.Span;
 import org.peerlog.datalog.store.ConflictException;
 import org.peerlog.datalog.store.Entry;
 import org.peerlog.datalog.store.Page;
+import org.peerlog.datalog.store.SkipEpochs;
 import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.store.StaleException;
 import org.peerlog.datalog.store.Write;
@@ -63,8 +64,9 @@ public final class Preparer {
     Pending last = pending.peekLast();
     long version = last == null ? synced.version() : last.version();
     Program program = last == null ? synced.program() : last.program();
-    if (write.ifVersion().orElse(version) != version) {
-      throw new ConflictException(write.ifVersion().getAsLong(), version);
+    long wanted = write.ifVersion().orElse(version);
+    if (last == null ? !SkipEpochs.isUnwrittenSince(wanted, version, epochAt) : wanted != version) {
+      throw new ConflictException(wanted, version);
     }
     checkBasis(write, program, synced.version(), epochAt);
     Change change =

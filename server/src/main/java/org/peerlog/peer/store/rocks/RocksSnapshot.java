@@ -7,6 +7,7 @@ import org.peerlog.datalog.language.ast.Index;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.store.KeyHashes;
 import org.peerlog.datalog.store.Page;
+import org.peerlog.datalog.store.SkipEpochs;
 import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.store.SortedPage;
 import org.peerlog.datalog.store.StoreFailedException;
@@ -58,6 +59,15 @@ final class RocksSnapshot implements Snapshot {
   public long epoch() {
     try {
       return state.log().epochAt(version);
+    } catch (StoreFailedException e) {
+      throw e.asUnreadable();
+    }
+  }
+
+  @Override
+  public boolean isUnwrittenSince(long earlier) {
+    try {
+      return SkipEpochs.isUnwrittenSince(earlier, version, state.log()::epochAt);
     } catch (StoreFailedException e) {
       throw e.asUnreadable();
     }

@@ -79,7 +79,7 @@ final class Load {
    */
   static Snapshot latestIfAt(OptionalLong ifVersion, Call call) {
     Snapshot latest = call.latest();
-    if (ifVersion.orElse(latest.version()) == latest.version()) {
+    if (ifVersion.isEmpty() || latest.isUnwrittenSince(ifVersion.getAsLong())) {
       return latest;
     }
     long acknowledged = await(call.copy().acknowledgedVersion());
