@@ -39,11 +39,16 @@ A survivor that has restarted can't know that its disk is current, and the repla
 
 All that the two copies know is on their disks. If both go back to the same moment, they are in a state that was once correct, and nothing
 that they can read says that time has passed. Telling would need a third party that hears of every write before it is acknowledged.
+They also give the lost numbers to new writes ([B1571](bugs/B1571-two-snapshots-use-numbers-again.md)). [Epochs](epochs-in-verdicts.md) tell the two states apart, but only for an asker who sends them.
 
 ## Two processes with one key are one node (P14)
 
 A node is known by its key. A process that is left running at its old address stops once it hears of the new one ([B165](bugs/B165-old-address-goes-on-serving.md)).
-Until then it has heard nothing that differs from a cut, through which a copy must go on answering. Its partner hears from the new process under the same key, so it sees nobody to wait for.
+Until then it has heard nothing that differs from a cut, through which a copy must go on answering. Its partner hears from the new process under the same key, so it sees nobody to wait for. That is [B603](bugs/B603-node-runs-twice.md).
+
+## A released origin can't be taught to judge (P45, P147)
+
+A node of 0.2.0 does not know a supplier's coming line of a bill. [B1951](bugs/B1951-earlier-origin-misses-a-coming-line.md) lists what a supplier could send to make it object, and each of those fails sound audits.
 
 ## One old disk can leave two histories (P38)
 

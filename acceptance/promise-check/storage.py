@@ -266,7 +266,8 @@ def two_disks(rig, seconds):
     rig.lost.clear()
     rig.restore(rig.nodes)
     lost["t1"] = lost["revived"] = rig.now()
-    for depot in depots:
+    for depot in depots:  # The writer is not told of the skip, and sends the version of its last write.
+        rig.log("skip", at=depot, before=rig.versions[depot], version=rig.status(depot, "primary")["version"])
         rig.change(depot)
     read_copies(rig, depots, "stock", "final")
 

@@ -19,7 +19,7 @@ class Missing(NamedTuple):
 
 @dataclass(frozen=True)
 class Answer:
-    """Rows and their verdict. To get it again, give `versions` as `as_of`, together with `today`."""
+    """Rows and their verdict. To get it again, give `versions` as `as_of`, with `epochs` and `today`."""
 
     columns: list[str]
     rows: list[tuple[Value, ...]] = field(repr=False)
@@ -31,6 +31,7 @@ class Answer:
     stats: dict[str, int] = field(repr=False)
     expiring: int = field(default=0, repr=False)  # In a form that looks ahead: good today, but not for all its days.
     written_at: dict[str, datetime] = field(default_factory=dict, repr=False)  # In a form: each member's last write.
+    epochs: dict[str, str] = field(default_factory=dict, repr=False)  # They tell apart two states with one version.
 
     @property
     def passed(self) -> bool:
@@ -70,6 +71,7 @@ def read_answer(document: dict[str, Any]) -> Answer:
         findings=document.get("findings"),
         today=date.fromisoformat(document["today"]),
         versions=document["versions"],
+        epochs=document.get("epochs", {}),
         stats=document["stats"],
         expiring=document.get("expiring", len(document["rows"]) - document["findings"] if looks_ahead else 0),
         written_at={peer: datetime.fromisoformat(time) for peer, time in document.get("written_at", {}).items()},

@@ -18,6 +18,7 @@ class AskOptions(TypedDict, total=False):
     deadline: float
     today: date | str
     as_of: Mapping[str, int]
+    epochs: Mapping[str, str]
     allow_incomplete: bool
 
 
@@ -84,9 +85,12 @@ class Peer:
         deadline: float = 30,
         today: date | str | None = None,
         as_of: Mapping[str, int] | None = None,
+        epochs: Mapping[str, str] | None = None,
         allow_incomplete: bool = False,
     ) -> Answer:
         question |= {"deadline_ms": round(deadline * 1000), "as_of": as_of or {}}
+        if epochs:
+            question["epochs"] = epochs
         if today is not None:
             question["today"] = plain_text(today)
         answer = read_answer(self._copies.read("/query", encode(question), deadline + GRACE_SECONDS))

@@ -35,7 +35,8 @@ export class Answer {
 
   /** What to send in order to ask more about the same versions, on the same date. */
   get repetition() {
-    return { ...this.question, as_of: this.verdict.versions, today: this.verdict.today };
+    const { versions, epochs, today } = this.verdict;
+    return { ...this.question, as_of: versions, epochs, today };
   }
 
   cancel() {

@@ -61,8 +61,9 @@ export function portfolioView(client, status) {
     clearInterval(timer);
     if (!answer.verdict) return banner.show();
 
-    const { as_of, today } = answer.repetition;
-    const catalogue = await new Answer(client, { as_of, today, query: "?- catalogue(P, Kind)." }).ended;
+    const { as_of, epochs, today } = answer.repetition;
+    const query = "?- catalogue(P, Kind).";
+    const catalogue = await new Answer(client, { as_of, epochs, today, query }).ended;
     if (answer !== latest) return;
     ownParts = [...new Set(catalogue.rows.map(([part]) => String(part)))].sort();
     const listed = catalogue.rows.filter(([, kind]) => kind === "product").map(([part]) => String(part));

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param form the name of one of the node's forms, or null
  * @param parameters the value of each {@code $name} in the text; see {@link Values}
  * @param versions pins these peers to past versions; the others use their latest
+ * @param epochs those that some of these versions must have; see {@link Verdict#epochs}
  * @param notBefore a peer in {@code versions} that served a later one by its time here uses that
  * @param today the value of {@code today} in all rules; null for the peer's date in UTC
  * @param profile asks for the work done at each peer, in the verdict
@@ -26,6 +27,7 @@ public record Query(
     Map<String, Object> parameters,
     Duration deadline,
     Map<String, Long> versions,
+    Map<String, String> epochs,
     Map<String, Instant> notBefore,
     @Nullable LocalDate today,
     boolean profile,
@@ -35,17 +37,18 @@ public record Query(
   public Query {
     parameters = Map.copyOf(parameters);
     versions = Map.copyOf(versions);
+    epochs = Map.copyOf(epochs);
     notBefore = Map.copyOf(notBefore);
   }
 
   public static Query of(String text) {
     return new Query(
-        text, null, Map.of(), DEFAULT_DEADLINE, Map.of(), Map.of(), null, false, false);
+        text, null, Map.of(), DEFAULT_DEADLINE, Map.of(), Map.of(), Map.of(), null, false, false);
   }
 
   /** One of the node's forms, such as {@code upstream}. Give its parameters {@link #with}. */
   public static Query ofForm(String name) {
-    return new Query("", name, Map.of(), DEFAULT_DEADLINE, Map.of(), Map.of(), null, false, false);
+    return new Query("", name, Map.of(), DEFAULT_DEADLINE, Map.of(), Map.of(), Map.of(), null, false, false);
   }
 
   /** Gives {@code $name} a value, which can never change the shape of the query. */
@@ -56,36 +59,40 @@ public record Query(
   public Query with(Map<String, ?> values) {
     var all = new HashMap<>(parameters);
     all.putAll(values);
-    return new Query(text, form, all, deadline, versions, notBefore, today, profile, sign);
+    return new Query(text, form, all, deadline, versions, epochs, notBefore, today, profile, sign);
   }
 
   public Query within(Duration deadline) {
-    return new Query(text, form, parameters, deadline, versions, notBefore, today, profile, sign);
+    return new Query(text, form, parameters, deadline, versions, epochs, notBefore, today, profile, sign);
   }
 
   public Query asOf(Map<String, Long> versions) {
-    return new Query(text, form, parameters, deadline, versions, notBefore, today, profile, sign);
+    return asOf(versions, Map.of());
+  }
+
+  public Query asOf(Map<String, Long> versions, Map<String, String> epochs) {
+    return new Query(text, form, parameters, deadline, versions, epochs, notBefore, today, profile, sign);
   }
 
   public Query notBefore(Map<String, Instant> notBefore) {
-    return new Query(text, form, parameters, deadline, versions, notBefore, today, profile, sign);
+    return new Query(text, form, parameters, deadline, versions, epochs, notBefore, today, profile, sign);
   }
 
   public Query on(@Nullable LocalDate today) {
-    return new Query(text, form, parameters, deadline, versions, notBefore, today, profile, sign);
+    return new Query(text, form, parameters, deadline, versions, epochs, notBefore, today, profile, sign);
   }
 
   /** At the versions and on the date of an earlier answer, so that it gives that answer again. */
   public Query repeating(Verdict verdict) {
-    return asOf(verdict.versions()).on(verdict.today());
+    return asOf(verdict.versions(), verdict.epochs()).on(verdict.today());
   }
 
   public Query profiled() {
-    return new Query(text, form, parameters, deadline, versions, notBefore, today, true, sign);
+    return new Query(text, form, parameters, deadline, versions, epochs, notBefore, today, true, sign);
   }
 
   public Query signed() {
-    return new Query(text, form, parameters, deadline, versions, notBefore, today, profile, true);
+    return new Query(text, form, parameters, deadline, versions, epochs, notBefore, today, profile, true);
   }
 
   /** The body of a request for it, which the caller may add to. */
@@ -98,6 +105,9 @@ public record Query(
     }
     if (!versions.isEmpty()) {
       body.put("as_of", versions);
+    }
+    if (!epochs.isEmpty()) {
+      body.put("epochs", epochs);
     }
     if (!notBefore.isEmpty()) {
       var millis = new HashMap<String, Long>();

@@ -39,6 +39,16 @@ public record Verdict(
     return missing.isEmpty() && !json.path("status").asText().equals("incomplete");
   }
 
+  /**
+   * By peer, a mark that differs between two states with one version, as after both of a peer's
+   * machines went back in time. Empty if the node gave none, as one of 0.3.0 does not.
+   */
+  public Map<String, String> epochs() {
+    var epochs = new TreeMap<String, String>();
+    json.path("epochs").forEachEntry((peer, epoch) -> epochs.put(peer, epoch.asText()));
+    return Collections.unmodifiableMap(epochs);
+  }
+
   /** The value that {@code today} had at every peer. Null from a node that predates dates. */
   public @Nullable LocalDate today() {
     return json.has("today") ? LocalDate.parse(json.path("today").asText()) : null;

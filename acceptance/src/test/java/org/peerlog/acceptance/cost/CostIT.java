@@ -62,8 +62,8 @@ class CostIT {
       for (int facts : List.of(1, 1000)) {
         count("write-" + facts + "-facts", nodes, round -> write(cluster, facts, round));
         assertThat(counts.get(Measure.SYNCS.key("write-" + facts + "-facts")))
-            .as("a write is synced at both copies, so fewer syncs are no gain")
-            .matches(syncs -> syncs.least() >= 2);
+            .as("a write is synced at both copies and in a note, so fewer syncs are no gain")
+            .matches(syncs -> syncs.least() >= 3);
       }
       countQueries(cluster, nodes, 3);
       countQueries(cluster, nodes, 17);

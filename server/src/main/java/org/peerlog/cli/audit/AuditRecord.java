@@ -120,7 +120,8 @@ public record AuditRecord(
 
   /** The query that gives this answer again. */
   Query repetition() {
-    return askedAfresh().asOf(versions).on(today);
+    Map<String, String> epochs = signature == null ? Map.of() : checkSignature().epochs();
+    return askedAfresh().asOf(versions, epochs).on(today);
   }
 
   /** The same question, about the latest versions and the day on which it is asked. */
@@ -153,7 +154,7 @@ public record AuditRecord(
     earlier.replaceAll((_, version) -> Math.max(0, version - 1));
     var dates = new TreeMap<String, Instant>();
     read.keySet().forEach(name -> dates.put(name, date().plus(USUAL_DELAY)));
-    return repetition().asOf(earlier).notBefore(dates);
+    return askedAfresh().on(today).asOf(earlier).notBefore(dates);
   }
 
   /** Only UTC will do, or a forger's offset could make an old record read as a later one. */

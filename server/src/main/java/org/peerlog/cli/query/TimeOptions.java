@@ -30,6 +30,15 @@ final class TimeOptions {
   Map<String, Long> versions = new LinkedHashMap<>();
 
   @Option(
+      names = "--epochs",
+      paramLabel = "PEER=EPOCH",
+      split = ",",
+      hideParamSyntax = true,
+      order = 12,
+      description = "With --as-of: the epochs that a verdict gave those versions.")
+  Map<String, String> epochs = new LinkedHashMap<>();
+
+  @Option(
       names = "--today",
       paramLabel = "DATE",
       order = 13,
@@ -50,7 +59,7 @@ final class TimeOptions {
   Query applyTo(Query query) {
     return query
         .within(deadline)
-        .asOf(versions)
+        .asOf(versions, epochs)
         .on(today == null ? null : QueryOptions.date(today));
   }
 }

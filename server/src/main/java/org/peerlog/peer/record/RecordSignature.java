@@ -18,6 +18,7 @@ import java.text.ParseException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.peer.trust.AuthorityChain;
 import org.peerlog.peer.trust.Claims;
@@ -36,6 +37,7 @@ import org.peerlog.peer.trust.TrustException;
  *
  * @param asker the name of the token or the person that asked
  * @param authorities the text of the {@link AuthorityChain} at the time
+ * @param epochs of the record's versions, by peer; empty from a node of release 0.3.0
  * @param showsPlacement false if the signer stood by, and nothing here shows that it held the peer
  */
 public record RecordSignature(
@@ -43,6 +45,7 @@ public record RecordSignature(
     String peer,
     String asker,
     String authorities,
+    Map<String, String> epochs,
     boolean showsPlacement) {
   private static final JOSEObjectType TYPE = new JOSEObjectType("peerlog-record+jws");
 
@@ -53,11 +56,16 @@ public record RecordSignature(
    */
   public record Signer(
       Credentials credentials, AuthorityChain authorities, Map<String, Placement> placements) {
-    public String sign(RecordHead head, RowHashes rows, String asker) {
+    /**
+     * @param epochs of the versions. As a claim they leave the record's own fields and hashes as
+     *     every release checks them.
+     */
+    public String sign(RecordHead head, RowHashes rows, Map<String, String> epochs, String asker) {
       Map<String, Object> claims = new LinkedHashMap<>();
       claims.put("iss", head.peer());
       claims.put("sub", asker);
       claims.put("content", head.contentHash(rows));
+      claims.put("epochs", epochs);
       claims.put("authorities", authorities.text());
       if (Standby.of(credentials.certificate()).includes(head.peer())
           && placements.get(head.peer()) instanceof Placement placement) {
@@ -108,10 +116,19 @@ public record RecordSignature(
           head.peer(),
           String.valueOf(claims.get("sub")),
           String.valueOf(claims.get("authorities")),
+          epochsIn(claims.get("epochs")),
           wasPlaced(head.peer(), chain.getFirst(), claims.get("placement")));
     } catch (ParseException | JOSEException e) {
       throw new TrustException("its signature is damaged or forged", e);
     }
+  }
+
+  private static Map<String, String> epochsIn(@Nullable Object claim) {
+    var epochs = new TreeMap<String, String>();
+    if (claim instanceof Map<?, ?> byPeer) {
+      byPeer.forEach((peer, epoch) -> epochs.put(String.valueOf(peer), String.valueOf(epoch)));
+    }
+    return epochs;
   }
 
   /** The authority vouches for it, unless the node only stood by. Then the owner must. */

@@ -321,6 +321,9 @@ final class Peers {
     return this;
   }
 
+  /** For the versions that later queries name. */
+  Map<Question.Version, Long> epochs = Map.of();
+
   Answer asAuditor(String text) {
     return finish(start(text, false, false));
   }
@@ -342,6 +345,7 @@ final class Peers {
             isOwner,
             Query.parse(text, programs.getFirst(), isOwner),
             asOf,
+            epochs,
             Map.of(),
             Dates.TODAY,
             Duration.ofMinutes(1),

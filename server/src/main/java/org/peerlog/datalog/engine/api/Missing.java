@@ -85,4 +85,13 @@ public record Missing(String peer, Reason reason, String detail) implements Comp
       return (this == NO_MODE ? DENIED : this).name().toLowerCase(Locale.ROOT);
     }
   }
+
+  /** A version that the asker or an earlier part of the query had read now means other facts. */
+  public static Missing otherHistory(String peer) {
+    return new Missing(
+        peer,
+        Reason.VERSION_GONE,
+        "it went back to an older history, or left and came back, since that version was first"
+            + " read; ask again at its latest");
+  }
 }

@@ -17,6 +17,8 @@ import org.peerlog.datalog.value.Date;
  * @param isOwner whether the query's own text may read the origin's private relations
  * @param query checked against that peer's rules, at its version in {@code asOf} if it has one
  * @param asOf versions by peer name
+ * @param epochs those that some of these versions must have; see {@link
+ *     org.peerlog.datalog.store.Snapshot#epoch}
  * @param notBefore by the names of some of those peers; see {@link
  *     org.peerlog.datalog.store.Pin.NotBefore}
  * @param today the value of {@code today} in every rule, at every peer
@@ -31,6 +33,7 @@ public record Question(
     boolean isOwner,
     Query query,
     Map<String, Long> asOf,
+    Map<Version, Long> epochs,
     Map<String, Long> notBefore,
     Date today,
     Duration timeLeft,
@@ -43,6 +46,8 @@ public record Question(
    * meaning.
    */
   public record ReadBy(long version, Program program) {}
+
+  public record Version(String peer, long number) {}
 
   public Question(
       Peer origin,
@@ -59,6 +64,7 @@ public record Question(
         isOwner,
         query,
         asOf,
+        Map.of(),
         Map.of(),
         today,
         timeLeft,
@@ -94,6 +100,7 @@ public record Question(
         isOwner,
         query,
         asOf,
+        epochs,
         notBefore,
         today,
         spent.compareTo(timeLeft) < 0 ? timeLeft.minus(spent) : Duration.ZERO,
@@ -110,6 +117,7 @@ public record Question(
         isOwner,
         other,
         versions,
+        epochs,
         notBefore,
         today,
         timeLeft,

@@ -1,8 +1,11 @@
 package org.peerlog.datalog.engine.api;
 
 import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +38,13 @@ public record Verdict(
     return missing.isEmpty();
   }
 
+  /** By peer, as clients see them. Two states that share a version have different epochs. */
+  public Map<String, String> epochs() {
+    Map<String, String> epochs = LinkedHashMap.newLinkedHashMap(work.size());
+    work.forEach((peer, done) -> epochs.put(peer, HexFormat.of().toHexDigits(done.epoch)));
+    return epochs;
+  }
+
   public Verdict withMissing(List<Missing> others) {
     return new Verdict(others, versions, stats, work, isOrdered, judged);
   }
@@ -46,7 +56,10 @@ public record Verdict(
     var allWork = new TreeMap<>(work);
     next.work.forEach((peer, more) -> allWork.merge(peer, more, Work::plus));
     return new Verdict(
-        Stream.concat(missing.stream(), next.missing.stream()).distinct().toList(),
+        Stream.of(missing, next.missing, otherStatesIn(next))
+            .flatMap(List::stream)
+            .distinct()
+            .toList(),
         allVersions,
         new Stats(
             next.stats.rows,
@@ -62,6 +75,17 @@ public record Verdict(
         allWork,
         next.isOrdered,
         next.judged);
+  }
+
+  private List<Missing> otherStatesIn(Verdict next) {
+    return work.entrySet().stream()
+        .filter(
+            each ->
+                next.work.get(each.getKey()) instanceof Work later
+                    && later.epoch != each.getValue().epoch
+                    && Objects.equals(versions.get(each.getKey()), next.versions.get(each.getKey())))
+        .map(each -> Missing.otherHistory(each.getKey()))
+        .toList();
   }
 
   /** This verdict, for an answer whose origin had sent only so many of its rows by the deadline. */
@@ -127,17 +151,19 @@ public record Verdict(
 
   /**
    * @param writtenSeconds when the version that it read was written, since 1970, or 0 if unknown
+   * @param epoch of that version; see {@link org.peerlog.datalog.store.Snapshot#epoch}
    */
-  public record Work(long factsRead, long tuplesShipped, long writtenSeconds) {
+  public record Work(long factsRead, long tuplesShipped, long writtenSeconds, long epoch) {
     public Work(long factsRead, long tuplesShipped) {
-      this(factsRead, tuplesShipped, 0);
+      this(factsRead, tuplesShipped, 0, 0);
     }
 
     Work plus(Work other) {
       return new Work(
           factsRead + other.factsRead,
           tuplesShipped + other.tuplesShipped,
-          Math.max(writtenSeconds, other.writtenSeconds));
+          Math.max(writtenSeconds, other.writtenSeconds),
+          other.epoch);
     }
   }
 }

@@ -158,10 +158,7 @@ final class Blame {
   }
 
   Missing restored(int peer) {
-    return new Missing(
-        nameOf(peer),
-        Missing.Reason.VERSION_GONE,
-        "it went back to an older history, or left and came back, while the query ran; ask again");
+    return Missing.otherHistory(nameOf(peer));
   }
 
   Missing firstVersionLost(int peer) {

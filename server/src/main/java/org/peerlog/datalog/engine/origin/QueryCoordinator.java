@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.api.AnswerListener;
 import org.peerlog.datalog.engine.api.LoadListener;
 import org.peerlog.datalog.engine.api.Missing;
@@ -105,7 +106,7 @@ public final class QueryCoordinator {
     memory = context.openAccount(query, question);
     results =
         new ResultCollector(
-            memory, (peer, node, work) -> triedRoutes.doubt(peer, node, work, context.nowMillis()));
+            memory, (peer, node, work) -> triedRoutes.doubt(peer, node, work, context.nowMillis()), this::namedEpoch);
     routePlanner = new RoutePlanner(context.node(), question.origin().id(), context.health());
     blame = new Blame(context, query, question.origin(), routePlanner);
     waits = new PeerWatch(context, query, routePlanner, blame, results, listener, startedAt);
@@ -210,6 +211,12 @@ public final class QueryCoordinator {
         results.restoredPeer().ifPresentOrElse(peer -> giveUp(blame.restored(peer)), this::retry);
       }
     }
+  }
+
+  private @Nullable Long namedEpoch(int peer, long version) {
+    return !question.epochs().isEmpty() && context.directory().peer(peer) instanceof Peer known
+        ? question.epochs().get(new Question.Version(known.name().toString(), version))
+        : null;
   }
 
   /** After the attempt has moved. */

@@ -1,5 +1,7 @@
 package org.peerlog.datalog.engine.origin;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -36,6 +38,7 @@ final class ResultCollector {
   private DistinctRows rows;
   private DistinctKeyedRows keyedRows;
   private final Doubts doubts;
+  private final NamedEpochs namedEpochs;
 
   /**
    * By peer. This kind of map stays fast if a member reports numbers that collide. It changes under
@@ -85,7 +88,13 @@ final class ResultCollector {
     @Nullable DoubtedVersion about(Peer peer, int node, Message.PeerWork work);
   }
 
-  ResultCollector(MemoryAccount memory, Doubts doubts) {
+  /** The epoch that the asker has named for a peer's version, if any. */
+  interface NamedEpochs {
+    @Nullable Long of(int peer, long version);
+  }
+
+  ResultCollector(MemoryAccount memory, Doubts doubts, NamedEpochs namedEpochs) {
+    this.namedEpochs = namedEpochs;
     this.doubts = doubts;
     this.memory = memory;
     this.rows = new DistinctRows(memory);
@@ -181,7 +190,8 @@ final class ResultCollector {
     Share share = shares.get(peer);
     if (share == null) {
       memory.reserve(PEER_BYTES);
-      share = new Share(version, epoch, witness);
+      // A report from another history then disagrees with its own share, before any row leaves.
+      share = new Share(version, requireNonNullElse(namedEpochs.of(peer, version), epoch), witness);
       synchronized (shares) {
         shares.put(peer, share);
       }
@@ -313,7 +323,7 @@ final class ResultCollector {
         String name = share.name == null ? nameOf.apply(entry.getKey()) : share.name.toString();
         versions.put(name, share.version);
         work.put(
-            name, new Verdict.Work(share.factsRead, share.tuplesShipped, share.writtenSeconds));
+            name, new Verdict.Work(share.factsRead, share.tuplesShipped, share.writtenSeconds, share.epoch));
         factsRead += share.factsRead;
         tuplesShipped += share.tuplesShipped;
       }

@@ -244,6 +244,7 @@ public final class AnswerLines {
       json.writeStringField("status", verdict.isComplete() ? "complete" : "incomplete");
       missing(verdict.missing());
       versions(verdict.versions());
+      epochs(verdict.epochs());
       if (showsTimes) {
         writtenAt(verdict.work());
       }
@@ -299,6 +300,14 @@ public final class AnswerLines {
     json.writeObjectFieldStart("versions");
     for (var peer : versions.entrySet()) {
       json.writeNumberField(peer.getKey(), peer.getValue());
+    }
+    json.writeEndObject();
+  }
+
+  private void epochs(Map<String, String> epochs) throws IOException {
+    json.writeObjectFieldStart("epochs");
+    for (var peer : epochs.entrySet()) {
+      json.writeStringField(peer.getKey(), peer.getValue());
     }
     json.writeEndObject();
   }

@@ -6,9 +6,11 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.engine.api.Question;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.value.Date;
 import org.peerlog.datalog.value.Value;
@@ -19,6 +21,7 @@ import org.peerlog.supply.form.Form;
  *
  * @param form null unless the body names one in place of a query. The query is then the form's.
  * @param parameters the value of each {@code $name} in the query
+ * @param epochs those that some of the versions in {@code asOf} must have
  * @param notBefore a time for some of the peers in {@code asOf}, in milliseconds since 1970
  * @param today the date that the body gives, or else the date in UTC on which it was read
  * @param profile whether the verdict should say what each peer did
@@ -31,6 +34,7 @@ public record QueryRequest(
     Map<String, Value> parameters,
     Duration deadline,
     Map<String, Long> asOf,
+    Map<String, Long> epochs,
     Map<String, Long> notBefore,
     Date today,
     boolean profile,
@@ -50,6 +54,17 @@ public record QueryRequest(
     return form == null ? query : form.query();
   }
 
+  public Map<Question.Version, Long> epochsByVersion() {
+    Map<Question.Version, Long> byVersion = new HashMap<>();
+    asOf.forEach(
+        (peer, version) -> {
+          if (epochs.get(peer) instanceof Long epoch) {
+            byVersion.put(new Question.Version(peer, version), epoch);
+          }
+        });
+    return byVersion;
+  }
+
   /** The text to ask at a peer with these rules. */
   public String queryFor(Program program) {
     return form == null ? query : form.queryFor(program);
@@ -66,6 +81,7 @@ public record QueryRequest(
     Map<String, Value> parameters = Map.of();
     Duration deadline = DEFAULT_DEADLINE;
     Map<String, Long> asOf = Map.of();
+    Map<String, Long> epochs = Map.of();
     Map<String, Long> notBefore = Map.of();
     Date today = Date.of(LocalDate.now(ZoneOffset.UTC));
     boolean profile = false;
@@ -78,6 +94,7 @@ public record QueryRequest(
         case "parameters" -> parameters = parameters(in);
         case "deadline_ms" -> deadline = Duration.ofMillis(in.number(1, MAX_DEADLINE.toMillis()));
         case "as_of" -> asOf = versions(in);
+        case "epochs" -> epochs = epochs(in);
         case "not_before_ms" -> notBefore = versions(in);
         case "today" -> today = in.date();
         case "profile" -> profile = in.flag();
@@ -89,19 +106,22 @@ public record QueryRequest(
     if (!asOf.keySet().containsAll(notBefore.keySet())) {
       throw in.invalid("not_before_ms names a peer that as_of does not");
     }
+    if (!asOf.keySet().containsAll(epochs.keySet())) {
+      throw in.invalid("epochs names a peer that as_of does not");
+    }
     AsWritten toSign =
         sign ? new AsWritten(query == null ? "" : query, formName, parameters) : null;
     if (formName != null && query == null) {
       Form form = forms.apply(formName, parameters);
       return new QueryRequest(
-          "", form, Map.of(), deadline, asOf, notBefore, today, profile, toSign, row);
+          "", form, Map.of(), deadline, asOf, epochs, notBefore, today, profile, toSign, row);
     }
     if (query == null || formName != null) {
       throw in.invalid(
           query == null ? "the body has no query" : "give a query or a form, not both");
     }
     return new QueryRequest(
-        query, null, parameters, deadline, asOf, notBefore, today, profile, toSign, row);
+        query, null, parameters, deadline, asOf, epochs, notBefore, today, profile, toSign, row);
   }
 
   private static Map<String, Value> parameters(JsonInput in) throws IOException {
@@ -111,6 +131,19 @@ public record QueryRequest(
       parameters.put(name, in.value());
     }
     return parameters;
+  }
+
+  private static Map<String, Long> epochs(JsonInput in) throws IOException {
+    in.expect(JsonToken.START_OBJECT, "an object of epochs by peer");
+    var epochs = new HashMap<String, Long>();
+    for (String peer = in.nextKey(); peer != null; peer = in.nextKey()) {
+      String epoch = in.text();
+      if (epoch.length() != 2 * Long.BYTES || !epoch.chars().allMatch(HexFormat::isHexDigit)) {
+        throw in.invalid("an epoch is 16 hexadecimal digits, as in a verdict");
+      }
+      epochs.put(peer, HexFormat.fromHexDigitsToLong(epoch));
+    }
+    return epochs;
   }
 
   private static Map<String, Long> versions(JsonInput in) throws IOException {

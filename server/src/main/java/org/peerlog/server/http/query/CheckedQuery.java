@@ -51,6 +51,7 @@ sealed interface CheckedQuery {
               call.isOwner(),
               query,
               request.asOf(),
+              request.epochsByVersion(),
               request.notBefore(),
               request.today(),
               request.deadline(),

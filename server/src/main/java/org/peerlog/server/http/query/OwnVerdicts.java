@@ -50,7 +50,7 @@ final class OwnVerdicts {
           .forEach(missing::add);
     }
     Verdict.Stats stats = reached.equals(Verdict.EMPTY) ? own.stats() : reached.stats();
-    return new Verdict(missing, reached.versions(), stats.withRows(rowsSent), Map.of());
+    return new Verdict(missing, reached.versions(), stats.withRows(rowsSent), reached.work());
   }
 
   /** None if the engine has already said who is down. */

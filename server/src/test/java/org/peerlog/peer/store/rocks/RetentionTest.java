@@ -3,6 +3,7 @@ package org.peerlog.peer.store.rocks;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerlog.peer.store.rocks.Fixtures.add;
 import static org.peerlog.peer.store.rocks.Fixtures.install;
 import static org.peerlog.peer.store.rocks.Fixtures.latest;
@@ -17,14 +18,19 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.peerlog.datalog.store.ConflictException;
+import org.peerlog.datalog.store.Entry;
 import org.peerlog.datalog.store.Forgotten;
 import org.peerlog.datalog.store.Reading;
+import org.peerlog.datalog.store.SkipEpochs;
 import org.peerlog.datalog.store.Store;
+import org.peerlog.datalog.store.Write;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.store.rocks.database.Database;
 import org.peerlog.peer.store.rocks.database.MetadataKeys;
@@ -51,6 +57,24 @@ class RetentionTest {
   private void reopen() {
     store.close();
     store = (RocksStore) stores.open(root.resolve("a"));
+  }
+
+  @Test
+  void theVersionBeforeASkipStandsForItsEndUntilTheNextWrite() {
+    long end = 1L << 47;
+    long epoch = SkipEpochs.endAfter(1, store.epochAt(1), false);
+    store.skipTo(end, epoch, 0, SkipEpochs.skippedBefore(epoch, false), 1);
+    store.forget(new Forgotten(end, 0));
+    reopen();
+    assertThat(LongStream.of(0, 1, 2, end, end + 1).filter(latest(store)::isUnwrittenSince))
+        .containsExactly(1L, end);
+
+    var resent = new Write.Facts(Map.of(), Map.of(), OptionalLong.of(1));
+    Entry entry = store.prepare(resent, 7);
+    assertThatThrownBy(() -> store.prepare(resent, 7)).isInstanceOf(ConflictException.class);
+    store.append(List.of(entry));
+    assertThat(latest(store).isUnwrittenSince(1)).isFalse();
+    assertThatThrownBy(() -> store.prepare(resent, 7)).isInstanceOf(ConflictException.class);
   }
 
   @Test
