@@ -32,6 +32,7 @@ The numbers that were passed are marked by the last bits of their epoch, since e
 - Every skip counted as giving writes up, also that of a restore, which [silenced a late witness](bugs/B1840-restore-silences-a-late-witness.md).
 - A skip trimmed the log under a catch-up that had begun. The copies now meet again after it.
 - An old disk with a write that had been given up was overwritten as "left behind". A number that was skipped now makes a conflict.
+- The end of a skip counted as a write in notes, in logs and for `if_version`. [A skip is no write](skips-are-no-writes.md) has the fix.
 
 ## What it costs
 

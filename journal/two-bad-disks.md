@@ -28,6 +28,6 @@ A note is known, absent or unreadable. If one is unreadable, and neither the pri
 ## What can't be detected
 
 - Every node that had the write loses its own folder too, or goes back with it, and [no witness](witnesses.md) has read it. A node whose key is out of the directory is not asked for its note.
-- The note is not synced, which would add a third sync to each write. A power cut at both nodes can take its last half minute. That matters only if the old disk is as young as that.
+- The primary's note is not synced. A power cut can take its last half minute, which matters if the replica's whole folder is lost too, and the old disk is as young as that.
 - Writes from before a node first served with this release.
 

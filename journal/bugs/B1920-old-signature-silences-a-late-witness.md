@@ -25,4 +25,4 @@ A skip now gives writes up only if the owner begins afresh, or an operator has c
 
 ## Cost
 
-A witness that stays away until the directory has forgotten the signature can stop the peer once more, if it read further than the copy's own note went. The owner then signs again.
+A witness that stays away until the directory has forgotten the signature can stop the peer once more, if it read further than the copy's own note went. The owner then signs again. That became [B2191](B2191-forgotten-signature-stops-a-peer-again.md).

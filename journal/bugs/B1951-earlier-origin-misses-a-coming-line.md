@@ -4,7 +4,7 @@
 - Promises: P45, P147
 - Tests: operations/earlier_origin_misses_a_coming_line.py
 - Kind: false-pass
-- Symptom: Asked at a node that still runs 0.2.0, `expiring` does not tell of a line that an upgraded supplier's bill has for a later day. If that day comes before the supplier loads again, `quantities` leaves the line out. Both do the same if the supplier runs 0.2.0 too.
+- Symptom: Asked at a node that still runs 0.2.0, `expiring` does not tell of a line that an upgraded supplier's bill has for a later day. If that day comes before the supplier loads again, `quantities` leaves the line out. Both do the same if the supplier runs 0.2.0 too. We know no fix, since the fault is in that release.
 - Workaround: Upgrade the nodes at which you ask.
 
 ## How it showed

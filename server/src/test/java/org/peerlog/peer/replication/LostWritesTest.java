@@ -386,6 +386,26 @@ class LostWritesTest {
     assertThat(pair.primary.status().paired()).isEqualTo(isSigned);
   }
 
+  @Test
+  void aLogThatSkippedTheNumberOfTheSignedWriteDoesNotHaveIt() {
+    pair.save("kept");
+    Image early = pair.primary.disk().asBackup();
+    Reached oldNote = pair.primary.reached;
+    pair.save("wanted");
+    Image whole = pair.primary.disk().asBackup();
+    restore(early);
+    pair.signToGoOn();
+    pair.save("unwanted");
+    Image skipped = pair.primary.disk().asBackup();
+    restore(whole);
+    pair.signToGoOn();
+    pair.primary.reached = oldNote;
+    pair.replica.reached = oldNote;
+    restore(skipped);
+
+    assertReportsLoss("has signed to go on from 2-");
+  }
+
   private void restore(Image backup) {
     pair.restartBoth(backup, Image.EMPTY);
     pair.settle();

@@ -60,7 +60,7 @@ final class RestoresSimulation {
   /** The last that the writer was told. */
   private long clientsVersion;
 
-  /** Whether old folders have come back since, which alone remember the end of a skip. */
+  /** Whether that ends a skip which no log has, and which the primary's node no longer notes. */
   private boolean mayBeForgotten;
 
   RestoresSimulation(long seed) {
@@ -149,7 +149,6 @@ final class RestoresSimulation {
   private void putTwoOldDisksBack() {
     Image old = recentOf(disks);
     story.add("both go back to " + old.content());
-    // With no restore, only a note can say that numbers have been used.
     goBackTo(old, old, old);
   }
 
