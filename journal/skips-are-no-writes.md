@@ -36,6 +36,7 @@ A second restore of the same writes goes by way of the first one's number, if th
 
 - The primary did not sync its note of a skip, so after a power cut the next restore forgot that number: 189 of 1,000 seeds. It is synced now.
 - The place that the owner had signed to go on from counted as present in any log that had skipped its number: 6 of 1,000 seeds ([B2190](bugs/B2190-skip-passes-for-the-signed-write.md)).
+- A first version let any log with the writes of a signed skip pass for it. Seed 961 of `MovesSimulation` then went on from a log with one write more than the owner had named. A signature names a state, so it is held to exactly that.
 
 ## A signature that the directory forgets
 

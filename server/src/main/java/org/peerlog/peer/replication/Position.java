@@ -36,6 +36,12 @@ public record Position(long version, long epoch) {
     return SkipEpochs.isEnd(epoch);
   }
 
+  /** Whether that store had these very rules and facts by this number. */
+  boolean isStateOf(Contents store) {
+    Position then = at(Math.min(version, store.lastVersion()), store);
+    return equals(then) || SkipEpochs.isEndAfter(epoch, then.version, then.epoch);
+  }
+
   /** Whether that store has every write up to here, though it may lack a skip after them. */
   boolean hasItsWritesIn(Contents store) {
     return isIn(store) || (isEndOfSkip() && SkipEpochs.hasWritesBefore(version, epoch, store));

@@ -244,7 +244,7 @@ final class Stamping {
     return call.roll.judge(
         answers,
         epochs.stamp() == Roster.NO_STAMP ? List.of() : ownKeys,
-        place -> place.hasItsWritesIn(store) || SkippedVersions.isGivenUp(place.version(), store),
+        place -> place.isStateOf(store) || SkippedVersions.isGivenUp(place.version(), store),
         mark -> epochs.covers(mark, partnersEnds));
   }
 

@@ -42,7 +42,7 @@ class NamedEpochTest {
   }
 
   private Verdict askAt(String peer, long epoch) {
-    peers.epochs = Map.of(new Question.Version(peer, 1), epoch);
+    peers.namedEpochs = Map.of(new Question.Version(peer, 1), epoch);
     return peers.finish(peers.start("?- p(X).", false, false, Map.of(peer, 1L))).verdict();
   }
 

@@ -322,7 +322,7 @@ final class Peers {
   }
 
   /** For the versions that later queries name. */
-  Map<Question.Version, Long> epochs = Map.of();
+  Map<Question.Version, Long> namedEpochs = Map.of();
 
   Answer asAuditor(String text) {
     return finish(start(text, false, false));
@@ -345,7 +345,7 @@ final class Peers {
             isOwner,
             Query.parse(text, programs.getFirst(), isOwner),
             asOf,
-            epochs,
+            namedEpochs,
             Map.of(),
             Dates.TODAY,
             Duration.ofMinutes(1),

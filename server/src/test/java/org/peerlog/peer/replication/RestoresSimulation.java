@@ -51,7 +51,11 @@ final class RestoresSimulation {
   private final List<String> story = new ArrayList<>();
 
   private List<String> writes = List.of();
-  private List<String> signedToKeep = List.of();
+
+  /** The owner's last signature names a state, which the peer must go on from. */
+  private List<String> signedState = List.of();
+
+  private long signedVersion;
   private Knowledge noted = new Knowledge(List.of(), 0);
   private int signatures;
   private int names;
@@ -122,7 +126,7 @@ final class RestoresSimulation {
       require(isSameState, "taken on top of another state");
       writes = Pair.writesIn(pair.primary.disk().content());
     }
-    judge(List.of());
+    judge(/* isLoss= */ false);
     readVersion();
   }
 
@@ -161,7 +165,8 @@ final class RestoresSimulation {
             && (clientsVersion != pair.primary.status().version() || !had.equals(writes));
     cutPower();
     pair.restartBoth(primarys, replicas);
-    judge(List.of(noted, new Knowledge(signedToKeep, signatures)));
+    List<String> bySignedVersion = state.content().stream().limit(signedVersion).toList();
+    judge(isMissing(noted) || !Pair.writesIn(bySignedVersion).equals(signedState));
   }
 
   private boolean isWrite(long version) {
@@ -190,7 +195,7 @@ final class RestoresSimulation {
     cutPower();
     pair.restartBoth(
         isAtPrimary ? disk : pair.primary.disk(), isAtPrimary ? pair.replica.disk() : disk);
-    judge(List.of());
+    judge(/* isLoss= */ false);
   }
 
   private void handNoteBack() {
@@ -198,7 +203,7 @@ final class RestoresSimulation {
     story.add("a witness returns " + note);
     pair.primary.returnedNotes.add(note.reached);
     pair.primary.flush();
-    judge(List.of(note.knowledge));
+    judge(isMissing(note.knowledge));
   }
 
   private void cutPower() {
@@ -206,18 +211,21 @@ final class RestoresSimulation {
     pair.replica.cutPower();
   }
 
-  private void judge(List<Knowledge> known) {
+  private boolean isMissing(Knowledge known) {
+    return known.signatures == signatures && !hasAll(known.writes);
+  }
+
+  private void judge(boolean isLoss) {
     pair.settle();
-    boolean isLoss =
-        known.stream().anyMatch(each -> each.signatures == signatures && !hasAll(each.writes));
     if (isLoss) {
       require(
           !pair.primary.status().serving() && !pair.replica.status().serving(),
           "it serves without a known write");
       story.add("sign");
+      signedVersion = pair.primary.store().lastVersion();
       pair.signToGoOn();
       signatures++;
-      signedToKeep = writes;
+      signedState = writes;
     }
     for (SimulatedNode node : List.of(pair.primary, pair.replica)) {
       require(node.status().paired(), "it has lost nothing, and says: " + node.status().reason());
