@@ -48,7 +48,8 @@ public record Query(
 
   /** One of the node's forms, such as {@code upstream}. Give its parameters {@link #with}. */
   public static Query ofForm(String name) {
-    return new Query("", name, Map.of(), DEFAULT_DEADLINE, Map.of(), Map.of(), Map.of(), null, false, false);
+    return new Query(
+        "", name, Map.of(), DEFAULT_DEADLINE, Map.of(), Map.of(), Map.of(), null, false, false);
   }
 
   /** Gives {@code $name} a value, which can never change the shape of the query. */
@@ -63,7 +64,8 @@ public record Query(
   }
 
   public Query within(Duration deadline) {
-    return new Query(text, form, parameters, deadline, versions, epochs, notBefore, today, profile, sign);
+    return new Query(
+        text, form, parameters, deadline, versions, epochs, notBefore, today, profile, sign);
   }
 
   public Query asOf(Map<String, Long> versions) {
@@ -71,15 +73,18 @@ public record Query(
   }
 
   public Query asOf(Map<String, Long> versions, Map<String, String> epochs) {
-    return new Query(text, form, parameters, deadline, versions, epochs, notBefore, today, profile, sign);
+    return new Query(
+        text, form, parameters, deadline, versions, epochs, notBefore, today, profile, sign);
   }
 
   public Query notBefore(Map<String, Instant> notBefore) {
-    return new Query(text, form, parameters, deadline, versions, epochs, notBefore, today, profile, sign);
+    return new Query(
+        text, form, parameters, deadline, versions, epochs, notBefore, today, profile, sign);
   }
 
   public Query on(@Nullable LocalDate today) {
-    return new Query(text, form, parameters, deadline, versions, epochs, notBefore, today, profile, sign);
+    return new Query(
+        text, form, parameters, deadline, versions, epochs, notBefore, today, profile, sign);
   }
 
   /** At the versions and on the date of an earlier answer, so that it gives that answer again. */
@@ -88,11 +93,13 @@ public record Query(
   }
 
   public Query profiled() {
-    return new Query(text, form, parameters, deadline, versions, epochs, notBefore, today, true, sign);
+    return new Query(
+        text, form, parameters, deadline, versions, epochs, notBefore, today, true, sign);
   }
 
   public Query signed() {
-    return new Query(text, form, parameters, deadline, versions, epochs, notBefore, today, profile, true);
+    return new Query(
+        text, form, parameters, deadline, versions, epochs, notBefore, today, profile, true);
   }
 
   /** The body of a request for it, which the caller may add to. */

@@ -59,7 +59,8 @@ public final class WhyCommand implements Callable<Integer> {
     if (options.form instanceof Form form && form.hasTotals()) {
       // A total has no proof, but each line that goes into it has.
       Query lines = Query.ofForm(query.form() + ".query").with(query.parameters());
-      lines = lines.within(query.deadline()).asOf(query.versions(), query.epochs()).on(query.today());
+      lines =
+          lines.within(query.deadline()).asOf(query.versions(), query.epochs()).on(query.today());
       return prove(peer, lines, peer.ask(lines, Verdicts::reportWaiting), wanted);
     }
     return prove(peer, query, source.send(_ -> peer.ask(query, Verdicts::reportWaiting)), wanted);

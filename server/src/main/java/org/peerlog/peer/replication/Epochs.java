@@ -91,7 +91,15 @@ final class Epochs {
   LogSummary summary(boolean serving, Standing standing) {
     Position end = Position.endOf(store);
     return new LogSummary(
-        serving, end, store.lastMac(), adopted, ends, known, !known.isReachedBy(store), standing, stamp());
+        serving,
+        end,
+        store.lastMac(),
+        adopted,
+        ends,
+        known,
+        !known.isReachedBy(store),
+        standing,
+        stamp());
   }
 
   /** It speaks of the log, so a store has none while it lacks entries or is being rebuilt. */

@@ -241,6 +241,7 @@ class RecordTrustTest {
   }
 
   private static RecordSignature signedBy(RecordSignature.Signer signer) {
-    return RecordSignature.check(signer.sign(HEAD, new RowHashes(), Map.of(), "dana"), HEAD, List.of());
+    return RecordSignature.check(
+        signer.sign(HEAD, new RowHashes(), Map.of(), "dana"), HEAD, List.of());
   }
 }

@@ -322,7 +322,8 @@ class LostWritesTest {
   @Test
   void aWriteIsTakenOnTheVersionBeforeARestoreUntilAnotherFollows() {
     pair.save("kept");
-    pair.restartBoth(pair.primary.disk(), pair.primary.disk().asBackup(pair.primary.status().stamp()));
+    pair.restartBoth(
+        pair.primary.disk(), pair.primary.disk().asBackup(pair.primary.status().stamp()));
     pair.settle();
     var resent = pair.send(SimulatedStore.write("resent", 1));
     var again = pair.send(SimulatedStore.write("again", 1));

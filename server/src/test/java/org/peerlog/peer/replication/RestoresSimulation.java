@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.store.ConflictException;
 import org.peerlog.datalog.store.Pin;
 import org.peerlog.datalog.store.Reading;
@@ -35,9 +36,9 @@ final class RestoresSimulation {
 
   private record Folders(
       Reached primarys,
-      CopyRecord primarysRecord,
+      @Nullable CopyRecord primarysRecord,
       Reached replicas,
-      CopyRecord replicasRecord,
+      @Nullable CopyRecord replicasRecord,
       Knowledge knowledge) {}
 
   private final SplittableRandom random;
@@ -72,7 +73,9 @@ final class RestoresSimulation {
     pair = new Pair(random.nextBoolean() ? 1 : 1000, random);
   }
 
-  /** Returns the fewer of the true losses and the harmless restores; throws if the model is not met. */
+  /**
+   * Returns the fewer of the true losses and the harmless restores; throws if the model is not met.
+   */
   int run() {
     write();
     for (int step = 0; step < STEPS; step++) {

@@ -83,7 +83,8 @@ public record Verdict(
             each ->
                 next.work.get(each.getKey()) instanceof Work later
                     && later.epoch != each.getValue().epoch
-                    && Objects.equals(versions.get(each.getKey()), next.versions.get(each.getKey())))
+                    && Objects.equals(
+                        versions.get(each.getKey()), next.versions.get(each.getKey())))
         .map(each -> Missing.otherHistory(each.getKey()))
         .toList();
   }

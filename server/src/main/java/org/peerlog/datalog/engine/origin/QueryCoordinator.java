@@ -106,7 +106,9 @@ public final class QueryCoordinator {
     memory = context.openAccount(query, question);
     results =
         new ResultCollector(
-            memory, (peer, node, work) -> triedRoutes.doubt(peer, node, work, context.nowMillis()), this::namedEpoch);
+            memory,
+            (peer, node, work) -> triedRoutes.doubt(peer, node, work, context.nowMillis()),
+            this::namedEpoch);
     routePlanner = new RoutePlanner(context.node(), question.origin().id(), context.health());
     blame = new Blame(context, query, question.origin(), routePlanner);
     waits = new PeerWatch(context, query, routePlanner, blame, results, listener, startedAt);

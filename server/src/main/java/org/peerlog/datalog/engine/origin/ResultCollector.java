@@ -323,7 +323,9 @@ final class ResultCollector {
         String name = share.name == null ? nameOf.apply(entry.getKey()) : share.name.toString();
         versions.put(name, share.version);
         work.put(
-            name, new Verdict.Work(share.factsRead, share.tuplesShipped, share.writtenSeconds, share.epoch));
+            name,
+            new Verdict.Work(
+                share.factsRead, share.tuplesShipped, share.writtenSeconds, share.epoch));
         factsRead += share.factsRead;
         tuplesShipped += share.tuplesShipped;
       }

@@ -83,7 +83,9 @@ final class AnswerSeal {
     RowHashes all = hashes;
     hashes = new RowHashes(); // A stalled connection keeps this seal alive.
     Supplier<AnswerLines.Signed> work =
-        () -> new AnswerLines.Signed(askedAt, signer.sign(head, all, verdict.epochs(), call.caller().name()));
+        () ->
+            new AnswerLines.Signed(
+                askedAt, signer.sign(head, all, verdict.epochs(), call.caller().name()));
     return verdict.stats().rows() <= FEW_ROWS
         ? call.exchange().inBackground(work::get)
         : call.exchange()
