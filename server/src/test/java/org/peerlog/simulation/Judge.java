@@ -200,6 +200,10 @@ record Judge(
                     <= consortium.history(peer).firstReceipts.getOrDefault(audit.id, version),
             "a version is later than the one that the peer had when it first received the query",
             name);
+        audit.require(
+            network.liar != null || requireNonNull(verdict.work().get(name)).epoch() == 1,
+            "a version has another epoch than the peer's only one",
+            name);
         states.put(
             peer.name(),
             consortium.history(peer).at(version, audit.acknowledged.getOrDefault(name, 0L)));
