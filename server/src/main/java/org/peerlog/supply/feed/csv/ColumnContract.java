@@ -1,0 +1,144 @@
+package org.peerlog.supply.feed.csv;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.peerlog.datalog.memory.Fuel;
+import org.peerlog.supply.feed.ColumnNames;
+
+/**
+ * Accounts for the columns of one sheet that are not read.
+ *
+ * <p>Invariant: under the {@linkplain Sheet#hasContract contract}, each is empty, is named in
+ * {@code ignore}, only describes a row, or is a {@link Breach}. Only the file's author knows
+ * whether a column withdraws a row or changes it, so no other name or value is interpreted.
+ */
+final class ColumnContract {
+  private static final Set<String> DESCRIBING =
+      Set.of("description", "name", "note", "notes", "comment", "remarks", "position", "price");
+  private static final Set<String> WITHDRAWALS = Set.of("revoked", "withdrawn", "suspended");
+  private static final int MOST_VALUES = 5;
+  private static final int BREACH_BYTES = 2_000;
+
+  /**
+   * A column that the mapping file must read or ignore.
+   *
+   * @param line the first with one of the values
+   * @param values the first few that differ
+   */
+  record Breach(String column, int line, Set<String> values, Kind kind) {}
+
+  enum Kind {
+    UNKNOWN,
+    BEYOND_THE_HEADER,
+    WITHDRAWAL
+  }
+
+  private final CsvFile csv;
+  private final Sheet sheet;
+  private final BitSet settled = new BitSet();
+  private final BitSet describing = new BitSet();
+  private final Map<Integer, Breach> breaches = new TreeMap<>();
+
+  /**
+   * @param read the places of the columns that give values or have a role
+   * @param filtered those by which lines are taken or left out
+   */
+  ColumnContract(CsvFile csv, Sheet sheet, BitSet read, BitSet filtered) {
+    this.csv = csv;
+    this.sheet = sheet;
+    settled.or(read);
+    settled.or(filtered);
+    Set<String> readNames = settled.stream().mapToObj(this::heading).collect(toSet());
+    for (int place = 0; place < csv.header().size(); place++) {
+      String heading = heading(place);
+      // To ignore a column's namesake takes its number, or the name would say both things.
+      boolean isIgnored = isIgnored(place) || (ignores(heading) && !readNames.contains(heading));
+      if (isIgnored) {
+        settled.set(place);
+      } else if (DESCRIBING.contains(heading) && !read.get(place)) {
+        describing.set(place);
+      }
+    }
+  }
+
+  /** Whether a whole value says that its row has been taken back. */
+  static boolean isWithdrawal(String value) {
+    return WITHDRAWALS.contains(value.toLowerCase(Locale.ROOT));
+  }
+
+  /** Whether the mapping file's {@code ignore} names a column, which may be beyond the header. */
+  boolean isIgnored(int place) {
+    return ignores(ColumnNames.canonical(csv.nameOf(place)));
+  }
+
+  boolean onlyDescribes(int place) {
+    return describing.get(place);
+  }
+
+  /** Looks at the current line, whether or not it is taken. */
+  void inspect() {
+    for (int place = settled.nextClearBit(0);
+        place < csv.width();
+        place = settled.nextClearBit(place + 1)) {
+      String value = CsvFile.isBlank(csv.field(place)) ? "" : csv.value(place);
+      if (!value.isEmpty() && (!describing.get(place) || isWithdrawal(value))) {
+        note(place, value);
+      }
+    }
+  }
+
+  private void note(int place, String value) {
+    boolean isBeyond = place >= csv.header().size();
+    if (isBeyond && isIgnored(place)) {
+      settled.set(place);
+      return;
+    }
+    Breach breach = breaches.get(place);
+    if (breach == null) {
+      Fuel.spend(0, BREACH_BYTES);
+      Kind kind =
+          isBeyond ? Kind.BEYOND_THE_HEADER : onlyDescribes(place) ? Kind.WITHDRAWAL : Kind.UNKNOWN;
+      breach = new Breach(csv.nameOf(place), csv.line(), new LinkedHashSet<>(), kind);
+      breaches.put(place, breach);
+    }
+    breach.values.add("%.40s".formatted(value));
+    settled.set(place, breach.values.size() > MOST_VALUES);
+  }
+
+  /** Of the lines so far. */
+  List<Breach> breaches() {
+    return sheet.hasContract() ? new ArrayList<>(breaches.values()) : List.of();
+  }
+
+  /** The columns that are passed over, though the mapping file does not mention them. */
+  List<String> passedOver() {
+    return IntStream.range(0, csv.header().size())
+        .filter(
+            place ->
+                breaches.containsKey(place)
+                    ? !sheet.hasContract()
+                    : !settled.get(place) && !csv.header().get(place).isEmpty())
+        .mapToObj(csv::nameOf)
+        .toList();
+  }
+
+  private String heading(int place) {
+    return ColumnNames.canonical(csv.header().get(place));
+  }
+
+  private boolean ignores(String name) {
+    Set<String> ignored = sheet.layout().ignored();
+    return sheet.hasContract()
+        ? ignored.contains(name) && !name.isEmpty() && !name.equals(Layout.ALL)
+        : ignored.contains(name) || ignored.contains(Layout.ALL);
+  }
+}
