@@ -163,7 +163,7 @@ abstract class FeedCommand implements Callable<Integer> {
     if (!feed.read(inputs, output)) {
       NoteLines.print(remarks, "");
       NoteLines.print(feed.mistakes(), "");
-      throw refusal(feed.mistakes().first().size() + feed.mistakes().more(), "");
+      throw refusal(feed.mistakes().count(), "");
     }
   }
 

@@ -7,8 +7,6 @@ import java.util.regex.Pattern;
 public final class ColumnNames {
   private static final Pattern GAP = Pattern.compile("(?U)[\\s_-]+");
   private static final Pattern REMARK_OR_MARK = Pattern.compile("(?<=\\S)\\s?\\([^()]*\\)|\\P{L}");
-  private static final Pattern WORD_END =
-      Pattern.compile("(?:(?<=\\S)\\s?\\([^()]*\\)|\\P{L})++|(?<=\\p{Ll})(?=\\p{Lu})");
 
   private ColumnNames() {}
 
@@ -19,11 +17,6 @@ public final class ColumnNames {
         .strip()
         .replace(' ', '_')
         .toLowerCase(Locale.ROOT);
-  }
-
-  /** Its words, less any remark in brackets, as in {@code date voided} for {@code DateVoided}. */
-  public static String words(String name) {
-    return WORD_END.matcher(name).replaceAll(" ").strip().toLowerCase(Locale.ROOT);
   }
 
   /** To tell what a column is about: its letters alone, less any remark in brackets. */

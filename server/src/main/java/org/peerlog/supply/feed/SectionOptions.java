@@ -9,9 +9,6 @@ public final class SectionOptions {
   public static final String ONE = "one";
   public static final String REFUSE = "refuse";
 
-  /** The file's columns that were not read, any of which might tell such lines apart. */
-  public static final String IGNORED = "ignored";
-
   /** The unit of the quantities in a section of a bill. Without it, they count pieces. */
   public static final String UNIT = "unit";
 
@@ -31,6 +28,9 @@ public final class SectionOptions {
    * if it is empty.
    */
   public static final String RENUMBERED = "renumbered";
+
+  /** The parts whose unexpired certificates a file has left out, with tabs between them. */
+  public static final String LEFT_OUT = "left_out";
 
   private SectionOptions() {}
 }

@@ -38,12 +38,7 @@ public final class UnitNames {
 
   private UnitNames() {}
 
-  /** The index of the name that most surely stands for a unit, or -1. */
-  public static int find(List<String> names) {
-    return candidates(names).stream().findFirst().orElse(-1);
-  }
-
-  /** The indexes of all the names that do so equally surely. */
+  /** The indexes of all the names that most surely stand for a unit, in a document's properties. */
   public static List<Integer> candidates(List<String> names) {
     List<String> letters = names.stream().map(ColumnNames::letters).toList();
     return FIELDS.stream()

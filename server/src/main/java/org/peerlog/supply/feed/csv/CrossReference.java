@@ -36,7 +36,7 @@ final class CrossReference {
           new Column("maker_part", Type.TEXT, BLANK));
 
   private static final int ENTRY_BYTES = 448;
-  private static final Value SELF = Value.of("self");
+  static final Value SELF = Value.of("self");
 
   private final Value self;
   private final Set<Value> members;

@@ -32,7 +32,7 @@ import org.peerlog.supply.feed.text.CsvScanner;
  */
 final class CsvFile implements Closeable {
   private static final int MOST_TITLE_ROWS = 50;
-  private static final int MOST_SORTED_COLUMNS = 30;
+  private static final int LONGEST_NAME = 200;
   private static final int MOST_ROW_BYTES = 256 << 10;
 
   /** What a field takes beside its bytes. */
@@ -52,17 +52,18 @@ final class CsvFile implements Closeable {
   private final BitSet quoted = new BitSet();
 
   /** The places of the columns, by their canonical names. */
-  private final Map<String, List<Integer>> places = new HashMap<>();
+  private final Map<String, Integer> places = new HashMap<>();
 
   /** The {@link #sketch} of each name in the header. */
   private final BitSet sketches = new BitSet();
 
   private List<byte[]> fields = new ArrayList<>();
   private List<String> header = List.of();
+  private List<String> names = List.of();
   private int headerLine;
 
-  /** Whether any field so far has begun with a space. */
-  private boolean hasSpacedField;
+  /** One of the file's first lines, and one of its fields. */
+  record Glimpse(int line, String key, boolean isBelowHeader) {}
 
   /** A row that may be the header. Lower is better, in the order of the components. */
   private record Candidate(List<String> missing, int line, List<String> names, char separator) {
@@ -116,9 +117,10 @@ final class CsvFile implements Closeable {
     }
     var file = new CsvFile(input, layout, best.separator);
     file.header = header;
+    file.names = namesOf(header);
     for (int place = 0; place < header.size(); place++) {
       String name = ColumnNames.canonical(file.nameOf(place));
-      file.places.computeIfAbsent(name, _ -> new ArrayList<>()).add(place);
+      file.places.putIfAbsent(name, place);
       file.sketches.set(sketch(file.nameOf(place).getBytes(UTF_8)));
     }
     file.headerLine = layout.header().isEmpty() ? best.line : 0;
@@ -129,9 +131,24 @@ final class CsvFile implements Closeable {
     return header;
   }
 
-  /** The name of a column. One that has none in the header is known by its number. */
+  /** The name of a column, which may be beyond the header. */
   String nameOf(int place) {
-    return header.get(place).isEmpty() ? "column " + (place + 1) : header.get(place);
+    return place < names.size() ? names.get(place) : numbered(place);
+  }
+
+  /** A column is known by its number if it has no name of its own that a mapping file can give. */
+  private static List<String> namesOf(List<String> header) {
+    Set<String> taken = new HashSet<>(List.of("", Layout.ALL));
+    List<String> names = new ArrayList<>();
+    for (String name : header) {
+      boolean isOwn = name.length() <= LONGEST_NAME && taken.add(ColumnNames.canonical(name));
+      names.add(isOwn ? name : numbered(names.size()));
+    }
+    return names;
+  }
+
+  private static String numbered(int place) {
+    return "column " + (place + 1);
   }
 
   /** The number of columns up to the last that has a name in the header. */
@@ -145,15 +162,21 @@ final class CsvFile implements Closeable {
 
   /** The place of a column, or -1. */
   int find(String name) {
-    List<Integer> found = places.getOrDefault(ColumnNames.canonical(name), List.of(-1));
-    if (found.size() > 1) {
-      throw new BadFileException(
-          input.name(),
-          headerLine,
-          "columns %d and %d are both called %s; rename one"
-              .formatted(found.get(0) + 1, found.get(1) + 1, name));
+    return places.getOrDefault(ColumnNames.canonical(name), -1);
+  }
+
+  /** Refuses a later column that has the name of this one. */
+  void refuseNamesake(int place) {
+    String name = ColumnNames.canonical(nameOf(place));
+    for (int other = place + 1; other < header.size(); other++) {
+      if (ColumnNames.canonical(header.get(other)).equals(name)) {
+        throw new BadFileException(
+            input.name(),
+            headerLine,
+            "columns %d and %d are both called %s; rename one"
+                .formatted(place + 1, other + 1, nameOf(place)));
+      }
     }
-    return found.getFirst();
   }
 
   char separator() {
@@ -175,7 +198,6 @@ final class CsvFile implements Closeable {
         hasMore = scanner.nextField();
         byte[] field = Arrays.copyOf(scanner.field(), scanner.length());
         isEmpty = isEmpty && isBlank(field);
-        hasSpacedField |= field.length > 0 && field[0] == ' ';
         quoted.set(fields.size(), scanner.isQuoted());
         fields.add(field);
         bytes += FIELD_BYTES + field.length;
@@ -244,17 +266,17 @@ final class CsvFile implements Closeable {
     if (namedWidth() == 1) {
       return text(0).replace("\uFEFF", "").equals(header.getFirst());
     }
-    Set<String> names = new HashSet<>();
+    Set<String> repeated = new HashSet<>();
     boolean isSame = likeNames > 1;
     for (int place = 0; likeNames > 1 && place < Math.max(width(), header.size()); place++) {
       String name = ColumnNames.canonical(text(place));
       isSame &= name.equals(place < header.size() ? ColumnNames.canonical(header.get(place)) : "");
       if (name.length() > 1 && places.containsKey(name)) {
-        names.add(name);
+        repeated.add(name);
       }
     }
     if (!isSame
-        && names.size() >= Math.min(namedWidth(), NAMES_OF_A_HEADER)
+        && repeated.size() >= Math.min(namedWidth(), NAMES_OF_A_HEADER)
         && !isRow.getAsBoolean()) {
       throw new BadFileException(
           input.name(),
@@ -277,44 +299,6 @@ final class CsvFile implements Closeable {
   /** Whether quotes make one field of several of the file's lines. */
   boolean spansLines(int place) {
     return quoted.get(place) && !input.isFrame() && hasLineBreak(field(place));
-  }
-
-  /**
-   * The lines that the current row would be if a field's quotes were plain text.
-   *
-   * @param judge sees each of them as the current row, and gets its share of the field
-   */
-  <T> List<T> withoutQuotes(int place, Function<String, T> judge) {
-    List<byte[]> row = fields;
-    String[] pieces = new String(row.get(place), UTF_8).split("\r\n?|\n", -1);
-    List<T> lines = new ArrayList<>();
-    try {
-      for (int i = 0; i < pieces.length; i++) {
-        fields =
-            Stream.of(pieces[i].split(Pattern.quote(String.valueOf(separator)), -1))
-                .map(field -> field.getBytes(UTF_8))
-                .collect(Collectors.toCollection(ArrayList::new));
-        fields.addAll(0, i == 0 ? row.subList(0, place) : List.of());
-        fields.addAll(i == pieces.length - 1 ? row.subList(place + 1, row.size()) : List.of());
-        Fuel.spend(fields.size(), 0);
-        lines.add(judge.apply(pieces[i]));
-      }
-      return lines;
-    } finally {
-      fields = row;
-    }
-  }
-
-  /** Whether a space or a line break follows each of a field's separators, as in an address. */
-  boolean isProse(int place) {
-    String[] pieces =
-        new String(field(place), UTF_8).split(Pattern.quote(String.valueOf(separator)), -1);
-    return Stream.of(pieces).skip(1).anyMatch(piece -> piece.startsWith(" "))
-        && Stream.of(pieces).skip(1).allMatch(piece -> piece.matches("(?s)[ \\r\\n].*"));
-  }
-
-  boolean hasSpacedField() {
-    return hasSpacedField;
   }
 
   private static boolean hasLineBreak(byte[] field) {
@@ -340,16 +324,15 @@ final class CsvFile implements Closeable {
     Candidate best = soFar;
     try {
       for (int row = 0; row <= (given.isEmpty() ? MOST_TITLE_ROWS : 0) && next(); row++) {
-        List<String> names = IntStream.range(0, width()).mapToObj(this::text).toList();
-        header = given.isEmpty() ? names : given;
-        Fuel.spend(header.size() + wanted.size(), 0);
+        List<String> texts = IntStream.range(0, width()).mapToObj(this::text).toList();
+        Fuel.spend(texts.size() + given.size() + wanted.size(), 0);
         Set<String> has =
-            IntStream.range(0, header.size())
-                .mapToObj(place -> ColumnNames.canonical(nameOf(place)))
+            namesOf(given.isEmpty() ? texts : given).stream()
+                .map(ColumnNames::canonical)
                 .collect(Collectors.toSet());
         List<String> missing =
             wanted.stream().filter(name -> !has.contains(ColumnNames.canonical(name))).toList();
-        var candidate = new Candidate(missing, line(), names, separator);
+        var candidate = new Candidate(missing, line(), texts, separator);
         best = candidate.isBetterThan(best) ? candidate : best;
       }
     } catch (InvalidException _) {
@@ -369,29 +352,20 @@ final class CsvFile implements Closeable {
     return named > 2 && filled() >= named;
   }
 
-  /** The current line, among those around it. */
-  Title asTitle(int keyPlace) throws IOException {
-    List<Title.Line> lines = new ArrayList<>();
+  /** The first lines that are not empty, with the header. */
+  List<Glimpse> firstLines(int keyPlace) throws IOException {
+    List<Glimpse> lines = new ArrayList<>();
     try (var again = new CsvFile(input, layout, separator)) {
       while (lines.size() < 2 * MOST_TITLE_ROWS && again.next()) {
-        boolean sharesAValue =
-            IntStream.range(0, width())
-                .anyMatch(
-                    place ->
-                        !isBlank(field(place)) && Arrays.equals(field(place), again.field(place)));
-        List<String> starts =
-            IntStream.range(0, Math.min(namedWidth(), MOST_SORTED_COLUMNS))
-                .mapToObj(place -> "%.20s".formatted(again.text(place)))
-                .toList();
-        lines.add(
-            new Title.Line(
-                again.line(), again.text(keyPlace), starts, again.filled(), sharesAValue));
+        String key = "%.100s".formatted(again.text(keyPlace));
+        lines.add(new Glimpse(again.line(), key, again.line() > headerLine));
       }
     }
-    return new Title(line(), lines, headerLine);
+    return lines;
   }
 
-  private int filled() {
+  /** How many of the current line's fields have something in them. */
+  int filled() {
     return (int) fields.stream().filter(field -> !isBlank(field)).count();
   }
 

@@ -47,6 +47,8 @@ public final class Feed {
   private final Notes mistakes = new Notes();
   private final Notes remarks = new Notes();
   private final Map<String, IndentedBills> indented = new HashMap<>();
+  private final UnknownColumns unknown = new UnknownColumns();
+  private final SummedLines summed = new SummedLines();
   private @Nullable Manifest manifest;
 
   /**
@@ -79,9 +81,9 @@ public final class Feed {
    * files', and must not be saved.
    */
   public boolean read(FeedFiles files, Output output) throws IOException {
+    Mapping mapping = Mapping.none();
     try {
-      Mapping mapping =
-          files.mapping() instanceof Input file ? Mapping.read(file, declared) : Mapping.none();
+      mapping = files.mapping() instanceof Input file ? Mapping.read(file, declared) : mapping;
       Set<Path> tableFiles = readTables(files, mapping);
       if (mistakes.first().isEmpty()) {
         for (Sheet sheet : sheets(files, mapping, tableFiles)) {
@@ -94,6 +96,7 @@ public final class Feed {
     } catch (BadFileException e) {
       e.addTo(mistakes);
     }
+    unknown.report(mapping, mistakes);
     return mistakes.first().isEmpty();
   }
 
@@ -109,7 +112,7 @@ public final class Feed {
         }
         paths.add(file.path());
         List<Column> columns = requireNonNull(Mapping.TABLES.get(table));
-        var sheet = new Sheet(file, table, columns, mapping.layout(table, file));
+        var sheet = new Sheet(file, table, columns, mapping.layout(table, file), /* hasContract= */ true);
         if (table.equals(Manifest.TABLE)) {
           var listed = new Manifest(file);
           read(sheet, (_, _, _) -> listed::add);
@@ -179,8 +182,9 @@ public final class Feed {
   }
 
   private Sheet sheet(Input file, String relation, Mapping mapping) {
-    return new Sheet(
-        file, relation, requireNonNull(declared.get(relation)), mapping.layout(relation, file));
+    List<Column> columns = requireNonNull(declared.get(relation));
+    Layout layout = mapping.layout(relation, file);
+    return new Sheet(file, relation, columns, layout, Sheet.isStandard(relation, columns));
   }
 
   /** The sections that name the file, and the relation that it is named for. */
@@ -231,9 +235,13 @@ public final class Feed {
     try {
       file.refuseOtherFormats(sheet.layout().encoding());
       try (CsvFile csv = CsvFile.open(file, sheet.layout(), wanted(sheet))) {
-        var reader = new RowReader(csv, sheet, tables, today);
-        reader.skipTitle(file.name());
-        readRows(sheet, reader, output);
+        var reader = new RowReader(csv, sheet, today);
+        try {
+          reader.skipTitle();
+          readRows(sheet, reader, output);
+        } finally {
+          unknown.add(sheet, reader.contract().breaches());
+        }
         if (manifest != null) {
           manifest.check(file, reader.rows(), declared.containsKey(sheet.relation()));
         }
@@ -273,31 +281,26 @@ public final class Feed {
   }
 
   private void readRows(Sheet sheet, RowReader reader, Output output) throws IOException {
-    String ignored = ignoredColumns(reader);
     String repeated = sheet.layout().repeated();
     Map<String, String> options =
-        Map.of(
-            SectionOptions.REPEATED,
-            repeated.isEmpty() ? SectionOptions.REFUSE : repeated,
-            SectionOptions.IGNORED,
-            ignored.substring(0, Math.min(ignored.length(), 500)));
+        Map.of(SectionOptions.REPEATED, repeated.isEmpty() ? SectionOptions.REFUSE : repeated);
     IndentedBills bills =
         sheet.layout().isIndented()
             ? indented.computeIfAbsent(sheet.relation(), _ -> new IndentedBills(mistakes))
             : null;
     var coming = new ComingLines(sheet, declared);
     var divisors = new DivisorRows(sheet, declared);
-    new SheetReader(sheet, reader, output, options, tables, bills, divisors)
+    new SheetReader(sheet, reader, output, options, tables, bills, divisors, summed)
         .readAll(mistakes, coming);
     coming.sendTo(output);
-    if (!reader.ignored().isEmpty()) {
-      remarks.add(sheet.input().name(), 0, "ignoring the columns " + ignoredColumns(reader));
+    List<String> ignored = reader.contract().passedOver();
+    if (!ignored.isEmpty()) {
+      remarks.add(sheet.input().name(), 0, "ignoring the columns " + listed(ignored));
     }
     reader.leftOut().report(sheet, remarks);
   }
 
-  private static String ignoredColumns(RowReader reader) {
-    List<String> names = reader.ignored();
+  private static String listed(List<String> names) {
     return names.stream().limit(MOST_NAMED_COLUMNS).collect(joining(", "))
         + (names.size() > MOST_NAMED_COLUMNS ? " and others" : "");
   }

@@ -141,6 +141,11 @@ final class IndentedBills {
     return open.get(open.size() - 2).assembly;
   }
 
+  /** The line that names that assembly. */
+  int parentLine() {
+    return open.get(open.size() - 2).line;
+  }
+
   /** Adds the last row to its assembly's bill. */
   void add(int line, Value[] row, String unit) {
     openBytes += bytesOf(row) + unit.length();
@@ -171,7 +176,7 @@ final class IndentedBills {
     return VALUE_BYTES * (row.length + 1L) + SizeLimits.textBytes(row, row.length);
   }
 
-  private static long hash(Value... values) {
+  static long hash(Value... values) {
     return KeyedHash.of(Row.of(values).copy().bytes());
   }
 

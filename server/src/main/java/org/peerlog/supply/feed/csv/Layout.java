@@ -17,6 +17,7 @@ import java.util.Set;
  * @param blanks the fields that count as blank, such as NULL
  * @param skips by the file's column, the values whose rows are left out
  * @param kept by the file's column, the only values whose rows are taken
+ * @param made by the file's column, the values of the lines whose parts the peer makes
  * @param ignored the file's columns that are known not to matter
  * @param conversions by the canonical name of a unit
  * @param repeated {@code sum}, {@code one}, or empty if repeated lines are a mistake
@@ -37,11 +38,15 @@ record Layout(
     Set<String> blanks,
     Map<String, Set<String>> skips,
     Map<String, Set<String>> kept,
+    Map<String, Set<String>> made,
     Set<String> ignored,
     Map<String, Conversion> conversions,
     String repeated,
     int productLevel,
     boolean skipsInsideMembersParts) {
+
+  /** In {@code ignore}, every column. Only a member's own relations may say that. */
+  static final String ALL = "*";
 
   /** Depth as a number: 1, 2, or .1, ..2. */
   static final String LEVEL = "level";

@@ -1,5 +1,6 @@
 package org.peerlog.supply.feed.csv;
 
+import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
 
 import com.typesafe.config.Config;
@@ -11,6 +12,7 @@ import com.typesafe.config.ConfigValueType;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -52,7 +54,7 @@ final class Mapping {
   private static final Config SECTION_DEFAULTS =
       ConfigFactory.parseString(
           """
-          file = "", header = [], columns {}, defaults {}, skip {}, only {}, ignore = []
+          file = "", header = [], columns {}, defaults {}, skip {}, only {}, made {}, ignore = []
           units {}, repeated = "", product_level = 0, skip_inside_members_parts = false
           """);
 
@@ -118,6 +120,11 @@ final class Mapping {
     return section(name).getString("file");
   }
 
+  /** The names in a section's {@code ignore}, as they are written. */
+  Set<String> ignored(String name) {
+    return texts(section(name), "ignore");
+  }
+
   Layout layout(String name, Input file) {
     return file.isFrame() ? layout(FRAME.withFallback(section(name))) : layout(name);
   }
@@ -154,13 +161,23 @@ final class Mapping {
     Config section = section(name);
     List<String> names = columns.stream().map(Column::name).toList();
     allow(section.getConfig("columns"), names, Layout.ROLES);
-    allow(section.getConfig("defaults"), names, List.of());
+    allow(section.getConfig("defaults"), names, List.of(Layout.PER));
     Layout layout = layout(name);
     if (section.getString("file").chars().filter(c -> c == '*').count() > MOST_WILDCARDS) {
       throw wrong(section, "file", "may have at most three *");
     }
     if (!name.equals("bom") && !layout.repeated().isEmpty()) {
       throw wrong(section, "repeated", "is only for bom");
+    }
+    if (!layout.made().isEmpty() && !(name.equals("bom") && names.contains("supplier"))) {
+      throw wrong(section, "made", "is only for bom");
+    }
+    if (!layout.made().isEmpty() && layout.defaults().containsKey("supplier")) {
+      throw wrong(section, "made", "says which lines need no supplier; delete defaults.supplier");
+    }
+    if (!names.contains(Layout.PER)
+        && !layout.defaults().getOrDefault(Layout.PER, "1").equals("1")) {
+      throw wrong(section.getConfig("defaults"), Layout.PER, "can only be 1");
     }
     if (layout.columns().containsKey(Layout.PER)
         && !names.contains(Layout.PER)
@@ -213,6 +230,7 @@ final class Mapping {
         blanks,
         entries(section.getConfig("skip"), fields),
         entries(section.getConfig("only"), fields),
+        entries(section.getConfig("made"), fields),
         texts(section, "ignore").stream().map(ColumnNames::canonical).collect(toSet()),
         conversions(section.getConfig("units")),
         read(section, "repeated", text -> text.matches("|sum|one") ? text : null, "sum or one"),
@@ -267,7 +285,7 @@ final class Mapping {
     String path = ConfigUtil.joinPath(key);
     boolean isList = object.getValue(path).valueType() == ConfigValueType.LIST;
     return (isList ? object.getStringList(path) : List.of(object.getString(path)))
-        .stream().map(Identifiers::normalized).collect(toSet());
+        .stream().map(Identifiers::normalized).collect(toCollection(LinkedHashSet::new));
   }
 
   private static void allow(Config object, Collection<String> some, Collection<String> more) {

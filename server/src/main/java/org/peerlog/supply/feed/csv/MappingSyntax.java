@@ -32,10 +32,14 @@ final class MappingSyntax
   /** Of the characters that can add a level, which the parser follows by recursion. */
   private static final int MOST_NESTING = 500;
 
-  /** A text in quotes, a comment, a line's end, or the sign before a value that is no object. */
+  /**
+   * A text in quotes, a comment, a line's end, the key {@code ignore} with its sign, or another
+   * sign before a value that is no object.
+   */
   private static final Pattern TOKEN =
       Pattern.compile(
-          "\"\"\"(?s:.*?)\"\"\"|\"(?:[^\"\\\\]++|\\\\.)*+\"|(?:#|//)[^\n"
+          "(?:\"ignore\"|(?<![^\\s.,{])ignore)\\s*+[=:]|"
+              + "\"\"\"(?s:.*?)\"\"\"|\"(?:[^\"\\\\]++|\\\\.)*+\"|(?:#|//)[^\n"
               + "]*|\n"
               + "|(?<assignment>[=:])(?!\\s*+\\{)");
 
@@ -72,7 +76,10 @@ final class MappingSyntax
     return config;
   }
 
-  /** HOCON keeps only a key's last value, and its parser does not tell of the others. */
+  /**
+   * HOCON keeps only a key's last value, and its parser does not tell of the others. A later {@code
+   * ignore} may replace an earlier one, since a name that it lacks is refused.
+   */
   private static void refuseRepeatedKey(String name, String text, Config config) {
     var lines = new ArrayDeque<Integer>();
     int line = 1;
@@ -82,10 +89,10 @@ final class MappingSyntax
       }
       line += (int) token.group().chars().filter(next -> next == '\n').count();
     }
-    if (lines.size() > config.entrySet().size()) {
-      config
-          .entrySet()
-          .forEach(kept -> lines.removeLastOccurrence(kept.getValue().origin().lineNumber()));
+    var kept =
+        config.entrySet().stream().filter(entry -> !entry.getKey().endsWith(".ignore")).toList();
+    if (lines.size() > kept.size()) {
+      kept.forEach(entry -> lines.removeLastOccurrence(entry.getValue().origin().lineNumber()));
       throw new BadFileException(
           name,
           lines.getFirst(),

@@ -11,6 +11,7 @@ public final class Notes {
 
   private final List<Note> first = new ArrayList<>();
   private long more;
+  private int adviceLines;
 
   /**
    * @param line 0 if the message is about the whole file
@@ -22,6 +23,18 @@ public final class Notes {
     } else {
       more++;
     }
+  }
+
+  /** Adds notes that are of use only if none is left out or shortened, and then their advice. */
+  void addWhole(List<Note> notes, List<String> advice) {
+    first.addAll(notes);
+    advice.forEach(line -> first.add(new Note("", 0, line)));
+    adviceLines += advice.size();
+  }
+
+  /** Without the lines of advice. */
+  public long count() {
+    return first.size() - adviceLines + more;
   }
 
   public List<Note> first() {

@@ -97,7 +97,7 @@ final class RowFilter {
                       ? "take them by listing it in only with every other value that you take"
                       : "in only to take them"));
     }
-    return isOpen
+    return isOpen && (kept != null || !ColumnContract.isWithdrawal(field))
         ? null
         : new BadFieldException(
             ("%s is \"%s\", which the mapping file does not list; add it to only.%s to take such"

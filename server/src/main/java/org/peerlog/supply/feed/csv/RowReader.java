@@ -1,11 +1,15 @@
 package org.peerlog.supply.feed.csv;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.client.StandardRules;
@@ -23,91 +27,73 @@ import org.peerlog.supply.feed.csv.RowValues.Likeness;
  * <p>Invariant: each line gives a row, is refused, or is among the {@link LeftOutLines}.
  */
 final class RowReader {
-  private final String relation;
+  /** The names under which a bill's column of units is read with no word from the mapping file. */
+  private static final Set<String> UNIT_NAMES = Set.of("unit", "uom", "unit_of_measure");
+
+  private final Sheet sheet;
   private final Layout layout;
   private final List<Column> columns;
   private final CsvFile csv;
-  private final Validity validity;
-  private final UnreadColumns unread;
+  private final Date today;
+  private final ValidDays validity;
+  private final ColumnContract contract;
   private final LineShape shape;
   private final RowValues values;
-  private final StrayQuotes quotes;
   private final RowCount count;
-  private final boolean isLossSafe;
   private final boolean isStandard;
 
   /** For each of the relation's columns, its place in the file, or -1. */
   private final int[] places;
 
-  /** The places of all columns that are read. */
+  /** The places of the columns that give values or have a role. */
   private final BitSet used = new BitSet();
 
-  /** Those that are not, and that the mapping file does not mention. */
-  private final BitSet ignored = new BitSet();
+  /** Those, and the columns whose values the mapping file lists. */
+  private final BitSet needed = new BitSet();
 
-  /** Those of the ignored that have no name, and have had no value so far. */
-  private final BitSet empty = new BitSet();
+  /** By place, the values of the lines whose parts the peer makes. */
+  private final Map<Integer, Set<String>> made = new TreeMap<>();
 
   private final List<RowFilter> filters = new ArrayList<>();
   private final LeftOutLines leftOut = new LeftOutLines();
 
   private @Nullable Date comingStart;
+  private boolean mayBeRevoked;
   private int levelPlace = -1;
   private int perPlace = -1;
   private List<Integer> unitPlaces = List.of();
 
-  RowReader(CsvFile csv, Sheet sheet, CrossReference tables, Date today) {
-    this.relation = sheet.relation();
+  RowReader(CsvFile csv, Sheet sheet, Date today) {
+    this.sheet = sheet;
     this.layout = sheet.layout();
     this.columns = sheet.columns();
-    this.isStandard = StandardRules.RELATIONS.contains(relation);
-    this.isLossSafe = sheet.isLossSafe();
+    this.isStandard = StandardRules.RELATIONS.contains(sheet.relation());
     this.csv = csv;
+    this.today = today;
     this.count = new RowCount(csv, sheet);
-    this.validity = new Validity(csv, sheet, today);
-    this.unread = new UnreadColumns(csv, sheet);
-    this.places = new int[columns.size()];
-    for (int i = 0; i < places.length; i++) {
-      String name = columns.get(i).name();
-      boolean isTaken = !layout.columns().containsKey(name) && isMappedToAnother(name);
-      boolean isByLevels =
-          layout.isIndented() && name.equals("assembly") && layout.ignored().contains(name);
-      places[i] = isTaken || isByLevels ? -1 : use(layout.columns().getOrDefault(name, name));
-    }
+    this.validity = new ValidDays(csv, sheet, today);
+    this.places = columns.stream().map(Column::name).mapToInt(this::findOwn).toArray();
     findRoles();
-    BitSet tested = findFilters();
-    if (unitPlaces.isEmpty() && Sheet.dropsUnits(relation, columns)) {
-      findUnit(sheet.input());
+    var tested = new BitSet();
+    Stream.of(layout.skips(), layout.kept(), layout.made())
+        .flatMap(lists -> lists.keySet().stream())
+        .forEach(name -> tested.set(csv.find(name)));
+    if (unitPlaces.isEmpty() && Sheet.dropsUnits(sheet.relation(), columns)) {
+      findUnit(tested);
     }
-    for (int place = 0, width = csv.namedWidth(); place < width; place++) {
-      if (!used.get(place) && !isDisowned(csv.nameOf(place))) {
-        ignored.set(place);
-        empty.set(place, csv.header().get(place).isEmpty());
-        tested.set(place, isStandard && watch(place, tables));
-      }
+    this.contract = new ColumnContract(csv, sheet, used, tested);
+    tested.stream().forEach(this::addFilter);
+    needed.or(used);
+    needed.or(tested);
+    if (!sheet.hasContract()) {
+      needed.stream().forEach(csv::refuseNamesake);
     }
-    boolean isTested = !tested.isEmpty();
-    tested.or(used);
-    this.shape = new LineShape(csv, layout, tested, isTested);
+    this.shape = new LineShape(csv, sheet, contract, needed, !tested.isEmpty());
     this.values = new RowValues(csv, sheet, places, perPlace, unitPlaces);
-    this.quotes = new StrayQuotes(csv, sheet, used, values, shape, this::isSkipped);
   }
 
-  /** Returns whether the column's name suggests that it matters. */
-  private boolean watch(int place, CrossReference tables) {
-    for (int i = 0; i < places.length; i++) {
-      String name = columns.get(i).name();
-      if (places[i] < 0 && layout.defaults().containsKey(name)) {
-        unread.watchFor(
-            name, place, name.equals("supplier") ? tables::namesAnotherMember : _ -> false);
-      }
-    }
-    return validity.suspect(place) || unread.watch(place, false);
-  }
-
-  /** The file's columns that are not read, and that the mapping file does not mention. */
-  List<String> ignored() {
-    return ignored.stream().filter(place -> !empty.get(place)).mapToObj(csv::nameOf).toList();
+  ColumnContract contract() {
+    return contract;
   }
 
   RowValues values() {
@@ -119,39 +105,17 @@ final class RowReader {
   }
 
   /** Goes past the header. A line above it that may be a row was sorted there, and is refused. */
-  void skipTitle(String file) throws IOException {
+  void skipTitle() throws IOException {
     int keyPlace = IntStream.of(places).filter(place -> place >= 0).findFirst().orElse(0);
+    var titles = new TitleLines(csv, sheet, keyPlace, used.length());
     while (csv.nextAboveHeader()) {
-      quotes.checkTitle(keyPlace);
-      Likeness likeness = layout.isIndented() ? Likeness.NO_ROW : values.likeness();
-      if (!isSkipped() && !isTitle(likeness, keyPlace)) {
-        throw new BadFileException(
-            file,
-            csv.line(),
-            ("this looks like a row, but the header is below it; put the header first. If it is a"
-                    + " title, %s, or say skip { \"%s\" = \"%s\" } in the mapping file")
-                .formatted(
-                    likeness == Likeness.ROW ? "delete it" : "add an empty line below it",
-                    csv.nameOf(keyPlace),
-                    csv.text(keyPlace)));
+      shape.checkQuotesOfTitle();
+      if (!isSkipped()) {
+        titles.check(layout.isIndented() ? Likeness.NO_ROW : values.likeness());
       }
       leftOut.add(csv.line(), "the title \"%.40s\"".formatted(csv.text(0)));
     }
-    quotes.checkHeader();
-  }
-
-  private boolean isTitle(Likeness likeness, int keyPlace) throws IOException {
-    boolean isSparse = !csv.isAsFullAsHeader();
-    if (likeness == Likeness.NO_ROW && isSparse) {
-      return true;
-    }
-    Title title = csv.asTitle(keyPlace);
-    return switch (likeness) {
-      case NO_ROW -> title.isSetOff();
-      case BAD_ROW -> title.isSetOff() || (isSparse && !title.resemblesTheRows());
-      case TEXTS -> title.isSetOff() || (isSparse && title.isEvident(relation, isLossSafe));
-      case ROW -> false;
-    };
+    shape.checkQuotes();
   }
 
   private boolean isSkipped() {
@@ -160,23 +124,20 @@ final class RowReader {
 
   boolean next() throws IOException {
     while (csv.next()) {
+      shape.checkQuotes();
       if (!csv.repeatsHeader(() -> values.likeness() == Likeness.ROW)
           || (!isStandard && values.likeness().compareTo(Likeness.TEXTS) >= 0)) {
         if (!count.takesAsRow()) {
           continue;
         }
-        for (int place = empty.nextSetBit(0);
-            place >= 0 && place < csv.width();
-            place = empty.nextSetBit(place + 1)) {
-          empty.set(place, CsvFile.isBlank(csv.field(place)));
-        }
+        contract.inspect();
         return true;
       }
       leftOut.add(csv.line(), "the header again");
       count.passHeader();
     }
     count.end();
-    unread.checkMarks();
+    shape.checkEnd();
     return false;
   }
 
@@ -192,7 +153,7 @@ final class RowReader {
         : validity.firstDayFrom(day);
   }
 
-  /** See {@link Validity#endWithItsLine}. */
+  /** See {@link ValidDays#endWithItsLine}. */
   void endWithItsLine(Value[] row) {
     validity.endWithItsLine(row);
   }
@@ -215,14 +176,52 @@ final class RowReader {
     return csv.text(levelPlace);
   }
 
-  void refuseSwallowedRows() {
-    quotes.checkRow();
+  /** Whether the mapping file's {@code made} says that the peer makes this line's part. */
+  boolean isMade() {
+    return !made.isEmpty()
+        && made.entrySet().stream()
+            .allMatch(listed -> listed.getValue().contains(csv.value(listed.getKey())));
+  }
+
+  /** By their columns' names, the fields that may tell this line from an equal one. */
+  Map<String, String> distinctions() {
+    Map<String, String> fields = new TreeMap<>();
+    for (RowFilter filter : filters) {
+      if (filter.takesSeveralValues()
+          && !contract.isIgnored(filter.place)
+          && !used.get(filter.place)) {
+        fields.put(csv.nameOf(filter.place), csv.value(filter.place));
+      }
+    }
+    return fields;
+  }
+
+  /** For a row that {@link #isLeftOut}: whether it is a certificate that may have been revoked. */
+  boolean mayBeRevoked() {
+    return mayBeRevoked;
+  }
+
+  /** To name a filter's column in {@code ignore} says that its values withdraw nothing. */
+  private boolean mayWithdraw(RowFilter filter) {
+    String field = csv.value(filter.place);
+    return filter.leavesOut(field)
+        && (ColumnContract.isWithdrawal(field)
+            || !(contract.isIgnored(filter.place) || used.get(filter.place)));
+  }
+
+  private boolean isCurrentCertificate() {
+    if (!sheet.hasContract() || !sheet.relation().equals("certificate")) {
+      return false;
+    }
+    int expires = places[columns.stream().map(Column::name).toList().indexOf("expires")];
+    return !(layout.dates().tryToRead(csv.value(expires)) instanceof Date last)
+        || last.compareTo(today) >= 0;
   }
 
   /** Whether the mapping file leaves this row out, by a value or by its dates. */
   boolean isLeftOut() {
     comingStart = null;
-    refuseSwallowedRows();
+    mayBeRevoked = false;
     Fuel.spend(filters.size() + unitPlaces.size(), 0);
     for (RowFilter filter : filters) {
       String field = csv.value(filter.place);
@@ -236,6 +235,7 @@ final class RowReader {
                 + " is \""
                 + field.substring(0, Math.min(40, field.length()))
                 + '"');
+        mayBeRevoked = isCurrentCertificate() && filters.stream().anyMatch(this::mayWithdraw);
         return true;
       }
     }
@@ -245,13 +245,23 @@ final class RowReader {
       comingStart = validity.comingStart();
       return true;
     }
-    for (RowFilter filter : filters) {
-      if (filter.doubt(csv.value(filter.place)) instanceof BadFieldException doubt) {
-        throw doubt;
-      }
+    return !filters.stream().allMatch(filter -> filter.takes(csv.value(filter.place)));
+  }
+
+  /** The place of one of the relation's columns, or -1. */
+  private int findOwn(String name) {
+    boolean isTaken = !layout.columns().containsKey(name) && isMappedToAnother(name);
+    boolean isByLevels =
+        layout.isIndented() && name.equals("assembly") && layout.ignored().contains(name);
+    int place = isTaken || isByLevels ? -1 : use(layout.columns().getOrDefault(name, name));
+    if (place >= 0 && sheet.hasContract() && isNamedInIgnore(place)) {
+      throw new BadFileException(
+          sheet.input().name(),
+          0,
+          "%s is the column %s of %s, so it can't be ignored; take it out of %3$s.ignore"
+              .formatted(csv.nameOf(place), name, sheet.relation()));
     }
-    unread.check();
-    return false;
+    return place;
   }
 
   private void findRoles() {
@@ -271,43 +281,45 @@ final class RowReader {
     }
   }
 
-  /**
-   * Returns their places. A column stays watched for the values that {@code skip} does not list.
-   */
-  private BitSet findFilters() {
-    var found = new BitSet();
-    Set<String> names = new TreeSet<>(layout.skips().keySet());
-    names.addAll(layout.kept().keySet());
-    for (String name : names) {
-      int place = csv.find(name);
-      var filter =
-          new RowFilter(
-              place,
-              csv.nameOf(place),
-              layout.skips().getOrDefault(name, Set.of()),
-              layout.kept().get(name));
-      filters.add(filter);
-      found.set(place);
-      if (!filter.listsAllThatItTakes()
-          && !used.get(place)
-          && !layout.ignored().contains(ColumnNames.canonical(name))) {
-        var _ = unread.watch(place, true);
-      }
+  private void addFilter(int place) {
+    if (listed(layout.made(), place) instanceof Set<String> makes) {
+      made.put(place, makes);
     }
-    used.or(found);
-    return found;
+    Set<String> skipped = listed(layout.skips(), place);
+    Set<String> kept = listed(layout.kept(), place);
+    boolean isOpen =
+        kept == null
+            ? isNamedInIgnore(place) || used.get(place) || contract.onlyDescribes(place)
+            : skipped == null && (isNamedInIgnore(place) || sheet.isLossSafe());
+    if (skipped != null || kept != null) {
+      filters.add(
+          new RowFilter(
+              place, csv.nameOf(place), skipped == null ? Set.of() : skipped, kept, isOpen));
+    }
   }
 
-  /** Only a mapping file that ignores the column by its name turns the comparison off. */
-  private void findUnit(Input file) {
-    List<String> names = new ArrayList<>(csv.header());
-    names.replaceAll(name -> layout.ignored().contains(ColumnNames.canonical(name)) ? "" : name);
-    used.stream().forEach(place -> names.set(place, ""));
-    unitPlaces = UnitNames.candidates(names);
+  /** The values that are listed for a column, under any spelling of its name. */
+  private @Nullable Set<String> listed(Map<String, Set<String>> lists, int place) {
+    return lists.entrySet().stream()
+        .filter(each -> csv.find(each.getKey()) == place)
+        .map(Map.Entry::getValue)
+        .reduce((some, more) -> Stream.concat(some.stream(), more.stream()).collect(toSet()))
+        .orElse(null);
+  }
+
+  private void findUnit(BitSet tested) {
+    unitPlaces =
+        IntStream.range(0, csv.header().size())
+            .filter(place -> UNIT_NAMES.contains(ColumnNames.canonical(csv.nameOf(place))))
+            .filter(place -> !used.get(place) && !tested.get(place) && !isNamedInIgnore(place))
+            .boxed()
+            .toList();
     unitPlaces.forEach(used::set);
     if (unitPlaces.isEmpty() && !layout.conversions().isEmpty()) {
       throw new BadFileException(
-          file.name(), 0, "no column of units was found; give columns.unit in the mapping file");
+          sheet.input().name(),
+          0,
+          "no column of units was found; give columns.unit in the mapping file");
     }
   }
 
@@ -323,8 +335,8 @@ final class RowReader {
     return layout.columns().values().stream().map(ColumnNames::canonical).anyMatch(name::equals);
   }
 
-  private boolean isDisowned(String name) {
-    return layout.ignored().contains("*") || layout.ignored().contains(ColumnNames.canonical(name));
+  private boolean isNamedInIgnore(int place) {
+    return layout.ignored().contains(ColumnNames.canonical(csv.nameOf(place)));
   }
 
   /**
@@ -336,6 +348,7 @@ final class RowReader {
     List<String> wanted = new ArrayList<>(layout.columns().values());
     wanted.addAll(layout.skips().keySet());
     wanted.addAll(layout.kept().keySet());
+    wanted.addAll(layout.made().keySet());
     for (Column column : columns) {
       String name = column.name();
       if (column.byDefault() == null

@@ -28,8 +28,11 @@ final class RowValues {
 
   private @Nullable Value divisorIfRounded;
 
-  /** What a blank {@code per} stands for. */
-  private BigDecimal usualPer = BigDecimal.ONE;
+  /** The base quantity on the line of the product that the current line goes straight into. */
+  private BigDecimal productsPer = BigDecimal.ONE;
+
+  /** The last line with a base quantity other than one, or 0. */
+  private int lineWithPer;
 
   /**
    * @param places for each of the relation's columns, its place in the file, or -1
@@ -127,48 +130,42 @@ final class RowValues {
     }
   }
 
-  /** Whether the line, with the defaults, gives every value of a row. */
-  boolean areWhole() {
-    try {
-      for (int i = 0; i < places.length; i++) {
-        var _ = valueOf(i);
-      }
-      return likeness() != Likeness.NO_ROW;
-    } catch (BadFieldException _) {
-      return false;
-    }
-  }
-
   /**
    * How many of a product its lines are for, as its own line in an indented bill says.
    *
    * @throws BadFieldException if only its quantity says so, which may as well be an order's
    */
   BigDecimal baseQuantity() {
-    usualPer = BigDecimal.ONE;
+    productsPer = BigDecimal.ONE;
+    lineWithPer = 0;
+    BigDecimal base = per();
     for (int i = 0; i < places.length; i++) {
       if (columns.get(i).name().equals("quantity")
-          && (perPlace < 0 || perPlace == places[i])
-          && !isForOne(i)) {
+          && !isFor(i, BigDecimal.ONE)
+          && (perPlace == places[i] || !isFor(i, base))) {
         throw new BadFieldException(
             ("%s is \"%s\" for the product, so its lines may be for that many; export the bill for"
                  + " one, or name a column of base quantities with columns.per in the mapping file")
                 .formatted(nameOf(i), csv.value(places[i])));
       }
     }
-    return per();
+    return base;
   }
 
-  private boolean isForOne(int quantity) {
+  private boolean isFor(int quantity, BigDecimal count) {
     String field = csv.value(places[quantity]);
-    return field.matches("[^1-9]*")
-        || csv.numberStyle(places[quantity])
-            .read(nameOf(quantity), field, Type.DECIMAL, csv.separator())
-            .equals(Value.of(1));
+    return field.matches("[^1-9]*") || numberAt(places[quantity]).compareTo(count) == 0;
   }
 
-  void takeBlankPerFor(BigDecimal base) {
-    usualPer = base;
+  void takePerFrom(BigDecimal base) {
+    productsPer = base;
+  }
+
+  /** A line that is left out, as a product's own may be, can have the base of those below it. */
+  void passPer() {
+    if (!csv.value(perPlace).matches("[^1-9]*|1([.,]0{1,2})?")) {
+      lineWithPer = csv.line();
+    }
   }
 
   /** One value of the row, or its {@link #fallback}. */
@@ -265,13 +262,31 @@ final class RowValues {
     return divisorIfRounded;
   }
 
+  /** A base quantity that is given once may be meant for all the lines below it, or for its own. */
   private BigDecimal per() {
-    String field = csv.value(perPlace);
-    return field.isEmpty()
-        ? usualPer
-        : ((Numeric)
-                csv.numberStyle(perPlace)
-                    .read(csv.nameOf(perPlace), field, Type.DECIMAL, csv.separator()))
-            .toBigDecimal();
+    boolean isBelowBase = productsPer.compareTo(BigDecimal.ONE) != 0;
+    if (csv.value(perPlace).isEmpty()) {
+      if (lineWithPer > 0 && !isBelowBase && !layout.defaults().containsKey(Layout.PER)) {
+        throw new BadFieldException(
+            ("%s is blank, so that of line %d may hold here too; export it on every line, or if a"
+                    + " blank means one, say defaults.per = 1 in the mapping file")
+                .formatted(csv.nameOf(perPlace), lineWithPer));
+      }
+      return productsPer;
+    }
+    BigDecimal per = numberAt(perPlace);
+    if (isBelowBase && per.compareTo(productsPer) != 0) {
+      throw new BadFieldException(
+          "%s is \"%s\", but %s on the product's line; export the bill with one base quantity"
+              .formatted(csv.nameOf(perPlace), csv.value(perPlace), productsPer.toPlainString()));
+    }
+    lineWithPer = per.compareTo(BigDecimal.ONE) == 0 ? lineWithPer : csv.line();
+    return per;
+  }
+
+  private BigDecimal numberAt(int place) {
+    NumberStyle style = csv.numberStyle(place);
+    return ((Numeric) style.read(csv.nameOf(place), csv.value(place), Type.DECIMAL, csv.separator()))
+        .toBigDecimal();
   }
 }

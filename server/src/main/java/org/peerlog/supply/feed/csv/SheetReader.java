@@ -21,6 +21,7 @@ import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.datalog.value.Date;
 import org.peerlog.datalog.value.SizeLimits;
 import org.peerlog.datalog.value.Value;
+import org.peerlog.supply.feed.SectionOptions;
 import org.peerlog.supply.feed.UnitNames;
 
 /** Makes one sheet's rows whole: each with its assembly, its defaults and its supplier's names. */
@@ -34,6 +35,7 @@ final class SheetReader {
   private final CrossReference tables;
   private final @Nullable IndentedBills bills;
   private final DivisorRows divisors;
+  private final SummedLines summed;
   private final int assembly;
   private final int part;
   private final int supplier;
@@ -62,6 +64,9 @@ final class SheetReader {
 
   private final Set<String> renumbered = new TreeSet<>();
 
+  /** See {@link SectionOptions#LEFT_OUT}. */
+  private final Set<String> leftOutParts = new TreeSet<>();
+
   private boolean hasProductLine;
   private BigDecimal productsBase = BigDecimal.ONE;
 
@@ -72,9 +77,11 @@ final class SheetReader {
       Map<String, String> options,
       CrossReference tables,
       @Nullable IndentedBills bills,
-      DivisorRows divisors)
+      DivisorRows divisors,
+      SummedLines summed)
       throws IOException {
     this.divisors = divisors;
+    this.summed = summed;
     this.tables = tables;
     this.sheet = sheet;
     this.reader = reader;
@@ -110,7 +117,10 @@ final class SheetReader {
     }
     sink.flush();
     if (!renumbered.isEmpty() || (tables.hasTableOfParts() && placesParts)) {
-      sink.sendRenumbered(renumbered);
+      sink.sendNames(SectionOptions.RENUMBERED, renumbered);
+    }
+    if (!leftOutParts.isEmpty()) {
+      sink.sendNames(SectionOptions.LEFT_OUT, leftOutParts);
     }
     if (reader.lacksLineEnd() && sheet.relation().equals("bom")) {
       for (Value number : unfinished.values()) {
@@ -121,7 +131,12 @@ final class SheetReader {
 
   private void readFlat(ComingLines coming) throws IOException {
     if (reader.isLeftOut()) {
+      values.passPer();
       noteIfComing(() -> tables.number(values.valueOf(assembly)), reader.comingStart(), coming);
+      if (reader.mayBeRevoked()) {
+        String number = tables.ownNumber(values.valueOf(part)).toString().strip();
+        Fuel.spend(0, leftOutParts.add(number) ? ALIAS_BYTES + 2L * number.length() : 0);
+      }
       return;
     }
     @Nullable Value[] row = values.all();
@@ -130,7 +145,23 @@ final class SheetReader {
       row[assembly] = number;
       unfinished.put(1, number);
     }
-    sink.accept(reader.line(), finish(row), unit());
+    Value[] whole = finish(row);
+    checkSum(whole, 0);
+    sink.accept(reader.line(), whole, unit());
+  }
+
+  /**
+   * @param bill the line of its assembly, where an indented file may give that bill several times
+   */
+  private void checkSum(Value[] row, int bill) {
+    if (sheet.layout().repeated().equals(SectionOptions.SUM) && assembly >= 0 && part >= 0) {
+      Map<String, String> fields = reader.distinctions();
+      if (!fields.isEmpty()) {
+        Value place = Value.of(bill == 0 ? "" : sheet.input().name() + bill);
+        Value from = supplier < 0 ? CrossReference.BLANK : row[supplier];
+        summed.check(IndentedBills.hash(place, row[assembly], row[part], from), fields);
+      }
+    }
   }
 
   /** Returns the row for {@code coming_line}, or null if there is no day or no such relation. */
@@ -142,9 +173,9 @@ final class SheetReader {
     }
     Value number = values.valueOf(part);
     Value vendor = values.valueOf(supplier);
-    if (vendor.equals(values.fallback(supplier))
-        && tables.supplierOf(number) instanceof Value listed) {
-      vendor = listed;
+    if (vendor.equals(values.fallback(supplier))) {
+      Value unlisted = reader.isMade() ? CrossReference.SELF : vendor;
+      vendor = tables.supplierOf(number) instanceof Value listed ? listed : unlisted;
     }
     Value name = tables.supplier(vendor);
     Value[] row = {parent.get(), tables.numberAt(name, number), name, day};
@@ -206,7 +237,6 @@ final class SheetReader {
     checkOwnAssembly(depth);
     comingAt.remove(depth);
     if (isInsideLeftOut) {
-      reader.refuseSwallowedRows();
       if (comingAt.get(depth - 1) instanceof ComingPart(Value parent, Date day)) {
         noteIfComingAt(depth, parent, reader.firstDayFrom(day), coming);
       }
@@ -227,7 +257,7 @@ final class SheetReader {
       productsBase = values.baseQuantity();
       return;
     }
-    values.takeBlankPerFor(depth == 1 ? productsBase : BigDecimal.ONE);
+    values.takePerFrom(depth == 1 ? productsBase : BigDecimal.ONE);
     if (boughtAt.get(depth - 1)) {
       throw new BadFieldException(
           ("this line is inside \"%s\", which you buy from a member, so audits never read it; move"
@@ -238,6 +268,7 @@ final class SheetReader {
     @Nullable Value[] given = values.all();
     given[assembly] = bills.parent();
     Value[] row = finish(given);
+    checkSum(row, bills.parentLine());
     bills.add(reader.line(), row, unit());
     unfinished.tailMap(depth).clear();
     unfinished.put(depth, row[assembly]);
@@ -282,7 +313,8 @@ final class SheetReader {
   /** Fills in what is blank, and puts the suppliers' names and numbers for the buyer's. */
   private Value[] finish(@Nullable Value[] given) {
     if (part >= 0 && supplier >= 0 && given[supplier] == null) {
-      given[supplier] = tables.supplierOf(orFallback(given, part));
+      Value listed = tables.supplierOf(orFallback(given, part));
+      given[supplier] = listed == null && reader.isMade() ? CrossReference.SELF : listed;
     }
     var row = new Value[given.length];
     for (int i = 0; i < row.length; i++) {

@@ -88,16 +88,16 @@ final class UnitSections {
     var _ = start(all);
   }
 
-  /** See {@link SectionOptions#RENUMBERED}. */
-  void sendRenumbered(Collection<String> pairs) throws IOException {
-    Iterator<String> rest = pairs.iterator();
+  /** Sends them as an option of sections that have no rows, with tabs between them. */
+  void sendNames(String option, Collection<String> names) throws IOException {
+    Iterator<String> rest = names.iterator();
     do {
       var some = new StringJoiner("\t");
       while (rest.hasNext() && some.length() <= OPTION_CHARACTERS) {
         some.add(rest.next());
       }
       Map<String, String> all = new HashMap<>(options);
-      all.put(SectionOptions.RENUMBERED, some.toString());
+      all.put(option, some.toString());
       var _ = start(all);
     } while (rest.hasNext());
   }
