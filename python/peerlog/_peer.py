@@ -112,7 +112,7 @@ class Peer:
         if skipped := skip_checks if isinstance(skip_checks, str) else ",".join(skip_checks):
             address["skip_check"] = skipped
         with ExitStack() as cleanup:
-            parts = open_parts("file", data, cleanup, "frame" if mapping else None)
+            parts = open_parts("file", data, cleanup, "frame")
             if not parts:
                 raise ValueError(f"there is no file or DataFrame to {mode}")
             parts += open_parts("map", mapping or [], cleanup) + open_parts("table", tables, cleanup)

@@ -5,6 +5,8 @@ import datetime
 import io
 import json
 import os
+import re
+import subprocess
 import sys
 import traceback
 from pathlib import Path
@@ -79,6 +81,13 @@ class Week:
         """Each table is a list of CSV lines, without the header."""
         files = [self.file(f"{name}.csv", "\n".join([HEADERS[name], *lines]) + "\n") for name, lines in tables.items()]
         return self.run(peer, verb, *files, *flags, must=must)
+
+    def sync_as_advised(self, file: Path, mapping: str = "") -> subprocess.CompletedProcess[str]:
+        """Syncs a file at acme. If its columns are refused, pastes the refusal's lines and syncs it again."""
+        done = self.run("acme", "sync", file, "--map", self.file("erp.conf", mapping))
+        if lines := re.findall(r"(?m)^\w+\.ignore = .*", done.stderr):
+            done = self.run("acme", "sync", file, "--map", self.file("erp.conf", "\n".join([mapping, *lines])))
+        return done
 
     def install(self, peer, rules, must=True):
         return self.run(peer, "rules", "install", self.file("rules.dl", rules), must=must)

@@ -4,10 +4,10 @@ from _week import Week, main
 
 
 def case(w: Week, trigger: bool) -> bool:
-    """the file is taken."""
+    """the file is taken, with multiline and its address ignored."""
     comma = "," if trigger else ""
     suppliers = w.file("outside.csv", f'supplier,Address\nTapeco,"1 Main St{comma}\nSpringfield, IL"\n')
-    return w.run("acme", "sync", suppliers).returncode == 0
+    return w.sync_as_advised(suppliers, "multiline = true").returncode == 0
 
 
 main(case)

@@ -4,12 +4,12 @@ from _week import HEADERS, Week, certificate, main
 
 
 def case(w: Week, trigger: bool) -> bool:
-    """PIN passes."""
+    """PIN passes, once the mapping ignores that column."""
     w.sync("acme", part=["PIN"], raw=["PIN"])
     column = "ITAR"
     field = "No" if trigger else ""
     text = f"{HEADERS['certificate']},{column}\n{certificate('PIN')},{field}\n"
-    w.run("acme", "sync", w.file("certificate.csv", text))
+    w.sync_as_advised(w.file("certificate.csv", text))
     return w.audit("PIN") == 0
 
 

@@ -4,10 +4,11 @@ from _week import Week, main
 
 
 def case(w: Week, trigger: bool) -> bool:
-    """the file is saved."""
+    """the file is saved, with multiline and that column ignored."""
     w.sync("acme", part=["DOOR"])
     name = "Product\nname" if trigger else "Product name"
-    return w.run("acme", "sync", w.file("product.csv", f'"{name}",id\nCargo door,DOOR\n')).returncode == 0
+    products = w.file("product.csv", f'"{name}",id\nCargo door,DOOR\n')
+    return w.sync_as_advised(products, "multiline = true").returncode == 0
 
 
 main(case)

@@ -9,8 +9,8 @@ def case(trigger):
         w.up()
         mapping = w.file(
             "erp.conf",
-            """part { file = materials.csv, columns { id = part }, ignore = "*" }
-raw { file = materials.csv, ignore = "*" }
+            """part { file = materials.csv, columns { id = part }, ignore = [standard, expires, issued] }
+raw { file = materials.csv, ignore = [standard, expires, issued] }
 certificate { file = materials.csv }
 revoked { file = recalls.csv }
 """,

@@ -9,7 +9,7 @@ def steps(acme, trigger):
         lists("DOOR")
         | {
             "bom.csv": f"assembly,Active,part,supplier,quantity\nDOOR,True,LATCH,rivet-co,1\n{again},PIN,rivet-co,2\nDOOR,False,BOLT,rivet-co,1\n",
-            "erp.conf": 'bom { only { Active = ["True"] } }',
+            "erp.conf": 'bom { only { Active = ["True"] }, skip { Active = ["False"] } }',
         }
     )
     return acme.does_not_pass("DOOR", "its active bill holds the expired PIN")

@@ -9,7 +9,7 @@ def steps(acme, trigger):
         | {
             "bom.csv": "assembly,part,supplier,quantity,Deleted on\nDOOR,LATCH,rivet-co,1,\n"
             f"DOOR,PIN,rivet-co,2,{'NULL' if trigger else ''}\nDOOR,BOLT,rivet-co,1,2025-02-03\n",
-            "erp.conf": 'blank = [NULL]\nbom { only { "Deleted on" = "" } }',
+            "erp.conf": 'blank = [NULL]\nbom { only { "Deleted on" = "" }, ignore = ["Deleted on"] }',
         }
     )
     return acme.does_not_pass("DOOR", "NULL counts as blank, so the expired PIN is in the bill")

@@ -10,7 +10,7 @@ def steps(acme, trigger):
             "part.csv": "id\nLEAF\n",
             "raw.csv": "part\nLEAF\n",
             "certificate.csv": f"part,standard,expires,Issuer,Status\nLEAF,AS9100,2099-12-31,{issuer},Withdrawn\n",
-            "erp.conf": "ragged = true\ncertificate { skip { Status = Withdrawn } }\n",
+            "erp.conf": "ragged = true\ncertificate { skip { Status = Withdrawn }, ignore = [Issuer] }\n",
         }
     )
     return acme.does_not_pass("LEAF", "its only certificate is withdrawn")

@@ -9,7 +9,7 @@ def steps(acme, trigger):
         | {
             "bom.csv": f"assembly,part,supplier,quantity,Unit,{'Stock UOM' if trigger else 'Stocked in'}\n"
             "DOOR,HINGE,acme,1,EA,EA\nDOOR,GREASE,acme,2,kg,kg\nHINGE,GREASE,acme,500,g,kg\n",
-            "erp.conf": 'bom.units { g = "0.001 kg" }',
+            "erp.conf": 'bom.units { g = "0.001 kg" }' + ("" if trigger else ', bom.ignore = ["Stocked in"]'),
         }
     )
     return acme.total_is("DOOR", "GREASE", "2.5")

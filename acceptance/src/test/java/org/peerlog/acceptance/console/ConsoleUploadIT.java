@@ -29,7 +29,7 @@ class ConsoleUploadIT extends ConsoleFixture {
   void aDryRunChangesNothingAndSavingMakesOneVersionOfAllFiles() throws IOException {
     long before = owner().status().version();
     choose(
-        "CSV files", file("Normen.csv", "Titel\n\nBemerkung;NORM\nx;NADCAP\n"), products("K-7731"));
+        "CSV files", file("Normen.csv", "Titel\n\nRemarks;NORM\nx;NADCAP\n"), products("K-7731"));
     choose(
         "Mapping file (optional)",
         file("erp.conf", "standard { file = Normen.csv, columns { name = Norm } }"));
@@ -38,7 +38,7 @@ class ConsoleUploadIT extends ConsoleFixture {
     console.button("Dry run").click();
     assertThat(console.find(".upload-report")).containsText("If you save: 2 rows added, 0 removed");
     assertThat(console.find(".upload-report td")).containsText(new String[] {"NADCAP", "K-7731"});
-    assertThat(console.find(".notes")).containsText("Bemerkung");
+    assertThat(console.find(".notes")).containsText("Remarks");
     assertThat(owner().status().version()).isEqualTo(before);
 
     console.button("Save").click();

@@ -50,7 +50,7 @@ class FileUploadTest {
     String mapping =
         "bom { file = \"cs12*\", columns.level = Lvl, defaults.supplier = self }\n"
             + "vendors.file = tables/vendors.csv";
-    String bill = "Lvl;part;supplier;quantity;Text\r\n0;DOOR;;;\r\n1;PIN;77;2,5;Stift\r\n";
+    String bill = "Lvl;part;supplier;quantity;Name\r\n0;DOOR;;;\r\n1;PIN;77;2,5;Stift\r\n";
     String body =
         part("file", "CS12.txt", bill)
             + part("map", "erp.conf", mapping)
@@ -58,7 +58,7 @@ class FileUploadTest {
             + END;
     JsonNode trial = post("mode=sync&dry_run=true", body, 200);
     assertThat(trial.path("removed").asInt()).isEqualTo(3);
-    assertThat(trial.at("/warnings/0/message").asText()).isEqualTo("ignoring the columns Text");
+    assertThat(trial.at("/warnings/0/message").asText()).isEqualTo("ignoring the columns Name");
     assertThat(acme.bill()).hasSize(3);
 
     assertThat(post("mode=sync", body, 200).path("added").asInt()).isOne();

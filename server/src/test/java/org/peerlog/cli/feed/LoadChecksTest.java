@@ -477,7 +477,7 @@ class LoadChecksTest {
   void twoQuantitiesThatAnIgnoredColumnTellsApartAreRefused() throws IOException {
     acme.file(
         "bom.csv",
-        "assembly,part,supplier,quantity,rev\nDOOR,PIN,rivet-co,4,A\nDOOR,PIN,rivet-co,6,B");
+        "assembly,part,supplier,quantity,Note\nDOOR,PIN,rivet-co,4,A\nDOOR,PIN,rivet-co,6,B");
     assertThat(acme.refusal("load"))
         .contains("bom.csv:3: PIN in DOOR has another quantity on line 2");
   }

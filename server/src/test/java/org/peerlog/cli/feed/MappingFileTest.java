@@ -31,7 +31,7 @@ class MappingFileTest {
           file = "CS12*.txt"
           columns { level = Stufe, part = Material, supplier = Lieferant, quantity = "Menge (Stück)" }
           defaults { assembly = DOOR, supplier = self }
-          skip { Typ = [T] }
+          only { Typ = [L] }, skip { Typ = [T] }
           repeated = sum
         }
         vendors.file = vendors.csv
@@ -72,7 +72,7 @@ class MappingFileTest {
           header = [Id, Parent, Child, Start, End, supplier, quantity]
           columns { assembly = Parent, part = Child, valid_from = Start, valid_to = End }
           skip { Parent = "" }
-          blank = NULL, numbers = "1234.5", ignore = "*"
+          blank = NULL, numbers = "1234.5", ignore = [Id]
         }
         """);
     acme.file(
@@ -176,7 +176,7 @@ class MappingFileTest {
   void oneFileFillsSeveralRelations() throws IOException {
     acme.map(
         """
-        part { file = items.csv, columns.id = Item }
+        part { file = items.csv, columns.id = Item, ignore = [Made] }
         raw { file = items.csv, columns.part = Item, only.Made = no }
         """);
     acme.file("items.csv", "Item,Made\nDOOR,yes\nHINGE,yes\nCLIP,no\n").run("sync").expect(0);
@@ -198,6 +198,44 @@ class MappingFileTest {
     acme.file("bom.csv", BOM + "DOOR,5002,Alder,1\n").map("parts.file = parts.csv");
     acme.run("sync").expect(0);
     assertThat(acme.bill()).containsExactly("DOOR,P2,Alder,1");
+  }
+
+  @Test
+  void onlyALineThatIsMarkedAsMadeNeedsNoSupplier() throws IOException {
+    String bill = BOM.strip() + ",Make/Buy\nDOOR,HINGE,,2,Make\nHINGE,00417,,4,";
+    String mapping = "bom.made { \"Make/Buy\" = Make }";
+    assertThat(acme.file("bom.csv", bill + "Buy\n").map(mapping).refusal("sync"))
+        .contains("bom.csv:3: supplier is blank");
+    acme.file("bom.csv", bill + "Make\n").map(mapping).run("sync").expect(0);
+    assertThat(acme.bill()).containsOnly("DOOR,HINGE,acme,2", "HINGE,00417,acme,4");
+  }
+
+  @Test
+  void aRegistersRevokedRowsAreReadAsRevocations() throws IOException {
+    acme.file("site_certificate.csv", Workshop.SITES + "acme,AS9100,1,Skycert,2024-01-01,2099-01-01")
+        .run("sync")
+        .expect(0);
+    String register =
+        """
+        part,standard,issued,expires,Status
+        DOOR,AS9100,2024-01-01,2099-06-30,Valid
+        HINGE,AS9100,2024-01-01,2099-06-30,Gesperrt
+        """;
+    String valid = "certificate { file = register.csv, only.Status = Valid, skip.Status = Gesperrt }";
+    assertThat(acme.file("register.csv", register).map(valid).refusal("sync"))
+        .contains("HINGE", "revoked");
+    acme.file("register.csv", register);
+    acme.map(
+        valid
+            + """
+
+            revoked {
+              file = register.csv, columns.day = issued, ignore = [expires]
+              only.Status = Gesperrt, skip.Status = Valid
+            }
+            """);
+    acme.run("sync").expect(0);
+    assertThat(acme.audit("DOOR").get("HINGE")).contains("revoked");
   }
 
   @Test

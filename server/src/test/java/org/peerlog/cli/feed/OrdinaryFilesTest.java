@@ -23,15 +23,15 @@ class OrdinaryFilesTest {
       strings = {
         "Assembly,Part,Supplier,Quantity\nDOOR,PIN,rivet-co,2.5\n",
         "part,quantity,supplier,assembly\nPIN,2.5,rivet-co,DOOR",
-        "assembly,part,description,supplier,quantity\nDOOR,PIN,\"Pin,\nsteel\",rivet-co,2.5\n",
+        "assembly,part,description,supplier,quantity\nDOOR,PIN,\"Pin, steel\",rivet-co,2.5\n",
         "assembly;part;supplier;quantity\r\nDOOR;PIN;rivet-co;2.5\r\n",
         "\ufeffsep=;\r\n\"assembly\";part;supplier;quantity\r\nDOOR;PIN;rivet-co;2,50\r\n",
         "assembly\tpart\tsupplier\tquantity\tnote\nDOOR\tPIN\trivet-co\t2.5\t1/4\" pin, steel\n",
         "assembly,part,supplier,quantity,\r\nDOOR,PIN,rivet-co,2.5,\r\n,,,,\r\n,,,,\r\n",
         "Bill,,,\n\nPlant,1\n assembly , part,supplier,quantity\n\nDOOR,PIN,rivet-co, 2.5\n",
-        ",assembly,part,supplier,quantity\r0,DOOR,PIN,rivet-co,2.5\r",
+        ",assembly,part,supplier,quantity\r,DOOR,PIN,rivet-co,2.5\r",
         BOM + "DOOR,LATCH,rivet-co,1\n\ufeff" + BOM + "DOOR,PIN,rivet-co,2.5\n",
-        "assembly,part,supplier,quantity,Valid To\nDOOR,PIN,rivet-co,2.5,9999-12-31\n"
+        "assembly,part,supplier,quantity,Valid To\nDOOR,PIN,rivet-co,2.5,\n"
       })
   void aBillLoadsHoweverItWasSaved(String text) throws IOException {
     acme.file("BOM.CSV", text).run("load").expect(0);
@@ -41,8 +41,8 @@ class OrdinaryFilesTest {
 
   @Test
   void ignoredColumnsAreNamed() throws IOException {
-    acme.file("bom.csv", "Plant,assembly,part,supplier,quantity,Bin\n1,DOOR,PIN,rivet-co,2,A7\n");
-    assertThat(acme.run("load").expect(0).err()).contains("ignoring the columns Plant, Bin");
+    acme.file("bom.csv", "Position,assembly,part,supplier,quantity,Note\n1,DOOR,PIN,rivet-co,2,A7\n");
+    assertThat(acme.run("load").expect(0).err()).contains("ignoring the columns Position, Note");
   }
 
   @Test
@@ -92,13 +92,13 @@ class OrdinaryFilesTest {
         "assembly;part;supplier;quantity|DOOR;PIN;rivet-co;1.000|:2: quantity is \"1.000\"",
         "assembly,part,supplier,quantity|DOOR,PIN,rivet-co,\"1,000\"|:2: quantity is \"1,000\"",
         "assembly,part,supplier,quantity|DOOR,PIN,rivet-co,AR|:2: quantity is \"AR\"",
-        "assembly,part,supplier,quantity,|DOOR,PIN,rivet-co,2,5|:2: the line has more than 4",
+        "assembly,part,supplier,quantity,|DOOR,PIN,rivet-co,2,5|:2: column 5 is beyond the header",
         "assembly,part,supplier,quantity,note|DOOR,PIN,rivet-co,2,5,|:2: the line has more than 5",
         "assembly,part,supplier,quantity|DOOR,PIN,riv|:2: the line ends before quantity",
         "assembly,part,supplier,quantity|DOOR,\"PIN,rivet-co,1|:2: field 2: a quote is never"
             + " closed",
         "assembly,part,supplier,quantity|,PIN,rivet-co,1|:2: assembly is blank",
-        "assembly,part,Part,supplier,quantity|DOOR,PIN,7,rivet-co,1|columns 2 and 3 are both",
+        "assembly,part,Part,supplier,quantity|DOOR,PIN,7,rivet-co,1|:2: column 3 (Part) is neither",
         "assembly,part,vendor,quantity|DOOR,PIN,rivet-co,1|:1: the header lacks supplier",
         "DOOR,PIN,rivet-co,1|assembly,part,supplier,quantity|:1: this looks like a row",
         "assembly,part,supplier,quantity,valid_to|DOOR,PIN,rivet-co,4,2025-01-31|:2: valid_to is",
@@ -134,28 +134,30 @@ class OrdinaryFilesTest {
 
   @ParameterizedTest
   @CsvSource({
-    "certificate, Status, Valid, REVOKED",
-    "certificate, Cert status, active, R",
-    "certificate, Revoked on, '', 2026-01-01",
-    "certificate, Suspended, no, yes",
-    "certificate, Issue date, 2020-01-01, 2098-01-01",
-    "bom, Status, Released, Obsolete",
-    "bom, Deletion flag, '', X",
-    "bom, Base quantity, 1, 100"
+    "certificate, Status, REVOKED",
+    "certificate, Cert status, R",
+    "certificate, Revoked on, 2026-01-01",
+    "certificate, Suspended, yes",
+    "certificate, Issue date, 2098-01-01",
+    "certificate, Remarks, Withdrawn",
+    "bom, Status, Obsolete",
+    "bom, Deletion flag, X",
+    "bom, Base quantity, 100"
   })
-  void anIgnoredColumnThatMayChangeARowsMeaningIsRefused(
-      String relation, String column, String harmless, String telling) throws IOException {
+  void aColumnIsRefusedUntilItIsEmptyOrItsLineIsPasted(
+      String relation, String column, String telling) throws IOException {
     boolean isBill = relation.equals("bom");
     String start =
         (isBill ? BOM : CERTIFICATE).strip()
             + ","
             + column
             + (isBill ? "\nDOOR,PIN,rivet-co,2," : "\nDOOR,AS9100,2098-12-31,");
-    assertThat(acme.file(relation + ".csv", start + telling).refusal("load"))
-        .contains(":2: " + column + " is \"" + telling);
-    acme.file(relation + ".csv", start + harmless).run("load").expect(0);
-    acme.file(relation + ".csv", start + telling)
-        .map("%s.ignore = \"%s\"".formatted(relation, column));
+    String refusal = acme.file(relation + ".csv", start + telling).refusal("load");
+    String pasted = "%s.ignore = [\"%s\"]".formatted(relation, column);
+    assertThat(refusal).contains(":2: " + column + " is ", '"' + telling + '"', "of 1 mistake");
+    assertThat(refusal.lines()).contains(pasted);
+    acme.file(relation + ".csv", start).run("load").expect(0);
+    acme.file(relation + ".csv", start + telling).map(pasted);
     acme.run("load").expect(0);
   }
 
@@ -183,8 +185,9 @@ class OrdinaryFilesTest {
   @Test
   void textInAnOwnRelationIsSavedAsItIsButForTheFormOfItsAccents() throws IOException {
     acme.owner("own-rules").installRules(".decl note(id: text, n: int = 7).");
-    acme.file("note.csv", "n,id\n,\" A\u0308 \"\n3.0,\n").runAt("own-rules", "sync").expect(0);
+    acme.file("note.csv", "n,id,Plant\n,\" A\u0308\n\",7\n3.0,\n");
+    assertThat(acme.runAt("own-rules", "sync").expect(0).err()).contains("the columns Plant");
     assertThat(acme.owner("own-rules").ask("?- note(I, N).").rows())
-        .containsExactlyInAnyOrder(List.of(" Ä ", 7L), List.of("", 3L));
+        .containsExactlyInAnyOrder(List.of(" Ä\n", 7L), List.of("", 3L));
   }
 }

@@ -13,7 +13,7 @@ class UnitsTest {
   @RegisterExtension final Workshop acme = new Workshop();
 
   @ParameterizedTest
-  @ValueSource(strings = {"Unit", "UoM", "U/M", "Unit of Measure", "UnitMeasureCode", "Einheit"})
+  @ValueSource(strings = {"Unit", "UoM", "Unit of Measure"})
   void onePartInTwoUnitsIsRefusedWithBothLines(String column) throws IOException {
     assertThat(acme.file("bom.csv", bill(column, "g", "kg")).refusal("sync"))
         .containsPattern(
@@ -21,7 +21,14 @@ class UnitsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"Measured in, bom.columns.unit = Measured in", "UoM, bom.ignore = \"*\""})
+  @ValueSource(strings = {"U/M", "UnitMeasureCode", "Einheit"})
+  void unitsUnderAnotherNameAreNotPassedOver(String column) throws IOException {
+    assertThat(acme.file("bom.csv", bill(column, "g", "kg")).refusal("sync"))
+        .contains(column + " is neither read nor ignored", "\"g\", \"kg\"");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Measured in, bom.columns.unit = Measured in", "UoM, bom.ignore = Plant"})
   void unitsAreComparedUnderAMappingFile(String column, String mapping) throws IOException {
     acme.map(mapping).file("bom.csv", bill(column, "", "kg"));
     assertThat(acme.refusal("sync")).contains("\"kg\" in HINGE, but no unit in DOOR on line 3");

@@ -39,7 +39,7 @@ class RandomFilesTest {
   private static final int PHASE = 4;
   private static final int NOTE = 5;
   private static final String MAPPING =
-      "trim = true, blank = [NULL]\nbom.only.Phase = \"In série\"\n";
+      "trim = true, blank = [NULL]\nbom { only.Phase = \"In série\", skip.Phase = Prototype }\n";
 
   enum Damage {
     BLANK_PHASE,
@@ -57,8 +57,9 @@ class RandomFilesTest {
   @Test
   void anyDialectGivesTheSameRowsAndAccountsForTheRest(@TempDir Path folder) throws IOException {
     for (int seed = 0; seed < SEEDS; seed++) {
-      var file = new RandomFile(seed);
-      Reading reading = read(folder, file.text());
+      boolean isMultiline = seed % 2 == 0;
+      var file = new RandomFile(seed, isMultiline);
+      Reading reading = read(folder, file.text(), isMultiline);
 
       assertThat(reading.isTaken).as("seed %d: %s", seed, reading.remarks).isTrue();
       assertThat(reading.rows).as("seed %d", seed).isEqualTo(file.wanted);
@@ -74,10 +75,10 @@ class RandomFilesTest {
   @EnumSource
   void noDamageLosesALineInSilence(Damage damage, @TempDir Path folder) throws IOException {
     for (int seed = 0; seed < SEEDS; seed++) {
-      var file = new RandomFile(seed);
+      var file = new RandomFile(seed, false);
       file.suffer(damage);
       String text = file.text();
-      Reading reading = read(folder, text);
+      Reading reading = read(folder, text, false);
 
       if (reading.isTaken) {
         assertThat(reading.rows).as("seed %d:%n%s", seed, text).isEqualTo(file.wanted);
@@ -96,7 +97,7 @@ class RandomFilesTest {
     private final List<Integer> order = new ArrayList<>(List.of(0, 1, 2, 3, 4, 5));
     private final String separator;
 
-    RandomFile(int seed) {
+    RandomFile(int seed, boolean isMultiline) {
       random = new Random(seed * 7919L);
       Collections.shuffle(order, random);
       separator = any(",", ";", "\t", ", ");
@@ -107,7 +108,7 @@ class RandomFilesTest {
         List<String> row =
             List.of("A-" + i / 3, "P-" + i, any("acme", "rivet-co"), "" + (1 + random.nextInt(99)));
         boolean isTaken = i < count - 1;
-        String note = any("", "zinc", "red, or blue; see 3/4\" bolt", "first\nsecond, third");
+        String note = any("", "zinc", "red, or blue; see 3/4\" bolt", isMultiline ? "first\nsecond, third" : "a, b");
         add(
             Stream.concat(row.stream(), Stream.of(isTaken ? "In série" : "Prototype", note))
                 .toList(),
@@ -175,9 +176,9 @@ class RandomFilesTest {
     }
   }
 
-  private static Reading read(Path folder, String text) throws IOException {
+  private static Reading read(Path folder, String text, boolean isMultiline) throws IOException {
     var bill = new Input("bom.csv", Files.writeString(folder.resolve("bom.csv"), text));
-    var mapping = new Input("erp.conf", Files.writeString(folder.resolve("erp.conf"), MAPPING));
+    var mapping = new Input("erp.conf", Files.writeString(folder.resolve("erp.conf"), MAPPING + "multiline = " + isMultiline));
     Set<Value> members = Set.of(Value.of("acme"), Value.of("rivet-co"));
     var feed = new Feed(RULES, Value.of("acme"), members, Date.of(LocalDate.of(2027, 1, 4)), true);
     Set<String> rows = new TreeSet<>();

@@ -31,10 +31,11 @@ final class ColumnContract {
   /**
    * A column that the mapping file must read or ignore.
    *
+   * @param heading what the header calls it, which is not its name if it is known by its number
    * @param line the first with one of the values
    * @param values the first few that differ
    */
-  record Breach(String column, int line, Set<String> values, Kind kind) {}
+  record Breach(String column, String heading, int line, Set<String> values, Kind kind) {}
 
   enum Kind {
     UNKNOWN,
@@ -97,7 +98,7 @@ final class ColumnContract {
   }
 
   private void note(int place, String value) {
-    boolean isBeyond = place >= csv.header().size();
+    boolean isBeyond = place >= csv.namedWidth();
     if (isBeyond && isIgnored(place)) {
       settled.set(place);
       return;
@@ -107,7 +108,8 @@ final class ColumnContract {
       Fuel.spend(0, BREACH_BYTES);
       Kind kind =
           isBeyond ? Kind.BEYOND_THE_HEADER : onlyDescribes(place) ? Kind.WITHDRAWAL : Kind.UNKNOWN;
-      breach = new Breach(csv.nameOf(place), csv.line(), new LinkedHashSet<>(), kind);
+      String heading = isBeyond ? "" : "%.200s".formatted(csv.header().get(place));
+      breach = new Breach(csv.nameOf(place), heading, csv.line(), new LinkedHashSet<>(), kind);
       breaches.put(place, breach);
     }
     breach.values.add("%.40s".formatted(value));

@@ -165,16 +165,16 @@ final class CsvFile implements Closeable {
     return places.getOrDefault(ColumnNames.canonical(name), -1);
   }
 
-  /** Refuses a later column that has the name of this one. */
-  void refuseNamesake(int place) {
-    String name = ColumnNames.canonical(nameOf(place));
-    for (int other = place + 1; other < header.size(); other++) {
-      if (ColumnNames.canonical(header.get(other)).equals(name)) {
+  /** Refuses a later column that has the name of one of these. */
+  void refuseNamesakes(BitSet read) {
+    for (int place = 0; place < header.size(); place++) {
+      int first = find(header.get(place));
+      if (first >= 0 && first < place && read.get(first)) {
         throw new BadFileException(
             input.name(),
             headerLine,
             "columns %d and %d are both called %s; rename one"
-                .formatted(place + 1, other + 1, nameOf(place)));
+                .formatted(first + 1, place + 1, nameOf(first)));
       }
     }
   }

@@ -1,10 +1,9 @@
 package org.peerlog.supply.feed.csv;
 
-import static java.util.stream.Collectors.toSet;
-
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.Map;
@@ -48,11 +47,8 @@ final class RowReader {
   /** The places of the columns that give values or have a role. */
   private final BitSet used = new BitSet();
 
-  /** Those, and the columns whose values the mapping file lists. */
-  private final BitSet needed = new BitSet();
-
   /** By place, the values of the lines whose parts the peer makes. */
-  private final Map<Integer, Set<String>> made = new TreeMap<>();
+  private final Map<Integer, Set<String>> made;
 
   private final List<RowFilter> filters = new ArrayList<>();
   private final LeftOutLines leftOut = new LeftOutLines();
@@ -74,19 +70,20 @@ final class RowReader {
     this.validity = new ValidDays(csv, sheet, today);
     this.places = columns.stream().map(Column::name).mapToInt(this::findOwn).toArray();
     findRoles();
+    Map<Integer, Set<String>> skips = byPlace(layout.skips());
+    Map<Integer, Set<String>> kept = byPlace(layout.kept());
+    this.made = byPlace(layout.made());
     var tested = new BitSet();
-    Stream.of(layout.skips(), layout.kept(), layout.made())
-        .flatMap(lists -> lists.keySet().stream())
-        .forEach(name -> tested.set(csv.find(name)));
+    Stream.of(skips, kept, made).forEach(lists -> lists.keySet().forEach(tested::set));
     if (unitPlaces.isEmpty() && Sheet.dropsUnits(sheet.relation(), columns)) {
       findUnit(tested);
     }
     this.contract = new ColumnContract(csv, sheet, used, tested);
-    tested.stream().forEach(this::addFilter);
-    needed.or(used);
+    tested.stream().forEach(place -> addFilter(place, skips.get(place), kept.get(place)));
+    var needed = (BitSet) used.clone();
     needed.or(tested);
     if (!sheet.hasContract()) {
-      needed.stream().forEach(csv::refuseNamesake);
+      csv.refuseNamesakes(needed);
     }
     this.shape = new LineShape(csv, sheet, contract, needed, !tested.isEmpty());
     this.values = new RowValues(csv, sheet, places, perPlace, unitPlaces);
@@ -281,12 +278,7 @@ final class RowReader {
     }
   }
 
-  private void addFilter(int place) {
-    if (listed(layout.made(), place) instanceof Set<String> makes) {
-      made.put(place, makes);
-    }
-    Set<String> skipped = listed(layout.skips(), place);
-    Set<String> kept = listed(layout.kept(), place);
+  private void addFilter(int place, @Nullable Set<String> skipped, @Nullable Set<String> kept) {
     boolean isOpen =
         kept == null
             ? isNamedInIgnore(place) || used.get(place) || contract.onlyDescribes(place)
@@ -298,13 +290,11 @@ final class RowReader {
     }
   }
 
-  /** The values that are listed for a column, under any spelling of its name. */
-  private @Nullable Set<String> listed(Map<String, Set<String>> lists, int place) {
-    return lists.entrySet().stream()
-        .filter(each -> csv.find(each.getKey()) == place)
-        .map(Map.Entry::getValue)
-        .reduce((some, more) -> Stream.concat(some.stream(), more.stream()).collect(toSet()))
-        .orElse(null);
+  private Map<Integer, Set<String>> byPlace(Map<String, Set<String>> byName) {
+    Map<Integer, Set<String>> lists = new TreeMap<>();
+    byName.forEach(
+        (name, listed) -> lists.computeIfAbsent(csv.find(name), _ -> new HashSet<>()).addAll(listed));
+    return lists;
   }
 
   private void findUnit(BitSet tested) {

@@ -22,7 +22,7 @@ final class UnknownColumns {
   private static final int MOST_SHOWN = 1_000;
   private static final String ADVICE =
       "If a column matters, name it in the mapping file (--map) under columns, or list its values"
-          + " under only and skip. To ignore all of these, paste at that file's end:";
+          + " under only and skip. To ignore them all, paste this at that file's end:";
 
   private final List<Note> shown = new ArrayList<>();
   private final Map<String, Set<String>> byRelation = new LinkedHashMap<>();
@@ -62,17 +62,19 @@ final class UnknownColumns {
 
   private static String describe(Breach breach, Sheet sheet) {
     String values = quoted(List.copyOf(breach.values()));
+    boolean isNumbered = !breach.heading().isEmpty() && !breach.heading().equals(breach.column());
+    String column = breach.column() + (isNumbered ? " (" + breach.heading() + ")" : "");
     return switch (breach.kind()) {
       case UNKNOWN ->
           "%s is neither read nor ignored for %s; it has values such as %s"
-              .formatted(breach.column(), sheet.relation(), values);
+              .formatted(column, sheet.relation(), values);
       case BEYOND_THE_HEADER ->
           ("%s is beyond the header, and has values such as %s; if a field has a separator in it,"
                   + " put quotes around that field")
-              .formatted(breach.column(), values);
+              .formatted(column, values);
       case WITHDRAWAL ->
           "%s is %s, so it does more than describe a row of %s"
-              .formatted(breach.column(), values, sheet.relation());
+              .formatted(column, values, sheet.relation());
     };
   }
 
