@@ -147,7 +147,7 @@ class ColumnContractTest {
           bom | columns.quantity = Qty, ignore = Qty | assembly,part,supplier,Qty/A,P,acme,1 | can't be ignored
           bom | columns.part = MPN, ignore = part | BILL,MPN/A,500,acme,1,P | 1
           bom | ignore = Plant | BILL,Plant,Plant/A,P,acme,1,7,8 | 1
-          bom | only.Use = P, ignore = Use | BILL,Use,Use/A,P,acme,1,P,X | column 6 is neither
+          bom | only.Use = P, ignore = Use | BILL,Use,Use/A,P,acme,1,P,X | column 6 (Use) is neither
           bom | ragged = true | BILL/A,P,acme,1,X | column 5 is beyond the header
           bom | '' | BILL,Note/A,P,acme,2,5,/A,Q,acme,1,x | more than 5 fields
           bom | '' | BILL,Note/A,P,acme,2,x,/A,Q,acme,1,y, | 2
