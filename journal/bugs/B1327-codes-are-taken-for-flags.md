@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P154, P155
-- Tests: writes/codes_are_taken_for_flags.py, DoubtfulLinesTest
+- Tests: ColumnContractTest
 
 ## How it showed
 

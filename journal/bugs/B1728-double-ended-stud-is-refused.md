@@ -1,11 +1,8 @@
 # B1728: a certificate is refused for a harmless remark
 
-- Status: open
+- Status: mended
 - Promises: P154, P155
-- Tests: DoubtfulLinesTest
-- Kind: operations
-- Symptom: A file of certificates or waivers is refused for a harmless remark with a word such as "expired", as in `Replaces expired certificate 4411`, or for a day under a name such as `Warranty end`.
-- Workaround: `ignore` that column in the mapping file.
+- Tests: ColumnContractTest, DoubtfulLinesTest
 
 ## How it showed
 
@@ -20,3 +17,7 @@ The mend of B1526 looks for the words anywhere, even after a hyphen, in every co
 
 The names of parts, `Last audit ended` and small counts under names such as `Blocked stock` are now taken; DoubtfulLinesTest has them.
 Remarks stay refused. `Granted since the certificate expired` and `Not granted since the certificate expired` share their words, so a rule on words that takes the first risks a false pass (B1526).
+
+## Fix
+
+A remark is refused only if its whole value is `revoked`, `withdrawn` or `suspended`. Any other column is refused once, by its name, and never for a value. See [the decision](../a-contract-for-columns.md).

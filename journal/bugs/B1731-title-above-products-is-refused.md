@@ -1,11 +1,8 @@
 # B1731: a title above a list of products is refused
 
-- Status: open
+- Status: mended
 - Promises: P154
-- Tests: DoubtfulLinesTest
-- Kind: operations
-- Symptom: A title directly above the header of a sorted `product.csv` is refused, if it would sort before the first row.
-- Workaround: Add an empty line below the title.
+- Tests: audits/title_above_products_is_refused.py, DoubtfulLinesTest
 
 ## How it showed
 
@@ -19,3 +16,7 @@ The mend of B1591 asks whether any column is sorted. A title's blank comes first
 
 A column with a single value no longer counts as sorted.
 `Exported on 9 January` above sorted numbers stays refused. A product `AFT CARGO DOOR` would be sorted to the same place, and losing it is a false pass (B1591).
+
+## Fix
+
+The guesses from order are deleted, and the file is still refused: any line above the header of `product.csv` could be a product, so it needs an empty line below it, or `skip`. That rule does not depend on the rows, so a file that loads tonight loads tomorrow. See [the decision](../a-contract-for-columns.md).

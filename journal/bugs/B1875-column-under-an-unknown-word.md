@@ -1,11 +1,8 @@
 # B1875: a column that matters is ignored if its name has no known word
 
-- Status: open
+- Status: mended
 - Promises: P155, P157
-- Tests: DoubtfulLinesTest
-- Kind: false-pass
-- Symptom: A certificate counts, or a second source is not audited, if only a column with an unusual name says so, such as `Date (surrendered)`. The command just names the column as ignored.
-- Workaround: Read the list of ignored columns once, and map each that matters.
+- Tests: ColumnContractTest, DoubtfulLinesTest
 
 ## How it showed
 
@@ -15,6 +12,10 @@ An independent test of the mends to the feeds suspected it. The reader takes a p
 
 Only the meaning of its name tells such a column from `Printed` or `Supplier name`.
 
-## Why it is open
+## Why it stayed open
 
 Longer lists of words were tried (B1821, B1826, B1827, B1935, B1936). Each left other words, and refused harmless columns (B1728). To refuse every unread column would be whole, but P154 and P155 have an ordinary export load with its extra columns.
+
+## Fix
+
+Every column must be accounted for, so an unknown name is refused. See [the decision](../a-contract-for-columns.md).
