@@ -30,7 +30,7 @@ A member's own relations keep the old freedom, since Peerlog can't know that the
 A line break inside quotes needs `multiline`. 173 lines had tried to tell an address from two stray quotes, and failed both ways (B1739, B1874).
 
 A line above the header is a title if it can't be a row, or an empty line or a closing colon sets it off. In a list where a lost row only adds findings, so is a phrase above single words.
-`product.csv` gets no such rule, since a lost product is a false pass. Asking the gate whether the line names a known part would take more titles, but would lose a product that is in no other table. It was not built.
+A lost product is a false pass, so in `product.csv` the phrase must also have small letters, and the gate refuses it if the peer knows a part of that name. The gate's check alone would lose a product that is listed before its bill. To refuse all such titles was built first, and refused files that 0.3.0 takes.
 
 ## What it costs
 

@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P154
-- Tests: audits/title_above_products_is_refused.py, DoubtfulLinesTest
+- Tests: audits/title_above_products_is_refused.py, DoubtfulLinesTest, LeftOutLinesTest
 
 ## How it showed
 
@@ -19,4 +19,4 @@ A column with a single value no longer counts as sorted.
 
 ## Fix
 
-The guesses from order are deleted, and the file is still refused: any line above the header of `product.csv` could be a product, so it needs an empty line below it, or `skip`. That rule does not depend on the rows, so a file that loads tonight loads tomorrow. See [the decision](../a-contract-for-columns.md).
+The guesses from order are deleted. A phrase with small letters above single words is a title, unless the peer has a part, bill or product of that name, which the gate checks. See [the decision](../a-contract-for-columns.md).

@@ -32,5 +32,8 @@ public final class SectionOptions {
   /** The parts whose unexpired certificates a file has left out, with tabs between them. */
   public static final String LEFT_OUT = "left_out";
 
+  /** The lines above a header that were taken for titles, but could be products, between tabs. */
+  public static final String TITLES = "titles";
+
   private SectionOptions() {}
 }

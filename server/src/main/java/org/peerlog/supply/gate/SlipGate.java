@@ -23,6 +23,7 @@ public final class SlipGate {
       List.of(new IdentifierCheck(), new QuantityCheck(), new NegativeQuantityCheck());
   private static final List<GateCheck> OF_AUDITS =
       List.of(
+          new TitleCheck(),
           new ShortBillCheck(),
           new ShortProductListCheck(),
           new LiftedRevocationCheck(),

@@ -66,6 +66,15 @@ class LeftOutLinesTest {
   }
 
   @Test
+  void aPhraseAboveTheProductsIsATitleUnlessItNamesAPart() throws IOException {
+    String products = "Aft cargo door\nid\nDOOR\n";
+    acme.file("part.csv", Workshop.PARTS + "Aft cargo door\n").file("product.csv", products);
+    assertThat(acme.refusal("sync")).contains("product.csv", "the header is below it");
+    acme.file("product.csv", products).run("sync").expect(0);
+    assertThat(acme.rows("?- product(P).")).containsExactly("DOOR");
+  }
+
+  @Test
   void aTitleMayHoldANumber() throws IOException {
     acme.file("bom.csv", "Plant,,,1000,\n" + BILL + PIN + ",\n").run("sync").expect(0);
     assertThat(acme.bill()).containsExactly(PIN);

@@ -82,7 +82,6 @@ class DoubtfulLinesTest {
           bom | '' | closed on a later one | BILL,Name~A,P,acme,1,"big~A, Q, acme, AR, pin 2"
           product | '' | closed on a later one | id,name~DOOR,"Big door~AFT DOOR, rear"
           product | '' | closed on a later one | id,name~DOOR,"Big door~PIPE 2"
-          product | '' | looks like a row | Exported on 9 January~ID~K-7731~K-7732
           part | '' | looks like a row | AFT DOOR~id~MAIN WING
           """)
   void aFileWithTwoReadingsIsRefused(String relation, String keys, String cause, String text)
@@ -102,7 +101,7 @@ class DoubtfulLinesTest {
           bom | columns.level = level | 1 | level,part,supplier,quantity~0,A,,0001~1,P,acme,0004
           bom | columns.level = level | 1 | level,part,supplier,quantity~0,A,,1.000~1,P,acme,4.000
           product | '' | 2 | Products~~id~DOOR~WING
-          product | '' | 2 | Exported on 9 January~~ID~K-7731~K-7732
+          product | '' | 2 | Exported on 9 January~ID~K-7731~K-7732
           product | skip.id = Products | 2 | Products~id~DOOR~WING
           part | '' | 1 | Parts list~id~DOOR
           bom | '' | 1 | Company:,Acme,Printed:,2026-01-05~~BILL~A,P,acme,1

@@ -39,6 +39,7 @@ final class RowReader {
   private final LineShape shape;
   private final RowValues values;
   private final RowCount count;
+  private final TitleLines titles;
   private final boolean isStandard;
 
   /** For each of the relation's columns, its place in the file, or -1. */
@@ -87,6 +88,12 @@ final class RowReader {
     }
     this.shape = new LineShape(csv, sheet, contract, needed, !tested.isEmpty());
     this.values = new RowValues(csv, sheet, places, perPlace, unitPlaces);
+    int keyPlace = IntStream.of(places).filter(place -> place >= 0).findFirst().orElse(0);
+    this.titles = new TitleLines(csv, sheet, keyPlace, used.length());
+  }
+
+  TitleLines titles() {
+    return titles;
   }
 
   ColumnContract contract() {
@@ -103,8 +110,6 @@ final class RowReader {
 
   /** Goes past the header. A line above it that may be a row was sorted there, and is refused. */
   void skipTitle() throws IOException {
-    int keyPlace = IntStream.of(places).filter(place -> place >= 0).findFirst().orElse(0);
-    var titles = new TitleLines(csv, sheet, keyPlace, used.length());
     while (csv.nextAboveHeader()) {
       shape.checkQuotesOfTitle();
       if (!isSkipped()) {

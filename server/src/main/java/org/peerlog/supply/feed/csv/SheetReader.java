@@ -119,6 +119,9 @@ final class SheetReader {
     if (!renumbered.isEmpty() || (tables.hasTableOfParts() && placesParts)) {
       sink.sendNames(SectionOptions.RENUMBERED, renumbered);
     }
+    if (!reader.titles().phrases().isEmpty()) {
+      sink.sendNames(SectionOptions.TITLES, reader.titles().phrases());
+    }
     if (!leftOutParts.isEmpty()) {
       sink.sendNames(SectionOptions.LEFT_OUT, leftOutParts);
     }

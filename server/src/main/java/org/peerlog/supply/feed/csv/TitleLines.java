@@ -1,6 +1,7 @@
 package org.peerlog.supply.feed.csv;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.peerlog.supply.feed.csv.CsvFile.Glimpse;
@@ -15,6 +16,7 @@ final class TitleLines {
   private final Sheet sheet;
   private final int keyPlace;
   private final int rowWidth;
+  private final List<String> phrases = new ArrayList<>();
 
   /**
    * @param keyPlace that of the first column that is read
@@ -56,7 +58,19 @@ final class TitleLines {
     String key = csv.text(keyPlace);
     boolean isLabel = key.endsWith(":") && keys.stream().noneMatch(each -> each.endsWith(":"));
     boolean isPhrase = key.contains(" ") && keys.stream().noneMatch(each -> each.contains(" "));
-    return isLabel || isSetOff(lines) || (isPhrase && sheet.isList() && sheet.isLossSafe());
+    if (isLabel || isSetOff(lines) || (isPhrase && sheet.isList() && sheet.isLossSafe())) {
+      return true;
+    }
+    return isPhrase
+        && sheet.hasContract()
+        && sheet.relation().equals("product")
+        && key.codePoints().anyMatch(Character::isLowerCase)
+        && phrases.add(csv.value(keyPlace));
+  }
+
+  /** The titles that could be products, and are taken only if the peer knows no such part. */
+  List<String> phrases() {
+    return phrases;
   }
 
   /** Whether an empty line parts it from the header, in a file that has none after every line. */
