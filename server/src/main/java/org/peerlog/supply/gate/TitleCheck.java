@@ -10,7 +10,9 @@ import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.store.load.Section;
 import org.peerlog.supply.feed.SectionOptions;
 
-/** Refuses a list of products whose title is a part's name, as when it was sorted with its header. */
+/**
+ * Refuses a list of products whose title is a part's name, as when it was sorted with its header.
+ */
 final class TitleCheck implements GateCheck {
   @Override
   public List<String> tables() {

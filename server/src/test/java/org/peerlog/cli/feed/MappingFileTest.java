@@ -212,7 +212,8 @@ class MappingFileTest {
 
   @Test
   void aRegistersRevokedRowsAreReadAsRevocations() throws IOException {
-    acme.file("site_certificate.csv", Workshop.SITES + "acme,AS9100,1,Skycert,2024-01-01,2099-01-01")
+    acme.file(
+            "site_certificate.csv", Workshop.SITES + "acme,AS9100,1,Skycert,2024-01-01,2099-01-01")
         .run("sync")
         .expect(0);
     String register =
@@ -221,7 +222,8 @@ class MappingFileTest {
         DOOR,AS9100,2024-01-01,2099-06-30,Valid
         HINGE,AS9100,2024-01-01,2099-06-30,Gesperrt
         """;
-    String valid = "certificate { file = register.csv, only.Status = Valid, skip.Status = Gesperrt }";
+    String valid =
+        "certificate { file = register.csv, only.Status = Valid, skip.Status = Gesperrt }";
     assertThat(acme.file("register.csv", register).map(valid).refusal("sync"))
         .contains("HINGE", "revoked");
     acme.file("register.csv", register);

@@ -41,7 +41,8 @@ class OrdinaryFilesTest {
 
   @Test
   void ignoredColumnsAreNamed() throws IOException {
-    acme.file("bom.csv", "Position,assembly,part,supplier,quantity,Note\n1,DOOR,PIN,rivet-co,2,A7\n");
+    acme.file(
+        "bom.csv", "Position,assembly,part,supplier,quantity,Note\n1,DOOR,PIN,rivet-co,2,A7\n");
     assertThat(acme.run("load").expect(0).err()).contains("ignoring the columns Position, Note");
   }
 

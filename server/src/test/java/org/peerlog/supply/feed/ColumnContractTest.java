@@ -44,8 +44,21 @@ class ColumnContractTest {
       List.of("Description", "NAME", "note", "Notes", "Comment", "Remarks", "Position", "Price");
   private static final List<String> OTHERS =
       List.of(
-          "", "", "*", "Bin no.", "Status", "BMENG", "MPN_1", "Date (surrendered)", "Gültig bis",
-          "Comments", "Stock UOM", "valid_to", "a\\b ${c} #d", "Ø 1/2\"", "ignore = [x]");
+          "",
+          "",
+          "*",
+          "Bin no.",
+          "Status",
+          "BMENG",
+          "MPN_1",
+          "Date (surrendered)",
+          "Gültig bis",
+          "Comments",
+          "Stock UOM",
+          "valid_to",
+          "a\\b ${c} #d",
+          "Ø 1/2\"",
+          "ignore = [x]");
   private static final Set<String> WITHDRAWALS = Set.of("revoked", "withdrawn", "suspended");
   private static final List<String> VALUES =
       List.of("", " ", "X", "100", "Denied", "expired", "was revoked", "Revoked", " SUSPENDED ");
@@ -191,7 +204,8 @@ class ColumnContractTest {
             .replace("TREE", "Level,part,supplier,quantity")
             .replace("CERT", CERTIFICATE)
             .replace("ROW", "AS9100,2099-01-01");
-    String mapping = "%s { %s }".formatted(relation, keys.replace("LEVELS", "columns.level = Level"));
+    String mapping =
+        "%s { %s }".formatted(relation, keys.replace("LEVELS", "columns.level = Level"));
     Reading reading = sync(mapping, Map.of(relation, lines));
     if (outcome.matches("\\d")) {
       assertThat(reading.mistakes()).isEmpty();

@@ -108,7 +108,12 @@ class RandomFilesTest {
         List<String> row =
             List.of("A-" + i / 3, "P-" + i, any("acme", "rivet-co"), "" + (1 + random.nextInt(99)));
         boolean isTaken = i < count - 1;
-        String note = any("", "zinc", "red, or blue; see 3/4\" bolt", isMultiline ? "first\nsecond, third" : "a, b");
+        String note =
+            any(
+                "",
+                "zinc",
+                "red, or blue; see 3/4\" bolt",
+                isMultiline ? "first\nsecond, third" : "a, b");
         add(
             Stream.concat(row.stream(), Stream.of(isTaken ? "In série" : "Prototype", note))
                 .toList(),
@@ -178,7 +183,10 @@ class RandomFilesTest {
 
   private static Reading read(Path folder, String text, boolean isMultiline) throws IOException {
     var bill = new Input("bom.csv", Files.writeString(folder.resolve("bom.csv"), text));
-    var mapping = new Input("erp.conf", Files.writeString(folder.resolve("erp.conf"), MAPPING + "multiline = " + isMultiline));
+    var mapping =
+        new Input(
+            "erp.conf",
+            Files.writeString(folder.resolve("erp.conf"), MAPPING + "multiline = " + isMultiline));
     Set<Value> members = Set.of(Value.of("acme"), Value.of("rivet-co"));
     var feed = new Feed(RULES, Value.of("acme"), members, Date.of(LocalDate.of(2027, 1, 4)), true);
     Set<String> rows = new TreeSet<>();

@@ -112,7 +112,8 @@ public final class Feed {
         }
         paths.add(file.path());
         List<Column> columns = requireNonNull(Mapping.TABLES.get(table));
-        var sheet = new Sheet(file, table, columns, mapping.layout(table, file), /* hasContract= */ true);
+        var sheet =
+            new Sheet(file, table, columns, mapping.layout(table, file), /* hasContract= */ true);
         if (table.equals(Manifest.TABLE)) {
           var listed = new Manifest(file);
           read(sheet, (_, _, _) -> listed::add);

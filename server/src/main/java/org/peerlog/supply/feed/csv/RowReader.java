@@ -5,11 +5,11 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.client.StandardRules;
 import org.peerlog.datalog.language.ast.Declaration.Column;
@@ -17,7 +17,6 @@ import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.datalog.value.Date;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.supply.feed.ColumnNames;
-import org.peerlog.supply.feed.UnitNames;
 import org.peerlog.supply.feed.csv.RowValues.Likeness;
 
 /**
@@ -298,7 +297,8 @@ final class RowReader {
   private Map<Integer, Set<String>> byPlace(Map<String, Set<String>> byName) {
     Map<Integer, Set<String>> lists = new TreeMap<>();
     byName.forEach(
-        (name, listed) -> lists.computeIfAbsent(csv.find(name), _ -> new HashSet<>()).addAll(listed));
+        (name, listed) ->
+            lists.computeIfAbsent(csv.find(name), _ -> new HashSet<>()).addAll(listed));
     return lists;
   }
 

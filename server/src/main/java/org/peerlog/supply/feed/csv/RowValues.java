@@ -286,7 +286,8 @@ final class RowValues {
 
   private BigDecimal numberAt(int place) {
     NumberStyle style = csv.numberStyle(place);
-    return ((Numeric) style.read(csv.nameOf(place), csv.value(place), Type.DECIMAL, csv.separator()))
+    return ((Numeric)
+            style.read(csv.nameOf(place), csv.value(place), Type.DECIMAL, csv.separator()))
         .toBigDecimal();
   }
 }

@@ -6,8 +6,8 @@ import java.util.List;
 import org.peerlog.client.StandardRules;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.ast.Declaration;
-import org.peerlog.datalog.store.entry.FactRows;
 import org.peerlog.datalog.language.ast.Declaration.Column;
+import org.peerlog.datalog.store.entry.FactRows;
 
 /**
  * One file, to be read as one relation or one of the mapping file's tables.
@@ -20,11 +20,13 @@ record Sheet(
   /** Whether a relation has the name of a standard one, and all the columns which that needs. */
   static boolean isStandard(String relation, List<Column> columns) {
     String declaration =
-        StandardRules.text().lines()
+        StandardRules.text()
+            .lines()
             .filter(line -> line.startsWith(".decl " + relation + "("))
             .collect(joining());
     List<String> names = columns.stream().map(Column::name).toList();
-    return FactRows.declaration(Program.parse(declaration), relation) instanceof Declaration standard
+    return FactRows.declaration(Program.parse(declaration), relation)
+            instanceof Declaration standard
         && standard.columns().stream()
             .allMatch(column -> column.byDefault() != null || names.contains(column.name()));
   }

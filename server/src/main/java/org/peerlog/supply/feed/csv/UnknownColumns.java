@@ -29,7 +29,8 @@ final class UnknownColumns {
 
   void add(Sheet sheet, List<Breach> breaches) {
     if (sheet.hasContract() && sheet.layout().ignored().contains(Layout.ALL)) {
-      String problem = "%s.ignore may not be \"*\", since a new column could change an audit unseen";
+      String problem =
+          "%s.ignore may not be \"*\", since a new column could change an audit unseen";
       shown.add(new Note(sheet.input().name(), 0, problem.formatted(sheet.relation())));
       var _ = namesOf(sheet);
     }
