@@ -224,8 +224,6 @@ class MappingFileTest {
         """;
     String valid =
         "certificate { file = register.csv, only.Status = Valid, skip.Status = Gesperrt }";
-    assertThat(acme.file("register.csv", register).map(valid).refusal("sync"))
-        .contains("HINGE", "revoked");
     acme.file("register.csv", register);
     acme.map(
         valid

@@ -29,9 +29,8 @@ final class UnknownColumns {
 
   void add(Sheet sheet, List<Breach> breaches) {
     if (sheet.hasContract() && sheet.layout().ignored().contains(Layout.ALL)) {
-      String problem =
-          "%s.ignore may not be \"*\", since a new column could change an audit unseen";
-      shown.add(new Note(sheet.input().name(), 0, problem.formatted(sheet.relation())));
+      String problem = ".ignore may not be \"*\", since a new column could change an audit unseen";
+      shown.add(new Note(sheet.input().name(), 0, sheet.relation() + problem));
       var _ = namesOf(sheet);
     }
     for (Breach breach : breaches) {
