@@ -14,7 +14,7 @@ def steps(acme, trigger):
     acme.tries(
         night(
             "DOOR,LATCH,rivet-co,1\nDOOR,PIN,rivet-co,2\n",
-            'part { file = bom.csv, columns { id = Parent }, ignore = [part, supplier, quantity] }\n'
+            "part { file = bom.csv, columns { id = Parent }, ignore = [part, supplier, quantity] }\n"
             + ("" if trigger else "bom.file = bom.csv"),
         )
     )
