@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -59,10 +60,12 @@ final class CrossReference {
 
   private final Set<Value> unrenamed = new HashSet<>();
 
+  private final Set<Value> withAlternatives = new LinkedHashSet<>();
+
   private boolean hasTableOfParts;
 
   /** The supplier is blank if the entry is for any. */
-  private record Source(Value supplier, Value number) {}
+  record Source(Value supplier, Value number) {}
 
   CrossReference(Value self, Set<Value> members) {
     this.self = self;
@@ -83,11 +86,14 @@ final class CrossReference {
     }
     var source = new Source(supplier(row[1]), row[2].equals(BLANK) ? row[0] : row[2]);
     List<Source> sources = parts.computeIfAbsent(row[0], _ -> new ArrayList<>(1));
-    for (Source other : sources) {
-      if (other.supplier.equals(source.supplier)) {
-        refuseSecond(row[0], other.number, source.number);
-        return;
-      }
+    Fuel.spend(sources.size(), 0);
+    if (sources.contains(source)) {
+      return;
+    }
+    // Only a member answers for its numbers. Any other has its bill and certificates under one.
+    if (!isAnotherMember(source.supplier)
+        && sources.stream().anyMatch(other -> other.supplier.equals(source.supplier))) {
+      throw severalSources(row[0], Stream.concat(sources.stream(), Stream.of(source)).toList());
     }
     if (sources.stream().noneMatch(other -> other.number.equals(source.number))) {
       aliases.merge(source.number, 1, Integer::sum);
@@ -142,14 +148,50 @@ final class CrossReference {
 
   /** Who supplies a part whose line does not say; null if the table does not either. */
   @Nullable Value supplierOf(Value part) {
-    List<Value> suppliers =
-        sources(part).stream().map(Source::supplier).filter(name -> !name.equals(BLANK)).toList();
-    if (suppliers.size() > 1) {
-      throw new BadFieldException(
-          "the line names no supplier, and the table of parts has several for %s: %s; name one"
-              .formatted(part, suppliers.stream().map(Value::toString).collect(joining(", "))));
+    List<Source> listed = listed(null, part);
+    if (listed.size() > 1) {
+      throw severalSources(part, listed);
     }
-    return suppliers.isEmpty() ? null : suppliers.getFirst();
+    return listed.isEmpty() ? null : listed.getFirst().supplier;
+  }
+
+  /**
+   * The members' parts of which any may fill a line of a bill, if there are several, and no others.
+   *
+   * @param vendor null if the line names none
+   */
+  List<Source> alternatives(@Nullable Value vendor, Value part) {
+    List<Source> listed = hasParts() ? listed(vendor == null ? null : supplier(vendor), part) : List.of();
+    if (listed.size() < 2 || !listed.stream().allMatch(each -> isAnotherMember(each.supplier))) {
+      return List.of();
+    }
+    withAlternatives.add(part);
+    return listed;
+  }
+
+  /** The buyer's numbers for which {@link #alternatives} has given several. */
+  List<String> numbersWithAlternatives() {
+    return withAlternatives.stream().map(Value::toString).toList();
+  }
+
+  /** A part's sources at one supplier, or with null, at any that the table names. */
+  private List<Source> listed(@Nullable Value supplier, Value part) {
+    List<Source> sources = sources(part);
+    Fuel.spend(sources.size(), 0);
+    return sources.stream()
+        .filter(each -> supplier == null ? !each.supplier.equals(BLANK) : each.supplier.equals(supplier))
+        .toList();
+  }
+
+  private static BadFieldException severalSources(Value part, List<Source> sources) {
+    return new BadFieldException(
+        ("the table of parts has several for %s: %s. Audits must reach each that may be fitted, so"
+                + " give each a line of its own, with its supplier and its maker's number")
+            .formatted(
+                part,
+                sources.stream()
+                    .map(each -> each.number + (each.supplier.equals(BLANK) ? "" : " from " + each.supplier))
+                    .collect(joining(", "))));
   }
 
   /** A part's number at its supplier. */
@@ -197,14 +239,15 @@ final class CrossReference {
   }
 
   private Value lookUp(Value supplier, Value part) {
-    Value number = part;
-    for (Source source : sources(part)) {
-      if (source.supplier.equals(supplier)) {
-        return source.number;
-      }
-      number = source.supplier.equals(BLANK) && !supplier.equals(self) ? source.number : number;
+    if (!hasParts()) {
+      return part;
     }
-    return number;
+    List<Source> own = listed(supplier, part);
+    List<Source> found = own.isEmpty() && !supplier.equals(self) ? listed(BLANK, part) : own;
+    if (found.size() > 1) {
+      throw severalSources(part, found);
+    }
+    return found.isEmpty() ? part : found.getFirst().number;
   }
 
   /** A part's number as an assembly, where no supplier is named. */
@@ -247,7 +290,7 @@ final class CrossReference {
   private static void refuseSecond(Value key, @Nullable Value first, Value second) {
     if (first != null && !first.equals(second)) {
       throw new BadFieldException(
-          "%s is %s here, but %s on an earlier line; keep one".formatted(key, second, first));
+          "%s is %s here, but %s on an earlier line; a vendor number has one name".formatted(key, second, first));
     }
   }
 }

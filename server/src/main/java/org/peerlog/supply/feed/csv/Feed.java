@@ -89,6 +89,13 @@ public final class Feed {
         for (Sheet sheet : sheets(files, mapping, tableFiles)) {
           read(sheet, output);
         }
+        if (!tables.numbersWithAlternatives().isEmpty()) {
+          remarks.add(
+              mapping.filePattern(CrossReference.PARTS),
+              0,
+              "auditing every source of %s, each with the whole quantity"
+                  .formatted(listed(tables.numbersWithAlternatives())));
+        }
         if (manifest != null) {
           manifest.reportMissing(isSync ? mistakes : remarks);
         }

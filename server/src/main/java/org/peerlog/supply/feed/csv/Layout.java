@@ -22,6 +22,7 @@ import java.util.Set;
  * @param conversions by the canonical name of a unit
  * @param repeated {@code sum}, {@code one}, or empty if repeated lines are a mistake
  * @param productLevel the level of the lines that name a product, in an indented bill
+ * @param isCumulative whether an indented bill's quantities are for the whole product
  */
 record Layout(
     Charset encoding,
@@ -43,6 +44,7 @@ record Layout(
     Map<String, Conversion> conversions,
     String repeated,
     int productLevel,
+    boolean isCumulative,
     boolean skipsInsideMembersParts) {
 
   /** In {@code ignore}, every column. Only a member's own relations may say that. */

@@ -56,6 +56,7 @@ final class Mapping {
           """
           file = "", header = [], columns {}, defaults {}, skip {}, only {}, made {}, ignore = []
           units {}, repeated = "", product_level = 0, skip_inside_members_parts = false
+          cumulative = false
           """);
 
   private static final Config FRAME =
@@ -184,6 +185,12 @@ final class Mapping {
         && !columns.contains(new Column("quantity", Type.DECIMAL))) {
       throw wrong(section, "columns", "has per, which is only for a relation with a quantity");
     }
+    if (layout.isCumulative()
+        && (!layout.isIndented()
+            || layout.columns().containsKey(Layout.PER)
+            || !columns.contains(new Column("quantity", Type.DECIMAL)))) {
+      throw wrong(section, "cumulative", "is only for a bill with levels and quantities, and no per");
+    }
     boolean mapsUnit = layout.columns().containsKey(Layout.UNIT) && !names.contains(Layout.UNIT);
     if ((mapsUnit || !layout.conversions().isEmpty()) && !Sheet.dropsUnits(name, columns)) {
       throw wrong(section, mapsUnit ? "columns" : "units", "has a unit, which is only for bom");
@@ -235,6 +242,7 @@ final class Mapping {
         conversions(section.getConfig("units")),
         read(section, "repeated", text -> text.matches("|sum|one") ? text : null, "sum or one"),
         section.getInt("product_level"),
+        section.getBoolean("cumulative"),
         section.getBoolean("skip_inside_members_parts"));
   }
 

@@ -23,6 +23,7 @@ import org.peerlog.datalog.value.SizeLimits;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.supply.feed.SectionOptions;
 import org.peerlog.supply.feed.UnitNames;
+import org.peerlog.supply.feed.csv.CrossReference.Source;
 
 /** Makes one sheet's rows whole: each with its assembly, its defaults and its supplier's names. */
 final class SheetReader {
@@ -39,6 +40,8 @@ final class SheetReader {
   private final int assembly;
   private final int part;
   private final int supplier;
+  private final int quantity;
+  private final CumulativeQuantities totals = new CumulativeQuantities();
 
   /** Whether audits reach parts by the numbers in its rows. */
   private final boolean placesParts;
@@ -92,6 +95,7 @@ final class SheetReader {
     this.assembly = isKnown ? names.indexOf("assembly") : -1;
     this.part = isKnown ? firstOf(names, "part", "id") : -1;
     this.supplier = isKnown ? firstOf(names, "supplier", "maker", "holder") : -1;
+    this.quantity = names.indexOf("quantity");
     this.placesParts =
         (assembly >= 0 && supplier >= 0) || List.of("part", "product").contains(sheet.relation());
     this.sink = new UnitSections(output, sheet, options, divisors);
@@ -148,9 +152,10 @@ final class SheetReader {
       row[assembly] = number;
       unfinished.put(1, number);
     }
-    Value[] whole = finish(row);
-    checkSum(whole, 0);
-    sink.accept(reader.line(), whole, unit());
+    for (Value[] whole : finishEach(row)) {
+      checkSum(whole, 0);
+      sink.accept(reader.line(), whole, unit());
+    }
   }
 
   /**
@@ -167,7 +172,7 @@ final class SheetReader {
     }
   }
 
-  /** Returns the row for {@code coming_line}, or null if there is no day or no such relation. */
+  /** Returns the line's one row for {@code coming_line}, or null if it has none, or several. */
   @CanIgnoreReturnValue
   private Value @Nullable [] noteIfComing(
       Supplier<Value> parent, @Nullable Date day, ComingLines coming) {
@@ -176,7 +181,15 @@ final class SheetReader {
     }
     Value number = values.valueOf(part);
     Value vendor = values.valueOf(supplier);
-    if (vendor.equals(values.fallback(supplier))) {
+    boolean namesNone = vendor.equals(values.fallback(supplier));
+    List<Source> alternatives = tables.alternatives(namesNone ? null : vendor, number);
+    for (Source each : alternatives) {
+      coming.accept(reader.line(), new Value[] {parent.get(), each.number(), each.supplier(), day});
+    }
+    if (!alternatives.isEmpty()) {
+      return null;
+    }
+    if (namesNone) {
       Value unlisted = reader.isMade() ? CrossReference.SELF : vendor;
       vendor = tables.supplierOf(number) instanceof Value listed ? listed : unlisted;
     }
@@ -270,9 +283,15 @@ final class SheetReader {
     }
     @Nullable Value[] given = values.all();
     given[assembly] = bills.parent();
-    Value[] row = finish(given);
-    checkSum(row, bills.parentLine());
-    bills.add(reader.line(), row, unit());
+    if (sheet.layout().isCumulative()) {
+      given[quantity] = totals.forOne(depth, orFallback(given, quantity));
+    }
+    List<Value[]> rows = finishEach(given);
+    for (Value[] each : rows) {
+      checkSum(each, bills.parentLine());
+      bills.add(reader.line(), each, unit());
+    }
+    Value[] row = rows.getFirst();
     unfinished.tailMap(depth).clear();
     unfinished.put(depth, row[assembly]);
     boolean isMembers = supplier >= 0 && tables.isAnotherMember(row[supplier]);
@@ -313,9 +332,26 @@ final class SheetReader {
     }
   }
 
-  /** Fills in what is blank, and puts the suppliers' names and numbers for the buyer's. */
-  private Value[] finish(@Nullable Value[] given) {
-    if (part >= 0 && supplier >= 0 && given[supplier] == null) {
+  /** A line of a bill gives a row for each part that may fill it. */
+  private List<Value[]> finishEach(@Nullable Value[] given) {
+    List<Source> alternatives =
+        assembly >= 0 && part >= 0 && supplier >= 0
+            ? tables.alternatives(given[supplier], orFallback(given, part))
+            : List.of();
+    return alternatives.isEmpty()
+        ? List.<Value[]>of(finish(given, null))
+        : alternatives.stream().map(source -> finish(given, source)).toList();
+  }
+
+  /**
+   * Fills in what is blank, and puts the suppliers' names and numbers for the buyer's.
+   *
+   * @param source one of the line's alternatives, if it has several
+   */
+  private Value[] finish(@Nullable Value[] given, @Nullable Source source) {
+    if (source != null) {
+      given[supplier] = source.supplier();
+    } else if (part >= 0 && supplier >= 0 && given[supplier] == null) {
       Value listed = tables.supplierOf(orFallback(given, part));
       given[supplier] = listed == null && reader.isMade() ? CrossReference.SELF : listed;
     }
@@ -324,13 +360,17 @@ final class SheetReader {
       row[i] = orFallback(given, i);
     }
     reader.endWithItsLine(row);
-    if (supplier >= 0) {
+    if (supplier >= 0 && source == null) {
       row[supplier] = tables.supplier(row[supplier]);
     }
     if (part >= 0) {
       Value written = row[part];
-      row[part] =
-          supplier >= 0 ? tables.numberAt(row[supplier], written) : tables.ownNumber(written);
+      if (source != null) {
+        row[part] = source.number();
+      } else {
+        row[part] =
+            supplier >= 0 ? tables.numberAt(row[supplier], written) : tables.ownNumber(written);
+      }
       if (placesParts
           && !written.equals(row[part])
           && (supplier < 0 || !tables.isAnotherMember(row[supplier]))) {
