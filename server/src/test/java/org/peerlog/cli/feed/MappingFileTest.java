@@ -194,7 +194,8 @@ class MappingFileTest {
   void aPartWithTwoSourcesNeedsItsSupplierOnTheLine() throws IOException {
     acme.write("parts.csv", "part,supplier,maker_part\n5002,rivet-co,PIN\n5002,Alder,P2\n");
     acme.file("bom.csv", BOM + "DOOR,5002,,1\n").map("parts.file = parts.csv");
-    assertThat(acme.refusal("load")).contains("bom.csv:2:", "several for 5002: PIN from rivet-co, P2 from Alder");
+    assertThat(acme.refusal("load"))
+        .contains("bom.csv:2:", "several for 5002: PIN from rivet-co, P2 from Alder");
     acme.file("bom.csv", BOM + "DOOR,5002,Alder,1\n").map("parts.file = parts.csv");
     acme.run("sync").expect(0);
     assertThat(acme.bill()).containsExactly("DOOR,P2,Alder,1");

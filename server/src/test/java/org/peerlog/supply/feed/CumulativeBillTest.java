@@ -35,7 +35,12 @@ class CumulativeBillTest {
 
   /** A part's lines follow from its name, so it has the same ones wherever it is used. */
   private static void explode(
-      int seed, String assembly, int level, BigDecimal count, StringBuilder plain, StringBuilder whole) {
+      int seed,
+      String assembly,
+      int level,
+      BigDecimal count,
+      StringBuilder plain,
+      StringBuilder whole) {
     var random = new Random(31L * seed + assembly.hashCode());
     for (int line = 0, lines = level > 4 ? 0 : random.nextInt(1, 4); line < lines; line++) {
       String part = "P" + level + "_" + line;

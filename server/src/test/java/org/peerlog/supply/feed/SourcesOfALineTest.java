@@ -39,7 +39,8 @@ class SourcesOfALineTest {
       }
       boolean isIndented = random.nextBoolean();
       Export.Reading reading =
-          new Export(folder, "parts = makers.csv|" + (isIndented ? "bom.columns.level = level" : ""))
+          new Export(
+                  folder, "parts = makers.csv|" + (isIndented ? "bom.columns.level = level" : ""))
               .table("makers.csv", table.toString())
               .file(
                   "bom.csv",
@@ -52,7 +53,8 @@ class SourcesOfALineTest {
         assertThat(reading.mistakes()).as("seed %d", seed).contains("give each a line of its own");
       } else {
         assertThat(reading.rows()).as("seed %d: %s", seed, reading).isEqualTo(expected);
-        assertThat(reading.remarks().contains("every source of 500")).isEqualTo(expected.size() > 1);
+        assertThat(reading.remarks().contains("every source of 500"))
+            .isEqualTo(expected.size() > 1);
         withSeveral += expected.size() > 1 ? 1 : 0;
       }
     }
@@ -67,7 +69,8 @@ class SourcesOfALineTest {
                 .sync()
                 .rows())
         .containsExactly(
-            "coming_line DOOR BOLT rivet-co 2030-01-01", "coming_line DOOR PIN rivet-co 2030-01-01");
+            "coming_line DOOR BOLT rivet-co 2030-01-01",
+            "coming_line DOOR PIN rivet-co 2030-01-01");
   }
 
   @Test

@@ -161,7 +161,8 @@ final class CrossReference {
    * @param vendor null if the line names none
    */
   List<Source> alternatives(@Nullable Value vendor, Value part) {
-    List<Source> listed = hasParts() ? listed(vendor == null ? null : supplier(vendor), part) : List.of();
+    List<Source> listed =
+        hasParts() ? listed(vendor == null ? null : supplier(vendor), part) : List.of();
     if (listed.size() < 2 || !listed.stream().allMatch(each -> isAnotherMember(each.supplier))) {
       return List.of();
     }
@@ -179,7 +180,9 @@ final class CrossReference {
     List<Source> sources = sources(part);
     Fuel.spend(sources.size(), 0);
     return sources.stream()
-        .filter(each -> supplier == null ? !each.supplier.equals(BLANK) : each.supplier.equals(supplier))
+        .filter(
+            each ->
+                supplier == null ? !each.supplier.equals(BLANK) : each.supplier.equals(supplier))
         .toList();
   }
 
@@ -190,7 +193,10 @@ final class CrossReference {
             .formatted(
                 part,
                 sources.stream()
-                    .map(each -> each.number + (each.supplier.equals(BLANK) ? "" : " from " + each.supplier))
+                    .map(
+                        each ->
+                            each.number
+                                + (each.supplier.equals(BLANK) ? "" : " from " + each.supplier))
                     .collect(joining(", "))));
   }
 
@@ -290,7 +296,8 @@ final class CrossReference {
   private static void refuseSecond(Value key, @Nullable Value first, Value second) {
     if (first != null && !first.equals(second)) {
       throw new BadFieldException(
-          "%s is %s here, but %s on an earlier line; a vendor number has one name".formatted(key, second, first));
+          "%s is %s here, but %s on an earlier line; a vendor number has one name"
+              .formatted(key, second, first));
     }
   }
 }

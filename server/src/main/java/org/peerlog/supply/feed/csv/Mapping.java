@@ -189,7 +189,8 @@ final class Mapping {
         && (!layout.isIndented()
             || layout.columns().containsKey(Layout.PER)
             || !columns.contains(new Column("quantity", Type.DECIMAL)))) {
-      throw wrong(section, "cumulative", "is only for a bill with levels and quantities, and no per");
+      throw wrong(
+          section, "cumulative", "is only for a bill with levels and quantities, and no per");
     }
     boolean mapsUnit = layout.columns().containsKey(Layout.UNIT) && !names.contains(Layout.UNIT);
     if ((mapsUnit || !layout.conversions().isEmpty()) && !Sheet.dropsUnits(name, columns)) {
