@@ -1,7 +1,7 @@
 # B2200: the release dies of SIGILL on an older processor
 
 - Status: mended
-- Promises: none
+- Promises: P203
 - Tests: LauncherIT
 
 ## How it showed
