@@ -28,7 +28,7 @@ def test_frames_that_were_read_sync_with_no_change(acme):
 
 def test_floats_and_blanks_mean_what_they_show(acme):
     bom = pandas.DataFrame(
-        {"assembly": "K-7731", "part": [417.0], "supplier": "smelt", "quantity": 1e-7, "phantom": False}
+        {"assembly": "K-7731", "part": [417.0], "supplier": "smelt", "quantity": 1e-7, "note": False}
     )
     certificate = pandas.DataFrame(
         {"part": ["K-7731"], "standard": "EN 9100", "expires": date(2099, 1, 2), "issued": pandas.NaT}
@@ -36,6 +36,15 @@ def test_floats_and_blanks_mean_what_they_show(acme):
     added = acme.load({"bom": bom, "certificate": certificate}, dry_run=True).relations
     assert added["bom"]["sample_added"] == [["K-7731", "417", "smelt", Decimal("0.0000001")]]
     assert added["certificate"]["sample_added"][0][2:] == [{"date": "2099-01-02"}, {"date": "0001-01-01"}]
+
+
+def test_a_frame_accounts_for_its_columns_and_may_hold_line_breaks(acme, tmp_path):
+    frames = {"standard": pandas.DataFrame({"name": ["X"], "Notes": "two\nlines", "lapsed": True})}
+    with pytest.raises(peerlog.RefusedError, match=r'lapsed is neither read nor ignored.*"True"') as refusal:
+        acme.load(frames, dry_run=True)
+    (tmp_path / "erp.conf").write_text(str(refusal.value).splitlines()[-1])
+    assert acme.load(frames, mapping=tmp_path / "erp.conf", dry_run=True).added == 1
+    assert acme.load({"standard": frames["standard"].drop(columns="lapsed")}, dry_run=True).added == 1
 
 
 def test_a_mapping_file_and_its_tables_are_sent_along(acme, tmp_path):

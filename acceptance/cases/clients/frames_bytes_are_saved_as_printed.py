@@ -14,7 +14,7 @@ def case():
         acme.sync({"part": DataFrame({"id": ["WIRE"]}), "raw": DataFrame({"part": ["WIRE"]})})
         row = {"part": "WIRE", "standard": "AS9100", "expires": "2099-01-01"}
         try:
-            acme.sync({"certificate": DataFrame([row | {"Remark": "Suspended" if CONTROL else b"Suspended"}])})
+            acme.sync({"certificate": DataFrame([row | {"Remarks": "Suspended" if CONTROL else b"Suspended"}])})
         except (peerlog.RefusedError, TypeError) as refusal:
             return print("refused:", refusal)
         return "a suspended certificate passes" if acme.audit("WIRE").passed else None
