@@ -17,14 +17,17 @@ import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509ExtendedTrustManager;
+import org.peerlog.datalog.directory.LastWriter;
 import org.peerlog.peer.trust.History.CompleteCopy;
 import org.peerlog.peer.trust.Keys;
 import org.peerlog.peer.trust.Placement;
@@ -41,8 +44,12 @@ final class CopyCheck {
 
   /**
    * @param awaitingTakeover the keys of the replicas whose primary has not taken the tokens over
+   * @param lastWriters by the key of each complete copy
    */
-  record Findings(List<CompleteCopy> complete, List<String> awaitingTakeover) {}
+  record Findings(
+      List<CompleteCopy> complete,
+      List<String> awaitingTakeover,
+      Map<String, LastWriter> lastWriters) {}
 
   /** Leaves out the nodes that do not answer. */
   static Findings ask(String peer, Collection<Placement.Host> hosts) {
@@ -50,18 +57,20 @@ final class CopyCheck {
     hosts.forEach(host -> replies.computeIfAbsent(host, _ -> ask(peer, host)));
     var complete = new ArrayList<CompleteCopy>();
     var awaiting = new ArrayList<String>();
+    var lastWriters = new HashMap<String, LastWriter>();
     replies.forEach(
         (host, reply) -> {
           // The key is in the reply too, since plain HTTP does not show who has answered.
           JsonNode copy = reply.join().path("complete_copy");
           if (copy.path("key").asText().equals(host.key())) {
             complete.add(new CompleteCopy(host.key(), copy.path("placed_at_ms").asLong()));
+            lastWriters.put(host.key(), LastWriter.labelled(copy.path("last_writer").asText()));
           }
           if (reply.join().path("awaits_takeover").asBoolean()) {
             awaiting.add(host.key());
           }
         });
-    return new Findings(complete, awaiting);
+    return new Findings(complete, awaiting, lastWriters);
   }
 
   private static CompletableFuture<JsonNode> ask(String peer, Placement.Host host) {

@@ -21,6 +21,7 @@ import org.peerlog.peer.membership.OwnerChoices;
 import org.peerlog.peer.membership.OwnerFolder;
 import org.peerlog.peer.trust.History;
 import org.peerlog.peer.trust.JoinRequest;
+import org.peerlog.peer.trust.KeyHandover;
 import org.peerlog.peer.trust.Keys;
 import org.peerlog.peer.trust.Placement;
 import picocli.CommandLine.Command;
@@ -121,11 +122,11 @@ public final class OwnerCommand {
           boolean trustEarlierPrimaries) {
     var owner = new OwnerFolder(folder);
     JoinRequest first = request(primary);
-    JoinRequest second = request(replica);
-    var hosts = new ArrayList<>(List.of(Placement.Host.of(first), Placement.Host.of(second)));
+    var nodes = new ArrayList<>(List.of(first, request(replica)));
     if (secondReplica != null) {
-      hosts.add(Placement.Host.of(request(secondReplica)));
+      nodes.add(request(secondReplica));
     }
+    List<Placement.Host> hosts = nodes.stream().map(Placement.Host::of).toList();
     var asked = new ArrayList<>(hosts);
     owner.lastPlacement().ifPresent(last -> asked.addAll(last.hosts()));
     CopyCheck.Findings found = CopyCheck.ask(peer, asked);
@@ -139,8 +140,9 @@ public final class OwnerCommand {
             survivorIsComplete,
             trustEarlierPrimaries,
             found.complete(),
-            goOnFrom);
-    Placement placement = owner.place(peer, hosts, choices);
+            goOnFrom,
+            found.lastWriters());
+    Placement placement = owner.place(peer, nodes, choices);
     Screen.say("Primary  " + placement.primary().url() + "  " + placement.primary().key());
     hosts.stream()
         .skip(1)
@@ -164,6 +166,13 @@ public final class OwnerCommand {
     if (placement.history().tokensDroppedAtMillis() > 0) {
       var dropped = Instant.ofEpochMilli(placement.history().tokensDroppedAtMillis());
       Screen.say("Tokens are dropped as of the placement of " + dropped + ".");
+    }
+    if (!found.complete().isEmpty()
+        && placement.history().handover() instanceof KeyHandover keys
+        && keys.checkedFromMillis() == placement.signedAtMillis()) {
+      Screen.say(
+          "A new primary can't check the peer's last write, and would believe its replica. To end"
+              + " that, make a write once this placement is in force, and then sign again.");
     }
     Screen.say("Back " + folder + " up, and keep it off the nodes.");
     Screen.say("The owner's key, for others to compare: " + Keys.fingerprint(placement.owner()));

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a peer's owner has signed of where the peer has been. Times are those of placements.
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
  * @param hasWholeHistory whether that names every machine that has held the peer
  * @param listedFormers the owner's former copies that are still nodes, whatever the authority says
  *     of them. Only the owner may remember a placement that a restored authority has lost.
+ * @param codeKeys null if the placement in force hands out none
  */
 public record Moves(
     long placedAtMillis,
@@ -26,7 +28,8 @@ public record Moves(
     List<String> removedKeys,
     List<Roster> history,
     boolean hasWholeHistory,
-    List<FormerCopy> listedFormers) {
+    List<FormerCopy> listedFormers,
+    @Nullable CodeKeys codeKeys) {
   private static final List<Roster> UNSIGNED = List.of(new Roster(1, 0, List.of(), false, null));
 
   public static final Moves NONE = new Moves(0, 0, List.of());
@@ -39,7 +42,23 @@ public record Moves(
   }
 
   public Moves(long placedAtMillis, long signedOffAtMillis, List<FormerCopy> formerCopies) {
-    this(placedAtMillis, signedOffAtMillis, formerCopies, List.of(), UNSIGNED, true, formerCopies);
+    this(placedAtMillis, signedOffAtMillis, formerCopies, null);
+  }
+
+  public Moves(
+      long placedAtMillis,
+      long signedOffAtMillis,
+      List<FormerCopy> formerCopies,
+      @Nullable CodeKeys codeKeys) {
+    this(
+        placedAtMillis,
+        signedOffAtMillis,
+        formerCopies,
+        List.of(),
+        UNSIGNED,
+        true,
+        formerCopies,
+        codeKeys);
   }
 
   /** See {@link #removedKeys}. */
@@ -51,7 +70,8 @@ public record Moves(
         keys,
         history,
         hasWholeHistory,
-        listedFormers);
+        listedFormers,
+        codeKeys);
   }
 
   /** The same, less the former copies with these keys. */
@@ -63,7 +83,8 @@ public record Moves(
         removedKeys,
         history,
         hasWholeHistory,
-        listedFormers);
+        listedFormers,
+        codeKeys);
   }
 
   /** See {@link #listedFormers}. */
@@ -77,7 +98,8 @@ public record Moves(
         removedKeys,
         history,
         hasWholeHistory,
-        listed);
+        listed,
+        codeKeys);
   }
 
   /** Those of the {@link #listedFormers} that the owner says have left since this placement. */
@@ -98,7 +120,8 @@ public record Moves(
         removedKeys,
         rosters,
         isWhole,
-        listedFormers);
+        listedFormers,
+        codeKeys);
   }
 
   public Roster present() {
@@ -145,6 +168,15 @@ public record Moves(
   /** False if the history may have lost that machine. */
   public boolean wasNeverOn(String key) {
     return hasWholeHistory && history.stream().noneMatch(roster -> roster.keys().contains(key));
+  }
+
+  /** Whether one of the {@link #codeKeys} must have made the code on the peer's last write. */
+  public boolean requiresCodes() {
+    if (codeKeys == null) {
+      return false;
+    }
+    long beganAtMillis = history.size() < Roster.MOST ? history.getFirst().placedAtMillis() : 0;
+    return codeKeys.checkedFromMillis() <= beganAtMillis;
   }
 
   /** Whether the placement in force vouches that only its own two nodes can be serving. */

@@ -21,11 +21,13 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.crypto.SecretKey;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.directory.CodeKeys;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.Moves;
 import org.peerlog.datalog.directory.NodeAddress;
@@ -73,10 +75,16 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
    * This node, as its copies know it.
    *
    * @param secret an HMAC key that only this node has, and that outlives its data folder
+   * @param unwrap gives those of the keys that are for this node
    * @param key the fingerprint of the key that it has now
    * @param folder the node's own, which outlives its data folder too
    */
-  public record Identity(int node, Supplier<SecretKey> secret, Supplier<String> key, Path folder) {}
+  public record Identity(
+      int node,
+      Supplier<SecretKey> secret,
+      Function<CodeKeys, List<SecretKey>> unwrap,
+      Supplier<String> key,
+      Path folder) {}
 
   interface ReadListener {
     void noteRead(Peer peer, long version, int originNode);
@@ -170,6 +178,7 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
         new CopyResources(
             self.node(),
             self.secret(),
+            self.unwrap(),
             key,
             records,
             stores,

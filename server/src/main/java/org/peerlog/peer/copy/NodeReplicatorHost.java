@@ -4,12 +4,17 @@ import java.security.SecureRandom;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import javax.crypto.SecretKey;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.directory.CodeKeys;
+import org.peerlog.datalog.directory.Moves;
 import org.peerlog.datalog.store.OpenQuery;
 import org.peerlog.datalog.store.ReaderLoss;
 import org.peerlog.datalog.store.Store;
 import org.peerlog.datalog.store.Transfer;
+import org.peerlog.datalog.value.Text;
 import org.peerlog.peer.replication.Assignment;
+import org.peerlog.peer.replication.CodeKey;
 import org.peerlog.peer.replication.CopyRecord;
 import org.peerlog.peer.replication.Reached;
 import org.peerlog.peer.replication.ReadIndex;
@@ -26,13 +31,15 @@ final class NodeReplicatorHost implements ReplicatorHost {
   private static final Logger LOG = LoggerFactory.getLogger(HostedCopy.class);
   private static final SecureRandom RANDOM = new SecureRandom();
 
+  private record Secrets(
+      long placement, String nodeKey, PositionMac node, List<CodeKey> fromOwner) {}
+
   private final HostedCopy copy;
   private final CopyResources node;
   private final Store disk;
   private final Readers readers;
   private final ReachedFile reached;
-  private @Nullable PositionMac mac;
-  private long placementOfMac;
+  private @Nullable Secrets secrets;
   private long shownVersion;
 
   NodeReplicatorHost(HostedCopy copy, CopyResources node, Store disk, ReachedFile reached) {
@@ -204,15 +211,36 @@ final class NodeReplicatorHost implements ReplicatorHost {
     return transfer;
   }
 
-  /** A running node's new key counts from the placement that names it. */
   @Override
   public long mac(long version, long epoch) {
-    long placement = copy.assignment().moves().present().stamp();
-    if (mac == null || placement != placementOfMac) {
-      mac = new PositionMac(node.secret().get(), copy.peer().name());
-      placementOfMac = placement;
+    return secrets().node.of(version, epoch);
+  }
+
+  @Override
+  public List<CodeKey> ownersKeys() {
+    return secrets().fromOwner;
+  }
+
+  /** A running node's new key counts from the placement that names it. */
+  private Secrets secrets() {
+    Moves moves = copy.assignment().moves();
+    if (secrets == null
+        || secrets.placement != moves.present().stamp()
+        || (secrets.fromOwner.isEmpty()
+            && moves.codeKeys() != null
+            && !secrets.nodeKey.equals(key()))) {
+      String nodeKey = key();
+      Text peer = copy.peer().name();
+      List<SecretKey> opened =
+          moves.codeKeys() instanceof CodeKeys keys ? node.unwrap().apply(keys) : List.of();
+      secrets =
+          new Secrets(
+              moves.present().stamp(),
+              nodeKey,
+              new PositionMac(node.secret().get(), peer),
+              opened.stream().<CodeKey>map(secret -> new PositionMac(secret, peer)::of).toList());
     }
-    return mac.of(version, epoch);
+    return secrets;
   }
 
   @Override

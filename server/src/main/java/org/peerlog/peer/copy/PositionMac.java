@@ -7,20 +7,20 @@ import javax.crypto.SecretKey;
 import org.peerlog.datalog.value.Text;
 
 /**
- * Computes the codes by which a primary later recognises a version as one that it wrote itself:
- * HMAC-SHA256 under its node's secret, cut to 64 bits. One thread at a time.
+ * Computes the codes by which a primary later recognises a version as a primary's own: HMAC-SHA256
+ * under its node's secret or a key from the owner, cut to 64 bits. One thread at a time.
  */
 final class PositionMac {
   private final Mac mac;
   private final byte[] peer;
 
-  PositionMac(SecretKey nodeSecret, Text peer) {
+  PositionMac(SecretKey secret, Text peer) {
     this.peer = peer.utf8();
     try {
-      mac = Mac.getInstance(nodeSecret.getAlgorithm());
-      mac.init(nodeSecret);
+      mac = Mac.getInstance(secret.getAlgorithm());
+      mac.init(secret);
     } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("this JDK lacks " + nodeSecret.getAlgorithm(), e);
+      throw new IllegalStateException("this JDK lacks " + secret.getAlgorithm(), e);
     }
   }
 

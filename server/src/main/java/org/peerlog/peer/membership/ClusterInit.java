@@ -124,16 +124,11 @@ public record ClusterInit(
 
   /** Makes the folder of a peer's owner. */
   private Placement place(int peer, List<Member> members) {
-    KeyPair keys = Keys.generate();
-    var placement =
-        Placement.sign(
-            keys,
+    return new OwnerFolder(folder.resolve("owners").resolve(peers.get(peer)))
+        .place(
             peers.get(peer),
-            Instant.now(),
-            nodesOf(peer).mapToObj(node -> Placement.Host.of(members.get(node).request())).toList(),
-            Placement.NOBODY);
-    new OwnerFolder(folder.resolve("owners").resolve(placement.peer())).create(keys, placement);
-    return placement;
+            nodesOf(peer).mapToObj(node -> members.get(node).request()).toList(),
+            OwnerChoices.NONE);
   }
 
   private List<Endpoint> endpoints() {

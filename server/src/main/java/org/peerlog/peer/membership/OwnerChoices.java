@@ -1,7 +1,9 @@
 package org.peerlog.peer.membership;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.directory.LastWriter;
 import org.peerlog.datalog.directory.LogPlace;
 import org.peerlog.peer.trust.History;
 
@@ -15,6 +17,7 @@ import org.peerlog.peer.trust.History;
  *     tokens over, so that those before it must be believed
  * @param completeCopies the nodes that were found to have the peer's facts and tokens
  * @param goOnFrom the place that a log must have, if the owner vouches that it is then complete
+ * @param lastWriters by key, what each of the complete copies said of its last write
  */
 public record OwnerChoices(
     boolean dropsTokens,
@@ -22,7 +25,8 @@ public record OwnerChoices(
     boolean survivorIsComplete,
     boolean trustsEarlierPrimaries,
     List<History.CompleteCopy> completeCopies,
-    @Nullable LogPlace goOnFrom) {
+    @Nullable LogPlace goOnFrom,
+    Map<String, LastWriter> lastWriters) {
   public static final OwnerChoices NONE = new OwnerChoices(false, false, false, List.of());
 
   /** With no word of the owner's own for the copy that stays. */
@@ -51,7 +55,26 @@ public record OwnerChoices(
         dropsTokens, formerIsOff, survivorIsComplete, trustsEarlierPrimaries, completeCopies, null);
   }
 
+  /** With no word of the last write. */
+  public OwnerChoices(
+      boolean dropsTokens,
+      boolean formerIsOff,
+      boolean survivorIsComplete,
+      boolean trustsEarlierPrimaries,
+      List<History.CompleteCopy> completeCopies,
+      @Nullable LogPlace goOnFrom) {
+    this(
+        dropsTokens,
+        formerIsOff,
+        survivorIsComplete,
+        trustsEarlierPrimaries,
+        completeCopies,
+        goOnFrom,
+        Map.of());
+  }
+
   public OwnerChoices {
+    lastWriters = Map.copyOf(lastWriters);
     completeCopies = List.copyOf(completeCopies);
   }
 }

@@ -7,11 +7,13 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 import org.peerlog.peer.access.OwnerProof;
 import org.peerlog.peer.config.ConfigException;
 import org.peerlog.peer.config.TextFiles;
 import org.peerlog.peer.trust.History;
 import org.peerlog.peer.trust.JoinRequest;
+import org.peerlog.peer.trust.KeyWrapping;
 import org.peerlog.peer.trust.Keys;
 import org.peerlog.peer.trust.Pem;
 import org.peerlog.peer.trust.Placement;
@@ -23,7 +25,7 @@ public record OwnerFolder(Path root) {
   /** Signs for two nodes, and first makes the folder and its key if need be. */
   public Placement place(
       String peer, JoinRequest primary, JoinRequest replica, OwnerChoices choices) {
-    return place(peer, List.of(Placement.Host.of(primary), Placement.Host.of(replica)), choices);
+    return place(peer, List.of(primary, replica), choices);
   }
 
   /** With no other choice than whether the peer keeps its tokens. */
@@ -33,9 +35,10 @@ public record OwnerFolder(Path root) {
   }
 
   /**
-   * @param hosts two or three, the primary first
+   * @param nodes two or three, the primary first
    */
-  public Placement place(String peer, List<Placement.Host> hosts, OwnerChoices choices) {
+  public Placement place(String peer, List<JoinRequest> nodes, OwnerChoices choices) {
+    List<Placement.Host> hosts = nodes.stream().map(Placement.Host::of).toList();
     if (hosts.stream().map(Placement.Host::key).distinct().count() < hosts.size()) {
       throw new ConfigException("the copies of " + peer + " must be on different nodes");
     }
@@ -51,7 +54,11 @@ public record OwnerFolder(Path root) {
       now = Instant.ofEpochMilli(Math.max(now.toEpochMilli(), last.signedAtMillis() + 1));
     }
     KeyPair keys = Files.exists(root.resolve(KEY)) ? keys() : Keys.generate();
-    History history = Succession.of(last, hosts, now.toEpochMilli(), choices);
+    List<String> fingerprints = hosts.stream().map(Placement.Host::key).toList();
+    BinaryOperator<String> wrap =
+        (node, name) ->
+            KeyWrapping.wrap(keys.getPrivate(), nodes.get(fingerprints.indexOf(node)).key(), name);
+    History history = Succession.of(last, hosts, now.toEpochMilli(), choices, wrap);
     Placement placement = Placement.sign(keys, peer, now, hosts, history.text());
     if (!Files.exists(root.resolve(KEY))) {
       TextFiles.createSecret(root.resolve(KEY), Pem.of(keys));
@@ -130,12 +137,6 @@ public record OwnerFolder(Path root) {
 
   public Path placementFile() {
     return root.resolve("placement.txt");
-  }
-
-  /** Fills a new folder. */
-  void create(KeyPair keys, Placement placement) {
-    TextFiles.createSecret(root.resolve(KEY), Pem.of(keys));
-    TextFiles.create(placementFile(), placement.text());
   }
 
   private KeyPair keys() {

@@ -2,19 +2,28 @@ package org.peerlog.peer.membership;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.peer.config.ConfigException;
 import org.peerlog.peer.trust.History;
 import org.peerlog.peer.trust.History.CompleteCopy;
 import org.peerlog.peer.trust.History.FormerCopy;
+import org.peerlog.peer.trust.KeyHandover;
 import org.peerlog.peer.trust.Placement;
 
 /** Works out the {@link History} of an owner's next placement from the last one that it signed. */
 final class Succession {
   private Succession() {}
 
+  /**
+   * @param wrap see {@link KeyHandover#wrappedFor}
+   */
   static History of(
-      @Nullable Placement last, List<Placement.Host> hosts, long nowMillis, OwnerChoices choices) {
+      @Nullable Placement last,
+      List<Placement.Host> hosts,
+      long nowMillis,
+      OwnerChoices choices,
+      BinaryOperator<String> wrap) {
     Placement.Host primary = hosts.getFirst();
     History before = last == null ? History.NONE : last.history();
     boolean primaryChanges = last != null && !last.primary().key().equals(primary.key());
@@ -28,7 +37,25 @@ final class Succession {
             : choices.completeCopies(),
         choices.formerIsOff() ? nowMillis : before.signedOffAtMillis(),
         choices.trustsEarlierPrimaries(),
-        choices.goOnFrom());
+        choices.goOnFrom(),
+        handover(last, primary, nowMillis, choices)
+            .wrappedFor(hosts.stream().map(Placement.Host::key).toList(), wrap));
+  }
+
+  /** Only the primary is believed about the last write, and only once it has had its key. */
+  private static KeyHandover handover(
+      @Nullable Placement last, Placement.Host primary, long nowMillis, OwnerChoices choices) {
+    if (last == null || !(last.history().handover() instanceof KeyHandover before)) {
+      return KeyHandover.beginningAt(nowMillis);
+    }
+    String key = last.primary().key();
+    long since = Math.max(last.history().primarySinceMillis(), before.checkedFromMillis());
+    boolean isHeard =
+        choices.completeCopies().stream()
+            .anyMatch(copy -> copy.key().equals(key) && copy.placementMillis() >= since);
+    return before
+        .hearing(isHeard ? choices.lastWriters().get(key) : null, nowMillis)
+        .followedBy(key, primary.key(), nowMillis);
   }
 
   /**

@@ -2,6 +2,8 @@ package org.peerlog.peer.replication;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.directory.LastWriter;
 import org.peerlog.datalog.directory.LogPlace;
 import org.peerlog.datalog.store.Contents;
 import org.peerlog.datalog.store.Entry;
@@ -10,9 +12,12 @@ import org.peerlog.datalog.store.Part;
 import org.peerlog.datalog.store.Store;
 
 /**
- * Logs a primary's writes, each with a code that only its node can make or check. That is the
- * {@link ReplicatorHost#mac} of the entry's place, with 32 bits of the {@link Contents#sum} of that
- * version hidden in its high half. So a replica keeps the proof of its own honesty.
+ * Logs a primary's writes, each with a code that no replica's host can make. That is the {@link
+ * CodeKey#mac} of the entry's place, with 32 bits of the {@link Contents#sum} of that version
+ * hidden in its high half. So a replica keeps the proof of its own honesty.
+ *
+ * <p>The key is the one that the owner has given this node, and will give the next primary. Under a
+ * placement that has none, it is the node's own secret.
  *
  * <p>Invariant: if a primary's store ends in a code with a sum, that is the sum of what it holds.
  */
@@ -22,6 +27,7 @@ final class EntryCodes {
 
   private final Store store;
   private final ReplicatorHost host;
+  private final CodeKey nodeKey;
 
   /** The place of the last large write, and what its parts add to the sum. */
   private Position large = Position.START;
@@ -31,37 +37,59 @@ final class EntryCodes {
   EntryCodes(Store store, ReplicatorHost host) {
     this.store = store;
     this.host = host;
+    this.nodeKey = host::mac;
   }
 
   /** Whether this node wrote that place. */
   boolean isOwn(Position place, long code) {
-    return place.version() > 0 && (int) unmasked(place, code) == 0;
+    return hasMade(writingKey(), place, code) || hasMade(nodeKey, place, code);
   }
 
-  /** For a state that ends in this node's own code. It reads every fact. */
-  boolean isAsWritten(Contents state) {
-    int written = sumIn(state);
-    return written == NO_SUM || written == readSum(state);
+  /** Null unless this node or a former primary wrote that place. */
+  @Nullable CodeKey keyOf(Position place, long code) {
+    for (CodeKey key : host.ownersKeys()) {
+      if (hasMade(key, place, code)) {
+        return key;
+      }
+    }
+    return hasMade(nodeKey, place, code) ? nodeKey : null;
   }
 
-  boolean hasSum(Position place, long code) {
-    return sumIn(place, code) != NO_SUM;
+  LastWriter lastWriter() {
+    List<CodeKey> keys = host.ownersKeys();
+    Position end = Position.endOf(store);
+    for (int i = 0; i < keys.size(); i++) {
+      if (end.version() == 0 || hasMade(keys.get(i), end, store.lastMac())) {
+        return i == 0 ? LastWriter.THIS_PRIMARY : LastWriter.FORMER_PRIMARY;
+      }
+    }
+    return LastWriter.UNKNOWN;
+  }
+
+  /** For a state that ends in a code of this key. It reads every fact. */
+  static boolean isAsWritten(CodeKey key, Contents state) {
+    int written = sumIn(key, Position.endOf(state), state.lastMac());
+    return written == NO_SUM || written == readSum(key, state);
+  }
+
+  static boolean hasSum(CodeKey key, Position place, long code) {
+    return sumIn(key, place, code) != NO_SUM;
   }
 
   /**
-   * Appends the first few of a replica's entries, if each makes the state that this node's code on
-   * it speaks of. Returns how many.
+   * Appends the first few of a replica's entries, if each has this key's code for the state that it
+   * makes. Returns how many.
    */
-  int appendIfAsWritten(List<Entry> entries) {
+  int appendIfAsWritten(CodeKey key, List<Entry> entries) {
     if (!store.couldHavePrepared(entries)) {
       return 0;
     }
-    int sum = presentSum();
-    long[] changes = store.changesOfSum(entries, hasher());
+    int sum = presentSum(key);
+    long[] changes = store.changesOfSum(entries, hasher(key));
     for (int i = 0; i < changes.length; i++) {
       Entry entry = entries.get(i);
       sum += (int) changes[i];
-      if (entry.mac() != code(new Position(entry.version(), entry.epoch()), sum)) {
+      if (entry.mac() != code(key, new Position(entry.version(), entry.epoch()), sum)) {
         return 0;
       }
     }
@@ -72,9 +100,9 @@ final class EntryCodes {
   /**
    * The same for entries that were written with no sum, of which only the places can be checked.
    */
-  int appendIfWithoutSums(List<Entry> entries) {
+  int appendIfWithoutSums(CodeKey key, List<Entry> entries) {
     for (Entry entry : entries) {
-      if (entry.mac() != code(new Position(entry.version(), entry.epoch()), NO_SUM)) {
+      if (entry.mac() != code(key, new Position(entry.version(), entry.epoch()), NO_SUM)) {
         return 0;
       }
     }
@@ -85,14 +113,15 @@ final class EntryCodes {
   /** Returns the entries with their codes. */
   List<Entry> append(List<Entry> entries) {
     List<Entry> coded = new ArrayList<>(entries.size());
-    int sum = presentSum();
+    CodeKey key = writingKey();
+    int sum = presentSum(key);
     while (coded.size() < entries.size()) {
       int first = coded.size();
-      for (long change : store.changesOfSum(entries.subList(first, entries.size()), hasher())) {
+      for (long change : store.changesOfSum(entries.subList(first, entries.size()), hasher(key))) {
         Entry entry = entries.get(coded.size());
         var place = new Position(entry.version(), entry.epoch());
         sum += (int) (change + (place.equals(large) ? changeByParts : 0));
-        coded.add(entry.withMac(code(place, sum)));
+        coded.add(entry.withMac(code(key, place, sum)));
       }
       store.append(List.copyOf(coded.subList(first, coded.size())));
     }
@@ -105,48 +134,53 @@ final class EntryCodes {
       changeByParts = 0;
     }
     store.appendPart(part);
-    changeByParts += store.changeOfSum(part, hasher());
+    changeByParts += store.changeOfSum(part, hasher(writingKey()));
   }
 
   /** For a place that is to have the rules and facts that the store has now. */
   long codeOfPresentAt(Position place) {
-    return code(place, presentSum());
+    return code(writingKey(), place, presentSum(writingKey()));
+  }
+
+  private CodeKey writingKey() {
+    List<CodeKey> keys = host.ownersKeys();
+    return keys.isEmpty() ? nodeKey : keys.getFirst();
   }
 
   /** A state that the owner has signed for may have been taken unchecked. */
-  private int presentSum() {
+  private int presentSum(CodeKey key) {
     Position end = Position.endOf(store);
     LogPlace place = end.place();
     boolean isSure =
-        isOwn(end, store.lastMac())
+        hasMade(key, end, store.lastMac())
             && host.assignment().moves().history().stream()
                 .noneMatch(roster -> place.equals(roster.goOnFrom()));
-    int sum = isSure ? sumIn(store) : NO_SUM;
-    return sum == NO_SUM ? readSum(store) : sum;
+    int sum = isSure ? sumIn(key, end, store.lastMac()) : NO_SUM;
+    return sum == NO_SUM ? readSum(key, store) : sum;
   }
 
-  private int readSum(Contents state) {
-    return (int) state.sum(hasher()).orElse(NO_SUM);
+  private static boolean hasMade(CodeKey key, Position place, long code) {
+    return place.version() > 0 && (int) unmasked(key, place, code) == 0;
   }
 
-  private int sumIn(Contents state) {
-    return sumIn(Position.endOf(state), state.lastMac());
+  private static int readSum(CodeKey key, Contents state) {
+    return (int) state.sum(hasher(key)).orElse(NO_SUM);
   }
 
-  private int sumIn(Position place, long code) {
-    return (int) (unmasked(place, code) >>> Integer.SIZE);
+  private static int sumIn(CodeKey key, Position place, long code) {
+    return (int) (unmasked(key, place, code) >>> Integer.SIZE);
   }
 
-  private long code(Position place, int sum) {
-    return unmasked(place, (long) sum << Integer.SIZE);
+  private static long code(CodeKey key, Position place, int sum) {
+    return unmasked(key, place, (long) sum << Integer.SIZE);
   }
 
-  private long unmasked(Position place, long code) {
-    return code ^ host.mac(place.version(), place.epoch());
+  private static long unmasked(CodeKey key, Position place, long code) {
+    return code ^ key.mac(place.version(), place.epoch());
   }
 
   /** No version is negative, so these codes never leave the node. */
-  private FactHasher hasher() {
-    return new FactHasher(host.mac(-1, 0), host.mac(-1, 1));
+  private static FactHasher hasher(CodeKey key) {
+    return new FactHasher(key.mac(-1, 0), key.mac(-1, 1));
   }
 }

@@ -15,7 +15,7 @@ import org.peerlog.peer.replication.ReplicationMessage.Welcome;
 enum LogChoice {
   SEND,
   FETCH,
-  /** The replica's log goes further, with no proof that this node wrote it. */
+  /** The replica's log goes further, with no proof that a primary wrote it. */
   UNPROVEN,
   /** Both are empty, though the peer is not new. */
   EMPTIED,
@@ -71,8 +71,8 @@ enum LogChoice {
    * Whether to let the replica's log replace or extend this one. The replica's host must not be
    * able to write, so it has to show that this disk has really gone back in time, by naming a later
    * version with this node's own code. A copy that has not yet written as the primary, such as an
-   * empty one, has no such means, and must believe its partner. A copy that knows itself that it
-   * has lost entries, or that the peer has had another primary, needs no proof of that.
+   * empty one, has no such means, and has only its {@link RebuildCheck}. A copy that knows itself
+   * that it has lost entries, or that the peer has had another primary, needs no proof of that.
    */
   private static boolean mayTake(
       Primary primary, LogSummary mine, LogSummary theirs, RebuildCheck check) {

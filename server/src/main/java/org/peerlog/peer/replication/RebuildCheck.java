@@ -1,6 +1,8 @@
 package org.peerlog.peer.replication;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.directory.CodeKeys;
 import org.peerlog.datalog.directory.Moves;
 import org.peerlog.datalog.directory.Roster;
 import org.peerlog.datalog.store.Contents;
@@ -10,8 +12,9 @@ import org.peerlog.datalog.value.MalformedException;
 /**
  * Decides whether a primary that has lost writes may believe its replica's state.
  *
- * <p>Invariant: a node that made the peer's last write takes only the rules and facts that its
- * {@link EntryCodes code} speaks of, unless the owner has signed for others.
+ * <p>Invariant: a node that made the peer's last write, or whose placement {@link
+ * Moves#requiresCodes}, takes only the rules and facts that a primary's {@link EntryCodes code}
+ * speaks of, unless the owner has signed for others.
  */
 record RebuildCheck(Primary primary, Reconciliation with) {
   /** In no log, so a replica that is asked for what follows it sends a checkpoint. */
@@ -20,7 +23,7 @@ record RebuildCheck(Primary primary, Reconciliation with) {
   /** Returns the place after which the replica is to send its log. */
   Position begin() {
     Position end = Position.endOf(primary.store);
-    if (!hasOwnCode() && !madeLastWrite()) {
+    if (key() == null && !needsCode() && !madeLastWrite()) {
       return end;
     }
     with.catchUpReceiver.insistOn(this);
@@ -29,18 +32,20 @@ record RebuildCheck(Primary primary, Reconciliation with) {
 
   /** They need no room for a second store. A forger gets one guess at an entry's sum. */
   private boolean takesEntries() {
-    return !isSignedFor() && !with.partner.hasSentUnprovenEntries;
+    return !isExcused() && !with.partner.hasSentUnprovenEntries;
   }
 
   /** Those that an earlier release or another primary wrote may fail too, with no forgery. */
   void append(List<Entry> entries) {
     EntryCodes codes = primary.codes;
-    boolean hasSum = codes.hasSum(with.partnersLog.end(), with.partnersLog.mac());
+    CodeKey key = key();
     for (List<Entry> left = entries; !left.isEmpty(); ) {
       int taken =
-          !takesEntries()
+          key == null || !takesEntries()
               ? 0
-              : hasSum ? codes.appendIfAsWritten(left) : codes.appendIfWithoutSums(left);
+              : EntryCodes.hasSum(key, with.partnersLog.end(), with.partnersLog.mac())
+                  ? codes.appendIfAsWritten(key, left)
+                  : codes.appendIfWithoutSums(key, left);
       if (taken == 0) {
         with.partner.hasSentUnprovenEntries = true;
         throw new MalformedException(
@@ -52,15 +57,18 @@ record RebuildCheck(Primary primary, Reconciliation with) {
 
   /** Whether there is no need to fetch the state to refuse it. */
   boolean hasFailed() {
-    return !isSignedFor() && (with.partner.hasSentOtherFacts || (madeLastWrite() && !hasOwnCode()));
+    return !isExcused()
+        && (with.partner.hasSentOtherFacts
+            || (madeLastWrite() ? !hasOwnCode() : needsCode() && key() == null));
   }
 
   void require(Contents arrived) {
-    boolean passes =
-        Position.endOf(arrived).equals(with.partnersLog.end())
-            && arrived.lastMac() == with.partnersLog.mac()
-            && (isSignedFor() || primary.codes.isAsWritten(arrived));
-    if (!passes) {
+    if (!Position.endOf(arrived).equals(with.partnersLog.end())
+        || arrived.lastMac() != with.partnersLog.mac()) {
+      // It may have gone on from an earlier transfer, which is now dropped.
+      throw new MalformedException("the checkpoint is not of the replica's last version");
+    }
+    if (!isExcused() && !(key() instanceof CodeKey key && EntryCodes.isAsWritten(key, arrived))) {
       with.partner.hasSentOtherFacts = true;
       throw new MalformedException(describeRefusal());
     }
@@ -68,11 +76,12 @@ record RebuildCheck(Primary primary, Reconciliation with) {
 
   String describeRefusal() {
     Position end = with.partnersLog.end();
-    return ("the replica claims versions up to %d, with no proof that this node wrote them%s, and"
+    return ("the replica claims versions up to %d, with no proof that %s wrote them%s, and"
             + " this copy is at version %d. Neither has been changed. Keep both folders, and see"
             + " the runbook. To believe the replica, the owner signs %s")
         .formatted(
             end.version(),
+            needsCode() && !madeLastWrite() ? "a primary" : "this node",
             with.partner.hasSentOtherFacts ? " (its facts or rules are not those written)" : "",
             primary.store.lastVersion(),
             Wait.command(primary.peer.toString(), primary.host.assignment(), false, end));
@@ -83,21 +92,49 @@ record RebuildCheck(Primary primary, Reconciliation with) {
         && with.partnersLog.end().place().equals(moves().present().goOnFrom());
   }
 
+  /**
+   * A placement that brings in a new primary often has to name a place for the roll call. That is
+   * not the owner's word for a state which the new primary has yet to see, and refuse.
+   */
+  private boolean isExcused() {
+    List<Roster> history = moves().history();
+    return isSignedFor()
+        && (moves().codeKeys() == null
+            || (history.size() > 1 && isPrimaryOf(history.get(history.size() - 2))));
+  }
+
+  private @Nullable CodeKey key() {
+    return primary.codes.keyOf(with.partnersLog.end(), with.partnersLog.mac());
+  }
+
+  /** A new peer's first primary has no write to defend, and may be given any peer's backup. */
+  private boolean needsCode() {
+    Standing standing = primary.memory.standing();
+    return moves().requiresCodes()
+        && (primary.host.ownersKeys().size() > 1
+            || (standing != Standing.FOUNDING && standing != Standing.UNWRITTEN));
+  }
+
   boolean hasOwnCode() {
     return primary.codes.isOwn(with.partnersLog.end(), with.partnersLog.mac());
   }
 
-  /** The node's own folder outlives its data, so even an emptied copy can know this. */
+  /**
+   * The node's own folder outlives its data, so even an emptied copy can know this. A new owner's
+   * keys don't fit the codes from before them.
+   */
   private boolean madeLastWrite() {
     CopyRecord record = primary.memory.record();
     return primary.memory.reached().place().version() > 0
         && !record.endsInOthersWrite()
+        && !(moves().codeKeys() instanceof CodeKeys keys
+            && record.inStepAtMillis() < keys.checkedFromMillis())
         && isPrimarySince(record.inStepAtMillis());
   }
 
   private boolean isPrimarySince(long placedAtMillis) {
     for (Roster roster : moves().history().reversed()) {
-      if (roster.keys().indexOf(primary.host.key()) != 0) {
+      if (!isPrimaryOf(roster)) {
         return false;
       }
       if (roster.placedAtMillis() == placedAtMillis) {
@@ -105,6 +142,10 @@ record RebuildCheck(Primary primary, Reconciliation with) {
       }
     }
     return moves().hasWholeHistory();
+  }
+
+  private boolean isPrimaryOf(Roster roster) {
+    return roster.keys().indexOf(primary.host.key()) == 0;
   }
 
   private Moves moves() {

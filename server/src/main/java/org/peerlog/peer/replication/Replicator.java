@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.directory.LastWriter;
 import org.peerlog.datalog.directory.Roster;
 import org.peerlog.datalog.store.NoRoomException;
 import org.peerlog.datalog.store.Store;
@@ -65,6 +66,7 @@ public abstract sealed class Replicator permits Primary, Replica {
   private long readable;
   private long safe;
   private long filledUnderMillis;
+  private LastWriter lastWriter = LastWriter.UNKNOWN;
   private int unsavedTicks;
   private @Nullable String failure;
 
@@ -129,6 +131,7 @@ public abstract sealed class Replicator permits Primary, Replica {
     next.readers.succeed(readers);
     next.safe = safe;
     next.filledUnderMillis = filledUnderMillis;
+    next.lastWriter = lastWriter;
     next.epochs.learn(epochs.known());
     next.partners.forEach(partner -> partner.whyApart = UNREACHABLE);
     next.failure = failure;
@@ -446,6 +449,10 @@ public abstract sealed class Replicator permits Primary, Replica {
     return filledUnderMillis;
   }
 
+  final LastWriter lastWriter() {
+    return lastWriter;
+  }
+
   final boolean hasStopped() {
     return failure != null;
   }
@@ -491,6 +498,7 @@ public abstract sealed class Replicator permits Primary, Replica {
     conflict = null;
     readable = version;
     filledUnderMillis = host.assignment().moves().placedAtMillis();
+    lastWriter = role == CopyRole.PRIMARY ? codes.lastWriter() : LastWriter.UNKNOWN;
   }
 
   /** The primary has retired, and no write will be acknowledged before this copy opens an epoch. */

@@ -119,5 +119,11 @@ public interface ReplicatorHost {
    */
   long mac(long version, long epoch);
 
+  /**
+   * What this node can open of the placement's {@link org.peerlog.datalog.directory.CodeKeys}: its
+   * own key, and then any former primaries'.
+   */
+  List<CodeKey> ownersKeys();
+
   long random();
 }

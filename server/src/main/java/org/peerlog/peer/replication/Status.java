@@ -2,6 +2,7 @@ package org.peerlog.peer.replication;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.directory.LastWriter;
 import org.peerlog.datalog.directory.Roster;
 
 /**
@@ -14,6 +15,7 @@ import org.peerlog.datalog.directory.Roster;
  * @param paired whether it is in step with a partner, so that the peer takes writes
  * @param filledUnderMillis the last placement under which both copies met and matched their logs,
  *     since this one was opened; 0 if there is none
+ * @param lastWriter under that placement, if this copy was its primary
  * @param stamp the last placement whose roll call this store has passed, or {@link Roster#NO_STAMP}
  * @param isSkippable whether writes may have been acknowledged without it; see {@link ReadIndex}
  * @param others the replicas for the primary, and the primary for a replica
@@ -29,6 +31,7 @@ public record Status(
     long storedVersion,
     boolean paired,
     long filledUnderMillis,
+    LastWriter lastWriter,
     long stamp,
     boolean isSkippable,
     List<OtherCopy> others,
@@ -52,6 +55,7 @@ public record Status(
         storedVersion,
         paired,
         0,
+        LastWriter.UNKNOWN,
         Roster.NO_STAMP,
         false,
         others,

@@ -37,6 +37,7 @@ final class StatusReport {
         copy.store.lastVersion(),
         deciding.isPaired(),
         copy.filledUnderMillis(),
+        copy.lastWriter(),
         copy.hasStopped() ? Roster.NO_STAMP : copy.epochs.stamp(),
         copy.skippableUnder() != Roster.NO_STAMP,
         others,

@@ -1,6 +1,5 @@
 package org.peerlog.peer.trust;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -8,9 +7,8 @@ import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.ECPrivateKey;
 import java.util.List;
-import javax.crypto.KDF;
 import javax.crypto.SecretKey;
-import javax.crypto.spec.HKDFParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
 
 /** What one node shows to others, and the authority's keys that it believes. */
 public record Credentials(
@@ -48,16 +46,7 @@ public record Credentials(
   /** A key for codes that this node alone makes and checks, derived from its private key. */
   public SecretKey secret() {
     byte[] scalar = ((ECPrivateKey) key).getS().toByteArray();
-    try {
-      return KDF.getInstance("HKDF-SHA256")
-          .deriveKey(
-              "HmacSHA256",
-              HKDFParameterSpec.ofExtract()
-                  .addIKM(scalar)
-                  .thenExpand("peerlog node secret".getBytes(US_ASCII), 32));
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("this JDK lacks HKDF", e);
-    }
+    return new SecretKeySpec(Keys.derive(scalar, "peerlog node secret", 32), "HmacSHA256");
   }
 
   /** Leaves out the key. */

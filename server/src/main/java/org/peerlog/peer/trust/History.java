@@ -2,6 +2,7 @@ package org.peerlog.peer.trust;
 
 import static java.util.stream.Collectors.joining;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
@@ -25,6 +26,7 @@ import org.peerlog.datalog.directory.LogPlace;
  * @param trustsEarlierPrimaries whether the present primary may take over a list from any of the
  *     former ones, and not only from the last that was in force
  * @param goOnFrom see {@link org.peerlog.datalog.directory.Roster#goOnFrom}
+ * @param handover null if the tools of an earlier release signed it
  */
 public record History(
     long primarySinceMillis,
@@ -34,7 +36,8 @@ public record History(
     List<CompleteCopy> completeCopies,
     long signedOffAtMillis,
     boolean trustsEarlierPrimaries,
-    @Nullable LogPlace goOnFrom) {
+    @Nullable LogPlace goOnFrom,
+    @Nullable KeyHandover handover) {
   public static final History NONE = new History(0, List.of(), 0, List.of(), List.of(), 0);
 
   /** The longest that any of the lists may be, since every member keeps them. */
@@ -61,7 +64,7 @@ public record History(
     completeCopies = List.copyOf(completeCopies);
   }
 
-  /** With no trust in earlier primaries, and no place to go on from. */
+  /** With no trust in earlier primaries, no place to go on from, and no keys. */
   public History(
       long primarySinceMillis,
       List<String> formerPrimaries,
@@ -77,18 +80,23 @@ public record History(
         completeCopies,
         signedOffAtMillis,
         false,
+        null,
         null);
   }
 
   /** One word, with no space in it. */
   public String text() {
+    var complete = new ArrayList<>(completeCopies);
+    if (handover != null) {
+      complete.addAll(handover.items());
+    }
     return String.join(
         ";",
         "primary-since=" + primarySinceMillis,
         "former-primaries=" + String.join(",", formerPrimaries),
         "tokens-dropped-at=" + tokensDroppedAtMillis,
         "former-copies=" + join(formerCopies, History::text),
-        "complete=" + join(completeCopies, copy -> copy.key + "@" + copy.placementMillis),
+        "complete=" + join(complete, copy -> copy.key + "@" + copy.placementMillis),
         "signed-off-at="
             + signedOffAtMillis
             + (goOnFrom == null ? "" : GO_ON_FROM + goOnFrom)
@@ -110,18 +118,21 @@ public record History(
     try {
       List<String> values =
           Arrays.stream(word.split(";", -1)).map(part -> part.split("=", 2)[1]).toList();
+      List<CompleteCopy> complete =
+          items(values.get(4))
+              .map(item -> new CompleteCopy(key(item[0]), Long.parseLong(item[1])))
+              .toList();
       var history =
           new History(
               Long.parseUnsignedLong(values.get(0)),
               items(values.get(1)).map(item -> key(item[0])).toList(),
               Long.parseUnsignedLong(values.get(2)),
               items(values.get(3)).map(History::formerCopy).toList(),
-              items(values.get(4))
-                  .map(item -> new CompleteCopy(key(item[0]), Long.parseLong(item[1])))
-                  .toList(),
+              KeyHandover.itemsBefore(complete),
               Long.parseUnsignedLong(values.get(5)),
               word.endsWith(TRUSTS_EARLIER),
-              word.contains(GO_ON_FROM) ? LogPlace.parse(values.get(6)) : null);
+              word.contains(GO_ON_FROM) ? LogPlace.parse(values.get(6)) : null,
+              KeyHandover.atEndOf(complete));
       if (!history.text().equals(word)) {
         throw damaged();
       }

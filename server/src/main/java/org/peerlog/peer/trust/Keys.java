@@ -1,5 +1,7 @@
 package org.peerlog.peer.trust;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.KeyPair;
@@ -11,6 +13,8 @@ import java.security.Signature;
 import java.security.spec.ECGenParameterSpec;
 import java.security.spec.X509EncodedKeySpec;
 import java.util.HexFormat;
+import javax.crypto.KDF;
+import javax.crypto.spec.HKDFParameterSpec;
 
 /** ECDSA on P-256: quick to make and to use, and accepted by every browser. */
 public final class Keys {
@@ -48,6 +52,19 @@ public final class Keys {
       return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes));
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("this JDK lacks SHA-256", e);
+    }
+  }
+
+  /** By HKDF-SHA256. */
+  static byte[] derive(byte[] secret, String purpose, int bytes) {
+    try {
+      return KDF.getInstance("HKDF-SHA256")
+          .deriveData(
+              HKDFParameterSpec.ofExtract()
+                  .addIKM(secret)
+                  .thenExpand(purpose.getBytes(US_ASCII), bytes));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("this JDK lacks HKDF", e);
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.directory.CodeKeys;
 import org.peerlog.datalog.directory.FormerCopy;
 import org.peerlog.datalog.directory.Moves;
 import org.peerlog.datalog.directory.Roster;
@@ -135,7 +136,10 @@ public record Placement(
                 copy ->
                     new FormerCopy(
                         copy.host().key(), copy.host().url(), copy.leftAtMillis(), copy.isOff()))
-            .toList());
+            .toList(),
+        history.handover() instanceof KeyHandover keys
+            ? new CodeKeys(ownerKey, keys.checkedFromMillis(), keys.wrapped())
+            : null);
   }
 
   /** The stamp is a hash of the signed text. Anyone can alter a signature and keep it valid. */

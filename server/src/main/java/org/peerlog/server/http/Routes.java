@@ -30,6 +30,7 @@ import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.access.Keyrings;
 import org.peerlog.peer.copy.Copy;
+import org.peerlog.peer.replication.Status;
 import org.peerlog.server.http.exchange.Bodies;
 import org.peerlog.server.http.exchange.Call;
 import org.peerlog.server.http.exchange.Connections;
@@ -244,15 +245,15 @@ final class Routes {
     if (name != null
         && directory.peer(Value.of(name)) instanceof Peer peer
         && services.copies().apply(peer.id()) instanceof Copy copy
-        && copy.status().serving()
+        && copy.status() instanceof Status status
+        && status.serving()
         && keyrings.isComplete(peer)) {
       // Serving is not enough: a copy that missed its own move and return serves throughout.
       reply
           .putObject("complete_copy")
           .put("key", directory.keyOf(services.node().id()))
-          .put(
-              "placed_at_ms",
-              Math.min(keyrings.placedAtMillis(peer), copy.status().filledUnderMillis()));
+          .put("placed_at_ms", Math.min(keyrings.placedAtMillis(peer), status.filledUnderMillis()))
+          .put("last_writer", status.lastWriter().label());
     }
     if (name != null
         && directory.peer(Value.of(name)) instanceof Peer peer

@@ -49,6 +49,7 @@ import org.peerlog.peer.record.RecordSignature;
 import org.peerlog.peer.store.rocks.RocksStores;
 import org.peerlog.peer.trust.Credentials;
 import org.peerlog.peer.trust.History;
+import org.peerlog.peer.trust.KeyWrapping;
 import org.peerlog.peer.trust.Keys;
 import org.peerlog.peer.trust.Register;
 import org.peerlog.server.http.ApiServer;
@@ -165,6 +166,7 @@ public final class Node implements AutoCloseable {
         new Copies.Identity(
             id,
             () -> folder.credentials().secret(),
+            keys -> KeyWrapping.unwrap(folder.credentials().key(), keys),
             () -> Keys.fingerprint(folder.credentials().certificate().getPublicKey()),
             folder.root());
     Copies copies = own(new Copies(identity, data, stores, mesh.links(Lane.REPLICATION), metrics));

@@ -13,6 +13,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.datalog.directory.LogPlace;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.store.Pin;
 import org.peerlog.datalog.store.Store;
@@ -69,6 +71,28 @@ class ForgedRebuildTest {
     assertThat(Rack.facts(primary(), LATEST)).containsExactly(0L, 1L, 2L);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"more facts", "fewer facts", "other rules", "no code"})
+  void norDoesAPrimaryOnANewMachine(String forgery) {
+    write(Rack.RULES, Rack.add(0, 3));
+    stopBoth();
+    LogPlace end = forge(forgery);
+    var moved = new Peer(1, ACME.name(), 2, 1);
+    rack.signOff(moved, end);
+
+    rack.start(1, folder.resolve("forged"));
+    rack.start(2, folder.resolve("n2"));
+    Copy primary = rack.copy(2, moved);
+    Rack.await(() -> primary.status().paired() || primary.status().reason().contains("proof"));
+    assertThat(primary.status().serving()).isFalse();
+    assertThat(primary.status().storedVersion()).isZero();
+
+    rack.stop(1);
+    rack.start(1, folder.resolve("n1"));
+    rack.awaitPaired();
+    assertThat(Rack.facts(primary, LATEST)).containsExactly(0L, 1L, 2L);
+  }
+
   @Test
   void whatTheOwnerHasSignedForPassesLaterRebuilds() {
     write(Rack.RULES, Rack.add(0, 3));
@@ -102,7 +126,7 @@ class ForgedRebuildTest {
     assertThat(primary().status().version()).isEqualTo(7);
   }
 
-  private void forge(String forgery) {
+  private LogPlace forge(String forgery) {
     List<Write> writes =
         switch (forgery) {
           case "other rules" ->
@@ -117,6 +141,7 @@ class ForgedRebuildTest {
         forged.append(List.of(forged.prepare(write, real.epochAt(2)).withMac(code)));
       }
       forged.saveMetadata(real.metadata());
+      return new LogPlace(2, real.epochAt(2));
     }
   }
 

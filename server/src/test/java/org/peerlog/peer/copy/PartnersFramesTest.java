@@ -27,7 +27,8 @@ class PartnersFramesTest implements PerfectLinks {
   @Test
   void aFrameBeyondTheQuotaEndsTheLinkSoThatItsSenderHearsOfIt(@TempDir Path folder) {
     var secret = new SecretKeySpec(new byte[1], "HmacSHA256");
-    var self = new Copies.Identity(1, () -> secret, () -> "key1", folder.resolve("home"));
+    var self =
+        new Copies.Identity(1, () -> secret, _ -> List.of(), () -> "key1", folder.resolve("home"));
     try (var stores = new RocksStores(StoreSettings.defaults());
         var copies = new Copies(self, folder, stores, this, new SimpleMeterRegistry())) {
       copies.follow(

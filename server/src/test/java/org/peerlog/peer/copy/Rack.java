@@ -7,8 +7,10 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.security.KeyPair;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,7 @@ import java.util.stream.LongStream;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.function.Executable;
+import org.peerlog.datalog.directory.CodeKeys;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.LogPlace;
 import org.peerlog.datalog.directory.Moves;
@@ -42,9 +45,12 @@ import org.peerlog.datalog.transport.PerfectLinks;
 import org.peerlog.datalog.value.Int;
 import org.peerlog.datalog.value.Text;
 import org.peerlog.datalog.value.Value;
+import org.peerlog.peer.membership.SimulatedOwner;
 import org.peerlog.peer.replication.ReplicationLimits;
 import org.peerlog.peer.store.rocks.RocksStores;
 import org.peerlog.peer.store.rocks.database.StoreHealth;
+import org.peerlog.peer.trust.KeyWrapping;
+import org.peerlog.peer.trust.Keys;
 
 /** Several nodes' copies in one process, with real stores and threads, and links in memory. */
 final class Rack implements AutoCloseable {
@@ -69,6 +75,8 @@ final class Rack implements AutoCloseable {
   private final Map<Integer, Copies> running = new ConcurrentHashMap<>();
   private final Map<Integer, MeterRegistry> meters = new ConcurrentHashMap<>();
   private final Map<Text, List<Roster>> histories = new HashMap<>();
+  private final Map<Text, SimulatedOwner> owners = new HashMap<>();
+  private final Map<String, KeyPair> keyPairs = new ConcurrentHashMap<>();
   private Directory directory;
 
   /** How many more times a store can't be opened, for lack of file descriptors. */
@@ -147,7 +155,13 @@ final class Rack implements AutoCloseable {
     var secret = new SecretKeySpec(new byte[] {(byte) node}, "HmacSHA256");
     Path home = data.resolveSibling("home" + node);
     String key = directory.keyOf(node);
-    var self = new Copies.Identity(node, () -> secret, () -> key, home);
+    var self =
+        new Copies.Identity(
+            node,
+            () -> secret,
+            keys -> KeyWrapping.unwrap(keysOf(key).getPrivate(), keys),
+            () -> key,
+            home);
     var copies =
         new Copies(self, data, new ShortOfFiles(own), new Wire(node), meters(node), limits);
     running.put(node, copies);
@@ -199,7 +213,19 @@ final class Rack implements AutoCloseable {
     List<Roster> history = histories.computeIfAbsent(peer.name(), _ -> new ArrayList<>());
     List<String> keys = peer.nodes().stream().map(node -> "key" + node).toList();
     history.add(new Roster(now, now, keys, isOff, goOnFrom));
-    return new Moves(now, isOff ? now : 0, List.of()).withHistory(history);
+    CodeKeys handed = owners.computeIfAbsent(peer.name(), _ -> newOwner()).sign(keys, now, null);
+    return new Moves(now, isOff ? now : 0, List.of(), handed).withHistory(history);
+  }
+
+  private SimulatedOwner newOwner() {
+    KeyPair owner = Keys.generate();
+    return new SimulatedOwner(
+        Base64.getEncoder().encodeToString(owner.getPublic().getEncoded()),
+        (node, name) -> KeyWrapping.wrap(owner.getPrivate(), keysOf(node).getPublic(), name));
+  }
+
+  private KeyPair keysOf(String node) {
+    return keyPairs.computeIfAbsent(node, _ -> Keys.generate());
   }
 
   /** The place in the command that a copy's status prints, once it does. */

@@ -10,6 +10,7 @@ import org.peerlog.peer.trust.Endpoint;
 import org.peerlog.peer.trust.History;
 import org.peerlog.peer.trust.Placement;
 import org.peerlog.peer.trust.Register;
+import org.peerlog.peer.trust.SimulatedWrapping;
 
 /** One peer's owner and the authority, with their real rules but no signatures or files. */
 public final class SimulatedAuthority {
@@ -24,12 +25,18 @@ public final class SimulatedAuthority {
   private Register beforeLastForced = Register.EMPTY;
   private @Nullable Register restored;
   private boolean isFolderLost;
+  private int lostFolders;
 
   /**
    * @param keys by node; the peer begins on the first two
    */
   public SimulatedAuthority(List<String> keys) {
-    lastSigned = placement(host(0, keys), host(1, keys), History.NONE);
+    List<Placement.Host> hosts = List.of(host(0, keys), host(1, keys));
+    lastSigned =
+        placement(
+            hosts.get(0),
+            hosts.get(1),
+            Succession.of(null, hosts, nowMillis, OwnerChoices.NONE, this::wrap));
     register = withLastSigned(0, 1, keys);
     backup = lastSigned;
   }
@@ -52,7 +59,11 @@ public final class SimulatedAuthority {
             first,
             second,
             Succession.of(
-                isFolderLost ? null : lastSigned, List.of(first, second), nowMillis, choices));
+                isFolderLost ? null : lastSigned,
+                List.of(first, second),
+                nowMillis,
+                choices,
+                this::wrap));
     isFolderLost = false;
   }
 
@@ -91,6 +102,7 @@ public final class SimulatedAuthority {
   /** The next placement lists no former copy. */
   public void loseOwnersFolder() {
     isFolderLost = true;
+    lostFolders++;
   }
 
   /** As {@link #place}, after the peer has been removed. If that is refused, it never was. */
@@ -129,6 +141,10 @@ public final class SimulatedAuthority {
 
   public void restoreOwnersFolder() {
     lastSigned = backup;
+  }
+
+  private String wrap(String node, String name) {
+    return SimulatedWrapping.wrap("folder " + lostFolders, node, name);
   }
 
   private Placement placement(Placement.Host primary, Placement.Host replica, History history) {

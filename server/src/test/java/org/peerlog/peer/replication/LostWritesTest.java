@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.peerlog.KnownBug;
 import org.peerlog.datalog.store.Entry;
 import org.peerlog.datalog.store.Pin;
 import org.peerlog.datalog.store.Reading;
@@ -415,16 +414,26 @@ class LostWritesTest {
   }
 
   @Test
-  @KnownBug(id = "B605", cause = "only the key that made a code can check it")
   void aPrimaryWithANewKeyTakesNoWriteThatItsReplicasHostHasAltered() {
-    pair.save("true");
-    Entry real = pair.replica.disk().entries().getFirst();
+    var peer = new PlacedPeer(new SplittableRandom(1), 1000, List.of(0, 1));
+    assertThat(peer.heal()).isTrue();
+    var _ = peer.write(0, 0);
+    peer.deliverAll();
+    Image disk = peer.node(1).disk();
+    Entry real = disk.entries().getFirst();
     var forged = new Entry(real.version(), real.epoch(), new byte[] {'x'}, real.mac());
-    pair.primary.secret = 7;
-    pair.restartBoth(Image.EMPTY, new Image(List.of(forged), 1, pair.replica.disk().metadata()));
-    pair.settle();
+    peer.kill(0);
+    peer.kill(1);
+    peer.node(1).replaceDisk(new Image(List.of(forged), 1, disk.metadata()));
+    peer.goOnFrom = new Position(real.version(), real.epoch()).place();
+    peer.place(List.of(2, 1), true);
 
-    assertThat(pair.primary.status().serving()).isFalse();
+    assertThat(peer.heal()).isFalse();
+    assertThat(peer.node(2).status().serving()).isFalse();
+    assertThat(peer.node(2).status().reason()).contains("not those written");
+
+    peer.place(List.of(2, 1), true); // The owner now signs for it knowingly.
+    assertThat(peer.heal()).isTrue();
   }
 
   private void assertReportsLoss(String... words) {

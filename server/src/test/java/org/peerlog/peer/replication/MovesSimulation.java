@@ -5,14 +5,17 @@ import static org.peerlog.peer.replication.MovingPeer.NODES;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.directory.LastWriter;
 import org.peerlog.datalog.directory.LogPlace;
 import org.peerlog.peer.membership.OwnerChoices;
 import org.peerlog.peer.replication.MovingPeer.Edition;
@@ -300,7 +303,10 @@ final class MovesSimulation {
                 && survivor.copy.status().serving());
     boolean signsOff = step == Step.SIGN_OFF;
     // There are no tokens here, so no step should be refused for their sake.
-    return new OwnerChoices(false, signsOff, vouches, true, complete, maybeTruePlace(signsOff));
+    Map<String, LastWriter> writers = new HashMap<>();
+    peer.holders().forEach(host -> writers.put(host.copy.key, host.copy.status().lastWriter()));
+    return new OwnerChoices(
+        false, signsOff, vouches, true, complete, maybeTruePlace(signsOff), writers);
   }
 
   private @Nullable LogPlace maybeTruePlace(boolean signsOff) {

@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.directory.CodeKeys;
 import org.peerlog.datalog.directory.LogPlace;
 import org.peerlog.datalog.directory.Moves;
 import org.peerlog.datalog.directory.Roster;
@@ -23,6 +24,8 @@ import org.peerlog.datalog.store.OpenQuery;
 import org.peerlog.datalog.store.Pin;
 import org.peerlog.datalog.store.Reading;
 import org.peerlog.datalog.store.Write;
+import org.peerlog.peer.membership.SimulatedOwner;
+import org.peerlog.peer.trust.SimulatedWrapping;
 
 /**
  * One peer with two or three copies among five nodes, and the links between those. Its driver
@@ -117,9 +120,21 @@ final class PlacedPeer {
   private final Map<OpenQuery, Long> acknowledgedAtStart = new HashMap<>();
   private long forgottenBefore;
   private int writes;
+  private final List<@Nullable CodeKeys> codeKeys = new ArrayList<>();
+  private @Nullable SimulatedOwner owner;
 
   PlacedPeer(SplittableRandom random, int logEntries, List<Integer> placement) {
+    this(random, logEntries, placement, true);
+  }
+
+  /**
+   * @param hasKeys otherwise the placements hand out none, until the owner changes
+   */
+  PlacedPeer(SplittableRandom random, int logEntries, List<Integer> placement, boolean hasKeys) {
     this.random = random;
+    if (hasKeys) {
+      changeOwner();
+    }
     var clock = new AtomicLong();
     for (int id = 0; id < NODES; id++) {
       int from = id;
@@ -146,10 +161,18 @@ final class PlacedPeer {
     return placements.getLast();
   }
 
+  /** The next placement is from a new folder. */
+  void changeOwner() {
+    String key = "owner" + placements.size();
+    owner = new SimulatedOwner(key, (node, name) -> SimulatedWrapping.wrap(key, node, name));
+  }
+
   /** No node has it yet, but for those that the owner calls off. */
   void place(List<Integer> next, boolean othersAreOff) {
+    Status primary = placements.isEmpty() ? null : node(placement().getFirst()).status();
     placements.add(next);
     List<String> keys = next.stream().map(id -> node(id).key).toList();
+    codeKeys.add(owner == null ? null : owner.sign(keys, placements.size(), primary));
     rosters.add(new Roster(placements.size(), placements.size(), keys, othersAreOff, goOnFrom));
     for (int id = 0; id < NODES; id++) {
       if (othersAreOff && !next.contains(id)) {
@@ -220,7 +243,7 @@ final class PlacedPeer {
                 .filter(other -> other != id)
                 .map(other -> new Assignment.Other(other, node(other).key))
                 .toList(),
-            new Moves(editions[id] + 1L, 0, List.of())
+            new Moves(editions[id] + 1L, 0, List.of(), codeKeys.get(editions[id]))
                 .withHistory(rosters.subList(0, editions[id] + 1)),
             key ->
                 IntStream.range(0, NODES)

@@ -1,7 +1,9 @@
 package org.peerlog.peer.replication;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
@@ -12,6 +14,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.directory.CodeKeys;
 import org.peerlog.datalog.directory.Moves;
 import org.peerlog.datalog.release.Release;
 import org.peerlog.datalog.store.OpenQuery;
@@ -22,6 +25,7 @@ import org.peerlog.datalog.store.Transfer;
 import org.peerlog.datalog.value.Text;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.replication.SimulatedStore.Image;
+import org.peerlog.peer.trust.SimulatedWrapping;
 
 /** One copy's process, disk and end of the link, driven by hand. */
 final class SimulatedNode implements ReplicatorHost, ReadIndex.Host {
@@ -87,6 +91,7 @@ final class SimulatedNode implements ReplicatorHost, ReadIndex.Host {
 
   private final ReplicationLimits limits;
   private final int logEntries;
+  private final Map<List<Object>, List<CodeKey>> opened = new HashMap<>();
   private SimulatedStore store;
   private @Nullable Replicator replicator;
   private Status status;
@@ -440,6 +445,21 @@ final class SimulatedNode implements ReplicatorHost, ReadIndex.Host {
   @Override
   public long mac(long version, long epoch) {
     return (31 * epoch + version) * 64 + secret + 1;
+  }
+
+  @Override
+  public List<CodeKey> ownersKeys() {
+    if (!(assignment.moves().codeKeys() instanceof CodeKeys keys)) {
+      return List.of();
+    }
+    return opened.computeIfAbsent(
+        List.of(key, keys),
+        _ ->
+            Arrays.stream(SimulatedWrapping.unwrap(key, keys))
+                .<CodeKey>mapToObj(
+                    each ->
+                        (version, epoch) -> HashCommon.murmurHash3((31 * epoch + version) ^ each))
+                .toList());
   }
 
   @Override
