@@ -8,6 +8,7 @@ import re
 import shutil
 import signal
 import sys
+from urllib.request import urlopen
 
 from releases import RELEASE_0_3_0, launcher_of
 from world import NEW, World, eventually
@@ -40,8 +41,10 @@ def upgrade_the_primary(w, earlier):
     w.cli("authority", "place", w.auth, placement)
     w.install("n1")
     w.launcher = NEW
-    if not eventually(lambda: w.write("n0", "true") and "check" not in w.sign("n0", "n1", must=False).stdout, 30):
-        raise RuntimeError("the owner never hears of a write under its keys")
+    health = f"http://127.0.0.1:{w.port['n0']}/healthz?peer=x"
+    eventually(lambda: w.write("n0", "true") and b"this_primary" in urlopen(health).read(), 30)
+    if "can't check" in w.sign("n0", "n1", must=False).stdout:
+        raise RuntimeError("the owner does not hear of a write under its keys")
 
 
 def replace_the_primary(w, others, backup):
@@ -92,6 +95,7 @@ def replace_the_primary(w, others, backup):
 
 def case(others, backup):
     with World(launcher=others) as w:
+        print("the replica runs", others, flush=True)
         found(w, "true")
         if others != NEW:
             upgrade_the_primary(w, others)

@@ -167,9 +167,10 @@ public final class OwnerCommand {
       var dropped = Instant.ofEpochMilli(placement.history().tokensDroppedAtMillis());
       Screen.say("Tokens are dropped as of the placement of " + dropped + ".");
     }
-    if (!found.complete().isEmpty()
+    // With no word from the primary, this may be a new peer, all of whose writes can be checked.
+    if (found.lastWriters().containsKey(placement.primary().key())
         && placement.history().handover() instanceof KeyHandover keys
-        && keys.checkedFromMillis() == placement.signedAtMillis()) {
+        && keys.checkedFromMillis() > 0) {
       Screen.say(
           "A new primary can't check the peer's last write, and would believe its replica. To end"
               + " that, make a write once this placement is in force, and then sign again.");
