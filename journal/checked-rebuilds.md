@@ -35,7 +35,6 @@ A forgery passes once in about two billion tries. Each try but the first is a wh
 
 ## What is left
 
-**A primary with another key.** It has no secret that the host lacks. The former primary could sign a public hash instead, but the host need only leave that signature out: a new node can't know that the last write was not made by 0.2.0.
-Only the owner could tell it, in the placement. Nodes of 0.2.0 can't read a new form of that, so it can't be the default while members upgrade one at a time.
+**A primary with another key** had no secret that the host lacked. It now [gets the key from the owner](handing-over-code-keys.md).
 
-**Earlier versions.** A host can alter or drop those, and keep the latest right. To check them needs the code of every retained version, which no store keeps and 0.2.0 would refuse in a checkpoint. The latest facts are not at risk, and `peerlog verify` shows an altered answer.
+**Earlier versions** ([B2180](bugs/B2180-rebuild-believes-an-altered-past.md)). A host can alter or drop those, and keep the latest right. To check them needs the code of every retained version, which no store keeps and 0.2.0 would refuse in a checkpoint. The latest facts are not at risk, and `peerlog verify` shows an altered answer.

@@ -1,11 +1,8 @@
 # B605: a replica's host can replace acknowledged facts when a new primary is filled
 
-- Status: open
+- Status: mended
 - Promises: P2, P4, P89
-- Tests: LostWritesTest
-- Kind: loss
-- Symptom: A replica's host that edits its store is believed by a primary with a new machine or key, or whose last write was made by 0.2.0. Any other primary checks the latest facts and rules when it is rebuilt, but not earlier versions.
-- Workaround: After a new primary has been filled from another company's machine, compare the peer with your own records.
+- Tests: LostWritesTest, ForgerySimulationTest, ForgedRebuildTest, KeyHandoverTest, security/new_primary_believes_forged_facts.py
 
 ## How it showed
 
@@ -19,11 +16,11 @@ An entry's code covers its place in the log, and not its contents.
 
 ## Fix
 
-In part. Another history lacks the place that the primary's node has noted, so the peer waits (B601).
+Another history lacks the place that the primary's node has noted, so the peer waits (B601).
 
 Each entry's code now also holds a keyed sum of the rules and facts, and a primary that made the last write [takes back only a state with that sum](../checked-rebuilds.md). That mends the case as it was found, and a host's edits inside its store, for an emptied, old, damaged or restored disk. `ForgedRebuildTest` shows it on real stores.
 
-Two forms are left, and [that note](../checked-rebuilds.md#what-is-left) says why. A primary with another key has nothing to check with, which `LostWritesTest` shows. And the sum is of the latest version alone.
+A primary with another key had nothing to check with. The key of the codes now comes from the owner, whose placement [hands it to the next primary](../handing-over-code-keys.md), and says that a code is required.
+With 0.3.0, the case's new primary answered `complete` with the forged row. A peer of an earlier release is protected once its owner has signed, written and signed again.
 
-For the first, no check can work with what a new node has today. Take an honest run, and one in which the owner wrote other facts and the host altered them to match. Once the former primary's key is gone, the new node hears the same in both, but for codes that it can't check.
-Only a further word, of the owner or of a former primary that still runs, could tell them apart. That needs a new form of placement or roll call. It was designed, and not built.
+That mends the latest facts and rules. **Earlier versions are still unchecked,** which this bug used to include, and is now [B2180](B2180-rebuild-believes-an-altered-past.md).

@@ -2,6 +2,7 @@ package org.peerlog.peer.copy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.peerlog.KnownBug;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -94,6 +95,17 @@ class ForgedRebuildTest {
   }
 
   @Test
+  @KnownBug(id = "B2180", cause = "a checkpoint has the code of its last version alone")
+  void norAnotherPast() {
+    write(Rack.RULES, Rack.add(0, 3), Rack.add(0, 4));
+    stopBoth();
+    var _ = forge("another past");
+
+    start("emptied", "forged");
+    assertThat(primary().status().serving()).isFalse();
+  }
+
+  @Test
   void whatTheOwnerHasSignedForPassesLaterRebuilds() {
     write(Rack.RULES, Rack.add(0, 3));
     stopBoth();
@@ -132,6 +144,7 @@ class ForgedRebuildTest {
           case "other rules" ->
               List.of(new Write.Rules(".decl n(value: int). .export n."), Rack.add(0, 3));
           case "fewer facts" -> List.of(Rack.RULES, Rack.add(0, 2));
+          case "another past" -> List.of(Rack.RULES, Rack.add(0, 1), Rack.add(0, 4));
           default -> List.of(Rack.RULES, Rack.add(0, 4));
         };
     try (Store real = rack.stores.open(Copies.folderOf(folder.resolve("n1"), "acme"));
