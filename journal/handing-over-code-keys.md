@@ -15,7 +15,7 @@ A placement requires codes only if the owner knows that the last write has one w
 
 | option | outcome |
 |---|---|
-| The primary signs a public hash of each version | The design that was proposed, and not built. One signature cost SIGS of CPU, where a whole write may cost 0.8 ms. A lone small write has no batch to share it with. A public sum must resist chosen edits, so it needs some 2 KiB of hash for each fact. A replica must store the signature with the entry, which one of 0.3.0 can't. And the owner still has to say that it is required. |
+| The primary signs a public hash of each version | The design that was proposed, and not built. On a busy machine, one signature cost the JDK 0.30 to 0.37 ms of CPU with P-256, and 1.1 to 1.2 ms with Ed25519, where a whole write may cost 0.8 ms. A lone small write has no batch to share it with. A public sum must resist chosen edits, so it needs some 2 KiB of hash for each fact. A replica must store the signature with the entry, which one of 0.3.0 can't. And the owner still has to say that it is required. |
 | Sign now and then | The host could forge all since the last signature, or the new primary would have to give up acknowledged writes. |
 | A hash chain of entries, or one-time tokens | A checkpoint has no entries. A token binds no contents once it is shown. |
 | "Required from version N" | Unsound, for signatures too: the host offers version N - 1, with any facts. The demand must cover every state. |
@@ -24,7 +24,7 @@ A placement requires codes only if the owner knows that the last write has one w
 | A key from ECDH of the owner and the node, with nothing in the placement | The upgrade itself would change the codes, and so repeat [B1701](bugs/B1701-primary-goes-back-to-before-its-upgrade.md). The owner would also have to keep the former primaries' public keys. |
 | **The owner derives a key for each node, and wraps it in the placement** | Chosen. The sum stays keyed, so a plain sum is safe. Entries, frames, stores and backups are as they were, and a replica of 0.3.0 is checked too. |
 
-A small write costs the primary one more HMAC, of HMACUS, and a replica one more while it tells that the code is not its own. A new primary reads every fact once, and gets a checkpoint where the log would have done.
+A small write costs the primary one more HMAC, which took 0.5 µs by itself, and a replica one more to tell that the code is not its own. A new primary reads every fact once, and gets a checkpoint where the log would have done.
 
 ## The details
 

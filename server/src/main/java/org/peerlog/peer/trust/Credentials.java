@@ -1,6 +1,5 @@
 package org.peerlog.peer.trust;
 
-
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.PrivateKey;

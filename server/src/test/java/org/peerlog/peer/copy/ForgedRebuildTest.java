@@ -2,7 +2,6 @@ package org.peerlog.peer.copy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.peerlog.KnownBug;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.KnownBug;
 import org.peerlog.datalog.directory.LogPlace;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.store.Pin;

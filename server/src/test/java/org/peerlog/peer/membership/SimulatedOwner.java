@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.CodeKeys;
 import org.peerlog.peer.replication.Status;
@@ -51,6 +52,6 @@ public final class SimulatedOwner {
     last =
         new Placement(
             "acme", ownerKey, nowMillis, hosts.get(0), hosts.get(1), third, history.text(), "");
-    return last.moves().codeKeys();
+    return Objects.requireNonNull(last.moves().codeKeys());
   }
 }

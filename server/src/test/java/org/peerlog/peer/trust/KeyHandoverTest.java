@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.security.KeyPair;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import javax.crypto.SecretKey;
@@ -103,10 +104,10 @@ class KeyHandoverTest {
   }
 
   private List<SecretKey> keysOf(int node, Placement placement) {
-    return KeyWrapping.unwrap(nodes.get(node).getPrivate(), placement.moves().codeKeys());
+    return KeyWrapping.unwrap(nodes.get(node).getPrivate(), Objects.requireNonNull(placement.moves().codeKeys()));
   }
 
   private static long checkedFrom(Placement placement) {
-    return placement.moves().codeKeys().checkedFromMillis();
+    return Objects.requireNonNull(placement.moves().codeKeys()).checkedFromMillis();
   }
 }
