@@ -104,7 +104,8 @@ class KeyHandoverTest {
   }
 
   private List<SecretKey> keysOf(int node, Placement placement) {
-    return KeyWrapping.unwrap(nodes.get(node).getPrivate(), Objects.requireNonNull(placement.moves().codeKeys()));
+    return KeyWrapping.unwrap(
+        nodes.get(node).getPrivate(), Objects.requireNonNull(placement.moves().codeKeys()));
   }
 
   private static long checkedFrom(Placement placement) {
