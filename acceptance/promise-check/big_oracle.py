@@ -42,31 +42,29 @@ def judged_by_maker(papers: Papers, today: str) -> tuple[str, Rows]:
         alike = AEROSPACE if standard in AEROSPACE else {standard}
         return min((on for name, on in papers.revocations if name in alike and on >= since), default="9999-12-31")
 
+    def revoked_at_all(since: str) -> str:
+        return min((on for _, on in papers.revocations if on >= since), default="9999-12-31")
+
     def eve(date: str) -> str:
         return str(datetime.date.fromisoformat(date) - datetime.timedelta(1))
 
     covers = [(name, first, last, revoked(name, first)) for name, last, first in papers.own]
     if papers.is_listed and not papers.non_member:
-        covers += [(name, first, last, revoked(name, ALWAYS)) for name, _, _, first, last in papers.site]
+        covers += [(name, first, last, revoked_at_all(ALWAYS)) for name, _, _, first, last in papers.site]
     covers += [("AS9100", ALWAYS, last, "9999-12-31") for (last,) in papers.approvals]
     shown = {(name, first, min(last, eve(ended))) for name, first, last, ended in covers if ended > first}
     shown |= {("AS9100", ALWAYS, last) for (last,) in papers.concessions if last >= today}
     counted = [cover[1:] for cover in covers if cover[0] in papers.accepted]
     # A later certificate of the part itself lifts a revocation, even if it has run out since.
     renewed = max((first for name, _, first in papers.own if name in papers.accepted and first <= today), default="")
-    revocable = [(name, first, last) for name, last, first in papers.own]
-    revocable += [(name, ALWAYS, last) for name, *_, last in papers.site]
-    standing = [
-        (last, revoked(name, max(first, renewed))) for name, first, last in revocable if name in papers.accepted
-    ]
     if papers.non_member:
         status = f"bought from non-member {papers.non_member}"
+    elif papers.is_listed and any(name in papers.accepted and first <= today <= last for name, first, last in shown):
+        status = "certified"
+    elif (day := revoked_at_all(renewed)) <= today:
+        status = f"revoked on {day}"
     elif not papers.is_listed:
         status = "not listed by its maker"
-    elif any(name in papers.accepted and first <= today <= last for name, first, last in shown):
-        status = "certified"
-    elif days := [ended for last, ended in standing if ended <= min(last, today)]:
-        status = f"revoked on {max(days)}"
     elif days := [first for first, _, _ in counted if first > today]:
         status = f"not valid before {min(days)}"
     elif counted:

@@ -80,12 +80,12 @@ class Clients:
             body = big_graph.rules(rig.standard_rules, books.filled[slots[0]])
         elif how == "sync":
             method, kind = "POST", "application/x-ndjson"
-            path = f"/load?if_version={version}&allow_removals=true&{UNCHECKED}"
+            path = f"/load?if_version={version}&allow_removals=true&allow_withdrawals=true&{UNCHECKED}"
             rows = by_relation(itertools.chain(*books.filled.values()))
             sections = [[{"relation": name, "mode": "replace"}, *rows.get(name, [])] for name in COLUMNS]
             body = "".join(json.dumps(line) + "\n" for line in itertools.chain(*sections, [{"end": True}]))
         else:
-            method, path, kind = "POST", f"/facts?allow_removals=true&{UNCHECKED}", "application/json"
+            method, path, kind = "POST", f"/facts?allow_removals=true&allow_withdrawals=true&{UNCHECKED}", "application/json"
             body = json.dumps(change | {"if_version": version})
         for attempt in itertools.count():
             reply = rig.exchange(peer, method, path, body.encode(), content_type=kind)

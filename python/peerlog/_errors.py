@@ -20,6 +20,8 @@ class RefusedError(PeerlogError):
         match self.details.get("needs", "").split("="):
             case ["allow_removals"]:
                 lines.append("If the data is whole, give allow_removals=True.")
+            case ["allow_withdrawals"]:
+                lines.append("If you mean to withdraw that, give allow_withdrawals=True.")
             case ["force"]:
                 lines.append("To remove what imported documents gave, give force=True.")
             case ["skip_check", names]:

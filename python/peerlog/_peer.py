@@ -26,6 +26,7 @@ class LoadOptions(TypedDict, total=False):
     tables: Iterable[File]
     dry_run: bool
     allow_removals: bool
+    allow_withdrawals: bool
     force: bool
     skip_checks: Iterable[str]
     timeout: float
@@ -103,11 +104,17 @@ class Peer:
         tables: Iterable[File] = (),
         dry_run: bool = False,
         allow_removals: bool = False,
+        allow_withdrawals: bool = False,
         force: bool = False,
         skip_checks: Iterable[str] = (),
         timeout: float = 3600,
     ) -> LoadReport:
-        flags = {"dry_run": dry_run, "allow_removals": allow_removals, "force": force}
+        flags = {
+            "dry_run": dry_run,
+            "allow_removals": allow_removals,
+            "allow_withdrawals": allow_withdrawals,
+            "force": force,
+        }
         address = {"mode": mode} | {flag: "true" for flag, is_set in flags.items() if is_set}
         if skipped := skip_checks if isinstance(skip_checks, str) else ",".join(skip_checks):
             address["skip_check"] = skipped

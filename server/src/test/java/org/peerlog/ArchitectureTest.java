@@ -33,12 +33,7 @@ class ArchitectureTest {
 
   /** Add none. */
   private static final Set<String> USERS_OF_A_HIGHER_LAYER =
-      Set.of(
-          "org.peerlog.datalog.store.Write",
-          "org.peerlog.supply.gate.LoadNotes",
-          "org.peerlog.supply.gate.LoadOptions",
-          "org.peerlog.supply.gate.LoadRequest",
-          "org.peerlog.supply.gate.RepeatedLines");
+      Set.of("org.peerlog.datalog.store.Write");
 
   private static final JavaClasses PEERLOG =
       new ClassFileImporter()

@@ -45,10 +45,10 @@ public final class Changes {
     return this;
   }
 
-  /** Lets it lift a revocation. */
+  /** Lets it drop, change or lift a revocation that still counts. */
   @CanIgnoreReturnValue
-  public Changes allowRemovals() {
-    parameters.put("allow_removals", "true");
+  public Changes allowWithdrawals() {
+    parameters.put("allow_withdrawals", "true");
     return this;
   }
 

@@ -22,6 +22,7 @@ public final class Load {
   private final Rows rows;
   private boolean isDryRun;
   private boolean allowsRemovals;
+  private boolean allowsWithdrawals;
   private boolean isForced;
   private Set<Check> skipped = Set.of();
   private @Nullable Long ifVersion;
@@ -46,6 +47,13 @@ public final class Load {
   @CanIgnoreReturnValue
   public Load allowRemovals(boolean isOn) {
     allowsRemovals = isOn;
+    return this;
+  }
+
+  /** Lets it drop, change or lift a revocation that still counts. */
+  @CanIgnoreReturnValue
+  public Load allowWithdrawals(boolean isOn) {
+    allowsWithdrawals = isOn;
     return this;
   }
 
@@ -87,6 +95,7 @@ public final class Load {
 
   String parameters() {
     return "dry_run=%s&allow_removals=%s&force=%s".formatted(isDryRun, allowsRemovals, isForced)
+        + (allowsWithdrawals ? "&allow_withdrawals=true" : "")
         + (skipped.isEmpty() ? "" : "&skip_check=" + Check.join(skipped))
         + (ifVersion == null ? "" : "&if_version=" + ifVersion);
   }

@@ -29,7 +29,10 @@ public final class StandardRules {
           "site_certificate",
           "waiver",
           "sharer",
-          "imported");
+          "imported",
+          "former_revocation",
+          "former_certificate",
+          "former_number");
 
   private StandardRules() {}
 

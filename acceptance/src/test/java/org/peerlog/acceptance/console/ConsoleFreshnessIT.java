@@ -19,7 +19,7 @@ class ConsoleFreshnessIT extends ConsoleFixture {
 
   @AfterEach
   void liftRevocation() throws IOException {
-    cluster.owner("acme").write(new Changes().remove("revoked", REVOCATION).allowRemovals());
+    cluster.owner("acme").write(new Changes().remove("revoked", REVOCATION).allowWithdrawals());
   }
 
   @Test

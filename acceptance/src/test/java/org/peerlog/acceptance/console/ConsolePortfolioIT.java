@@ -76,7 +76,7 @@ class ConsolePortfolioIT extends ConsoleFixture {
     } finally {
       cluster
           .owner("northforge")
-          .write(new Changes().remove("revoked", revocation).allowRemovals());
+          .write(new Changes().remove("revoked", revocation).allowWithdrawals());
     }
     console.page().reload();
     assertThat(console.find(".changes li")).hasText(Pattern.compile("^resolved TI-FLASH"));

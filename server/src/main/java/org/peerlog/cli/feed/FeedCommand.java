@@ -66,6 +66,14 @@ abstract class FeedCommand implements Callable<Integer> {
       description = "A mapping file, which says how to read the files. See docs/loading.md.")
   @Nullable Path mappingFile;
 
+  // It is off because a list of only this month's revocations looks whole. There is no gain to
+  // measure. See journal/revocations-always-bite.md.
+  @Option(
+      names = "--allow-withdrawals",
+      order = 8,
+      description = "Go ahead even if a revocation that still counts would be dropped or lifted.")
+  boolean allowsWithdrawals;
+
   @Option(
       names = "--into",
       paramLabel = "RELATION",
@@ -125,6 +133,7 @@ abstract class FeedCommand implements Callable<Integer> {
               Load.of(out -> send(inputs, rules, self, members, out))
                   .dryRun(isDryRun)
                   .allowRemovals(allowsRemovals())
+                  .allowWithdrawals(allowsWithdrawals)
                   .force(isForced)
                   .skip(skipped)
                   .onProgress(now -> progress.show(now.phase(), now.done(), now.total())));
@@ -234,6 +243,10 @@ abstract class FeedCommand implements Callable<Integer> {
     NoteLines.print(refusal.warnings(), 0, NoteLines.WARNING);
     NoteLines.print(refusal.problems(), refusal.moreProblems(), "");
     long mistakes = refusal.problems().size() + refusal.moreProblems();
+    if (refusal.needs().equals("allow_withdrawals")) {
+      return Failure.badInput(
+          "nothing was changed. If you mean to withdraw that, give --allow-withdrawals.");
+    }
     if (refusal.needs().equals("allow_removals")) {
       return Failure.badInput(
           this instanceof SyncCommand

@@ -47,12 +47,9 @@ public final class StandardRelease {
       return Optional.empty();
     }
     if (program.relation("catalogue") != null) {
-      if (!storesUnits(program)) {
-        return outdated(", and can't store units");
-      }
-      return program.relation("coming_line") != null
+      return program.relation("site_ends") != null
           ? Optional.empty()
-          : outdated(", and its audits can miss a line whose day has come");
+          : outdated(", and a revoked part can pass on its site's certificate");
     }
     boolean isOpen =
         program.relation("uses") instanceof Relation uses && uses.export() instanceof Export.Public;

@@ -23,9 +23,11 @@ record ApiRoute(HttpMethod method, String path, Audience audience, Needs needs, 
         && (method.equals(HttpMethod.POST) || method.equals(HttpMethod.DELETE))) {
       if (!path.equals("/facts")) {
         throw Refusal.invalid("this request takes no parameters in its address");
-      } else if (!parameters.matches("((skip_check|allow_removals)=[^&]+(&|$)){1,2}")) {
+      } else if (!parameters.matches(
+          "((skip_check|allow_removals|allow_withdrawals)=[^&]+(&|$)){1,3}")) {
         throw Refusal.invalid(
-            "this request takes no parameter in its address but skip_check and allow_removals");
+            "this request takes no parameter in its address but skip_check, allow_removals and"
+                + " allow_withdrawals");
       }
     }
     return action.serve(call);

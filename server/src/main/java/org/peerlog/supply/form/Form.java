@@ -26,6 +26,7 @@ import org.peerlog.datalog.value.Int;
 import org.peerlog.datalog.value.Numeric;
 import org.peerlog.datalog.value.Text;
 import org.peerlog.datalog.value.Value;
+import org.peerlog.supply.feed.MemberNames;
 
 /**
  * One of a node's saved queries, with a value for each parameter. docs/console.md describes the

@@ -99,7 +99,8 @@ final class AssemblyCheck implements GateCheck {
       checkBills(write.staged.removed(BOM));
       addBillsThatLoseTheirUse();
       addComingBills();
-      unlisted.report(this::forEachKnown, this::hasKnownContents, notes, this::unreached);
+      unlisted.report(
+          this::forEachKnown, this::hasKnownContents, notes, notes::unmatched, this::unreached);
       refuseTwinsOfUsedParts();
     }
 

@@ -1,5 +1,6 @@
 package org.peerlog.supply.gate;
 
+import static java.util.stream.Collectors.toCollection;
 import static org.peerlog.supply.gate.StandardTables.PART;
 import static org.peerlog.supply.gate.StandardTables.REVOKED;
 
@@ -9,7 +10,6 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.evaluation.LocalQueries.Answers;
 import org.peerlog.datalog.language.ast.Relation;
@@ -35,8 +35,22 @@ final class Coverage {
   static final Value UNDATED = Date.of(LocalDate.of(1, 1, 1));
 
   record Certificate(Value holder, Value standard, Value from, Value until) {
+    static Certificate ofRegister(Value[] row) {
+      return new Certificate(
+          OURS, row[1], row.length > 3 && row[3] instanceof Date ? row[3] : UNDATED, row[2]);
+    }
+
     boolean lastsTo(Value day) {
       return until.compareTo(day) >= 0;
+    }
+
+    boolean holdsOn(Value day) {
+      return from.compareTo(day) <= 0 && lastsTo(day);
+    }
+
+    /** Whether the revocation is to its standard, in any spelling, and falls in its time. */
+    boolean isNamedBy(Revocation revocation) {
+      return holdsOn(revocation.day) && mayBeTo(revocation.standard);
     }
 
     boolean mayBeTo(Value other) {
@@ -51,7 +65,7 @@ final class Coverage {
   }
 
   final Value part;
-  final Set<Revocation> revocations = new LinkedHashSet<>();
+  final Set<Revocation> revocations;
 
   /** As audits see them: a revoked one ends early, or is missing. */
   final Set<Certificate> held;
@@ -63,10 +77,15 @@ final class Coverage {
   Coverage(PeerState peer, Value part) {
     this.peer = peer;
     this.part = part;
-    peer.ask(peer.facts(), REVOKED, 0, part).rows().stream()
-        .map(Revocation::of)
-        .forEach(revocations::add);
+    revocations = revocationsOf(peer, part);
     held = heldIn(peer.facts());
+  }
+
+  /** Stored or derived. The set is the caller's own. */
+  static Set<Revocation> revocationsOf(PeerState peer, Value part) {
+    return peer.ask(peer.facts(), REVOKED, 0, part).rows().stream()
+        .map(Revocation::of)
+        .collect(toCollection(LinkedHashSet::new));
   }
 
   /** Whether another peer may give further certificates. */
@@ -82,12 +101,15 @@ final class Coverage {
     return granted;
   }
 
-  /** Those of {@link #granted} that some of a relation's rows give without its others. */
-  Set<Certificate> grantedWithOnly(String relation, Predicate<Value[]> rows, boolean hasSites) {
-    var facts =
-        new SupposedFacts(
-            withOnly(List.of()), StandardTables.SITE_CERTIFICATE, _ -> hasSites, List.of());
-    return heldIn(new SupposedFacts(facts, relation, rows, List.of()));
+  /** The part's rows of {@code certificate}, stored or derived, under some facts. */
+  static Set<Certificate> registered(PeerState peer, Snapshot facts, Value part) {
+    return peer.ask(facts, StandardTables.CERTIFICATE, 0, part).rows().stream()
+        .map(Certificate::ofRegister)
+        .collect(toCollection(LinkedHashSet::new));
+  }
+
+  Set<Certificate> registered() {
+    return registered(peer, peer.facts(), part);
   }
 
   /** Those of {@link #granted} that this one would end by itself. */
@@ -95,23 +117,9 @@ final class Coverage {
     return without(granted(), heldIn(withOnly(List.of(revocation))));
   }
 
-  /** Those of {@link #granted} that a revocation under this name could end. */
-  Set<Certificate> grantedTo(Value standard) {
-    Set<Certificate> found = new LinkedHashSet<>();
-    granted().forEach(each -> found.addAll(endedBy(new Revocation(part, standard, each.from))));
-    return found;
-  }
-
-  /** Whether a revocation of that day, under some standard, would end any. */
-  boolean canBeRevokedOn(Value day) {
-    return granted().stream()
-        .anyMatch(each -> !endedBy(new Revocation(part, each.standard, day)).isEmpty());
-  }
-
-  /** Those that hold under some facts, and that these further revocations would end. */
-  Set<Certificate> wouldEnd(Snapshot facts, List<Revocation> more) {
-    var revoked = new SupposedFacts(facts, REVOKED, _ -> true, rowsOf(more));
-    return without(heldIn(facts), heldIn(revoked));
+  /** Those of {@link #held} that these further revocations would end. */
+  Set<Certificate> wouldEnd(List<Revocation> more) {
+    return without(held, heldIn(new SupposedFacts(peer.facts(), REVOKED, _ -> true, rowsOf(more))));
   }
 
   /** Whether an audit that asks this peer about the part could find it certified, now or later. */

@@ -47,10 +47,8 @@ record EscapedRevocations(Proposal write, LoadNotes notes) {
               .distinct()
               .map(standard -> new Coverage.Revocation(spelt.part, standard, day))
               .toList();
-      Set<Coverage.Certificate> found = spelt.wouldEnd(peer.facts(), respelt);
-      alike.stream()
-          .filter(held -> held.from().compareTo(day) <= 0 && held.lastsTo(day))
-          .forEach(found::add);
+      Set<Coverage.Certificate> found = spelt.wouldEnd(respelt);
+      alike.stream().filter(held -> held.holdsOn(day)).forEach(found::add);
       if (isOnePart() && !found.isEmpty() && !revoked.endedBy(revocation).isEmpty()) {
         found.removeIf(held -> !peer.has(Coverage.ACCEPTED, held.standard()));
       }
@@ -95,7 +93,8 @@ record EscapedRevocations(Proposal write, LoadNotes notes) {
             .filter(old -> old.lastsTo(write.today) || (was.areBothUsed() && now.areBothUsed()))
             .anyMatch(
                 old ->
-                    old.holder().equals(held.holder()) && old.standard().equals(held.standard()));
+                    old.holder().equals(held.holder())
+                        && (!now.isOnePart() || old.standard().equals(held.standard())));
     return !hadEscaped || (!now.isOnePart() && now.spelt.isInUse() && !was.spelt.isInUse());
   }
 

@@ -176,7 +176,7 @@ final class ImportedListings {
 
   private RowCursor givenByDocuments(String list) {
     RowSorter given = merged.newSorter();
-    int width = LineUnits.KEY + 1;
+    int width = UploadedUnits.KEY + 1;
     var lines = new KeyGroups(merged.after(BOM), width);
     Value last = null;
     for (RowCursor entries = merged.after(Provenance.RELATION); entries.next(); ) {

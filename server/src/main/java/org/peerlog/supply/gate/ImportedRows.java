@@ -80,9 +80,10 @@ final class ImportedRows {
 
   /** A line that is stored already would otherwise show no trace of the files. */
   private void recordGivenLines(Comparison upload) {
-    var recorded = new KeyGroups(upload.snapshotBefore().all(Provenance.RELATION), LineUnits.KEY);
+    var recorded =
+        new KeyGroups(upload.snapshotBefore().all(Provenance.RELATION), UploadedUnits.KEY);
     for (RowCursor given = upload.given(BOM); recorded.hasNext() && given.next(); ) {
-      if (recorded.has(given.sortKey(LineUnits.KEY))) {
+      if (recorded.has(given.sortKey(UploadedUnits.KEY))) {
         Line line = stored.line(given.row());
         if (!stored.has(line)) {
           forget(line);
@@ -97,7 +98,7 @@ final class ImportedRows {
   private void mergeRemovedLines(Comparison upload) {
     var recorded = new KeyGroups(upload.snapshotBefore().all(Provenance.RELATION));
     var inFiles = new KeyGroups(upload.given(BOM));
-    int width = LineUnits.KEY + 1;
+    int width = UploadedUnits.KEY + 1;
     var named = namedForRemoval(BOM, width);
     boolean isSynced = isSynced(BOM);
     String assembly = "";
@@ -205,17 +206,17 @@ final class ImportedRows {
 
   /** A line in another unit is another line. */
   private void checkUnits(Comparison staged) {
-    var imported = new KeyGroups(staged.after(Provenance.RELATION), LineUnits.KEY);
+    var imported = new KeyGroups(staged.after(Provenance.RELATION), UploadedUnits.KEY);
     for (RowCursor units = staged.removed(UNITS);
         staged.relations().contains(BOM) && units.next(); ) {
-      if (imported.has(units.sortKey(LineUnits.KEY))) {
+      if (imported.has(units.sortKey(UploadedUnits.KEY))) {
         needForce(
             BOM,
             "this would change the unit of %s in the bill of %s, where a document put it; give that line the unit %s"
                 .formatted(
                     quote(units.row()[1].toString()),
                     quote(units.row()[0].toString()),
-                    quote(units.row()[LineUnits.KEY].toString())));
+                    quote(units.row()[UploadedUnits.KEY].toString())));
       }
     }
   }

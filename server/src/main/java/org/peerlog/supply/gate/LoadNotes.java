@@ -11,7 +11,6 @@ import org.peerlog.client.Check;
 import org.peerlog.peer.store.load.Origin;
 import org.peerlog.peer.store.load.RowCursor;
 import org.peerlog.peer.store.load.Section;
-import org.peerlog.server.http.exchange.Refusal;
 
 /** What the checks have found in a load: the first few of each kind, and how many more. */
 public final class LoadNotes {
@@ -113,7 +112,7 @@ public final class LoadNotes {
   /**
    * Adds the warnings to a report.
    *
-   * @throws Refusal with the report, if there is a problem
+   * @throws WriteRefusedException with the report, if there is a problem
    */
   public void conclude(ObjectNode report) {
     warnings.putIn(report, "warnings");
@@ -134,7 +133,7 @@ public final class LoadNotes {
         (way == WayIn.FACTS || way == WayIn.RULES) && !parameter.isEmpty()
             ? ". To save it as it is, add ?" + parameter + (needs == null ? "" : "=true")
             : "";
-    throw Refusal.invalid(first.message + otherWay).with(details);
+    throw new WriteRefusedException(first.message + otherWay, details);
   }
 
   public static ObjectNode putPlace(ObjectNode json, String source, long line) {

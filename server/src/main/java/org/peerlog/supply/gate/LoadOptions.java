@@ -9,11 +9,11 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.client.Check;
-import org.peerlog.server.http.exchange.Refusal;
 
 /**
  * The parameters in a load's address.
  *
+ * @param allowsWithdrawals whether it may drop or lift a revocation that still counts
  * @param isForced whether it may remove what imported documents gave
  * @param id the client's name for the load, by which it finds its progress
  */
@@ -21,6 +21,7 @@ public record LoadOptions(
     OptionalLong ifVersion,
     boolean isDryRun,
     boolean allowsRemovals,
+    boolean allowsWithdrawals,
     boolean isForced,
     Set<Check> skipped,
     String id,
@@ -33,6 +34,8 @@ public record LoadOptions(
           "dry_run",
           FLAG,
           "allow_removals",
+          FLAG,
+          "allow_withdrawals",
           FLAG,
           "force",
           FLAG,
@@ -53,10 +56,10 @@ public record LoadOptions(
           || pair.length < 2
           || !pair[1].matches(form)
           || parameters.put(pair[0], pair[1]) != null) {
-        throw Refusal.invalid(
-                "the only parameters here are dry_run=true, if_version=7, allow_removals=true,"
-                    + " force=true, skip_check=NAME,NAME and id=NAME, each at most once")
-            .with("rows", 0);
+        throw new WriteRefusedException(
+            "the only parameters here are dry_run=true, if_version=7, allow_removals=true,"
+                + " allow_withdrawals=true, force=true, skip_check=NAME,NAME and id=NAME, each at"
+                + " most once");
       }
     }
     String version = parameters.get("if_version");
@@ -64,6 +67,7 @@ public record LoadOptions(
         version == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(version)),
         Boolean.parseBoolean(parameters.get("dry_run")),
         Boolean.parseBoolean(parameters.get("allow_removals")),
+        Boolean.parseBoolean(parameters.get("allow_withdrawals")),
         Boolean.parseBoolean(parameters.get("force")),
         checks(parameters.get("skip_check")),
         parameters.getOrDefault("id", ""),
@@ -76,7 +80,7 @@ public record LoadOptions(
           ? Set.of()
           : Stream.of(names.split(",", -1)).map(Check::named).collect(toSet());
     } catch (IllegalArgumentException e) {
-      throw Refusal.invalid("skip_check: " + e.getMessage()).with("rows", 0);
+      throw new WriteRefusedException("skip_check: " + e.getMessage());
     }
   }
 
@@ -85,6 +89,7 @@ public record LoadOptions(
     return new LoadOptions(
         OptionalLong.empty(),
         isDryRun,
+        false,
         skipped.contains(Check.REVOCATIONS),
         isForced,
         skipped,
@@ -95,7 +100,8 @@ public record LoadOptions(
   /** For a request that may have its condition in its body. */
   public LoadOptions by(WayIn other, OptionalLong inBody) {
     OptionalLong version = inBody.isPresent() ? inBody : ifVersion;
-    return new LoadOptions(version, isDryRun, allowsRemovals, isForced, skipped, id, other);
+    return new LoadOptions(
+        version, isDryRun, allowsRemovals, allowsWithdrawals, isForced, skipped, id, other);
   }
 
   public LoadOptions by(WayIn other) {

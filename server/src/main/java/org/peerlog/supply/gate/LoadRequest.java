@@ -8,18 +8,24 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.client.Check;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.Peer;
+import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.store.load.Origin;
 import org.peerlog.peer.store.load.Section;
-import org.peerlog.server.http.exchange.Call;
 
 /**
  * What a {@link GateCheck} knows of a load besides its rows.
  *
+ * @param maySeeStoredValues false for a loader's token, which may write, but not read
  * @param sections an {@link org.peerlog.peer.store.load.Origin} names one by its place here
  */
 public record LoadRequest(
-    Call call, Directory directory, LoadOptions options, List<Section> sections) {
+    Peer peer,
+    boolean maySeeStoredValues,
+    MemoryAccount memory,
+    Directory directory,
+    LoadOptions options,
+    List<Section> sections) {
   /**
    * The place of the first section that replaces rows of a relation; past the last if none does.
    */
@@ -45,18 +51,13 @@ public record LoadRequest(
     return row != null && sections.get(row.section()).mode() == Section.Mode.REPLACE;
   }
 
-  /** A loader's token may write, but not read. */
-  public boolean maySeeStoredValues() {
-    return call.isOwner();
-  }
-
   /**
    * A value as a message may show it. Every value that may be a stored one passes through here.
    *
    * @param ofItsRow null unless this request sent the value
    */
   Object quote(Object value, @Nullable Origin ofItsRow) {
-    return ofItsRow != null || maySeeStoredValues() ? value : "…";
+    return ofItsRow != null || maySeeStoredValues ? value : "…";
   }
 
   boolean isMember(Value name) {
@@ -69,7 +70,7 @@ public record LoadRequest(
 
   /** The name of the peer that is loaded. */
   public Value self() {
-    return call.peer().name();
+    return peer.name();
   }
 
   /** The names of all the consortium's peers. */

@@ -30,10 +30,10 @@ final class OutdatedComingLines {
     if (syncsBills
         && !attempt.relations().contains(COMING_LINE)
         && attempt.program().relation("bill_changes") != null) {
-      var inBills = new KeyGroups(lines.after(BOM), LineUnits.KEY);
+      var inBills = new KeyGroups(lines.after(BOM), UploadedUnits.KEY);
       var edits = new Edits(attempt);
       for (RowCursor stored = lines.snapshotBefore().all(COMING_LINE); stored.next(); ) {
-        if (request.allowsRemovals() || inBills.has(stored.sortKey(LineUnits.KEY))) {
+        if (request.allowsRemovals() || inBills.has(stored.sortKey(UploadedUnits.KEY))) {
           edits.remove(COMING_LINE, stored.row());
         }
       }

@@ -11,6 +11,7 @@ import org.peerlog.peer.store.load.Comparison;
 import org.peerlog.peer.store.load.Origin;
 import org.peerlog.peer.store.load.RowCursor;
 import org.peerlog.peer.store.load.StagedRow;
+import org.peerlog.supply.bills.Edits;
 
 /** One attempt at a write, as the checks see it: the peer as it is, and as it would be. */
 final class Proposal implements AutoCloseable {
@@ -19,14 +20,18 @@ final class Proposal implements AutoCloseable {
   final Date today = Date.of(LocalDate.now(ZoneOffset.UTC));
   final PeerState before;
   final PeerState after;
+
+  /** What the node writes beside it. The checks add to this, and do not see it. */
+  final Edits history;
+
+  final TouchedParts touched = new TouchedParts(this);
   private final LocalQueries queries;
 
-  Proposal(LoadRequest request, Comparison staged, Program rules) {
+  Proposal(LoadRequest request, Comparison staged, Program rules, Edits history) {
+    this.history = history;
     this.request = request;
     this.staged = staged;
-    queries =
-        new LocalQueries(
-            request.directory(), request.call().peer(), today, request.call().exchange().memory());
+    queries = new LocalQueries(request.directory(), request.peer(), today, request.memory());
     before = new PeerState(request, staged.snapshotBefore(), queries);
     after = new PeerState(request, staged.snapshotAfter(rules), queries);
   }

@@ -3,6 +3,7 @@ package org.peerlog.supply.gate;
 import static org.peerlog.supply.gate.StandardTables.BOM;
 import static org.peerlog.supply.gate.StandardTables.REVOKED;
 
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.store.load.RowSorter;
@@ -26,14 +27,18 @@ final class RenumberedParts {
   /** By the buyer's number. */
   static KeyGroups pairsOf(Proposal write) {
     RowSorter all = write.staged.newSorter();
+    forEachPair(write, (buyers, makers) -> all.add(new Value[] {buyers, makers}, null));
+    return new KeyGroups(all.sorted());
+  }
+
+  static void forEachPair(Proposal write, BiConsumer<Value, Value> action) {
     for (Section section : write.request.sections()) {
       String[] names =
           section.options().getOrDefault(SectionOptions.RENUMBERED, "").split("\t", -1);
       for (int i = 1; i < names.length; i += 2) {
-        all.add(new Value[] {Value.of(names[i - 1]), Value.of(names[i])}, null);
+        action.accept(Value.of(names[i - 1]), Value.of(names[i]));
       }
     }
-    return new KeyGroups(all.sorted());
   }
 
   /**

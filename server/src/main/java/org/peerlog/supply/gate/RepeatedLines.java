@@ -17,7 +17,6 @@ import org.peerlog.peer.store.load.RowCursor;
 import org.peerlog.peer.store.load.RowSorter;
 import org.peerlog.peer.store.load.Section;
 import org.peerlog.peer.store.load.Staging;
-import org.peerlog.server.http.exchange.Refusal;
 import org.peerlog.supply.feed.SectionOptions;
 
 /**
@@ -35,7 +34,8 @@ public final class RepeatedLines {
     }
     List<Column> columns = RowCheck.of(staging.program(), BOM).declaration().columns();
     if (StandardTables.quantityColumn(staging.program()) != columns.size() - 1) {
-      throw Refusal.invalid("repeated lines can be summed only if the last column is the quantity");
+      throw new WriteRefusedException(
+          "repeated lines can be summed only if the last column is the quantity");
     }
     int quantity = columns.size() - 1;
     RowSorter summed = staging.newSorter();
@@ -46,7 +46,8 @@ public final class RepeatedLines {
       BigDecimal sum = null;
       while ((hasRow = given.next())
           && startAlike(first, given.row(), quantity)
-          && LineUnits.unitOf(request, origin).equals(LineUnits.unitOf(request, given.origin()))) {
+          && UploadedUnits.unitOf(request, origin)
+              .equals(UploadedUnits.unitOf(request, given.origin()))) {
         sum = (sum == null ? amount(first[quantity]) : sum).add(amount(given.row()[quantity]));
       }
       if (sum != null) {
@@ -87,7 +88,7 @@ public final class RepeatedLines {
                 .formatted(describe(request, first, origin), describe(row)));
       } else if (first != null
           && Arrays.equals(last, row)
-          && !LineUnits.unitOf(request, first).equals(LineUnits.unitOf(request, origin))) {
+          && !UploadedUnits.unitOf(request, first).equals(UploadedUnits.unitOf(request, origin))) {
         notes.problem(
             origin,
             "this repeats %s (%s) in another unit; give it one unit, or convert with bom.units in the mapping file"
@@ -123,13 +124,15 @@ public final class RepeatedLines {
     if (quantity instanceof Numeric number) {
       return number.toBigDecimal();
     }
-    throw Refusal.invalid("repeated lines can be summed only if the quantity is a number");
+    throw new WriteRefusedException(
+        "repeated lines can be summed only if the quantity is a number");
   }
 
   private static Value exactly(BigDecimal sum, Value[] row) {
     if (Numeric.exactly(sum) instanceof Numeric number) {
       return number;
     }
-    throw Refusal.invalid("the quantities of %s add up to too much".formatted(describe(row)));
+    throw new WriteRefusedException(
+        "the quantities of %s add up to too much".formatted(describe(row)));
   }
 }

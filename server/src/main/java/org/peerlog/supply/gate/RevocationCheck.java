@@ -1,15 +1,14 @@
 package org.peerlog.supply.gate;
 
-import static java.util.stream.Collectors.joining;
 import static org.peerlog.supply.gate.StandardTables.BOM;
 import static org.peerlog.supply.gate.StandardTables.CERTIFICATE;
 import static org.peerlog.supply.gate.StandardTables.REVOKED;
 import static org.peerlog.supply.gate.StandardTables.SITE_CERTIFICATE;
 
 import java.time.LocalDate;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.client.Check;
 import org.peerlog.client.StandardRules;
@@ -19,7 +18,6 @@ import org.peerlog.peer.store.load.Origin;
 import org.peerlog.peer.store.load.RowCursor;
 import org.peerlog.peer.store.load.RowSorter;
 import org.peerlog.peer.store.load.StagedRow;
-import org.peerlog.supply.feed.Spelling;
 import org.peerlog.supply.gate.Coverage.Certificate;
 import org.peerlog.supply.gate.Coverage.Revocation;
 
@@ -48,9 +46,9 @@ final class RevocationCheck implements GateCheck {
 
   @Override
   public void check(Proposal write, LoadNotes notes) {
-    var touched = new TouchedParts(write);
-    if (!touched.isEmpty() && (write.after.hasRules(REVOKED) || write.after.all(REVOKED).next())) {
-      new Run(write, touched, notes).checkAll();
+    if (!write.touched.isEmpty()
+        && (write.after.hasRules(REVOKED) || write.after.all(REVOKED).next())) {
+      new Run(write, notes).checkAll();
       new RenumberedParts(write).refuseMissedRevocations(notes);
     }
   }
@@ -81,9 +79,9 @@ final class RevocationCheck implements GateCheck {
     /** The newly revoked parts that are in no bill, so that another spelling may be. */
     private final LookAlikes unused;
 
-    Run(Proposal write, TouchedParts touched, LoadNotes notes) {
+    Run(Proposal write, LoadNotes notes) {
       this.write = write;
-      this.touched = touched;
+      this.touched = write.touched;
       this.notes = notes;
       hasCertificates = hasCertificates(write.after);
       areFirstCertificates = hasCertificates && !hasCertificates(write.before);
@@ -94,15 +92,17 @@ final class RevocationCheck implements GateCheck {
 
     void checkAll() {
       var unknown = new UnknownNames(write, LookAlikes.bySlips(write.staged));
-      RowSorter pairs =
-          touched.besideRevoked(write.after, areFirstCertificates || touched.isEveryPart());
-      for (var each = new KeyGroups(pairs.sorted(), 2); each.hasNext(); ) {
+      RowSorter pairs = write.staged.newSorter();
+      RowCursor near =
+          areFirstCertificates ? touched.besideRevoked(true).sorted() : touched.besideRevoked();
+      for (var each = new KeyGroups(near, 2); each.hasNext(); ) {
         Value[] pair = each.takeFirst().row();
+        pairs.add(pair, null);
         if (pair[0].equals(pair[1])) {
           checkPart(pair[0], unknown);
         }
       }
-      unknown.report(touched::forEachKnown, _ -> true, notes, this::endsNothing);
+      unknown.report(touched::forEachKnown, _ -> true, notes, notes::problem, this::endsNothing);
       if (!unused.isEmpty()) {
         touched.forEachKnown(unused::offer);
         for (RowCursor more = unused.pairs(TouchedParts::mayBeOne).sorted(); more.next(); ) {
@@ -136,9 +136,7 @@ final class RevocationCheck implements GateCheck {
         } else if (isNew && origin != null && isImplausible(revocation.day())) {
           notes.problem(
               origin, describe(revocation, origin) + " has a day that can't be meant; correct it");
-        } else if (isJudged
-            && isOnlyAMembers(now)
-            && !(was.isInUse() && endsAny(was, revocation))) {
+        } else if (isJudged && isOnlyAMembers(now) && !(was.isInUse() && bites(was, revocation))) {
           notes.problem(
               origin,
               describe(revocation, origin)
@@ -148,8 +146,8 @@ final class RevocationCheck implements GateCheck {
           unknown.add(part, origin);
           continue;
         } else if ((isJudged || (stored != null && beginsToMiss(revocation, was, now)))
-            && !endsAny(now, revocation)
-            && !endsAny(was, revocation)) {
+            && !bites(now, revocation)
+            && !bites(was, revocation)) {
           checkIdle(revocation, origin, was, now);
         }
         if (isNew && !now.isInUse()) {
@@ -158,27 +156,28 @@ final class RevocationCheck implements GateCheck {
       }
     }
 
-    /** Whether only its standard, which may be misspelt, now keeps it from ending a certificate. */
+    /** Whether the first certificate comes that it may be for, under a misspelt standard. */
     private boolean beginsToMiss(Revocation revocation, Coverage was, Coverage now) {
       return !now.held.equals(was.held)
           && !write.after.has(Coverage.ACCEPTED, revocation.standard())
-          && now.grantedTo(revocation.standard()).isEmpty()
-          && was.grantedTo(revocation.standard()).isEmpty()
-          && now.canBeRevokedOn(revocation.day())
-          && !was.canBeRevokedOn(revocation.day());
+          && now.granted().stream().anyMatch(each -> each.holdsOn(revocation.day()))
+          && was.granted().stream()
+              .noneMatch(
+                  each -> each.holdsOn(revocation.day()) || each.mayBeTo(revocation.standard()));
     }
 
-    /** A certifier's certificates are unseen, and are taken to be to the accepted standards. */
-    private boolean endsAny(Coverage coverage, Revocation revocation) {
+    /**
+     * Whether it ends a certificate to its standard, or all that hold on its day. A certifier's are
+     * unseen, and are taken to be to the accepted standards.
+     */
+    private boolean bites(Coverage coverage, Revocation revocation) {
+      Set<Certificate> ended = coverage.endedBy(revocation);
       return (coverage.asksOthers() && write.after.has(Coverage.ACCEPTED, revocation.standard()))
-          || !coverage.endedBy(revocation).isEmpty();
-    }
-
-    private boolean isLikeAnAccepted(Value standard) {
-      Set<String> accepted = new HashSet<>();
-      write.after.forEach(Coverage.ACCEPTED, _ -> {}, row -> accepted.add(row[0].toString()));
-      return accepted.stream()
-          .anyMatch(each -> Spelling.mayBeOneStandard(each, standard.toString()));
+          || ended.stream().anyMatch(each -> each.mayBeTo(revocation.standard()))
+          || (!ended.isEmpty()
+              && !coverage.asksOthers()
+              && Coverage.without(coverage.granted(), ended).stream()
+                  .noneMatch(each -> each.holdsOn(revocation.day())));
     }
 
     private boolean isImplausible(Value day) {
@@ -196,36 +195,32 @@ final class RevocationCheck implements GateCheck {
     /** With no certificate that lasts, the part is a finding anyway. */
     private void checkIdle(
         Revocation revocation, @Nullable Origin origin, Coverage was, Coverage now) {
-      Set<Certificate> ofItsStandard = now.grantedTo(revocation.standard());
+      String start = describe(revocation, origin) + " ends nothing";
+      Object standard = write.quote(revocation.standard(), origin);
       List<Certificate> lasting =
           now.held.stream().filter(each -> each.lastsTo(write.today)).toList();
-      String start = describe(revocation, origin) + " ends nothing";
-      if (ofItsStandard.isEmpty() && !now.granted().isEmpty()) {
-        String standards =
-            now.granted().stream()
-                .map(each -> each.standard().toString())
-                .distinct()
-                .limit(5)
-                .collect(joining(", "));
-        notes.unmatched(
-            origin,
-            ("%s: its standard is \"%s\", but that part is certified to %s; write the standard as"
-                    + " the certificate does")
-                .formatted(
-                    start, write.quote(revocation.standard(), origin), write.quote(standards)));
-      } else if (now.asksOthers() && isLikeAnAccepted(revocation.standard())) {
+      boolean isFirst = was.granted().isEmpty();
+      if (now.asksOthers()
+          && StandardNameCheck.acceptedLike(write.after, revocation.standard()) != null) {
         notes.problem(
             origin,
             "%s: its standard is \"%s\", which you do not accept; write the standard as the certifier does"
-                .formatted(start, write.quote(revocation.standard(), origin)));
+                .formatted(start, standard));
+      } else if (!lasting.isEmpty()
+          && now.granted().stream().noneMatch(each -> each.mayBeTo(revocation.standard()))) {
+        String message =
+            "%s: its standard is \"%s\", but that part is certified to %s; write the standard as the certificate does"
+                .formatted(start, standard, write.quote(lasting.getFirst().standard()));
+        if (isFirst) {
+          notes.unmatched(origin, message);
+        } else {
+          notes.problem(origin, message);
+        }
       } else if (!lasting.isEmpty()) {
         String message =
-            start
-                + ", since no certificate of that part holds on that day"
-                + (lasting.stream().anyMatch(ofItsStandard::contains)
-                    ? "; check the day"
-                    : " to that standard; check the standard");
-        if (was.granted().isEmpty() && revocation.day().compareTo(write.today) <= 0) {
+            "%s, since no certificate of that part to \"%s\" holds on that day; check the day and the standard"
+                .formatted(start, standard);
+        if (isFirst && revocation.day().compareTo(write.today) <= 0) {
           notes.warning(origin, message); // A part may come with its history.
         } else {
           notes.problem(origin, message);
@@ -247,30 +242,27 @@ final class RevocationCheck implements GateCheck {
                   : "if it is \"%s\", write that".formatted(write.quote(meant)));
     }
 
-    /** Of the part's own, and not of a site. */
-    private static boolean endsAnother(
-        PeerState peer, Value part, Set<Certificate> ended, Certificate added) {
-      return ended.stream()
-          .filter(other -> !other.equals(added))
-          .anyMatch(other -> peer.has(CERTIFICATE, 0, part, row -> row[2].equals(other.until())));
-    }
-
     /** A certificate with no day of issue counts as issued before every revocation. */
     private void checkIssued(Revocation revocation, boolean isNew, Coverage was, Coverage now) {
       if (!(write.originOf(now.part, CERTIFICATE) instanceof Origin origin)) {
         return;
       }
-      Set<Certificate> ended = now.endedBy(revocation);
-      for (Certificate added : Coverage.without(ended, was.granted())) {
-        if (!added.from().equals(Coverage.UNDATED)) {
+      Set<Certificate> stored = was.registered();
+      Set<Certificate> all = now.registered();
+      boolean endsAnother =
+          Stream.concat(stored.stream(), all.stream())
+                  .distinct()
+                  .filter(each -> each.isNamedBy(revocation))
+                  .count()
+              > 1;
+      for (Certificate added : Coverage.without(all, stored)) {
+        if (!added.from().equals(Coverage.UNDATED) || !now.endedBy(revocation).contains(added)) {
           continue;
         }
         String start =
             "issued is not given, so %s ends this certificate"
                 .formatted(describe(revocation, null));
-        if (!isNew
-            || endsAnother(write.after, now.part, ended, added)
-            || endsAnother(write.before, now.part, was.endedBy(revocation), added)) {
+        if (!isNew || endsAnother) {
           notes.unmatched(origin, start + " too; give the day on which it was issued");
         } else {
           notes.warning(

@@ -71,10 +71,10 @@ final class ShortBillCheck implements GateCheck {
     Value last = Value.of(Identifiers.normalized(number));
     Value other = null;
     var staying = new KeyGroups(changesOfSupplier(write, end), ASSEMBLY_AND_PART);
-    var lines = new KeyGroups(write.after.all(BOM), LineUnits.KEY);
+    var lines = new KeyGroups(write.after.all(BOM), UploadedUnits.KEY);
     var bills = new KeyGroups(write.after.all(BOM));
     for (RowCursor removed = write.staged.removed(BOM); removed.next(); ) {
-      if (!lines.has(removed.sortKey(LineUnits.KEY))
+      if (!lines.has(removed.sortKey(UploadedUnits.KEY))
           && !staying.has(removed.sortKey(ASSEMBLY_AND_PART))) {
         if (removed.row()[0].equals(last)) {
           return number;

@@ -9,6 +9,7 @@ import org.peerlog.client.StandardRules;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.peer.store.load.Comparison;
 import org.peerlog.peer.store.load.Origin;
+import org.peerlog.supply.bills.Edits;
 import org.peerlog.supply.feed.SectionOptions;
 
 /**
@@ -25,14 +26,16 @@ public final class SlipGate {
       List.of(
           new ShortBillCheck(),
           new ShortProductListCheck(),
-          new LiftedRevocationCheck(),
+          new WithdrawalCheck(),
           new UnitCheck(),
           new AssemblyCheck(),
           new BoughtPartCheck(),
           new RevocationCheck(),
           new LeftBehindRevocationCheck(),
+          new LeftOutCertificateCheck(),
           new SupplierCheck(),
           new UnknownSupplierCheck(),
+          new StandardNameCheck(),
           new WaiverCheck());
 
   private SlipGate() {}
@@ -48,9 +51,11 @@ public final class SlipGate {
 
   /**
    * @param rules those that the write would leave
+   * @param history gets the rows that the node must write with it
    */
-  public static void judge(LoadRequest request, Comparison staged, Program rules, LoadNotes notes) {
-    try (var write = new Proposal(request, staged, rules)) {
+  public static void judge(
+      LoadRequest request, Comparison staged, Program rules, Edits history, LoadNotes notes) {
+    try (var write = new Proposal(request, staged, rules, history)) {
       if (checksSingleRows(request, rules)) {
         OF_SINGLE_ROWS.forEach(check -> run(check, write, notes));
       }

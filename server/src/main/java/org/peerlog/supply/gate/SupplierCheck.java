@@ -9,6 +9,7 @@ import org.peerlog.client.Check;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.store.load.Origin;
 import org.peerlog.peer.store.load.RowCursor;
+import org.peerlog.supply.feed.MemberNames;
 
 /** Refuses to put a member in {@code outside}, where an audit would not ask it. */
 final class SupplierCheck implements GateCheck {
@@ -24,7 +25,7 @@ final class SupplierCheck implements GateCheck {
 
   @Override
   public void check(Proposal write, LoadNotes notes) {
-    var members = new MemberNames(write.request);
+    var members = new MemberNames(write.request.directory());
     if (write.after.hasRules(OUTSIDE) && !new TouchedParts(write).isEmpty()) {
       write.after.forEach(
           OUTSIDE,

@@ -9,13 +9,21 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.store.load.RowCursor;
 import org.peerlog.peer.store.load.RowSorter;
 import org.peerlog.supply.feed.Spelling;
 
 /** The parts whose certificates or revocations a write may change. A part may come many times. */
-record TouchedParts(Proposal write) {
+final class TouchedParts {
+  private final Proposal write;
+  private @Nullable RowSorter besideRevoked;
+
+  TouchedParts(Proposal write) {
+    this.write = write;
+  }
+
   private List<AuditInputs.Input> inputs() {
     return AuditInputs.of(write.after.rules()).all();
   }
@@ -26,7 +34,7 @@ record TouchedParts(Proposal write) {
   }
 
   /** As when a site certificate changes. */
-  boolean isEveryPart() {
+  private boolean isEveryPart() {
     return write.changesRules()
         || inputs().stream()
             .anyMatch(
@@ -36,9 +44,21 @@ record TouchedParts(Proposal write) {
   }
 
   /** Those that an added or removed row names. */
-  void forEachNamed(Consumer<Value> action) {
-    forEachIn(write.staged::added, action);
+  private void forEachNamed(Consumer<Value> action) {
+    forEachAdded(action);
     forEachIn(write.staged::removed, action);
+  }
+
+  void forEachAdded(Consumer<Value> action) {
+    forEachIn(write.staged::added, action);
+  }
+
+  /** Whether more than revocations may change. */
+  boolean mayChangeCertificates() {
+    return write.changesRules()
+        || inputs().stream()
+            .map(AuditInputs.Input::relation)
+            .anyMatch(name -> !name.equals(REVOKED) && write.staged.changes(name));
   }
 
   /** All that could have a certificate after the write. */
@@ -59,21 +79,37 @@ record TouchedParts(Proposal write) {
   }
 
   /**
-   * The rows (revoked part, touched part) in which the two are one name, or look alike.
-   *
-   * @param state whose revocations count
+   * The rows (revoked part, touched part) in which the two are one name, or look alike. The
+   * revocation is there before the write, or after it.
    */
-  RowSorter besideRevoked(PeerState state, boolean isEveryPart) {
+  RowCursor besideRevoked() {
+    if (besideRevoked == null) {
+      besideRevoked = besideRevoked(isEveryPart());
+    }
+    return besideRevoked.sorted();
+  }
+
+  RowSorter besideRevoked(boolean isEveryPart) {
     var revoked = LookAlikes.bySkeleton(write.staged);
     Consumer<Consumer<Value>> parts = isEveryPart ? this::forEachKnown : this::forEachNamed;
-    state.forEach(REVOKED, parts, row -> revoked.add(row[0], null));
-    if (!revoked.isEmpty() && isEveryPart) {
-      state.forEach(REVOKED, parts, row -> revoked.offer(row[0]));
-      forEachKnown(revoked::offer);
-    } else if (!revoked.isEmpty()) {
-      forEachNamed(revoked::offer);
+    forEachRevoked(parts, part -> revoked.add(part, null));
+    if (!revoked.isEmpty()) {
+      if (isEveryPart) {
+        forEachRevoked(parts, revoked::offer);
+      }
+      parts.accept(revoked::offer);
     }
     return revoked.pairs(TouchedParts::mayBeOne);
+  }
+
+  private void forEachRevoked(Consumer<Consumer<Value>> parts, Consumer<Value> action) {
+    write.after.forEach(REVOKED, parts, row -> action.accept(row[0]));
+    if (write.changesRules() || write.before.hasRules(REVOKED)) {
+      write.before.forEach(REVOKED, parts, row -> action.accept(row[0]));
+    }
+    for (RowCursor gone = write.staged.removed(REVOKED); gone.next(); ) {
+      action.accept(gone.row()[0]);
+    }
   }
 
   /** Of two names with one skeleton. */

@@ -17,7 +17,7 @@ import org.peerlog.supply.feed.UnitNames;
 
 /** Refuses a write that gives a part a second unit, and warns of a line that loses its unit. */
 final class UnitCheck implements GateCheck {
-  private static final int KEY = LineUnits.KEY;
+  private static final int KEY = UploadedUnits.KEY;
   private static final Value PIECES = Value.of("");
 
   @Override
@@ -142,7 +142,7 @@ final class UnitCheck implements GateCheck {
       LoadRequest request = write.request;
       var units = new KeyGroups(write.after.all(UNITS), KEY);
       var lost = new KeyGroups(write.staged.removed(UNITS), KEY);
-      var named = new KeyGroups(LineUnits.named(request, write.staged).sorted(), KEY);
+      var named = new KeyGroups(UploadedUnits.named(request, write.staged).sorted(), KEY);
       var rows = new KeyGroups(write.staged.given(UNITS), KEY);
       RowSorter uses = write.staged.newSorter();
       for (var bills = new KeyGroups(concernedLines(), KEY); bills.hasNext(); ) {
@@ -175,7 +175,7 @@ final class UnitCheck implements GateCheck {
       }
       for (StagedRow line : lines) {
         boolean isNew = line.origin() != null;
-        boolean isNewCount = isNew && LineUnits.unitOf(write.request, line.origin()).isEmpty();
+        boolean isNewCount = isNew && UploadedUnits.unitOf(write.request, line.origin()).isEmpty();
         if (units.isEmpty() || (isNewCount && !comesApart)) {
           all.add(new Stated(PIECES, isNew, line.origin()));
         }

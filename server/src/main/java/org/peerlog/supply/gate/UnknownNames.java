@@ -1,6 +1,7 @@
 package org.peerlog.supply.gate;
 
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,7 @@ import org.peerlog.peer.store.load.StagedRow;
 
 /**
  * The names in a write that match nothing. One is always refused if it nearly matches a part whose
- * audit could pass. For the others, see {@link LoadNotes#unmatched}.
+ * audit could pass.
  */
 final class UnknownNames {
   interface Wording {
@@ -42,11 +43,13 @@ final class UnknownNames {
 
   /**
    * @param known gives each known name to its argument. It is run only if there is need
+   * @param onUnlike is given the message for a name that is like no known one
    */
   void report(
       Consumer<Consumer<Value>> known,
       Predicate<Value> couldPass,
       LoadNotes notes,
+      BiConsumer<@Nullable Origin, String> onUnlike,
       Wording wording) {
     if (lookAlikes.isEmpty()) {
       return;
@@ -69,7 +72,7 @@ final class UnknownNames {
       boolean isNear = near.has(all.key());
       StagedRow name = all.takeFirst();
       if (!isNear) {
-        notes.unmatched(name.origin(), wording.of(name, null));
+        onUnlike.accept(name.origin(), wording.of(name, null));
       }
     }
   }

@@ -8,6 +8,7 @@ import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.store.load.RowCursor;
 import org.peerlog.peer.store.load.RowSorter;
 import org.peerlog.peer.store.load.StagedRow;
+import org.peerlog.supply.feed.MemberNames;
 
 /** Warns of a supplier that is neither a member nor in {@code outside}. */
 final class UnknownSupplierCheck implements GateCheck {
@@ -27,7 +28,7 @@ final class UnknownSupplierCheck implements GateCheck {
             new Value[] {supplier, Value.of(lines.origin() == null ? 1 : 0)}, lines.origin());
       }
     }
-    var members = new MemberNames(write.request);
+    var members = new MemberNames(write.request.directory());
     for (var each = new KeyGroups(suppliers.sorted()); each.hasNext(); ) {
       StagedRow first = each.takeFirst();
       Value supplier = first.row()[0];

@@ -20,7 +20,7 @@ public final class UploadMerge implements Merge {
   @Override
   public void complete(LoadRequest request, Staging attempt, Comparison soFar) {
     if (request.options().way() != WayIn.FACTS) {
-      LineUnits.stage(request, attempt, soFar);
+      UploadedUnits.stage(request, attempt, soFar);
       lacksFirstDays = OutdatedComingLines.stage(request, attempt, soFar);
     }
     DecomposedParts.respellRevocations(attempt, soFar);
@@ -35,6 +35,6 @@ public final class UploadMerge implements Merge {
     if (lacksFirstDays) {
       OutdatedComingLines.warnOfThoseThatStay(request, staged, notes);
     }
-    LineUnits.refuseIfLost(request, staged, notes);
+    UploadedUnits.refuseIfLost(request, staged, notes);
   }
 }

@@ -171,10 +171,11 @@ class LoadChecksTest {
       certifySites();
     }
     acme.file("revoked.csv", REVOKED + "HINGE,AS9100,2026-05-04\n").run("sync").expect(0);
-    acme.file("revoked.csv", REVOKED + "HINGE,AS9100,2026-05-05\n").run("sync").expect(0);
-    assertThat(acme.file("revoked.csv", REVOKED).refusal("sync"))
-        .contains("the revocation of HINGE", "--allow-removals");
-    acme.file("revoked.csv", REVOKED).run("sync", "--allow-removals").expect(0);
+    for (String rows : List.of("", "HINGE,AS9100,2026-05-05\n")) {
+      assertThat(acme.file("revoked.csv", REVOKED + rows).refusal("sync", "--allow-removals"))
+          .contains("the revocation of HINGE", "--allow-withdrawals");
+    }
+    acme.file("revoked.csv", REVOKED).run("sync", "--allow-withdrawals").expect(0);
     assertThat(acme.audit("DOOR")).containsEntry("HINGE", "certified");
   }
 
@@ -184,14 +185,15 @@ class LoadChecksTest {
     assertThat(acme.audit("DOOR")).containsEntry("HINGE", "revoked on 2026-05-04");
     acme.file("site_certificate.csv", Workshop.SITES + "acme,AS9100,7,BSI,2026-06-01,2099-01-01");
     acme.file("certificate.csv", CERTIFICATE).file("revoked.csv", REVOKED);
-    assertThat(acme.refusal("sync")).contains("the revocation of HINGE", "--allow-removals");
+    assertThat(acme.refusal("sync")).contains("the revocation of HINGE", "--allow-withdrawals");
   }
 
   @Test
-  void aRevocationMayGoWithItsCertificate() throws IOException {
+  void aRevocationDoesNotGoWithItsCertificate() throws IOException {
     acme.file("revoked.csv", REVOKED + "HINGE,AS9100,2026-05-04\n").run("sync").expect(0);
-    acme.file("revoked.csv", REVOKED).file("certificate.csv", CERTIFICATE).run("sync").expect(0);
-    assertThat(acme.audit("DOOR")).containsEntry("HINGE", "no certificate");
+    assertThat(
+            acme.file("revoked.csv", REVOKED).file("certificate.csv", CERTIFICATE).refusal("sync"))
+        .contains("the revocation of HINGE");
   }
 
   @Test
@@ -199,7 +201,8 @@ class LoadChecksTest {
     acme.file("part.csv", "id\nCLIP\n").file("revoked.csv", REVOKED + "CLIP,AS9100D,2026-05-04\n");
     acme.run("load").expect(0);
     acme.file("site_certificate.csv", Workshop.SITES + "acme,EN 9100,7,BSI,2024-01-01,2099-01-01");
-    assertThat(acme.refusal("load")).contains("site_certificate.csv:2:", "\"AS9100D\"", "CLIP");
+    acme.run("load").expect(0);
+    assertThat(acme.audit("CLIP").get("CLIP")).startsWith("revoked on 2026-05-04");
   }
 
   @ParameterizedTest
@@ -359,7 +362,7 @@ class LoadChecksTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"HINGE, AS9100D", "417, AS9100", "TAPE, ISO 9001", "Tape, ISO9001"})
+  @CsvSource({"417, AS9100", "Tape, ISO9001"})
   void aRevocationThatMissesASiteCertificateIsRefused(String part, String standard)
       throws IOException {
     certifySites();
@@ -368,9 +371,49 @@ class LoadChecksTest {
   }
 
   @Test
-  void aRevocationMayEndASiteCertificateForOnePart() throws IOException {
+  void aRevocationThatEndsASitesCoverButMissesThePartsOwnCertificateIsRefused() throws IOException {
     certifySites();
-    acme.file("revoked.csv", REVOKED + "HINGE,AS9100,2026-05-04\nTAPE,ISO9001,2026-05-04\n");
+    acme.file("certificate.csv", CERTIFICATES).run("sync").expect(0);
+    assertThat(acme.file("revoked.csv", REVOKED + "HINGE,AS9010,2026-05-04\n").refusal("load"))
+        .contains("ends nothing", "AS9010");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"AS9100D", "AS 9100", "AS9100 Rev D", "EN9100:2018"})
+  void aStandardThatIsOnlyLikeAnAcceptedOneIsRefused(String standard) throws IOException {
+    assertThat(
+            acme.file("certificate.csv", CERTIFICATES.replace("AS9100", standard)).refusal("sync"))
+        .contains("certificate.csv:", "\"" + standard + "\" is not accepted", "1 mistake");
+    acme.file(
+        "site_certificate.csv",
+        Workshop.SITES + "acme," + standard + ",7,BSI,2024-01-01,2099-01-01");
+    assertThat(acme.refusal("load")).contains("site_certificate.csv:2:", "is not accepted");
+  }
+
+  @Test
+  void aWaiversUnknownCodeIsRefusedAndItsUnknownProductIsNamed() throws IOException {
+    String start = WAIVER.strip() + ",product,reasons\nPIN,rivet-co,tested,Ann,2099-01-01,";
+    assertThat(acme.file("waiver.csv", start + "DOOR,expired revokd").refusal("load"))
+        .contains("waiver.csv:2:", "\"revokd\"", "no_certificate");
+    assertThat(
+            acme.file("waiver.csv", start + "DOR,expired").run("load", "--dry-run").expect(0).err())
+        .contains("no product \"DOR\"");
+    assertThat(
+            acme.file("waiver.csv", start + "DOOR,expired revoked")
+                .run("load", "--dry-run")
+                .expect(0)
+                .err())
+        .doesNotContain("waiver.csv");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"AS9100, ISO9001", "AS9100D, ISO 9001", "NADCAP, NADCAP"})
+  void aRevocationUnderAnyStandardEndsASiteCertificateForOnePart(String own, String bought)
+      throws IOException {
+    certifySites();
+    acme.file(
+        "revoked.csv",
+        REVOKED + "HINGE,%s,2026-05-04\nTAPE,%s,2026-05-04\n".formatted(own, bought));
     acme.run("load").expect(0);
     assertThat(acme.audit("DOOR"))
         .containsEntry("HINGE", "revoked on 2026-05-04")
@@ -392,7 +435,7 @@ class LoadChecksTest {
       acme.file("revoked.csv", REVOKED + "HINGE,AS9100,2026-05-04\n");
       acme.file("certificate.csv", without).run("sync").expect(0);
     }
-    assertThat(acme.audit("DOOR")).containsEntry("HINGE", "standard not accepted: ISO9001");
+    assertThat(acme.audit("DOOR")).containsEntry("HINGE", "revoked on 2026-05-04");
   }
 
   @Test
@@ -496,6 +539,8 @@ class LoadChecksTest {
     "revoked, 417;AS9100;2025-01-01, revocations",
     "revoked, HINGE rev B;AS9100;2025-01-01, revocations",
     "revoked, HINGE;AS 9100D;2025-01-01, revocations",
+    "revoked, HINGE;ISO 14001;2025-01-01, revocations",
+    "revoked, NOT-YET-LISTED;AS9100;2025-01-01, revocations",
     "outside, Rivet Co, outside",
     "bom, HINGE ;PIN;rivet-co;1, names"
   })
@@ -509,8 +554,6 @@ class LoadChecksTest {
   @CsvSource({
     "revoked, HINGE;AS9100;2025-01-01",
     "revoked, HINGE;EN 9100;2025-01-01",
-    "revoked, HINGE;ISO 14001;2025-01-01",
-    "revoked, NOT-YET-LISTED;AS9100;2025-01-01",
     "outside, Tapeco",
     "bom, NOT-YET-LISTED;PIN;rivet-co;1"
   })

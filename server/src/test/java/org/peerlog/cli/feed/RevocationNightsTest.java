@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.peerlog.KnownBug;
 import org.peerlog.client.Changes;
 
 /** Revocations whose parts and certificates change on other nights than they do. */
@@ -48,21 +47,22 @@ class RevocationNightsTest {
 
   @ParameterizedTest
   @CsvSource({"acme, 2025", "acme, 2023", "Alder, 2025"})
-  void aMisspeltRevocationIsJudgedWhenASiteCertificateComes(String maker, int year)
+  void aMisspeltRevocationEndsASiteCertificateThatComesLater(String maker, int year)
       throws IOException {
     acme.file("part.csv", PARTS + "SHIM\n").file("bom.csv", DOOR + "DOOR,SHIM," + maker + ",1\n");
     acme.file("revoked.csv", REVOKED + "SHIM,AS9010," + year + "-03-01\n").run("sync").expect(0);
-    assertThat(site(maker, "2099").refusal("sync")).contains("ends nothing", "AS9010");
-    acme.file("revoked.csv", REVOKED + "SHIM,AS9100," + year + "-03-01\n");
-    site(maker, "2099").run("sync", "--allow-removals").expect(0);
+    site(maker, "2099").run("sync").expect(0);
+    assertThat(acme.run("audit", "DOOR").expect(6).out()).contains("revoked on " + year + "-03-01");
   }
 
   @Test
-  void aMisspeltRevocationIsJudgedThoughALaterCertificateCameFirst() throws IOException {
+  void aMisspeltRevocationEndsASiteCertificateThoughALaterCertificateCameFirst()
+      throws IOException {
     acme.file("part.csv", PARTS + "SHIM\n");
     acme.file("revoked.csv", REVOKED + "SHIM,AS9010,2025-03-01\n").run("sync").expect(0);
     shimCertificates("2026-01-01,2025-03-02").run("load").expect(0);
-    assertThat(site("acme", "2099").refusal("sync")).contains("ends nothing", "AS9010");
+    site("acme", "2099").run("sync").expect(0);
+    assertThat(acme.rows("?- status(\"SHIM\", S).")).containsOnly("expired on 2026-01-01");
   }
 
   @Test
@@ -80,8 +80,8 @@ class RevocationNightsTest {
     acme.file("part.csv", PARTS + "SHIM\n").file("revoked.csv", REVOKED + "SHIM,AS9100,2025-03-01");
     shimCertificates(revoked).run("sync").expect(0);
     assertThat(shimCertificates(redated).refusal("sync"))
-        .contains("lift the revocation of SHIM", "--allow-removals");
-    shimCertificates(redated).run("sync", "--dry-run", "--allow-removals").expect(0);
+        .contains("lift the revocation of SHIM", "--allow-withdrawals");
+    shimCertificates(redated).run("sync", "--dry-run", "--allow-withdrawals").expect(0);
     shimCertificates(revoked, redated).run("sync", "--dry-run").expect(0);
     shimCertificates("2099-04-01,2025-04-01").run("sync").expect(0);
   }
@@ -92,7 +92,7 @@ class RevocationNightsTest {
     shimCertificates("2099-01-01,2024-01-01").run("sync").expect(0);
     var changes = new Changes().add("certificate", "SHIM", "AS9100", "2099-01-01", "2025-04-01");
     assertThatThrownBy(() -> acme.owner("acme").write(changes))
-        .hasMessageContainingAll("lift the revocation of SHIM", "?allow_removals=true");
+        .hasMessageContainingAll("lift the revocation of SHIM", "?allow_withdrawals=true");
     acme.owner("acme")
         .write(changes.add("certificate", "SHIM", "AS9100", "2099-01-01", "2024-01-01"));
     assertThat(acme.rows("?- status(\"SHIM\", S).")).containsOnly("certified");
@@ -106,18 +106,17 @@ class RevocationNightsTest {
     assertThat(acme.file("bom.csv", bill).map("parts.file = makers.csv").refusal("sync"))
         .contains("the revocation of SHIM-01 ends nothing", "A-77");
     acme.file("bom.csv", bill).file("revoked.csv", SHIM_REVOKED).map("parts.file = makers.csv");
-    acme.run("sync", "--allow-removals").expect(0);
+    acme.run("sync", "--allow-withdrawals").expect(0);
     assertThat(acme.rows("?- revoked(P, _, _).")).containsOnly("A-77");
   }
 
   @Test
-  @KnownBug(id = "B1877", cause = "these are the very rows of a replacement")
   void norByAMappingThatHasLostItsTable() throws IOException {
     revokeShim("Alder", "2099");
     acme.write("makers.csv", "part,supplier,maker_part\nSHIM-01,Alder,A-77\n");
     String bill = DOOR + "DOOR,SHIM-01,Alder,1\n";
     acme.file("bom.csv", bill).file("revoked.csv", SHIM_REVOKED).map("parts.file = makers.csv");
-    acme.run("sync", "--allow-removals").expect(0);
+    acme.run("sync", "--allow-withdrawals").expect(0);
     assertThat(acme.file("bom.csv", bill).run("sync").code()).isEqualTo(2);
   }
 
@@ -175,11 +174,36 @@ class RevocationNightsTest {
   }
 
   @Test
-  @KnownBug(id = "B1876", cause = "nothing is kept of a certificate that has left the register")
   void aRevokedCertificateDoesNotReturnRedatedAfterANightAway() throws IOException {
     revokeACertificate();
     acme.file("certificate.csv", Workshop.CERTIFICATES).run("sync").expect(0);
     assertThat(shimCertificates("2099-01-01,2025-04-01").run("load").code()).isEqualTo(2);
+  }
+
+  @Test
+  void aReissueMayComeOnTheNightThatItsStandardIsRenamed() throws IOException {
+    revokeACertificate();
+    String line = "\nSHIM,EN 9100,2099-01-01,";
+    acme.file(
+        "certificate.csv",
+        "part,standard,expires,issued" + line + "2024-01-01" + line + "2025-04-01");
+    acme.run("sync").expect(0);
+  }
+
+  @Test
+  void aRetiredPartDoesNotReturnWithoutItsRevocation() throws IOException {
+    revokeShim("acme", "2099");
+    acme.file("part.csv", PARTS)
+        .file("bom.csv", DOOR)
+        .file("revoked.csv", REVOKED)
+        .run("sync")
+        .expect(0);
+    assertThat(acme.file("part.csv", PARTS + "SHIM-01\n").refusal("sync"))
+        .contains("bring back a part without the revocation of SHIM-01");
+    assertThat(acme.file("former_revocation.csv", REVOKED).refusal("sync"))
+        .contains("--allow-withdrawals");
+    acme.file("part.csv", PARTS + "SHIM-01\n").run("sync", "--allow-withdrawals").expect(0);
+    assertThat(acme.rows("?- former_revocation(P, _, _).")).isEmpty();
   }
 
   private void revokeACertificate() throws IOException {

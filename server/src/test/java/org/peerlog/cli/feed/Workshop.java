@@ -70,8 +70,13 @@ final class Workshop implements BeforeEachCallback {
     file("certificate.csv", CERTIFICATES)
         .file("revoked.csv", REVOKED)
         .file("site_certificate.csv", SITES)
+        .file("former_revocation.csv", REVOKED)
+        .file("former_certificate.csv", "part,standard,expires,issued\n")
+        .file("former_number.csv", "number,part\n")
         .file("product.csv", "id\n");
-    file("outside.csv", "supplier\nAlder\nZenith\n").run("sync", "--allow-removals").expect(0);
+    file("outside.csv", "supplier\nAlder\nZenith\n")
+        .run("sync", "--allow-removals", "--allow-withdrawals")
+        .expect(0);
   }
 
   private static Shared start() {

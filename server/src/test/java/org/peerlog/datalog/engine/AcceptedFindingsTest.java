@@ -144,6 +144,33 @@ class AcceptedFindingsTest {
   }
 
   @Test
+  void aRevocationEndsAllOfASitesCoverWhateverItsStandard() {
+    String revoked = "standard(iso). revoked(pin, \"AS9100\", 2026-06-01).";
+    String pin = assembly("door", "pin", "a") + "part(pin). raw(pin)." + revoked;
+    assertThat(door(pin + site("a", "iso", "2030-01-01")).of("pin"))
+        .startsWith("revoked on 2026-06-01");
+    String bought = DOOR + revoked.replace("pin", "diode") + site("zenith", "iso", "2030-01-01");
+    String later = "certificate(diode, iso, 2030-01-01, 2026-07-01).";
+    assertThat(door(bought).of("diode")).contains("finding");
+    assertThat(door(bought + later).of("diode")).contains("accepted");
+    assertThat(door(bought + later + "revoked(diode, other, 2026-08-01).").of("diode"))
+        .contains("finding");
+  }
+
+  @Test
+  void noOtherFindingHidesARevocation() {
+    String pin = assembly("door", "pin", "a") + "raw(pin). revoked(pin, \"AS9100\", 2026-06-01).";
+    for (String papers :
+        List.of(
+            "",
+            "part(pin).",
+            "part(pin). certificate(pin, \"AS9100\", 2025-01-01, 2020-01-01).",
+            "part(pin). certificate(pin, iso, 2030-01-01, 2020-01-01).")) {
+      assertThat(door(pin + papers).of("pin")).startsWith("revoked on 2026-06-01");
+    }
+  }
+
+  @Test
   void aRenewedSiteCertificateDoesNotUndoAPartsRevocation() {
     String renewed = site("a", "AS9100", "2030-01-01").replace("2024-01-01", "2027-01-01");
     String pin =

@@ -32,13 +32,13 @@ class SlipGateTest {
   /** What each change of {@link FactChange#DOOR} needs, some of its refusal, and the change. */
   private static final String CHANGES =
       """
-      allow_removals | remove the revocation of 00417 | -revoked,00417,AS9100,@-20
-      allow_removals | remove the revocation of TAPE | -revoked,TAPE,AS9100,@-20
-      allow_removals | revocation of 00417 | -revoked,00417,AS9100,@-20 revoked,00417,AS9100,@300
-      allow_removals | revocation of TAPE | -revoked,TAPE,AS9100,@-20 -site_certificate,Alder,AS9100,2,BSI,@-900,@900
+      allow_withdrawals | remove the revocation of 00417 | -revoked,00417,AS9100,@-20
+      allow_withdrawals | remove the revocation of TAPE | -revoked,TAPE,AS9100,@-20
+      allow_withdrawals | revocation of 00417 | -revoked,00417,AS9100,@-20 revoked,00417,AS9100,@300
+      allow_withdrawals | revocation of 00417 | -revoked,00417,AS9100,@-20 revoked,00417,AS9100,@-19
+      allow_withdrawals | revocation of TAPE | -revoked,TAPE,AS9100,@-20 -site_certificate,Alder,AS9100,2,BSI,@-900,@900
       revocations | are spelt "00417" | part,417 raw,417 bom,DOOR,417,acme,1
       revocations | are spelt "TAPE" | -bom,DOOR,TAPE,Alder,3 bom,DOOR,Tape,Alder,3
-      revocations | "AS9100D" are spelt | site_certificate,Alder,AS9100D,3,BSI,@-1,@900
       revocations | "AS9100D" are spelt | certificate,00417,AS9100D,@500,@-500
       revocations | "AS9100D" are spelt | certificate,HINGE,AS9100D,@500,@-100 revoked,HINGE,AS9100,@-1
       revocations | can't be meant | revoked,HINGE,AS9100,1900-01-01
@@ -55,7 +55,7 @@ class SlipGateTest {
       quantities | has another quantity | bom,DOOR,BOLT,smelt,4 bom,DOOR,BOLT,smelt,6
       outside | is the member smelt | outside,SMELT
       names | rounded | part,4.71203E+12
-      | | -revoked,00417,AS9100,@-20 revoked,00417,AS9100,@-19
+      | | site_certificate,Alder,AS9100D,3,BSI,@-1,@900
       | | -revoked,00417,AS9100,@-20 -part,00417 -raw,00417 -bom,HINGE,00417,acme,4
       | | revoked,HINGE,AS9100,@-1
       | | revoked,HINGE,AS9100,@30
@@ -151,7 +151,9 @@ class SlipGateTest {
         assertThat(needs(reply)).as("%s: %s", example, messages(reply)).isEqualTo(example.needs);
         assertThat(messages(reply)).as("%s", example).contains(example.words);
         assertThat(acme.facts())
-            .isEqualTo(reply.status() == 200 ? change.appliedTo(before) : new TreeSet<>(before));
+            .filteredOn(fact -> !fact.startsWith("former_"))
+            .containsExactlyElementsOf(
+                reply.status() == 200 ? change.appliedTo(before) : new TreeSet<>(before));
       }
     }
   }
@@ -163,7 +165,7 @@ class SlipGateTest {
       String flag =
           switch (example.needs) {
             case "" -> "";
-            case "allow_removals" -> "?allow_removals=true";
+            case "allow_withdrawals" -> "?allow_withdrawals=true";
             default -> "?skip_check=" + example.needs;
           };
       assertThat(needs(acme.post(flag, FactChange.of(example.change)))).as("%s", example).isEmpty();
@@ -256,13 +258,15 @@ class SlipGateTest {
   void aRevocationIsKeptWhileASiteCertificateAwaitsRenewal(String site) throws Exception {
     String revoked = "revoked,PIN,AS9100,@-20";
     assertThat(needs(sync(RULES, "part,PIN " + revoked + " " + site, "-" + revoked)))
-        .isEqualTo("allow_removals");
+        .isEqualTo("allow_withdrawals");
   }
 
   @Test
-  void aRevocationMayGoOnceItsPartsOwnCertificateHasExpired() throws Exception {
+  void aRevocationMayGoOnceALaterCertificateHasLiftedIt() throws Exception {
     String stored = "part,PIN certificate,PIN,AS9100,@-1,@-900 revoked,PIN,AS9100,@-20";
-    assertThat(needs(sync(RULES, stored, "-revoked,PIN,AS9100,@-20"))).isEmpty();
+    String gone = "-revoked,PIN,AS9100,@-20";
+    assertThat(needs(sync(RULES, stored, gone))).isEqualTo("allow_withdrawals");
+    assertThat(needs(sync(RULES, stored, gone + " certificate,PIN,AS9100,@900,@-2"))).isEmpty();
   }
 
   @Test
@@ -327,7 +331,7 @@ class SlipGateTest {
     String table = ".decl recall(day: date, part: text).\n";
     String rules = RULES + table + "revoked(P, \"AS9100\", Day) :- recall(Day, P).";
     String stored = "part,PIN site_certificate,acme,AS9100,1,BSI,@-900,@900 recall,@-3,PIN";
-    assertThat(needs(sync(rules, stored, "-recall,@-3,PIN"))).isEqualTo("allow_removals");
+    assertThat(needs(sync(rules, stored, "-recall,@-3,PIN"))).isEqualTo("allow_withdrawals");
     assertThat(needs(sync(rules, stored, "part,Pin"))).isEqualTo("revocations");
     for (String request : List.of("POST /rules/check", "PUT /rules")) {
       assertThat(needs(acme.api.asOwner(request, RULES + table))).isEqualTo("discard_own_rules");
@@ -350,11 +354,11 @@ class SlipGateTest {
         IntStream.range(0, 3_000)
             .mapToObj("revoked,KIT-%d,AS9100,@-1 "::formatted)
             .collect(joining());
-    assertThat(needs(acme.post("", FactChange.of(padding + "revoked,HNIGE,AS9100,@-1"))))
-        .isEqualTo("revocations");
+    assertThat(messages(acme.post("", FactChange.of(padding + "revoked,HNIGE,AS9100,@-1"))))
+        .contains("if it is \"HINGE\"");
     TestApi.Reply alone = acme.post("", FactChange.of(padding));
-    assertThat(needs(alone)).isEmpty();
-    assertThat(json(alone).path("more_warnings").asInt()).isEqualTo(2_980);
+    assertThat(needs(alone)).isEqualTo("revocations");
+    assertThat(json(alone).at("/error/more_problems").asInt()).isEqualTo(2_980);
   }
 
   @Test
@@ -384,6 +388,39 @@ class SlipGateTest {
     assertThat(acme.facts()).isEmpty();
     assertThat(needs(acme.api.asOwner("PUT /rules", RULES + "raw(\"BU\u0308GEL\").")))
         .isEqualTo("names");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          certificate,P#,AS9100,@500,@-500 | certificate,P#,AS9100,@501,@-1 | ''
+          certificate,P#,AS9100,@500,@-500 | certificate,P#,AS9100,@499,@-1 | allow_removals
+          certificate,P#,AS9100,@500,@-500 | certificate,P#,NADCAP,@900,@-1 | allow_removals
+          site_certificate,V#,AS9100,1,BSI,@-9,@9 | site_certificate,V#,AS9100,2,BSI,@0,@900 | ''
+          bom,DOOR,P#,smelt,1 | bom,DOOR,P#,smelt,2 | ''
+          bom,DOOR,P#,smelt,1 | bom,DOOR,Q#,smelt,1 | allow_removals
+          """)
+  void aRenewalOrAnotherQuantityIsNoRemoval(String old, String changed, String needs)
+      throws Exception {
+    var stored = new StringBuilder("part,DOOR");
+    var change = new StringBuilder();
+    for (int n = 100; n < 220; n++) {
+      stored.append((" " + old).replace("#", "" + n));
+      change.append(n < 120 ? (" -" + old + " " + changed).replace("#", "" + n) : "");
+    }
+    assertThat(needs(sync(RULES, stored.toString(), change.toString()))).isEqualTo(needs);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DOOR, revocations", "HINGE, ''", "00417, ''", "RETIRED, ''"})
+  void aCertificateIsNotLeftOutOfARegisterWhileTheSiteCoversItsPart(String part, String needs)
+      throws Exception {
+    String leftOut =
+        "{\"relation\": \"certificate\", \"mode\": \"add\", \"options\": {\"left_out\": \"%s\"}}\n";
+    String register = StoredPeer.section("replace", "certificate", FactChange.DOOR);
+    assertThat(needs(acme.load("", List.of(register, leftOut.formatted(part))))).isEqualTo(needs);
   }
 
   @Test

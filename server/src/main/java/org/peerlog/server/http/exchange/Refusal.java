@@ -23,6 +23,7 @@ import org.peerlog.datalog.store.StoreFailedException;
 import org.peerlog.datalog.store.UnreadableException;
 import org.peerlog.peer.access.UnauthenticatedException;
 import org.peerlog.peer.replication.UnavailableException;
+import org.peerlog.supply.gate.WriteRefusedException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -121,6 +122,7 @@ public final class Refusal extends RuntimeException {
     return switch (failure) {
       case Refusal refusal -> refusal;
       case CompletionException e when e.getCause() != null -> of(requireNonNull(e.getCause()));
+      case WriteRefusedException e -> invalid(requireNonNull(e.getMessage())).with(e.details());
       case InvalidException e -> of(e.diagnostic());
       case UnauthenticatedException e -> unauthenticated(e.getMessage());
       case MemoryLimitException e ->

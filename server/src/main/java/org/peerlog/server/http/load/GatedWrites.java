@@ -105,7 +105,7 @@ public final class GatedWrites {
   public Future<ObjectNode> install(
       Call call, Write.Rules write, Program parsed, @Nullable String ifRules, LoadOptions options) {
     if (ifRules != null || (!write.afresh() && StandardTables.underlie(parsed))) {
-      return run(call, options, new Install(write, parsed, ifRules), _ -> {});
+      return run(call, options, new Install(call, write, parsed, ifRules), _ -> {});
     }
     return options.isDryRun()
         ? Future.succeededFuture(Json.object())
@@ -114,7 +114,7 @@ public final class GatedWrites {
             .map(version -> Json.object().put("version", version));
   }
 
-  private record Install(Write.Rules write, Program parsed, @Nullable String ifRules)
+  private record Install(Call call, Write.Rules write, Program parsed, @Nullable String ifRules)
       implements Merge {
     @Override
     public void merge(LoadRequest request, Staging attempt, Snapshot before) {
@@ -122,7 +122,7 @@ public final class GatedWrites {
           && !ifRules.equals(Keys.sha256(before.program().source().getBytes(UTF_8)))) {
         throw new ConflictException(
             "the rules have changed since you read them; read them again",
-            Load.await(request.call().copy().acknowledgedVersion()));
+            Load.await(call.copy().acknowledgedVersion()));
       }
       Preparer.rehearse(write, before);
     }
@@ -153,9 +153,9 @@ public final class GatedWrites {
                   var staging = LoadRoutes.stage(call, call.latest().program(), turn)) {
                 addRows.accept(staging);
                 turn.received(staging.rows());
-                var request = new LoadRequest(call, directory.get(), options, staging.sections());
                 var progress = new LoadProgress(call.peer().id(), options.id());
-                return brief(new Load(request, staging, progress, turn, merge).run());
+                return brief(
+                    new Load(call, directory.get(), options, staging, progress, turn, merge).run());
               } catch (RuntimeException e) {
                 throw LoadRoutes.refusal(e, call.exchange());
               }

@@ -78,11 +78,18 @@ public final class ImportRoute {
       Import documents = ImportRequest.read(body, turn, turn::received);
       var options =
           LoadOptions.ofImport(documents.dryRun(), documents.force(), documents.skipped());
-      var request = new LoadRequest(call, directory.get(), options, staging.sections());
-      var merge = new ImportMerge(documents);
+      var merge = new ImportMerge(documents, call.exchange());
       try {
         return merge.reply(
-            new Load(request, staging, new LoadProgress(call.peer().id(), ""), turn, merge).run(),
+            new Load(
+                    call,
+                    directory.get(),
+                    options,
+                    staging,
+                    new LoadProgress(call.peer().id(), ""),
+                    turn,
+                    merge)
+                .run(),
             call.exchange().memory());
       } catch (Refusal e) {
         throw e.details().has("problems") ? merge.refusal(e.details()) : e;
@@ -99,11 +106,13 @@ public final class ImportRoute {
     private static final String OBJECTS = "the import has objections";
 
     private final Import documents;
+    private final Exchange exchange;
 
     /** Of the latest attempt. */
     private @Nullable Outcome plan;
 
-    ImportMerge(Import documents) {
+    ImportMerge(Import documents, Exchange exchange) {
+      this.exchange = exchange;
       this.documents = documents;
     }
 
@@ -115,10 +124,7 @@ public final class ImportRoute {
       try {
         plan = ImportPlan.of(documents, importer, before, edits);
       } catch (ImportRefusedException e) { // It has no counts, but may rest on stored rows.
-        request
-            .call()
-            .exchange()
-            .noteMatches(new Exchange.Matches(StandardTables.BOM, before.version(), 0, 0));
+        exchange.noteMatches(new Exchange.Matches(StandardTables.BOM, before.version(), 0, 0));
         throw e;
       }
       edits.stage();

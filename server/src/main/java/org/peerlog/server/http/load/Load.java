@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.datalog.store.ConflictException;
@@ -26,13 +27,16 @@ import org.peerlog.server.http.exchange.Exchange;
 import org.peerlog.server.http.exchange.Json;
 import org.peerlog.server.http.exchange.Refusal;
 import org.peerlog.server.http.load.LoadProgress.Phase;
+import org.peerlog.supply.bills.Edits;
 import org.peerlog.supply.gate.EmptyPeer;
 import org.peerlog.supply.gate.LoadNotes;
+import org.peerlog.supply.gate.LoadOptions;
 import org.peerlog.supply.gate.LoadRequest;
 import org.peerlog.supply.gate.Merge;
 import org.peerlog.supply.gate.RepeatedLines;
 import org.peerlog.supply.gate.SlipGate;
 import org.peerlog.supply.gate.WayIn;
+import org.peerlog.supply.gate.WriteRefusedException;
 
 /**
  * Takes a write whose rows have all arrived through its merge and the {@link SlipGate}, to one
@@ -49,8 +53,8 @@ final class Load {
    */
   private static final int SPARE_ATTEMPTS = 3;
 
-  private final LoadRequest request;
   private final Call call;
+  private final LoadRequest request;
   private final Staging staging;
   private final LoadProgress progress;
   private final LoadTurn turn;
@@ -62,15 +66,28 @@ final class Load {
   private OptionalLong ifVersion;
   private boolean isInDoubt;
 
-  Load(LoadRequest request, Staging staging, LoadProgress progress, LoadTurn turn, Merge merge) {
+  Load(
+      Call call,
+      Directory directory,
+      LoadOptions options,
+      Staging staging,
+      LoadProgress progress,
+      LoadTurn turn,
+      Merge merge) {
     this.merge = merge;
-    this.request = request;
-    this.call = request.call();
+    this.call = call;
+    this.request = requestOf(call, directory, options, staging);
     this.staging = staging;
     this.progress = progress;
     this.turn = turn;
     this.reported = List.copyOf(staging.relations());
-    this.ifVersion = request.options().ifVersion();
+    this.ifVersion = options.ifVersion();
+  }
+
+  private static LoadRequest requestOf(
+      Call call, Directory directory, LoadOptions options, Staging rows) {
+    return new LoadRequest(
+        call.peer(), call.isOwner(), call.exchange().memory(), directory, options, rows.sections());
   }
 
   /**
@@ -175,26 +192,28 @@ final class Load {
   private Judged mergeAndCheck(Snapshot before) {
     progress.begin(Phase.COMPARING, staging.rows());
     Staging attempt = staging.fork(before.program());
-    var merged = new LoadRequest(call, request.directory(), request.options(), attempt.sections());
+    LoadRequest merged = requestOf(call, request.directory(), request.options(), attempt);
     merge.merge(merged, attempt, before);
     merge.complete(merged, attempt, attempt.compareWith(before, progress::reached));
-    Comparison staged = attempt.compareWith(before, _ -> {});
-    return new Judged(staged, check(merged, staged));
+    var history = new Edits(attempt);
+    ObjectNode report = check(merged, attempt.compareWith(before, _ -> {}), history);
+    history.stage();
+    return new Judged(attempt.compareWith(before, _ -> {}), report);
   }
 
-  private ObjectNode check(LoadRequest request, Comparison staged) {
+  private ObjectNode check(LoadRequest request, Comparison staged, Edits history) {
     progress.begin(Phase.CHECKING, 0);
     var notes = new LoadNotes(request);
     merge.check(request, staged, notes);
     RepeatedLines.check(request, staging, notes);
-    SlipGate.judge(request, staged, merge.rulesAfter(staged.before()), notes);
+    SlipGate.judge(request, staged, merge.rulesAfter(staged.before()), history, notes);
     ObjectNode report = LoadReport.of(request, staged, reported);
     try {
       notes.conclude(report);
-    } catch (Refusal e) {
+    } catch (WriteRefusedException e) {
       noteMatches(
           staged, e.details().path("problems").size() + e.details().path("more_problems").asLong());
-      throw e;
+      throw Refusal.of(e);
     }
     noteMatches(staged, /* problems= */ 0);
     Fuel.spend(0, 2L * report.toString().length()); // See reply.

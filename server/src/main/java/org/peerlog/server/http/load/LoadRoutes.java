@@ -40,7 +40,6 @@ import org.peerlog.server.http.format.LoadLines;
 import org.peerlog.supply.feed.Identifiers;
 import org.peerlog.supply.feed.SectionOptions;
 import org.peerlog.supply.gate.LoadOptions;
-import org.peerlog.supply.gate.LoadRequest;
 import org.peerlog.supply.gate.StandardTables;
 import org.peerlog.supply.gate.UploadMerge;
 import org.peerlog.supply.gate.WayIn;
@@ -168,8 +167,9 @@ public final class LoadRoutes {
                   var staging = stage(call, options, rules.get(), turn)) {
                 LongConsumer onRows = progress::reached;
                 reader.read(body, staging, onRows.andThen(turn::received));
-                var request = new LoadRequest(call, directory.get(), options, staging.sections());
-                load = new Load(request, staging, progress, turn, new UploadMerge());
+                load =
+                    new Load(
+                        call, directory.get(), options, staging, progress, turn, new UploadMerge());
                 return reader.amend(load.run());
               } catch (IOException | RuntimeException e) {
                 Refusal refusal = refusal(e, exchange);

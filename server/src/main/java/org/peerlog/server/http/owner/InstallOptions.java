@@ -52,7 +52,7 @@ record InstallOptions(
   /** Whoever gives up its own rules gives up the revocations that they make. */
   LoadOptions forGate(boolean isDryRun) {
     return new LoadOptions(
-        ifVersion, isDryRun, guard.mayDiscardOwnRules(), false, skipped, "", WayIn.RULES);
+        ifVersion, isDryRun, false, guard.mayDiscardOwnRules(), false, skipped, "", WayIn.RULES);
   }
 
   Write.Rules write(String rules) {

@@ -26,11 +26,11 @@ import org.peerlog.supply.feed.UnitNames;
  *
  * <p>Invariant: a line that stays keeps its unit, unless a section that can name one replaces it.
  */
-final class LineUnits {
+final class UploadedUnits {
   /** An assembly, a part and a supplier, with which both a line and its unit begin. */
   static final int KEY = 3;
 
-  private LineUnits() {}
+  private UploadedUnits() {}
 
   /** Of the section that gave a line. It is empty for a count of pieces. */
   static String unitOf(LoadRequest request, @Nullable Origin line) {

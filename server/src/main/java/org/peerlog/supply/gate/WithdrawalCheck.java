@@ -1,0 +1,305 @@
+package org.peerlog.supply.gate;
+
+import static org.peerlog.supply.gate.StandardTables.BOM;
+import static org.peerlog.supply.gate.StandardTables.CERTIFICATE;
+import static org.peerlog.supply.gate.StandardTables.PART;
+import static org.peerlog.supply.gate.StandardTables.REVOKED;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.client.Check;
+import org.peerlog.datalog.store.Snapshot;
+import org.peerlog.datalog.value.Value;
+import org.peerlog.peer.store.load.Origin;
+import org.peerlog.peer.store.load.RowSorter;
+import org.peerlog.peer.store.load.StagedRow;
+import org.peerlog.supply.gate.Coverage.Certificate;
+import org.peerlog.supply.gate.Coverage.Revocation;
+
+/**
+ * Invariant: unless withdrawals are allowed, no series of writes frees a part of a revocation that
+ * still counts, under any of its numbers, except by a really new certificate.
+ *
+ * <p>A revocation <i>counts</i> until a later certificate lifts it, and after that while it ends
+ * one that would hold. It may leave with its part, and is then kept in the {@link
+ * RevocationHistory}. A certificate is <i>really new</i> if it ends on another day than the revoked
+ * one, or comes beside that one's row.
+ */
+final class WithdrawalCheck implements GateCheck {
+  /** No row of these may go unless withdrawals are allowed. */
+  private static final List<String> ONLY_GROWING =
+      List.of(
+          RevocationHistory.REVOCATIONS, RevocationHistory.CERTIFICATES, RevocationHistory.NUMBERS);
+
+  @Override
+  public List<String> tables() {
+    return List.of(REVOKED, Coverage.CERTIFICATE_OF);
+  }
+
+  @Override
+  public void check(Proposal write, LoadNotes notes) {
+    var run = new Run(write, new RevocationHistory(write), notes);
+    for (String table : ONLY_GROWING) {
+      if (write.staged.removed(table).next()) {
+        run.refuse(write.request.firstSectionOf(table), "this would remove rows of " + table);
+      }
+    }
+    run.history.keepNumbers();
+    if (write.touched.isEmpty() || !StandardTables.fits(write.before.rules(), REVOKED)) {
+      return;
+    }
+    try {
+      run.checkRevokedParts();
+      run.checkReturningParts();
+      run.checkRenumberedParts();
+    } catch (PeerState.UnansweredException e) {
+      run.refuse(null, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private record Run(Proposal write, RevocationHistory history, LoadNotes notes) {
+    void checkRevokedParts() {
+      for (var pairs = new KeyGroups(write.touched.besideRevoked(), 2); pairs.hasNext(); ) {
+        Value[] pair = pairs.takeFirst().row();
+        Set<Revocation> stored = Coverage.revocationsOf(write.before, pair[0]);
+        Set<Revocation> left = Coverage.revocationsOf(write.after, pair[0]);
+        boolean isOnePart = pair[0].equals(pair[1]);
+        for (Revocation gone : Coverage.without(stored, left)) {
+          if (isOnePart && !isAllowed() && !isLifted(gone, gone.part())) {
+            history.keep(gone);
+          }
+          if (isOnePart ? counts(gone) : escapes(gone, pair[1])) {
+            refuse(
+                write.request.firstSectionOf(REVOKED),
+                "this would remove %s, which still counts; keep it until the part has a new certificate"
+                    .formatted(describe(gone)));
+          }
+        }
+        if (isOnePart && write.touched.mayChangeCertificates()) {
+          stored.stream().filter(left::contains).forEach(this::checkStillHeeded);
+          left.addAll(stored);
+          checkRegister(pair[0], left);
+        }
+      }
+    }
+
+    /** Only the numbers that the write adds are looked up. */
+    void checkReturningParts() {
+      if (!history.hasAbsentParts()) {
+        return;
+      }
+      RowSorter numbers = write.staged.newSorter();
+      write.touched.forEachAdded(number -> numbers.add(new Value[] {number}, null));
+      for (var each = new KeyGroups(numbers.sorted()); each.hasNext(); ) {
+        Value number = each.takeFirst().row()[0];
+        checkReturn(number);
+        history.partsNumbered(number).forEach(part -> checkFormerNumber(number, part));
+      }
+    }
+
+    /** A revocation that has left under the buyer's number must come under the maker's. */
+    void checkRenumberedParts() {
+      KeyGroups pairs = RenumberedParts.pairsOf(write);
+      if (!pairs.hasNext()) {
+        return;
+      }
+      for (var departed = new KeyGroups(history.departed()); departed.hasNext(); ) {
+        List<StagedRow> numbers = pairs.take(departed.key());
+        for (StagedRow row : departed.take(departed.key())) {
+          Revocation gone = Revocation.of(row.row());
+          if (!isLifted(gone, gone.part())
+              && numbers.stream().anyMatch(pair -> escapes(gone, pair.row()[1]))) {
+            refuse(
+                write.request.firstSectionOf(BOM),
+                "this would renumber a part without %s; give that too".formatted(describe(gone)));
+          }
+        }
+      }
+    }
+
+    private void checkReturn(Value part) {
+      for (Revocation former : history.revocationsOf(part)) {
+        checkRegister(part, Set.of(former));
+        if (escapes(former, part)) {
+          refuse(
+              originOf(part),
+              "this would bring back a part without %s; give that too".formatted(describe(former)));
+        }
+        if (isPresent(write.after, part)) {
+          history.forget(former);
+        }
+      }
+    }
+
+    private void checkFormerNumber(Value number, Value part) {
+      Set<Revocation> all = Coverage.revocationsOf(write.before, part);
+      all.addAll(history.revocationsOf(part));
+      for (Revocation revocation : all) {
+        if (escapes(revocation, number) && !isLifted(revocation, part)) {
+          history.forgetNumber(number, part);
+          refuse(
+              originOf(number),
+              ("this would lift %s, since a table of parts gave that number to \"%s\"; keep the"
+                      + " table in the mapping, or revoke the part under this number too")
+                  .formatted(describe(revocation), write.quote(number, originOf(number))));
+        }
+      }
+    }
+
+    /** Whether a revocation that the write removes still counts. */
+    private boolean counts(Revocation gone) {
+      if (isLifted(gone, gone.part())) {
+        return new Coverage(write.after, gone.part())
+            .wouldEnd(List.of(gone)).stream().anyMatch(this::lasts);
+      }
+      return isPresent(write.after, gone.part());
+    }
+
+    /** Whether the revoked part arrives under a number that has no such revocation. */
+    private boolean escapes(Revocation revocation, Value number) {
+      Value part = revocation.part();
+      boolean arrives =
+          (write.after.isInUse(number) && !write.before.isInUse(number))
+              || (isPresent(write.after, number)
+                  && !isPresent(write.before, number)
+                  && !write.after.isInUse(part))
+              || write.after.find(
+                      BOM,
+                      1,
+                      number,
+                      line ->
+                          line.origin() != null
+                              && !write.request.isAnotherMember(line.row()[2])
+                              && had(line.row()[0], part)
+                              && !had(line.row()[0], number))
+                  != null;
+      return arrives
+          && !Coverage.revocationsOf(write.after, number)
+              .contains(new Revocation(number, revocation.standard(), revocation.day()))
+          && !isLifted(revocation, number);
+    }
+
+    private boolean had(Value assembly, Value part) {
+      return write.before.has(BOM, 1, part, line -> line[0].equals(assembly));
+    }
+
+    /** Whether an audit could ask this peer about the part, or find a certificate of it. */
+    private boolean isPresent(PeerState peer, Value part) {
+      return peer.has(PART, part)
+          || peer.isInUse(part)
+          || new Coverage(peer, part).held.stream().anyMatch(this::lasts);
+    }
+
+    private boolean isLifted(Revocation revocation, Value part) {
+      return Coverage.registered(write.after, write.after.facts(), part).stream()
+          .filter(
+              each ->
+                  each.from().compareTo(revocation.day()) > 0
+                      && each.from().compareTo(write.today) <= 0)
+          .anyMatch(each -> write.after.has(Coverage.ACCEPTED, each.standard()));
+    }
+
+    /** A member's own rules may cease to heed a revocation. */
+    private void checkStillHeeded(Revocation kept) {
+      var was = new Coverage(write.before, kept.part());
+      Set<Certificate> gained =
+          Coverage.without(new Coverage(write.after, kept.part()).held, was.held);
+      if (gained.stream().anyMatch(each -> lasts(each) && was.endedBy(kept).contains(each))
+          && !isLifted(kept, kept.part())) {
+        refuse(
+            null,
+            "this would lift %s, so that a certificate would hold again".formatted(describe(kept)));
+      }
+    }
+
+    /** An export may give the day of a row's last change, or of its printing, as that of issue. */
+    private void checkRegister(Value part, Set<Revocation> revocations) {
+      Set<Certificate> was = Coverage.registered(write.before, write.before.facts(), part);
+      Set<Certificate> now = Coverage.registered(write.after, write.after.facts(), part);
+      Set<Certificate> known = new LinkedHashSet<>(was);
+      known.addAll(history.certificatesOf(part));
+      for (Revocation revocation : revocations) {
+        for (Certificate old : known) {
+          if (!old.isNamedBy(revocation) || !lasts(old) || old.from().equals(Coverage.UNDATED)) {
+            continue;
+          }
+          if (was.contains(old) && !now.contains(old) && !isAllowed()) {
+            history.keep(part, old);
+          }
+          if (now.stream()
+              .filter(added -> added.from().compareTo(revocation.day()) > 0 && isLike(added, old))
+              .filter(added -> !hasRow(was, added))
+              .anyMatch(added -> !comesBeside(old, added, part, now))) {
+            refuse(
+                write.originOf(part, CERTIFICATE),
+                ("this would lift %s, by moving its certificate's day of issue past that; if a new"
+                        + " certificate was issued, give the old one's row too")
+                    .formatted(describe(revocation)));
+          }
+        }
+      }
+    }
+
+    private static boolean isLike(Certificate one, Certificate other) {
+      return one.until().equals(other.until()) && one.mayBeTo(other.standard());
+    }
+
+    /** A write that only adds keeps the stored rows that it lacks, so those are no sign. */
+    private boolean comesBeside(
+        Certificate old, Certificate added, Value part, Set<Certificate> all) {
+      for (String relation : write.staged.relations()) {
+        Snapshot ifSynced =
+            new SupposedFacts(
+                write.after.facts(),
+                relation,
+                row -> write.staged.given(relation).finds(row),
+                List.of());
+        Set<Certificate> given = Coverage.registered(write.after, ifSynced, part);
+        if (given.contains(added) && !hasRow(given, old)) {
+          return false;
+        }
+      }
+      return hasRow(all, old);
+    }
+
+    private static boolean hasRow(Set<Certificate> some, Certificate old) {
+      return some.stream().anyMatch(each -> isLike(each, old) && each.from().equals(old.from()));
+    }
+
+    private boolean lasts(Certificate certificate) {
+      return certificate.lastsTo(write.today);
+    }
+
+    private @Nullable Origin originOf(Value part) {
+      return write.originOf(part, PART, CERTIFICATE) instanceof Origin origin
+          ? origin
+          : write.request.firstSectionOf(BOM);
+    }
+
+    private String describe(Revocation revocation) {
+      return "the revocation of %s to %s on %s"
+          .formatted(
+              write.quote(revocation.part()),
+              write.quote(revocation.standard()),
+              write.quote(revocation.day()));
+    }
+
+    private boolean isAllowed() {
+      return write.request.options().allowsWithdrawals();
+    }
+
+    void refuse(@Nullable Origin origin, String message) {
+      if (!isAllowed()) {
+        notes.needs(
+            switch (write.request.options().way()) {
+              case SECTIONS, CSV, FACTS -> "allow_withdrawals";
+              case RULES -> "discard_own_rules";
+              case IMPORT -> "skip_check=" + Check.REVOCATIONS;
+            });
+        notes.problem(origin, message);
+      }
+    }
+  }
+}
