@@ -85,7 +85,7 @@ class Clients:
             sections = [[{"relation": name, "mode": "replace"}, *rows.get(name, [])] for name in COLUMNS]
             body = "".join(json.dumps(line) + "\n" for line in itertools.chain(*sections, [{"end": True}]))
         else:
-            method, path, kind = "POST", f"/facts?allow_removals=true&allow_withdrawals=true&{UNCHECKED}", "application/json"
+            method, path, kind = "POST", f"/facts?allow_withdrawals=true&{UNCHECKED}", "application/json"
             body = json.dumps(change | {"if_version": version})
         for attempt in itertools.count():
             reply = rig.exchange(peer, method, path, body.encode(), content_type=kind)

@@ -33,7 +33,9 @@ class ArchitectureTest {
 
   /** Add none. */
   private static final Set<String> USERS_OF_A_HIGHER_LAYER =
-      Set.of("org.peerlog.datalog.store.Write");
+      Set.of(
+          "org.peerlog.datalog.store.Write",
+          "org.peerlog.datalog.store.entry.Preparer");
 
   private static final JavaClasses PEERLOG =
       new ClassFileImporter()

@@ -58,7 +58,7 @@ final class StandardUpgrade {
     if (isCurrent()) {
       return installed.source();
     }
-    refuse(Stream.concat(changedByBoth(), clashingNames()));
+    refuse(Stream.of(changedByBoth(), clashingNames(), shortAtoms()).flatMap(each -> each));
     String merged = newest.rewritten(this::standardStatement) + ownPart();
     refuse(mistakesIn(new ProgramText(merged), Program.parse(merged)));
     return merged;
@@ -93,6 +93,25 @@ final class StandardUpgrade {
                 has(newestRules, name)
                     ? "the new rules use the name of your relation " + name
                     : "the new rules do not use a relation that you added to: " + name);
+  }
+
+  /** Rules name every column, also one that has a default. */
+  private Stream<String> shortAtoms() {
+    return installed
+        .notIn(base)
+        .flatMap(own -> own.relations().stream())
+        .distinct()
+        .filter(name -> has(newestRules, name) && has(baseRules, name))
+        .filter(name -> arity(newestRules, name) > arity(installedRules, name))
+        .map(
+            name ->
+                ("%s now has %d columns, and your rules give it %d. For each new one, add _ in a"
+                        + " body, and \"\" in a head or a fact")
+                    .formatted(name, arity(newestRules, name), arity(installedRules, name)));
+  }
+
+  private static int arity(Program rules, String relation) {
+    return rules.relation(relation) instanceof Relation found ? found.arity() : Integer.MAX_VALUE;
   }
 
   /** Reads the result back, and holds it against what was meant. */
