@@ -42,7 +42,8 @@ UNCHECKED = "skip_check=names,quantities,assemblies,revocations"
 
 def dump_query() -> str:
     def rule(relation: str, columns: str) -> str:
-        return f'f("{relation}", {", ".join(columns.ljust(WIDEST, "0"))}) :- {relation}({", ".join(columns)}).\n'
+        terms = ", ".join(columns) + ', "", ""' * (relation == "waiver")  # No waiver here has a scope.
+        return f'f("{relation}", {", ".join(columns.ljust(WIDEST, "0"))}) :- {relation}({terms}).\n'
 
     return "".join(rule(name, "ABCDEF"[:width]) for name, width in COLUMNS.items()) + "?- f(R, A, B, C, D, E, F)."
 

@@ -1,10 +1,8 @@
 # B1734: an old, true revocation refuses a new supplier
 
-- Status: open
+- Status: mended
 - Promises: P153, P160
 - Tests: audits/old_revocation_refuses_a_new_supplier.py
-- Kind: operations
-- Symptom: A new supplier with a site certificate needs `--skip-check revocations`, if the part once lost a certificate to a standard that you do not accept.
 
 ## How it showed
 
@@ -14,6 +12,10 @@ An independent test of the mends to the feeds found it at f6ec40e1. PIN's ISO900
 
 The mend of B1487 judges a stored revocation again, though it has ended a certificate before.
 
-## Why it is open
+## Why it was left open at first
 
 Once the old certificate has left the register, nothing shows that the revocation ever ended one. It then looks like the misspelt one of B1487, which would let the part pass on the site's certificate. A mend needs that history to be stored. None was tried.
+
+## Fix
+
+Any revocation ends all cover by sites, so a misspelt one can't let a part pass on a site's certificate, and need not be judged again when one comes. See [the design](../revocations-always-bite.md).

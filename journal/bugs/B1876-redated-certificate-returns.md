@@ -1,11 +1,8 @@
 # B1876: a revoked certificate passes if it leaves the register and returns redated
 
-- Status: open
+- Status: mended
 - Promises: P136, P158
-- Tests: RevocationNightsTest
-- Kind: false-pass
-- Symptom: A revoked part passes if one write removes its certificate, and a later one adds that again with only a later `issued`.
-- Workaround: Keep a revoked certificate in the register.
+- Tests: RevocationNightsTest, RevocationHistoriesTest
 
 ## How it showed
 
@@ -15,6 +12,10 @@ An independent test of the mends to the feeds suspected it. Both writes are save
 
 The gate compares a write with the facts just before it.
 
-## Why it is open
+## Why it was left open at first
 
 The facts and the second write are just those of a true new certificate after the revoked one has been cleared away, which P136 and P140 say holds. Only a stored history of certificates could tell them apart, and that was not tried.
+
+## Fix
+
+The node keeps a revoked certificate that leaves the register in `former_certificate`, and compares new rows with it. See [the design](../revocations-always-bite.md).

@@ -1,11 +1,8 @@
 # B1877: a mapping that drops its table of parts leaves a revocation behind
 
-- Status: open
+- Status: mended
 - Promises: P136, P160, P168
-- Tests: RevocationNightsTest
-- Kind: false-pass
-- Symptom: If you take the table of parts out of a mapping, and sync the bills without the revocations, a revoked part gets its earlier number back, and can pass.
-- Workaround: Sync the revocations in the same command as the bills.
+- Tests: RevocationNightsTest, RevocationHistoriesTest
 
 ## How it showed
 
@@ -15,6 +12,10 @@ It is what the fix of [B1822](B1822-table-moves-a-part-from-its-revocation.md) l
 
 The node keeps nothing of a table, so that sync has the very rows of a night on which the revoked part is replaced by another.
 
-## Why it is open
+## Why it was left open at first
 
 To refuse those rows would refuse the usual way to close such a finding. The node would have to store the pairs of numbers that a table gave, which was not tried.
+
+## Fix
+
+The node keeps the numbers that a table turned into revoked ones in `former_number`, and refuses a write that brings one into use. See [the design](../revocations-always-bite.md).

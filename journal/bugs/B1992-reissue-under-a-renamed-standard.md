@@ -1,11 +1,8 @@
 # B1992: a reissued certificate is refused on the night that its standard is renamed
 
-- Status: open
+- Status: mended
 - Promises: P140, P153
-- Tests: audits/reissue_under_a_renamed_standard.py
-- Kind: operations
-- Symptom: A revoked certificate's reissue with the same last day is refused, if the same `sync` changes the old row from `AS9100` to `EN 9100`.
-- Workaround: Rename the standard in one `sync`, and add the reissue in the next.
+- Tests: RevocationNightsTest, audits/reissue_under_a_renamed_standard.py
 
 ## How it showed
 
@@ -15,6 +12,10 @@ An independent test of the mends to the feeds found it at ff837007. The refusal 
 
 `LiftedRevocationCheck.isOnlyRedated` finds the new certificate under any name of its standard, but the old one only under its stored name.
 
-## Why it is open
+## Why it was left open at first
 
 No mend was tried. One must not take a site's certificate for the old row, as in B1930 and B1937.
+
+## Fix
+
+The old row is looked for in `certificate` itself, under any name of its standard, so no site's certificate can stand in for it. See [the design](../revocations-always-bite.md).

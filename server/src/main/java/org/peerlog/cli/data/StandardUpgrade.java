@@ -1,5 +1,6 @@
 package org.peerlog.cli.data;
 
+import org.peerlog.datalog.language.error.InvalidException;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
@@ -58,9 +59,13 @@ final class StandardUpgrade {
     if (isCurrent()) {
       return installed.source();
     }
-    refuse(Stream.of(changedByBoth(), clashingNames(), shortAtoms()).flatMap(each -> each));
+    refuse(Stream.concat(changedByBoth(), clashingNames()));
     String merged = newest.rewritten(this::standardStatement) + ownPart();
-    refuse(mistakesIn(new ProgramText(merged), Program.parse(merged)));
+    try {
+      refuse(mistakesIn(new ProgramText(merged), Program.parse(merged)));
+    } catch (InvalidException e) { // As when a relation that the member's rules name gains columns.
+      refuse(Stream.of("under the new rules, " + e.getMessage()));
+    }
     return merged;
   }
 
@@ -93,25 +98,6 @@ final class StandardUpgrade {
                 has(newestRules, name)
                     ? "the new rules use the name of your relation " + name
                     : "the new rules do not use a relation that you added to: " + name);
-  }
-
-  /** Rules name every column, also one that has a default. */
-  private Stream<String> shortAtoms() {
-    return installed
-        .notIn(base)
-        .flatMap(own -> own.relations().stream())
-        .distinct()
-        .filter(name -> has(newestRules, name) && has(baseRules, name))
-        .filter(name -> arity(newestRules, name) > arity(installedRules, name))
-        .map(
-            name ->
-                ("%s now has %d columns, and your rules give it %d. For each new one, add _ in a"
-                        + " body, and \"\" in a head or a fact")
-                    .formatted(name, arity(newestRules, name), arity(installedRules, name)));
-  }
-
-  private static int arity(Program rules, String relation) {
-    return rules.relation(relation) instanceof Relation found ? found.arity() : Integer.MAX_VALUE;
   }
 
   /** Reads the result back, and holds it against what was meant. */

@@ -88,7 +88,7 @@ class RulesUpgradeTest {
   void anOwnRuleWithTooFewColumnsIsToldWhatToAdd() {
     String own = "excused(P) :- waiver(P, _, _, _, _).";
     assertThatThrownBy(() -> new StandardUpgrade(StandardRules.releases().get(1) + own).text())
-        .hasMessageContainingAll("waiver now has 7 columns", "add _ in a body");
+        .hasMessageContainingAll("nothing was installed", "`waiver` has 7 columns, not 5", "`_` fills");
   }
 
   @Test

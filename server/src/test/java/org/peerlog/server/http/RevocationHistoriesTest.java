@@ -71,7 +71,7 @@ class RevocationHistoriesTest {
         TestApi.Reply reply = acme.load("", sections);
         String what = "step %d: %s to %s: %s".formatted(step, facts, next, reply.response().body());
         if (reply.status() == 200) {
-          checkAndLearn(next, what);
+          checkAndLearn(next, withTable, what);
         } else if (reply.json().at("/error/needs").asText().equals("allow_withdrawals")) {
           withdrawals++;
           assertThat(acme.load("?allow_removals=true", sections).status()).as(what).isEqualTo(400);
@@ -81,7 +81,7 @@ class RevocationHistoriesTest {
           }
           standing.clear();
           facts = next;
-          checkAndLearn(next, what);
+          checkAndLearn(next, withTable, what);
         } else {
           assertThat(reply.json().at("/error/needs").asText()).as(what).startsWith("skip_check");
           continue;
@@ -165,10 +165,13 @@ class RevocationHistoriesTest {
     return sections;
   }
 
-  private void checkAndLearn(Set<String> next, String what) {
+  private void checkAndLearn(Set<String> next, boolean withTable, String what) {
     List<Paper> was = Paper.in(facts, "certificate").toList();
     List<Paper> now = Paper.in(next, "certificate").toList();
-    Paper.in(next, "revoked").forEach(each -> standing.putIfAbsent(each, new HashSet<>()));
+    // One that stays under the other number is known already, or was withdrawn.
+    Set<String> current = new HashSet<>(next);
+    current.removeIf(fact -> fact.contains(withTable ? BOUGHT : MAKERS_NUMBER));
+    Paper.in(current, "revoked").forEach(each -> standing.putIfAbsent(each, new HashSet<>()));
     standing.forEach(
         (revocation, ended) -> {
           was.stream().filter(revocation::ends).forEach(ended::add);
