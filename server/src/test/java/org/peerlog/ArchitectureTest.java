@@ -31,12 +31,6 @@ class ArchitectureTest {
   private static final List<String> LAYERS = List.of("datalog", "peer", "supply", "server", "cli");
   private static final String[] LIBRARIES = {"org.peerlog.client..", "org.peerlog.keelworks.."};
 
-  /** Add none. */
-  private static final Set<String> USERS_OF_A_HIGHER_LAYER =
-      Set.of(
-          "org.peerlog.datalog.store.Write",
-          "org.peerlog.datalog.store.entry.Preparer");
-
   private static final JavaClasses PEERLOG =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
@@ -58,7 +52,18 @@ class ArchitectureTest {
           .filter(used -> layerOf(used) > layerOf(each))
           .forEach(_ -> upwardUses.add(outermost(each)));
     }
-    assertThat(upwardUses).isSubsetOf(USERS_OF_A_HIGHER_LAYER);
+    assertThat(upwardUses).isEmpty();
+  }
+
+  @Test
+  void theEngineDoesNotUseTheClient() {
+    noClasses()
+        .that()
+        .resideInAPackage("org.peerlog.datalog..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(LIBRARIES)
+        .check(PEERLOG);
   }
 
   private static int layerOf(JavaClass each) {

@@ -30,6 +30,7 @@ record ApiRoute(HttpMethod method, String path, Audience audience, Needs needs, 
                 + " allow_withdrawals");
       }
     }
+    RequestHeaders.check(method, call.exchange().request().headers());
     return action.serve(call);
   }
 

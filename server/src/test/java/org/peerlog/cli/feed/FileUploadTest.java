@@ -75,12 +75,32 @@ class FileUploadTest {
             send("PUT", "facts/revoked", "text/csv", Workshop.REVOKED, 400)
                 .at("/error/needs")
                 .asText())
-        .isEqualTo("allow_removals");
+        .isEqualTo("allow_withdrawals");
     assertThat(
-            send("PUT", "facts/revoked?allow_removals=true", "text/csv", Workshop.REVOKED, 200)
+            send("PUT", "facts/revoked?allow_withdrawals=true", "text/csv", Workshop.REVOKED, 200)
                 .path("removed")
                 .asInt())
         .isOne();
+  }
+
+  @Test
+  void aManifestRefusesACutFileByEveryWayIn() throws Exception {
+    String mapping = "manifest = list.csv";
+    String list = "file,rows\nbom.csv,3\n";
+    String cut = DOOR.substring(0, DOOR.indexOf("HINGE,00417"));
+    String cause = "it has 2 rows, but line 2 of the manifest list.csv says 3";
+    acme.write("list.csv", list);
+    for (String mode : List.of("sync", "load")) {
+      assertThat(acme.file("bom.csv", cut).map(mapping).refusal(mode)).contains(cause);
+      acme.file("bom.csv", DOOR).file("list.csv", list).map(mapping).run(mode).expect(0);
+      for (String role : List.of("file", "table")) {
+        String rest = part("map", "erp.conf", mapping) + part(role, "list.csv", list) + END;
+        assertThat(post("mode=" + mode, part("file", "bom.csv", cut) + rest, 400).toString())
+            .contains(cause);
+        var _ = post("mode=" + mode, part("file", "bom.csv", DOOR) + rest, 200);
+      }
+    }
+    assertThat(acme.bill()).hasSize(3);
   }
 
   @Test

@@ -403,8 +403,10 @@ class MonitorTest {
   void theRevocationOfANonMembersPartIsToldWithItsDay() throws IOException {
     acmeHas(BOUGHT_PANEL);
     monitor().expect(0);
+    String revocations = "";
     for (String day : List.of("2021-01-01", "2020-01-01")) {
-      acmeHas(BOUGHT_PANEL + "revoked(panel, \"AS9100\", %s).".formatted(day));
+      revocations += "revoked(panel, \"AS9100\", %s).".formatted(day);
+      acmeHas(BOUGHT_PANEL + revocations);
       assertThat(monitor().expect(0).out()).contains(": 1 changed\n", "revoked on " + day);
     }
   }

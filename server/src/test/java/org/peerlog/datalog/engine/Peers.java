@@ -48,6 +48,7 @@ import org.peerlog.datalog.language.Query;
 import org.peerlog.datalog.language.ast.Index;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.memory.MemoryBudget;
+import org.peerlog.datalog.plan.Evidence;
 import org.peerlog.datalog.plan.compiler.Planner;
 import org.peerlog.datalog.store.Generations;
 import org.peerlog.datalog.store.LossAges;
@@ -65,6 +66,8 @@ import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.copy.ReaderPair;
 import org.peerlog.peer.copy.Readers;
 import org.peerlog.peer.copy.VersionAges;
+import org.peerlog.peer.disclosure.Guesses;
+import org.peerlog.supply.sweep.SweepGuard;
 
 /**
  * Peers a, b, c and so on, with rules only, on a perfect network. No two share a node, so a test
@@ -275,6 +278,7 @@ final class Peers {
             new Copy(node),
             Planner::new,
             disclosed::add,
+            SweepGuard.within(Guesses.UNLIMITED),
             limits,
             memories.get(node),
             new ExpansionCache(1 << 16, node),
@@ -335,19 +339,25 @@ final class Peers {
   }
 
   Answer start(String text, boolean isOwner, boolean wantsProof, Map<String, Long> asOf) {
-    var question =
-        new Question(
-            directory.peers().getFirst(),
-            "tester",
-            isOwner,
-            Query.parse(text, programs.getFirst(), isOwner),
-            asOf,
-            Map.of(),
-            Dates.TODAY,
-            Duration.ofMinutes(1),
-            Duration.ZERO,
-            wantsProof,
-            keepsOriginsRules ? new Question.ReadBy(latestVersion, programs.getFirst()) : null);
+    return start(question(text, isOwner, wantsProof, asOf));
+  }
+
+  Question question(String text, boolean isOwner, boolean wantsProof, Map<String, Long> asOf) {
+    return new Question(
+        directory.peers().getFirst(),
+        "tester",
+        isOwner,
+        Query.parse(text, programs.getFirst(), isOwner),
+        asOf,
+        Map.of(),
+        Dates.TODAY,
+        Duration.ofMinutes(1),
+        Duration.ZERO,
+        wantsProof ? Evidence.DIRECT : Evidence.NONE,
+        keepsOriginsRules ? new Question.ReadBy(latestVersion, programs.getFirst()) : null);
+  }
+
+  Answer start(Question question) {
     var answer = new Answer();
     answer.query = series != 0 ? series : random.nextLong();
     origin().ask(answer.query, question, answer, answer);
