@@ -1,6 +1,5 @@
 package org.peerlog.cli.data;
 
-import org.peerlog.datalog.language.error.InvalidException;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
@@ -14,6 +13,7 @@ import org.peerlog.cli.output.Failure;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.ast.Export;
 import org.peerlog.datalog.language.ast.Relation;
+import org.peerlog.datalog.language.error.InvalidException;
 import org.peerlog.datalog.language.parser.Statement;
 import org.peerlog.supply.install.ProgramText;
 import org.peerlog.supply.install.Widening;

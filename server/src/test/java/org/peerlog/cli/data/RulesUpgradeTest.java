@@ -88,7 +88,8 @@ class RulesUpgradeTest {
   void anOwnRuleWithTooFewColumnsIsToldWhatToAdd() {
     String own = "excused(P) :- waiver(P, _, _, _, _).";
     assertThatThrownBy(() -> new StandardUpgrade(StandardRules.releases().get(1) + own).text())
-        .hasMessageContainingAll("nothing was installed", "`waiver` has 7 columns, not 5", "`_` fills");
+        .hasMessageContainingAll(
+            "nothing was installed", "`waiver` has 7 columns, not 5", "`_` fills");
   }
 
   @Test
