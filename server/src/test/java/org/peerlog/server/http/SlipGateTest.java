@@ -418,9 +418,10 @@ class SlipGateTest {
   void aCertificateIsNotLeftOutOfARegisterWhileTheSiteCoversItsPart(String part, String needs)
       throws Exception {
     String leftOut =
-        "{\"relation\": \"certificate\", \"mode\": \"add\", \"options\": {\"left_out\": \"%s\"}}\n";
+        "{\"relation\": \"certificate\", \"mode\": \"add\", \"options\": {\"left_out\": \"%s\"}}\n"
+            .formatted(part);
     String register = StoredPeer.section("replace", "certificate", FactChange.DOOR);
-    assertThat(needs(acme.load("", List.of(register, leftOut.formatted(part))))).isEqualTo(needs);
+    assertThat(needs(acme.load("", List.of(register, leftOut)))).isEqualTo(needs);
   }
 
   @Test
