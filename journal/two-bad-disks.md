@@ -25,9 +25,19 @@ A note is known, absent or unreadable. If one is unreadable, and neither the pri
 - With three copies, one `--go-on-from` switched the check off for as long as its placement stood. The note now bears its placement, and a signature gives up only what was noted before it.
 - After a conflict an operator may try one history and then the other, while both nodes remember the one that was served last. So a conflict notes both ends, and either will do until the next write.
 
+## Syncing the note
+
+At first no note was synced, so a power cut at both nodes took their last half minute ([B2192](bugs/B2192-power-cut-takes-the-notes.md)).
+
+| option | outcome |
+|---|---|
+| Sync the note beside the log, at the same time | Not built. A crash could leave a note of a write that is on one disk. If that disk were then lost, the peer would stop for a write that nobody was promised. |
+| Sync it at both nodes | Not built. The primary hears a confirmation on the links' thread, which must not block. |
+| **The replica confirms, syncs its note, and only then says that it shows the write** | Chosen. It is one sync for each batch, and overlaps a round trip. |
+
 ## What can't be detected
 
 - Every node that had the write loses its own folder too, or goes back with it, and [no witness](witnesses.md) has read it. A node whose key is out of the directory is not asked for its note.
-- The note is not synced, which would add a third sync to each write. A power cut at both nodes can take its last half minute. That matters only if the old disk is as young as that.
+- The primary's note is not synced. A power cut can take its last half minute, which matters if the replica's whole folder is lost too, and the old disk is as young as that.
 - Writes from before a node first served with this release.
 

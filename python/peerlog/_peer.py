@@ -18,6 +18,7 @@ class AskOptions(TypedDict, total=False):
     deadline: float
     today: date | str
     as_of: Mapping[str, int]
+    epochs: Mapping[str, str]
     allow_incomplete: bool
 
 
@@ -85,9 +86,12 @@ class Peer:
         deadline: float = 30,
         today: date | str | None = None,
         as_of: Mapping[str, int] | None = None,
+        epochs: Mapping[str, str] | None = None,
         allow_incomplete: bool = False,
     ) -> Answer:
         question |= {"deadline_ms": round(deadline * 1000), "as_of": as_of or {}}
+        if epochs:
+            question["epochs"] = epochs
         if today is not None:
             question["today"] = plain_text(today)
         answer = read_answer(self._copies.read("/query", encode(question), deadline + GRACE_SECONDS))
@@ -119,7 +123,7 @@ class Peer:
         if skipped := skip_checks if isinstance(skip_checks, str) else ",".join(skip_checks):
             address["skip_check"] = skipped
         with ExitStack() as cleanup:
-            parts = open_parts("file", data, cleanup, "frame" if mapping else None)
+            parts = open_parts("file", data, cleanup, "frame")
             if not parts:
                 raise ValueError(f"there is no file or DataFrame to {mode}")
             parts += open_parts("map", mapping or [], cleanup) + open_parts("table", tables, cleanup)

@@ -21,7 +21,9 @@ import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.datalog.value.Date;
 import org.peerlog.datalog.value.SizeLimits;
 import org.peerlog.datalog.value.Value;
+import org.peerlog.supply.feed.SectionOptions;
 import org.peerlog.supply.feed.UnitNames;
+import org.peerlog.supply.feed.csv.CrossReference.Source;
 
 /** Makes one sheet's rows whole: each with its assembly, its defaults and its supplier's names. */
 final class SheetReader {
@@ -34,9 +36,12 @@ final class SheetReader {
   private final CrossReference tables;
   private final @Nullable IndentedBills bills;
   private final DivisorRows divisors;
+  private final SummedLines summed;
   private final int assembly;
   private final int part;
   private final int supplier;
+  private final int quantity;
+  private final CumulativeQuantities totals = new CumulativeQuantities();
 
   /** Whether audits reach parts by the numbers in its rows. */
   private final boolean placesParts;
@@ -62,6 +67,9 @@ final class SheetReader {
 
   private final Set<String> renumbered = new TreeSet<>();
 
+  /** See {@link SectionOptions#LEFT_OUT}. */
+  private final Set<String> leftOutParts = new TreeSet<>();
+
   private boolean hasProductLine;
   private BigDecimal productsBase = BigDecimal.ONE;
 
@@ -72,9 +80,11 @@ final class SheetReader {
       Map<String, String> options,
       CrossReference tables,
       @Nullable IndentedBills bills,
-      DivisorRows divisors)
+      DivisorRows divisors,
+      SummedLines summed)
       throws IOException {
     this.divisors = divisors;
+    this.summed = summed;
     this.tables = tables;
     this.sheet = sheet;
     this.reader = reader;
@@ -85,6 +95,7 @@ final class SheetReader {
     this.assembly = isKnown ? names.indexOf("assembly") : -1;
     this.part = isKnown ? firstOf(names, "part", "id") : -1;
     this.supplier = isKnown ? firstOf(names, "supplier", "maker", "holder") : -1;
+    this.quantity = names.indexOf("quantity");
     this.placesParts =
         (assembly >= 0 && supplier >= 0) || List.of("part", "product").contains(sheet.relation());
     this.sink = new UnitSections(output, sheet, options, divisors);
@@ -110,7 +121,13 @@ final class SheetReader {
     }
     sink.flush();
     if (!renumbered.isEmpty() || (tables.hasTableOfParts() && placesParts)) {
-      sink.sendRenumbered(renumbered);
+      sink.sendNames(SectionOptions.RENUMBERED, renumbered);
+    }
+    if (!reader.titles().phrases().isEmpty()) {
+      sink.sendNames(SectionOptions.TITLES, reader.titles().phrases());
+    }
+    if (!leftOutParts.isEmpty()) {
+      sink.sendNames(SectionOptions.LEFT_OUT, leftOutParts);
     }
     if (reader.lacksLineEnd() && sheet.relation().equals("bom")) {
       for (Value number : unfinished.values()) {
@@ -121,7 +138,12 @@ final class SheetReader {
 
   private void readFlat(ComingLines coming) throws IOException {
     if (reader.isLeftOut()) {
+      values.passPer();
       noteIfComing(() -> tables.number(values.valueOf(assembly)), reader.comingStart(), coming);
+      if (reader.mayBeRevoked()) {
+        String number = tables.ownNumber(values.valueOf(part)).toString().strip();
+        Fuel.spend(0, leftOutParts.add(number) ? ALIAS_BYTES + 2L * number.length() : 0);
+      }
       return;
     }
     @Nullable Value[] row = values.all();
@@ -130,10 +152,27 @@ final class SheetReader {
       row[assembly] = number;
       unfinished.put(1, number);
     }
-    sink.accept(reader.line(), finish(row), unit());
+    for (Value[] whole : finishEach(row)) {
+      checkSum(whole, 0);
+      sink.accept(reader.line(), whole, unit());
+    }
   }
 
-  /** Returns the row for {@code coming_line}, or null if there is no day or no such relation. */
+  /**
+   * @param bill the line of its assembly, where an indented file may give that bill several times
+   */
+  private void checkSum(Value[] row, int bill) {
+    if (sheet.layout().repeated().equals(SectionOptions.SUM) && assembly >= 0 && part >= 0) {
+      Map<String, String> fields = reader.distinctions();
+      if (!fields.isEmpty()) {
+        Value place = Value.of(bill == 0 ? "" : sheet.input().name() + bill);
+        Value from = supplier < 0 ? CrossReference.BLANK : row[supplier];
+        summed.check(IndentedBills.hash(place, row[assembly], row[part], from), fields);
+      }
+    }
+  }
+
+  /** Returns the line's one row for {@code coming_line}, or null if it has none, or several. */
   @CanIgnoreReturnValue
   private Value @Nullable [] noteIfComing(
       Supplier<Value> parent, @Nullable Date day, ComingLines coming) {
@@ -142,9 +181,17 @@ final class SheetReader {
     }
     Value number = values.valueOf(part);
     Value vendor = values.valueOf(supplier);
-    if (vendor.equals(values.fallback(supplier))
-        && tables.supplierOf(number) instanceof Value listed) {
-      vendor = listed;
+    boolean namesNone = vendor.equals(values.fallback(supplier));
+    List<Source> alternatives = tables.alternatives(namesNone ? null : vendor, number);
+    for (Source each : alternatives) {
+      coming.accept(reader.line(), new Value[] {parent.get(), each.number(), each.supplier(), day});
+    }
+    if (!alternatives.isEmpty()) {
+      return null;
+    }
+    if (namesNone) {
+      Value unlisted = reader.isMade() ? CrossReference.SELF : vendor;
+      vendor = tables.supplierOf(number) instanceof Value listed ? listed : unlisted;
     }
     Value name = tables.supplier(vendor);
     Value[] row = {parent.get(), tables.numberAt(name, number), name, day};
@@ -206,7 +253,6 @@ final class SheetReader {
     checkOwnAssembly(depth);
     comingAt.remove(depth);
     if (isInsideLeftOut) {
-      reader.refuseSwallowedRows();
       if (comingAt.get(depth - 1) instanceof ComingPart(Value parent, Date day)) {
         noteIfComingAt(depth, parent, reader.firstDayFrom(day), coming);
       }
@@ -227,7 +273,7 @@ final class SheetReader {
       productsBase = values.baseQuantity();
       return;
     }
-    values.takeBlankPerFor(depth == 1 ? productsBase : BigDecimal.ONE);
+    values.takePerFrom(depth == 1 ? productsBase : BigDecimal.ONE);
     if (boughtAt.get(depth - 1)) {
       throw new BadFieldException(
           ("this line is inside \"%s\", which you buy from a member, so audits never read it; move"
@@ -237,8 +283,15 @@ final class SheetReader {
     }
     @Nullable Value[] given = values.all();
     given[assembly] = bills.parent();
-    Value[] row = finish(given);
-    bills.add(reader.line(), row, unit());
+    if (sheet.layout().isCumulative()) {
+      given[quantity] = totals.forOne(depth, orFallback(given, quantity));
+    }
+    List<Value[]> rows = finishEach(given);
+    for (Value[] each : rows) {
+      checkSum(each, bills.parentLine());
+      bills.add(reader.line(), each, unit());
+    }
+    Value[] row = rows.getFirst();
     unfinished.tailMap(depth).clear();
     unfinished.put(depth, row[assembly]);
     boolean isMembers = supplier >= 0 && tables.isAnotherMember(row[supplier]);
@@ -279,23 +332,45 @@ final class SheetReader {
     }
   }
 
-  /** Fills in what is blank, and puts the suppliers' names and numbers for the buyer's. */
-  private Value[] finish(@Nullable Value[] given) {
-    if (part >= 0 && supplier >= 0 && given[supplier] == null) {
-      given[supplier] = tables.supplierOf(orFallback(given, part));
+  /** A line of a bill gives a row for each part that may fill it. */
+  private List<Value[]> finishEach(@Nullable Value[] given) {
+    List<Source> alternatives =
+        assembly >= 0 && part >= 0 && supplier >= 0
+            ? tables.alternatives(given[supplier], orFallback(given, part))
+            : List.of();
+    return alternatives.isEmpty()
+        ? List.<Value[]>of(finish(given, null))
+        : alternatives.stream().map(source -> finish(given, source)).toList();
+  }
+
+  /**
+   * Fills in what is blank, and puts the suppliers' names and numbers for the buyer's.
+   *
+   * @param source one of the line's alternatives, if it has several
+   */
+  private Value[] finish(@Nullable Value[] given, @Nullable Source source) {
+    if (source != null) {
+      given[supplier] = source.supplier();
+    } else if (part >= 0 && supplier >= 0 && given[supplier] == null) {
+      Value listed = tables.supplierOf(orFallback(given, part));
+      given[supplier] = listed == null && reader.isMade() ? CrossReference.SELF : listed;
     }
     var row = new Value[given.length];
     for (int i = 0; i < row.length; i++) {
       row[i] = orFallback(given, i);
     }
     reader.endWithItsLine(row);
-    if (supplier >= 0) {
+    if (supplier >= 0 && source == null) {
       row[supplier] = tables.supplier(row[supplier]);
     }
     if (part >= 0) {
       Value written = row[part];
-      row[part] =
-          supplier >= 0 ? tables.numberAt(row[supplier], written) : tables.ownNumber(written);
+      if (source != null) {
+        row[part] = source.number();
+      } else {
+        row[part] =
+            supplier >= 0 ? tables.numberAt(row[supplier], written) : tables.ownNumber(written);
+      }
       if (placesParts
           && !written.equals(row[part])
           && (supplier < 0 || !tables.isAnotherMember(row[supplier]))) {
