@@ -166,6 +166,14 @@ class Walk:
     def is_raw(self, part: Part) -> bool:
         return any(part[0] in state.relations["raw"] for state in self.states[part[1]])
 
+    def is_revoked(self, part: Part, today: str) -> bool:
+        """Whether it has a revocation that no later certificate has lifted."""
+        return any(
+            on <= today and not any(name in papers.accepted and on < first <= today for name, _, first in papers.own)
+            for papers in (state.papers(part[0], None) for state in self.states[part[1]])
+            for _, on in papers.revocations
+        )
+
     def grounded(self) -> set[Part]:
         return self.above(part for part in self.parts if not self.inputs[part] or self.is_raw(part))
 
@@ -183,6 +191,9 @@ class Walk:
         grounded, waivers = self.grounded() | self.roots, self.states[self.origin][0].relations["waiver"]
         waived = {(part, maker) for part, rows in waivers.items() for maker, _, _, last in rows if last >= today}
         passing = {p for p in grounded if (self.inputs[p] or self.is_raw(p)) and self.holding(p, today)}
+        # These waivers list no reasons, so they accept neither unknown contents nor a revocation.
+        known = {p for p in waived & grounded & self.parts if self.inputs[p] or self.is_raw(p) or p[0].startswith("X-")}
+        waived = {p for p in known if not self.is_revoked(p, today)}
         return {p: "pass" if p in passing else "accepted" if p in waived else "finding" for p in self.parts}
 
     def rows(self, kind: str) -> set[Row]:

@@ -237,7 +237,7 @@ public record AuditRecord(
 
   /** Rows under these columns, in the shape of this record's. Null if the columns are others. */
   @Nullable List<List<Object>> comparable(List<String> theirColumns, List<List<Object>> theirRows) {
-    return theirColumns.equals(columns)
+    return theirColumns.equals(columns) && form == null
         ? theirRows
         : EarlierColumns.cut(this, theirColumns, theirRows);
   }

@@ -22,7 +22,7 @@ final class EarlierColumns {
 
   private EarlierColumns() {}
 
-  /** Null unless these columns are the record's, and then some that later releases have added. */
+  /** Null unless these columns are the record's, and then any that later releases have added. */
   static @Nullable List<List<Object>> cut(
       AuditRecord record, List<String> columns, List<List<Object>> rows) {
     int width = record.columns().size();
@@ -33,12 +33,32 @@ final class EarlierColumns {
       return null;
     }
     var recorded = new HashSet<>(record.rows());
-    int status = record.columns().indexOf("Status");
-    int note = record.columns().contains(Findings.REASONS) ? -1 : record.columns().indexOf("Note");
+    boolean isNarrower = width < columns.size();
+    int status = isNarrower ? record.columns().indexOf("Status") : -1;
+    int note = record.columns().indexOf("Note");
+    int plainNote = isNarrower && !record.columns().contains(Findings.REASONS) ? note : -1;
     return rows.stream()
-        .map(row -> withPlainNote(row.subList(0, width), note))
+        .map(row -> withPlainNote(row.subList(0, width), plainNote))
+        .map(row -> withoutOpenSuppliers(row, note, recorded))
         .map(row -> withFewerReasons(row, status, recorded))
         .toList();
+  }
+
+  /** The notes of 0.3.0 do not say for which suppliers a partly accepted finding is open. */
+  private static List<Object> withoutOpenSuppliers(
+      List<Object> row, int note, Set<List<Object>> recorded) {
+    if (note < 0 || !(row.get(note) instanceof String words) || recorded.contains(row)) {
+      return row;
+    }
+    int start = words.indexOf(Findings.STILL_OPEN);
+    var shorter = new ArrayList<>(row);
+    for (int end = start; end >= 0 && (end = words.indexOf("; ", end + 1)) >= 0; ) {
+      shorter.set(note, words.substring(0, start) + words.substring(end + 2));
+      if (recorded.contains(shorter)) {
+        return shorter;
+      }
+    }
+    return row;
   }
 
   private static List<Object> withPlainNote(List<Object> row, int note) {

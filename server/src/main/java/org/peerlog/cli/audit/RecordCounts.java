@@ -5,7 +5,7 @@ import java.util.stream.IntStream;
 import org.peerlog.supply.form.Findings;
 
 /** The counts that a record's verdict had. Only its rows are signed, so they follow from those. */
-record RecordCounts(long findings, long accepted, long expiring) {
+public record RecordCounts(long findings, long accepted, long expiring) {
   static RecordCounts of(AuditRecord record) {
     long accepted = count(record, "accepted");
     return new RecordCounts(
@@ -19,19 +19,26 @@ record RecordCounts(long findings, long accepted, long expiring) {
     return record.columns().contains(Findings.DAYS_LEFT);
   }
 
-  /** Rows that only continue a list of products count as one. */
   static long count(AuditRecord record, String result) {
-    List<List<Object>> rows = Conclusion.rowsWith(record, result);
-    int products = record.columns().indexOf("Products");
-    int note = record.columns().indexOf("Note");
+    return count(record.columns(), Conclusion.rowsWith(record, result));
+  }
+
+  /** Rows that only continue a list of products count as one. */
+  public static long count(List<String> columns, List<List<Object>> rows) {
+    int products = columns.indexOf("Products");
+    int note = columns.indexOf("Note");
     return products < 0
         ? rows.size()
         : rows.stream()
             .map(
                 row ->
                     IntStream.range(0, row.size())
-                        .filter(i -> i != products && i != note)
-                        .mapToObj(row::get)
+                        .filter(i -> i != products)
+                        .mapToObj(
+                            i ->
+                                i == note
+                                    ? Findings.noteOfWhole(row.get(i).toString())
+                                    : row.get(i))
                         .toList())
             .distinct()
             .count();

@@ -1,6 +1,9 @@
 package org.peerlog.cli.monitor;
 
 import static java.util.Comparator.comparing;
+import static java.util.stream.Collectors.collectingAndThen;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -36,7 +39,10 @@ final class Comparison {
   private final long run;
   private final Map<List<String>, Open> open = new LinkedHashMap<>();
   private final Map<List<String>, Open> earlierByPart = new HashMap<>();
-  private final Map<List<String>, PortfolioRow> expiring;
+
+  /** By key, and then by last day, which products' own waivers can make differ. */
+  private final Map<List<String>, Map<String, PortfolioRow>> expiring;
+
   private final Map<String, String> reasons = new TreeMap<>();
   private final List<Change> changes = new ArrayList<>();
   private final List<Digest.Hidden> hidden = new ArrayList<>();
@@ -60,7 +66,7 @@ final class Comparison {
       open.put(each.row().key(), each);
       earlierByPart.put(List.of(each.row().part(), each.row().maker()), each);
     }
-    this.expiring = byKey(before.expiring());
+    this.expiring = byKeyAndDay(before.expiring());
     this.versions = new TreeMap<>(before.versions());
   }
 
@@ -138,9 +144,11 @@ final class Comparison {
             row.isFinding() != old.isFinding()
                 || !old.reasons().containsAll(row.reasons())
                 || (old.reasons().equals(row.reasons()) && wordsDiffer(old, row));
+        // A product in which the part was accepted may have a waiver of its own.
+        List<String> unseen = row.isFinding() == old.isFinding() ? old.products() : List.of();
         update(
             isNews
-                ? opened(row.alsoIn(old.products()), seen)
+                ? opened(row.alsoIn(unseen), seen)
                 : new Open(old.alsoIn(row.products()), seen, since, former));
       }
     }
@@ -217,20 +225,27 @@ final class Comparison {
 
   void addExpiring(List<PortfolioRow> rows, List<Missing> missing) {
     missing.forEach(each -> reasons.putIfAbsent(each.peer(), each.reason()));
-    Map<List<String>, PortfolioRow> now =
-        byKey(
+    Map<List<String>, Map<String, PortfolioRow>> now =
+        byKeyAndDay(
             rows.stream().filter(row -> !row.isFinding() || row.has(Reason.BILL_CHANGES)).toList());
     if (missing.isEmpty()) {
       expiring.keySet().retainAll(now.keySet());
     }
+    now.forEach((key, days) -> addExpiring(key, days, missing.isEmpty()));
+  }
+
+  private void addExpiring(List<String> key, Map<String, PortfolioRow> now, boolean isComplete) {
+    Map<String, PortfolioRow> told = expiring.getOrDefault(key, Map.of());
+    Map<String, PortfolioRow> days = new TreeMap<>(isComplete ? Map.of() : told);
     for (PortfolioRow row : now.values()) {
-      PortfolioRow old = expiring.get(row.key());
-      PortfolioRow known = old == null || missing.isEmpty() ? row : row.alsoIn(old.products());
-      expiring.put(row.key(), known);
-      if (old == null || !old.expires().equals(row.expires()) || !onlyIn(row, old).isEmpty()) {
+      PortfolioRow old = told.get(row.expires());
+      PortfolioRow known = old == null || isComplete ? row : row.alsoIn(old.products());
+      days.put(row.expires(), known);
+      if (old == null || !onlyIn(row, old).isEmpty()) {
         note(Kind.EXPIRING, known, old);
       }
     }
+    expiring.put(key, days);
   }
 
   /** The open findings that a complete audit did not reach. */
@@ -262,7 +277,7 @@ final class Comparison {
                 peer, (_, old) -> new Absence(peer, reason, old == null ? time : old.since())));
     return new Reported(
         List.copyOf(open.values()),
-        List.copyOf(expiring.values()),
+        expiring.values().stream().flatMap(days -> days.values().stream()).toList(),
         List.copyOf(absent.values()),
         versions);
   }
@@ -270,8 +285,10 @@ final class Comparison {
   private void update(Open now) {
     PortfolioRow row = now.row();
     PortfolioRow old = open.put(row.key(), now) instanceof Open earlier ? earlier.row() : null;
-    if (row.isFinding()) {
-      expiring.remove(row.key());
+    if (row.isFinding() && expiring.get(row.key()) instanceof Map<String, PortfolioRow> days) {
+      days.values()
+          .removeIf(
+              each -> each.products().isEmpty() || !onlyIn(each, row).equals(each.products()));
     }
     if (old == null || old.isFinding() != row.isFinding()) {
       note(row.isFinding() ? Kind.NEW : Kind.ACCEPTED, row, old);
@@ -319,16 +336,23 @@ final class Comparison {
     return row.products().stream().filter(product -> !others.contains(product)).toList();
   }
 
-  /** A part that is waived for only one of its suppliers has two rows, and is still a finding. */
+  /** Products' own waivers give a part several rows, and so does a long list of products. */
   private static Map<List<String>, PortfolioRow> byKey(List<PortfolioRow> rows) {
-    Map<List<String>, PortfolioRow> all = new LinkedHashMap<>();
-    for (PortfolioRow row : rows) {
-      all.merge(
-          row.key(),
-          row,
-          (one, other) ->
-              one.isFinding() ? one.alsoIn(other.products()) : other.alsoIn(one.products()));
-    }
-    return all;
+    return rows.stream()
+        .collect(
+            groupingBy(
+                PortfolioRow::key,
+                LinkedHashMap::new,
+                collectingAndThen(toList(), PortfolioRow::merged)));
+  }
+
+  private static Map<List<String>, Map<String, PortfolioRow>> byKeyAndDay(List<PortfolioRow> rows) {
+    return rows.stream()
+        .collect(
+            groupingBy(
+                PortfolioRow::key,
+                LinkedHashMap::new,
+                groupingBy(
+                    PortfolioRow::expires, collectingAndThen(toList(), PortfolioRow::merged))));
   }
 }

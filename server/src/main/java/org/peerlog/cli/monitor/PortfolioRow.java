@@ -1,5 +1,8 @@
 package org.peerlog.cli.monitor;
 
+import static java.util.Comparator.comparing;
+import static java.util.stream.Collectors.joining;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
@@ -31,6 +34,8 @@ record PortfolioRow(
     String result,
     String note,
     List<String> products) {
+  private static final int MOST_NOTES = 20;
+
   private static final List<String> COLUMNS =
       List.of(
           "Part",
@@ -93,6 +98,44 @@ record PortfolioRow(
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /**
+   * One row for several with the same key, in whatever order they came. If the finding is open in
+   * some products, it has only those, and its note says why the others accept it.
+   */
+  static PortfolioRow merged(List<PortfolioRow> rows) {
+    if (rows.size() == 1) {
+      return rows.getFirst();
+    }
+    List<PortfolioRow> sorted =
+        rows.stream()
+            .sorted(
+                comparing((PortfolioRow row) -> !row.isFinding()).thenComparing(row -> row.note))
+            .toList();
+    PortfolioRow first = sorted.getFirst();
+    List<String> notes =
+        sorted.stream()
+            .map(row -> Findings.noteOfWhole(row.note))
+            .filter(note -> !note.isEmpty())
+            .distinct()
+            .toList();
+    return new PortfolioRow(
+        first.part,
+        first.maker,
+        first.supplier,
+        first.status,
+        first.reasons,
+        first.expires,
+        first.result,
+        notes.stream().limit(MOST_NOTES).collect(joining("; "))
+            + (notes.size() > MOST_NOTES ? "; and " + (notes.size() - MOST_NOTES) + " more" : ""),
+        sorted.stream()
+            .filter(row -> row.isFinding() == first.isFinding())
+            .flatMap(row -> row.products.stream())
+            .distinct()
+            .sorted()
+            .toList());
   }
 
   /** The same from run to run. A number that comes from several non-members has a row for each. */

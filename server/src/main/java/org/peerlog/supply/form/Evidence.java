@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.value.Date;
 import org.peerlog.datalog.value.Row;
@@ -173,22 +174,41 @@ record Evidence(
     return all.stream().allMatch(each -> each.saysBoughtOutside() || each.vouches());
   }
 
-  /** The day on which the buyer revoked a non-member's part, if this row tells of that. */
-  @Nullable Date revocation() {
-    return from.equals(REVOKED) && until instanceof Date day ? day : null;
+  /** The day of a revocation that these rows tell of, if it counts by that day. */
+  static @Nullable Date revocationBy(Date day, List<Evidence> all) {
+    return firstDayOf(REVOKED, all) instanceof Date first && first.compareTo(day) <= 0
+        ? first
+        : null;
   }
 
   /** The first day for which the part's stored bill is not the whole, if there is one. */
   static @Nullable Date billChange(List<Evidence> all) {
+    return firstDayOf(BILL_CHANGES, all);
+  }
+
+  private static @Nullable Date firstDayOf(Text event, List<Evidence> all) {
     Date first = null;
     for (Evidence each : all) {
-      if (each.from.equals(BILL_CHANGES)
+      if (each.from.equals(event)
           && each.until instanceof Date day
           && (first == null || day.compareTo(first) < 0)) {
         first = day;
       }
     }
     return first;
+  }
+
+  /** The days on which what this row says begins or ceases to be so. */
+  Stream<Date> turningDays() {
+    if (from instanceof Date first && until instanceof Date last) {
+      return Stream.concat(
+          Stream.of(first), Stream.ofNullable(Date.ofEpochDay(last.epochDay() + 1L)));
+    }
+    return until instanceof Date day ? Stream.of(day) : Stream.empty();
+  }
+
+  boolean isRevocation() {
+    return from.equals(REVOKED);
   }
 
   boolean isOutdated() {

@@ -2,6 +2,9 @@ package org.peerlog.supply.form;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.value.Value;
 
@@ -19,6 +22,7 @@ import org.peerlog.datalog.value.Value;
  * @param part the variable of {@code body} that names a part, as {@code maker} names its maker
  * @param root a part of the origin's own that has a row too. The query is then an audit of that
  *     product, and so the lines of each part's bill are fetched from its maker.
+ * @param rootTerm what stands for that part in the text
  * @param roots in place of one root: a relation of {@code rules}, whose rows are parts, their
  *     makers and their kinds
  * @param covered a relation of {@code rules}, whose rows are the members whose parts are roots
@@ -31,6 +35,7 @@ record EvidenceQuery(
     String part,
     String maker,
     @Nullable Value root,
+    String rootTerm,
     @Nullable String roots,
     @Nullable String covered,
     @Nullable Long withinDays) {
@@ -91,19 +96,21 @@ record EvidenceQuery(
       form_row(17, P, M, C, K, "", "", "", "", "") :- SPARSE, Kind != 3, source@M(P, C, K).
       """;
 
+  /** See {@link #waiverRules} for {@code SCOPE}, {@code SHOWN} and {@code WIDTH}. */
   private static final String WAIVER_RULES =
       """
-      form_row(13, P, M, Reason, By, Until, WIDTH, "", "", "") :-
-          waived(P, M, Reason, By, UntilSCOPE), Until >= today.
-      form_row(14, "", "", Rows, "", "", "", "", "", "") :-
-          Rows = count { P, M, Reason, By, Until : waived(P, M, Reason, By, UntilSCOPE), Until >= today }.
+      form_row(13, P, M, SHOWN, Reason, By, Until, "", "") :-
+          waived(P, M, Reason, By, Until SCOPE), Until >= today.
+      form_row(14, "", "", Rows, WIDTH, "", "", "", "", "") :- Rows = count {
+          P, M, Reason, By, Until SCOPE : waived(P, M, Reason, By, Until SCOPE), Until >= today }.
       """;
 
   /** Only if the origin's own rules make its waivers depend on the day. */
   private static final String LATER_WAIVER_RULE =
       """
-      form_row(18, P, M, "", "", "", "", "", "", D) :- O = self, form__is_dated@O(K), K != 0,
-          form__steady__waived@O(0), form_day(D), form__on_day__waived@O(P, M, _, _, UntilSCOPE, D), Until >= D.
+      form_row(18, P, M, SHOWN, "", "", "", "", D) :- O = self, form__is_dated@O(K), K != 0,
+          form__steady__waived@O(0), form_day(D),
+          form__on_day__waived@O(P, M, _, _, Until SCOPE, D), Until >= D.
       """;
 
   private static final String STANDARD_RULES =
@@ -137,15 +144,46 @@ record EvidenceQuery(
           form__is_dated@M(K), K = 3, form_day(D), form__on_day__source@M(P, C, S, D).
       """;
 
+  static EvidenceQuery of(SavedQuery saved) {
+    return of(saved, saved::constantOf);
+  }
+
+  /**
+   * @param term what stands for each parameter
+   */
+  static EvidenceQuery of(SavedQuery saved, UnaryOperator<String> term) {
+    List<String> halves = saved.halves(term);
+    JsonNode judge = saved.at("/judge");
+    String root = judge.has("root") ? judge.path("root").asText() : null;
+    return new EvidenceQuery(
+        halves.get(0),
+        halves.get(1),
+        judge.path("part").asText(),
+        judge.path("maker").asText(),
+        root == null ? null : saved.value(root),
+        root == null ? "" : term.apply(root),
+        judge.path("roots").textValue(),
+        saved.at("/recall/covers").textValue(),
+        judge.has("days") ? saved.days(judge.path("days").asText()) : null);
+  }
+
+  /** The same query, with its one root as the only one of many. */
+  EvidenceQuery withRootAsProduct() {
+    String rule = "form_root(%s, self, product).\n".formatted(rootTerm);
+    return new EvidenceQuery(
+        rules + rule, body, part, maker, null, "", "form_root", covered, withinDays);
+  }
+
   /** The same query, with only some of its many roots. */
   EvidenceQuery within(ProductRange range) {
     String some = "form_some_" + roots;
     return new EvidenceQuery(
         rules + "%s(P, M, Kind) :- %s(P, M, Kind)%s.\n".formatted(some, roots, range.testsOf("P")),
-        Form.prefixed("form_some_", requireNonNull(roots)::equals, body),
+        QueryText.prefixed("form_some_", requireNonNull(roots)::equals, body),
         part,
         maker,
         root,
+        rootTerm,
         some,
         covered,
         withinDays);
@@ -157,19 +195,14 @@ record EvidenceQuery(
   }
 
   /**
-   * @param waiverColumns those of the origin's {@code waived}, or 0 if its auditors can't read that
-   * @param rootTerm what stands for the root, if there is one
+   * @param waiverColumns see {@link Waivers#columnsIn}
    * @param isRecall whether the form is where-used
    */
-  String text(int waiverColumns, String rootTerm, boolean isRecall) {
-    String waiverRules =
-        (WAIVER_RULES + (withinDays == null ? "" : LATER_WAIVER_RULE))
-            .replace("WIDTH", Integer.toString(waiverColumns))
-            .replace("SCOPE", Waivers.noScope(waiverColumns));
+  String text(int waiverColumns, boolean isRecall) {
     boolean climbsBills = roots != null || isRecall;
     String rows =
         ACCEPTED_RULE
-            + (waiverColumns == 0 ? "" : waiverRules)
+            + (waiverColumns == 0 ? "" : waiverRules(waiverColumns))
             + (followsBills() ? LINE_RULES : "")
             + (withinDays == null ? "" : STANDARD_RULES + LATER_RULES)
             + (withinDays == null || !followsBills() ? "" : LATER_LINE_RULES)
@@ -195,6 +228,14 @@ record EvidenceQuery(
     return (WALK_RULES + more)
         .replace("SPARSE", IF_SPARSE)
         .replace("DOSSIER", "form_part(P, M), " + dossier + "@M(P, Kind, V1, V2, V3, V4, V5, V6)");
+  }
+
+  private String waiverRules(int columns) {
+    boolean hasScope = columns == Waivers.COLUMNS;
+    return (WAIVER_RULES + (withinDays == null ? "" : LATER_WAIVER_RULE))
+        .replace(" SCOPE", hasScope ? ", Product, Reasons" : "")
+        .replace("SHOWN", hasScope ? "Product, Reasons" : "\"\", \"\"")
+        .replace("WIDTH", Integer.toString(columns));
   }
 
   private static String rootRules(String roots) {

@@ -3,6 +3,7 @@ package org.peerlog.supply.form;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.api.Missing;
 import org.peerlog.datalog.value.Value;
@@ -20,6 +21,11 @@ public interface Findings extends Summary {
    * Only a form that looks ahead has this column. Each of its rows is a finding, or soon will be.
    */
   String DAYS_LEFT = "DaysLeft";
+
+  /** In the note of a part that is accepted from only some suppliers, before the others' names. */
+  String STILL_OPEN = "still open for ";
+
+  Pattern LIST_NUMBER = Pattern.compile("(?:\\A|; )list \\d+ of \\d+ of its products\\z");
 
   /**
    * The rules and body of a query that is true of all that this row rests on, and whose columns are
@@ -45,6 +51,18 @@ public interface Findings extends Summary {
   /** Whether the row only has what did not fit in the one before. */
   default boolean continues(Value[] row, Value[] previous) {
     return false;
+  }
+
+  /** Whether a row of an incomplete answer stands, whatever the missing peers would say. */
+  static boolean isSettled(List<String> columns, List<?> row) {
+    return columns.contains(SETTLED)
+        ? row.get(columns.indexOf(SETTLED)).equals("yes")
+        : columns.contains(COVERS) && WhereUsed.isCertain(row);
+  }
+
+  /** A row's note, without the words that say which of several lists of products it has. */
+  static String noteOfWhole(String note) {
+    return LIST_NUMBER.matcher(note).replaceFirst("");
   }
 
   /** The members whose products were looked through, in order. */

@@ -6,8 +6,12 @@ import static java.util.Objects.requireNonNullElse;
 import static org.peerlog.supply.form.Evidence.BLANK;
 import static org.peerlog.supply.form.Evidence.CERTIFIED;
 
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.datalog.value.Date;
@@ -117,10 +121,73 @@ record Foresight(
         });
   }
 
-  Date lastDayOf(Waivers.Waiver waiver) {
-    return outlook.originWaives(waiver, today)
-        ? lastDayWhile(day -> outlook.originWaives(waiver, day))
-        : waiver.until();
+  /** A waiver also ends before the first day on which the part may have a reason that it lacks. */
+  Date lastDayOf(
+      Waivers.Waiver waiver, int part, Value maker, @Nullable Value supplier, List<Evidence> all) {
+    Date last =
+        outlook.originWaives(waiver, today)
+            ? lastDayWhile(day -> outlook.originWaives(waiver, day))
+            : waiver.until();
+    boolean isMakerDated = outlook.isDated(maker);
+    Stream<Date> turningDays =
+        isMakerDated || outlook.isDated(origin)
+            ? Stream.iterate(dayAfter(today), Objects::nonNull, this::dayAfter)
+            : all.stream().flatMap(Evidence::turningDays).filter(this::isComing).sorted();
+    return turningDays
+        .takeWhile(day -> day.compareTo(last) <= 0)
+        .filter(day -> !waiver.accepts(reasonsOn(day, part, supplier, all, isMakerDated)))
+        .findFirst()
+        .map(day -> requireNonNull(Date.ofEpochDay(day.epochDay() - 1L)))
+        .orElse(last);
+  }
+
+  /** At least the reasons that a part will have on that day, and does not have today. */
+  private Set<Reason> reasonsOn(
+      Date day, int part, @Nullable Value supplier, List<Evidence> now, boolean isMakerDated) {
+    List<Evidence> then = isMakerDated ? outlook.evidence(part, day) : now;
+    Fuel.spend(STEPS_PER_DAY + (long) then.size(), 0);
+    Set<Reason> found =
+        then.isEmpty() ? EnumSet.of(Reason.NO_EVIDENCE) : EnumSet.noneOf(Reason.class);
+    for (Evidence each : then) {
+      if (isMakerDated && !each.saysBoughtOutside() && each.objection() instanceof Fault fault) {
+        found.add(fault.reason());
+      }
+    }
+    boolean isRevoked = Evidence.revocationBy(day, then) != null;
+    boolean makerCertifies =
+        isMakerDated
+            ? then.stream().anyMatch(each -> each.status().equals(CERTIFIED))
+            : makerAcceptsOn(day, part, then);
+    if (supplier != null) {
+      if (then.stream().noneMatch(each -> each.vouchesFor(supplier) && countsOn(day, each))) {
+        found.add(Reason.NOT_VOUCHED_FOR);
+      }
+    } else if (makerCertifies
+        ? then.stream().noneMatch(each -> countsOn(day, each))
+        : !isMakerDated && !isRevoked) { // Otherwise the maker's status is known.
+      then.forEach(each -> addReasonsOfCertificate(day, each, found));
+    }
+    if (isRevoked) {
+      found.add(Reason.REVOKED);
+    }
+    return found;
+  }
+
+  /** For a day on which none of the part's certificates counts. */
+  private void addReasonsOfCertificate(Date day, Evidence row, Set<Reason> found) {
+    if (row.holdsOn(day)) {
+      if (!row.holdsOn(today) || (standards.isAccepted(row) && !countsOn(day, row))) {
+        found.add(Reason.STANDARD_NOT_ACCEPTED);
+      }
+    } else if (row.startsBy(day.epochDay()) && row.until().compareTo(today) >= 0) {
+      found.add(Reason.EXPIRED);
+    } else if (row.hasCertificate() && !row.startsBy(day.epochDay())) {
+      found.add(Reason.NOT_YET_VALID);
+    }
+  }
+
+  private boolean isComing(Date day) {
+    return day.compareTo(today) > 0;
   }
 
   private boolean canForesee(Value maker, boolean isComplete) {

@@ -1,5 +1,6 @@
 package org.peerlog.supply.form;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,31 +21,41 @@ record Grounds(EvidenceQuery query, Dossiers dossiers, int product) {
    */
   String of(int part, Outcome outcome, boolean isReached) {
     var body = new StringJoiner(", ", query.rules() + "?- ", ".");
-    body.add(query.part() + " = " + Form.constant(dossiers.parts.nameOf(part)));
-    body.add(query.maker() + " = " + Form.constant(dossiers.parts.makerOf(part)));
+    body.add(query.part() + " = " + QueryText.constant(dossiers.parts.nameOf(part)));
+    body.add(query.maker() + " = " + QueryText.constant(dossiers.parts.makerOf(part)));
     int use = lineOf(part, outcome);
     if (use >= 0) {
       addWayThrough(use, body);
     } else if (isReached) {
       body.add(query.body());
     }
-    for (Evidence row : evidenceOf(part, outcome)) {
+    var rows = new LinkedHashSet<>(evidenceOf(part, outcome));
+    if (outcome.has(Reason.REVOKED)) {
+      dossiers.evidence.of(part).stream()
+          .filter(Evidence::isRevocation)
+          .min(Evidence.STEADY_ORDER)
+          .ifPresent(rows::add);
+    }
+    for (Evidence row : rows) {
       var atom = new StringJoiner(", ", "evidence@" + query.maker() + "(", ")").add(query.part());
-      Stream.of(row.values()).map(Form::constant).forEach(atom::add);
+      Stream.of(row.values()).map(QueryText::constant).forEach(atom::add);
       body.add(atom.toString());
       if (row.hasCertificate()) {
-        String accepted = "accepted(" + Form.constant(row.standard()) + ")";
+        String accepted = "accepted(" + QueryText.constant(row.standard()) + ")";
         body.add(dossiers.standards.isAccepted(row) ? accepted : "not " + accepted);
       }
     }
     if (outcome.waiver() instanceof Waivers.Waiver waiver) {
-      body.add(waiver.atom());
+      body.add(dossiers.waivers.atom(waiver));
     }
     if (dossiers.bills.unreachedLine(part) instanceof Value[] line) {
       body.add(
           "component@%s(%s, %s, %s, _, _)"
               .formatted(
-                  query.maker(), query.part(), Form.constant(line[0]), Form.constant(line[1])));
+                  query.maker(),
+                  query.part(),
+                  QueryText.constant(line[0]),
+                  QueryText.constant(line[1])));
     }
     return body.toString();
   }
@@ -63,15 +74,17 @@ record Grounds(EvidenceQuery query, Dossiers dossiers, int product) {
   /** That the query reaches the line's assembly, and that its bill has the line. */
   private void addWayThrough(int use, StringJoiner body) {
     int assembly = dossiers.bills.assemblyOf(use);
-    body.add("_Assembly = " + Form.constant(dossiers.parts.nameOf(assembly)));
-    body.add("_Assembler = " + Form.constant(dossiers.parts.makerOf(assembly)));
+    body.add("_Assembly = " + QueryText.constant(dossiers.parts.nameOf(assembly)));
+    body.add("_Assembler = " + QueryText.constant(dossiers.parts.makerOf(assembly)));
     if (assembly != product && !dossiers.isRoot(assembly)) {
       body.add(
-          Form.renamed(
+          QueryText.renamed(
               Map.of(query.part(), "_Assembly", query.maker(), "_Assembler"), query.body()));
     }
     String supplier =
-        dossiers.bills.nonMemberOf(use) instanceof Value name ? Form.constant(name) : query.maker();
+        dossiers.bills.nonMemberOf(use) instanceof Value name
+            ? QueryText.constant(name)
+            : query.maker();
     body.add(
         "component@_Assembler(_Assembly, %s, %s, _, %s)"
             .formatted(query.part(), query.maker(), supplier));

@@ -1,6 +1,7 @@
 package org.peerlog.supply.form;
 
 import static java.util.Comparator.comparing;
+import static java.util.Objects.requireNonNullElse;
 import static org.peerlog.supply.form.Evidence.BLANK;
 import static org.peerlog.supply.form.Evidence.CERTIFIED;
 
@@ -9,7 +10,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.api.KeyedRows;
@@ -121,6 +121,11 @@ final class Judgement {
     return bills;
   }
 
+  /** The products in whose audits the part may be judged otherwise than in the rest. */
+  List<Value> productsWithWaiversOf(int part) {
+    return dossiers.waivers.productsFor(parts.nameOf(part));
+  }
+
   Holders holders() {
     return dossiers.holders;
   }
@@ -174,10 +179,12 @@ final class Judgement {
     if (own.result() == Result.PASS) {
       return own;
     }
+    Value audited = requireNonNullElse(query.root(), BLANK);
     Outcome worst =
         bills.isBoughtOutside(part) || own.basis().saysBoughtOutside()
-            ? Outcome.worstOf(supplies(part).stream().map(each -> judge(part, own, each)).toList())
-            : judge(part, own, Bills.Supply.BY_NO_LINE);
+            ? Outcome.worstOf(
+                supplies(part).stream().map(each -> judge(part, own, each, audited)).toList())
+            : judge(part, own, Bills.Supply.BY_NO_LINE, audited);
     // A line that has not come may name one more supplier.
     return worst.settledOnlyIf(
         isComplete() || worst.result() == Result.FINDING || !own.basis().saysBoughtOutside());
@@ -212,8 +219,9 @@ final class Judgement {
 
   /**
    * @param own the finding that {@link #judgeEvidence} gives
+   * @param audited the product whose waivers count too, or blank
    */
-  Outcome judge(int part, Outcome own, Bills.Supply supply) {
+  Outcome judge(int part, Outcome own, Bills.Supply supply, Value audited) {
     Value supplier = supply.nonMember();
     if (supplier != null && isMember(supplier)) {
       // Nothing closes this, or a waiver from before it joined would hide its bills for good.
@@ -238,11 +246,16 @@ final class Judgement {
                 .settledOnlyIf(isComplete() || !supply.uses().isEmpty() || isProduct(part));
       }
     }
+    Fault stored = storedBillFault(part, own.basis(), supplier != null);
     outcome =
-        outcome
+        withRevocation(part, outcome)
             .and(ifCertain(billFault(part, own.basis(), supplier != null)))
-            .and(ifCertain(storedBillFault(part, own.basis(), supplier != null)));
-    outcome = waived(part, markIfWithoutBill(part, own, outcome), supplier);
+            .and(ifCertain(stored));
+    outcome = waived(part, markIfWithoutBill(part, own, outcome), supplier, audited);
+    // The rest of its bill may show a fault that the waiver does not accept.
+    outcome =
+        outcome.settledOnlyIf(
+            outcome.waiver() == null || stored == null || billFaults.isCertain(stored));
     return foresight != null && outcome.result() == Result.ACCEPTED
         ? foresight.watchBill(part, parts.makerOf(part), outcome, evidence.of(part), isComplete())
         : outcome;
@@ -253,10 +266,7 @@ final class Judgement {
    * was found inside it would seem to be resolved.
    */
   private Outcome markIfWithoutBill(int part, Outcome own, Outcome outcome) {
-    boolean isInDoubt =
-        outcome.faults().stream()
-            .map(Fault::reason)
-            .anyMatch(each -> each.hidesContents() && each != Reason.UNKNOWN_CONTENTS);
+    boolean isInDoubt = outcome.faults().stream().map(Fault::reason).anyMatch(Reason::isGapInBills);
     return isInDoubt
             && query.followsBills()
             && bills.tally().isWhole(part)
@@ -270,12 +280,36 @@ final class Judgement {
     return fault != null && billFaults.isCertain(fault) ? fault : null;
   }
 
-  private Outcome waived(int part, Outcome outcome, @Nullable Value supplier) {
-    Function<Waivers.Waiver, Date> lastDay =
-        foresight == null ? Waivers.Waiver::until : foresight::lastDayOf;
-    Waivers.Waiver waiver =
-        dossiers.waivers.find(parts.nameOf(part), parts.makerOf(part), supplier, lastDay);
-    return waiver == null ? outcome : outcome.waivedBy(waiver, lastDay.apply(waiver));
+  /** A maker's status gives one reason, which may hide a revocation from a waiver. */
+  private Outcome withRevocation(int part, Outcome outcome) {
+    return outcome.result() == Result.FINDING
+            && !outcome.has(Reason.REVOKED)
+            && Evidence.revocationBy(today, evidence.of(part)) instanceof Date day
+        ? outcome.and(Reason.REVOKED.saying("revoked on " + day))
+        : outcome;
+  }
+
+  /** Of the waivers that accept all of the outcome's reasons, takes the one that lasts longest. */
+  private Outcome waived(int part, Outcome outcome, @Nullable Value supplier, Value audited) {
+    record Choice(Waivers.Waiver waiver, Date lastDay) {}
+    Value maker = parts.makerOf(part);
+    return dossiers
+        .waivers
+        .find(parts.nameOf(part), maker, supplier, audited)
+        .filter(each -> each.accepts(outcome.allReasons()))
+        .map(
+            each ->
+                new Choice(
+                    each,
+                    foresight == null
+                        ? each.until()
+                        : foresight.lastDayOf(each, part, maker, supplier, evidence.of(part))))
+        .max(
+            comparing(Choice::lastDay)
+                .thenComparing(each -> each.waiver().until())
+                .thenComparing(each -> dossiers.waivers.atom(each.waiver())))
+        .map(best -> outcome.waivedBy(best.waiver(), best.lastDay()))
+        .orElse(outcome);
   }
 
   private static Fault joined(Value member) {
@@ -305,11 +339,6 @@ final class Judgement {
     if (!evidence.isWhole(part)
         || !Evidence.onlySayBought(all)
         || !(Evidence.coveredUntil(today, its, standards::isAccepted) instanceof Date last)) {
-      for (Evidence each : its) {
-        if (each.revocation() instanceof Date day) {
-          named = named.and(Reason.REVOKED.saying("revoked on " + day));
-        }
-      }
       return named.and(Reason.NOT_VOUCHED_FOR.saying(""));
     }
     if (billFault(part, own.basis(), true) instanceof Fault gap) {

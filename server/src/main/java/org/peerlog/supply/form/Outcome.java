@@ -8,6 +8,8 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -86,10 +88,22 @@ record Outcome(
         worst.basis,
         worst.lastDay,
         worst.result,
-        sentences(all.stream().map(Outcome::note).toList()),
+        sentences(Stream.concat(stillOpen(all), all.stream().map(Outcome::note)).toList()),
         worst.waiver,
         worst.supplier,
         all.stream().allMatch(Outcome::isSettled));
+  }
+
+  /** If only some are accepted, names the rest, so that the note does not speak for them all. */
+  private static Stream<String> stillOpen(List<Outcome> all) {
+    List<String> open =
+        all.stream()
+            .filter(each -> each.result == Result.FINDING)
+            .map(each -> Objects.toString(each.supplier, "its maker"))
+            .toList();
+    return open.isEmpty() || open.size() == all.size()
+        ? Stream.empty()
+        : Stream.of(Findings.STILL_OPEN + String.join(", ", open));
   }
 
   /** As {@code %.200s} gives it. */
@@ -132,12 +146,16 @@ record Outcome(
 
   /** The column {@code Reasons}. */
   Value reasons() {
+    return Value.of(allReasons().stream().map(Reason::code).collect(joining(" ")));
+  }
+
+  Set<Reason> allReasons() {
     var all = EnumSet.noneOf(Reason.class);
     faults.forEach(each -> all.add(each.reason()));
     if (all.stream().anyMatch(Reason::hidesContents)) {
       all.add(Reason.UNKNOWN_CONTENTS);
     }
-    return Value.of(all.stream().map(Reason::code).collect(joining(" ")));
+    return all;
   }
 
   /** The column {@code Settled}. */

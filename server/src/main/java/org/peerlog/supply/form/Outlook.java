@@ -48,7 +48,7 @@ final class Outlook {
         group,
         switch (kind) {
           case EvidenceQuery.LATER_ACCEPTED -> row.columns(3, 1);
-          case EvidenceQuery.LATER_WAIVER -> row.columns(1, 2);
+          case EvidenceQuery.LATER_WAIVER -> row.columns(1, 4);
           case EvidenceQuery.LATER_LINE -> row.columns(3, 3);
           case EvidenceQuery.LATER_SOURCE -> row.columns(3, 2);
           default -> row.columns(3, 6);
@@ -99,7 +99,8 @@ final class Outlook {
 
   /** False on every day, today too, if the origin's waivers do not depend on the day. */
   boolean originWaives(Waivers.Waiver waiver, Date day) {
-    return originHas(EvidenceQuery.LATER_WAIVER, Row.of(waiver.part(), waiver.maker()), day);
+    Row scope = Row.of(waiver.part(), waiver.maker(), waiver.product(), waiver.reasons());
+    return originHas(EvidenceQuery.LATER_WAIVER, scope, day);
   }
 
   private boolean originHas(int kind, Row row, Date day) {

@@ -3,6 +3,8 @@ package org.peerlog.supply.form;
 import static java.util.Objects.requireNonNullElse;
 import static org.peerlog.supply.form.Evidence.BLANK;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
@@ -32,8 +34,8 @@ import org.peerlog.datalog.value.Value;
  * accepted.
  *
  * <p>Invariant: a product is affected by exactly the findings of its own audit. So a number that is
- * bought from several non-members has a row for each of them. A list of products that is too long
- * for one text goes on in further rows.
+ * bought from several non-members has a row for each of them, and so has each product that has a
+ * waiver of its own. A list of products that is too long for one text goes on in further rows.
  */
 final class Portfolio implements Findings {
   static final Text PRODUCT = Value.of("product");
@@ -104,7 +106,9 @@ final class Portfolio implements Findings {
   public boolean continues(Value[] row, Value[] previous) {
     return row.length == previous.length
         && IntStream.range(0, row.length)
-            .allMatch(i -> i == PRODUCTS || i == NOTE || row[i].equals(previous[i]));
+            .allMatch(i -> i == PRODUCTS || i == NOTE || row[i].equals(previous[i]))
+        && Findings.noteOfWhole(row[NOTE].toString())
+            .equals(Findings.noteOfWhole(previous[NOTE].toString()));
   }
 
   @Override
@@ -162,14 +166,14 @@ final class Portfolio implements Findings {
     BiConsumer<Outcome, Supplier<BitSet>> add =
         (outcome, way) -> ways.computeIfAbsent(outcome, _ -> new ArrayList<>(1)).add(way);
     for (Bills.Supply supply : supplies) {
-      add.accept(outcome(part, own, supply), () -> products.with(part, List.of(supply)));
+      judgeEach(part, own, supply, products, () -> products.with(part, List.of(supply)), add);
     }
     BitSet withNoLine = products.aboveHoldersOf(part);
     if (!withNoLine.isEmpty()) {
       withNoLine.andNot(products.with(part, supplies));
     }
     if (!withNoLine.isEmpty()) {
-      add.accept(outcome(part, own, Bills.Supply.BY_NO_LINE), () -> withNoLine);
+      judgeEach(part, own, Bills.Supply.BY_NO_LINE, products, () -> withNoLine, add);
     }
     List<Finding> found = new ArrayList<>();
     ways.forEach(
@@ -177,10 +181,9 @@ final class Portfolio implements Findings {
             found.add(new Finding(part, outcome, () -> union(some, isExempt ? place : -1))));
     if (isExempt) {
       found.removeIf(each -> each.affected.get().isEmpty());
-      var itself = new BitSet();
-      itself.set(place);
       found.add(
-          new Finding(part, judgement.passing(part, own.basis(), own.lastDay()), () -> itself));
+          new Finding(
+              part, judgement.passing(part, own.basis(), own.lastDay()), () -> only(place)));
     }
     found.removeIf(each -> !isListed(each.outcome));
     return found;
@@ -198,8 +201,58 @@ final class Portfolio implements Findings {
     return all;
   }
 
-  private Outcome outcome(int part, Outcome own, Bills.Supply supply) {
-    return own.result() == Result.PASS ? own : judgement.judge(part, own, supply);
+  /**
+   * Gives each outcome of one supply, with the products that have it.
+   *
+   * @param supplied the products that have the part by this supply
+   */
+  private void judgeEach(
+      int part,
+      Outcome own,
+      Bills.Supply supply,
+      Products products,
+      Supplier<BitSet> supplied,
+      BiConsumer<Outcome, Supplier<BitSet>> add) {
+    if (own.result() == Result.PASS) {
+      add.accept(own, supplied);
+      return;
+    }
+    Outcome usual = judgement.judge(part, own, supply, BLANK);
+    List<Value> named = judgement.productsWithWaiversOf(part);
+    if (named.isEmpty()) {
+      add.accept(usual, supplied);
+      return;
+    }
+    BitSet all = supplied.get();
+    var excepted = new IntArrayList();
+    for (Value product : named) {
+      int place = products.placeOf(parts.find(product, judgement.origin()));
+      if (place >= 0 && all.get(place)) {
+        Outcome scoped = judgement.judge(part, own, supply, product);
+        if (!scoped.equals(usual)) {
+          excepted.add(place);
+          add.accept(scoped, () -> only(place));
+        }
+      }
+    }
+    if (all.isEmpty()) {
+      // The bills that are missing may show it to be only in products that waive it.
+      add.accept(usual.settledOnlyIf(judgement.isComplete()), supplied);
+    } else if (excepted.size() < all.cardinality()) {
+      add.accept(usual, () -> without(excepted, supplied.get()));
+    }
+  }
+
+  private static BitSet only(int place) {
+    var places = new BitSet();
+    places.set(place);
+    return places;
+  }
+
+  private static BitSet without(IntList some, BitSet all) {
+    var rest = (BitSet) all.clone();
+    some.forEach((int place) -> rest.clear(place));
+    return rest;
   }
 
   private boolean isListed(Outcome outcome) {

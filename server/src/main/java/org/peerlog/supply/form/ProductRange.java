@@ -4,12 +4,12 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.value.Value;
 
 /** The products from one name to just before another. A null end is open. */
-public record ProductRange(@Nullable Value from, @Nullable Value before) {
+record ProductRange(@Nullable Value from, @Nullable Value before) {
   static final ProductRange ALL = new ProductRange(null, null);
 
   /** The tests, each after a comma, that hold a variable of a rule to this range. */
   String testsOf(String variable) {
-    return (from == null ? "" : ", " + variable + " >= " + Form.constant(from))
-        + (before == null ? "" : ", " + variable + " < " + Form.constant(before));
+    return (from == null ? "" : ", " + variable + " >= " + QueryText.constant(from))
+        + (before == null ? "" : ", " + variable + " < " + QueryText.constant(before));
   }
 }

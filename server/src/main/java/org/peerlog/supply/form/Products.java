@@ -53,7 +53,8 @@ final class Products {
   private static byte[] listed(Value product) {
     String name = product.toString();
     byte[] whole =
-        (name.contains(",") || name.contains("\"") ? Form.constant(product) : name).getBytes(UTF_8);
+        (name.contains(",") || name.contains("\"") ? QueryText.constant(product) : name)
+            .getBytes(UTF_8);
     return whole.length <= SizeLimits.TEXT_BYTES
         ? whole
         : listed(Value.of(Outcome.shortened(product) + "…"));
@@ -63,9 +64,9 @@ final class Products {
     return names.length == 0;
   }
 
-  /** -1 if the part is no product. */
+  /** -1 if the part is no product, or is itself -1. */
   int placeOf(int part) {
-    return places[part];
+    return part < 0 ? -1 : places[part];
   }
 
   /** The products that have the part by one of these supplies, at any depth, or are that part. */

@@ -44,6 +44,11 @@ public enum Reason {
     return hidesContents;
   }
 
+  /** Whether it names a doubt about members' bills, as {@link #UNKNOWN_CONTENTS} does not. */
+  boolean isGapInBills() {
+    return hidesContents && this != UNKNOWN_CONTENTS;
+  }
+
   public String code() {
     return name().toLowerCase(Locale.ROOT);
   }

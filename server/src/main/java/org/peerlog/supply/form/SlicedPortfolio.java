@@ -4,9 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,32 +29,24 @@ import org.peerlog.datalog.value.Value;
  *
  * <p>One slice runs at a time, and its end starts the next, so the state needs no lock.
  */
-public final class SlicedPortfolio implements Queries.Admitted {
+final class SlicedPortfolio implements Queries.Admitted {
   /** A slice may hold this share of the node's memory for requests. */
   private static final double MEMORY_SHARE = 0.25;
 
-  /** The request that a portfolio belongs to. */
-  public interface Request {
-    /** After the pause, admits the form's query for those products. */
-    CompletionStage<Queries.Admission> admit(
-        ProductRange range, Map<String, Long> versions, Duration pause);
-
-    /** No slice will follow. */
-    void end();
-
-    /** A new summary of the form. */
-    Summary summary(MemoryAccount memory);
-
-    /** The query, with that summary's rows in place of its own. */
-    Queries.Admitted summed(Summary summary, Supplier<Summary> newSummary, Queries.Admitted query);
-  }
-
-  private final Queries.Admitted whole;
-  private final Request request;
+  private final long queryId;
+  private final Function<ProductRange, String> sliceText;
+  private final FormRequest request;
+  private final FormRequest.Series series;
   private final String origin;
   private final MemoryAccount memory;
   private final SlicePlanner planner;
   private final MergedFindings merged;
+
+  /**
+   * Dropped as it starts, since it leads to its slice's rows, which are no longer charged later.
+   */
+  private Queries.@Nullable Admitted whole;
+
   private Verdict soFar = Verdict.EMPTY;
   private boolean isFirst = true;
   private volatile Queries.@Nullable Client client;
@@ -64,27 +55,33 @@ public final class SlicedPortfolio implements Queries.Admitted {
 
   /**
    * @param whole the form's query for all the products
+   * @param sliceText gives its text for some of them
    */
-  public SlicedPortfolio(
-      Queries.Admitted whole, Request request, String origin, MemoryAccount memory) {
+  SlicedPortfolio(
+      Queries.Admitted whole, Function<ProductRange, String> sliceText, FormRequest request) {
     this.whole = whole;
+    queryId = whole.queryId();
     this.request = request;
-    this.origin = origin;
-    this.memory = memory;
+    this.sliceText = sliceText;
+    origin = request.origin();
+    memory = request.memory();
     planner = new SlicePlanner(memory);
     merged = new MergedFindings(memory);
+    series = request.beginSeries(whole);
   }
 
   @Override
   public long queryId() {
-    return whole.queryId();
+    return queryId;
   }
 
   @Override
   public void start(Queries.Client listener) {
     client = listener;
     listener.began(() -> running instanceof Slice slice ? slice.withEarlier() : Verdict.EMPTY);
-    run(whole);
+    Queries.Admitted first = requireNonNull(whole);
+    whole = null;
+    run(first);
   }
 
   @Override
@@ -93,11 +90,11 @@ public final class SlicedPortfolio implements Queries.Admitted {
     if (running instanceof Slice slice) {
       slice.stop();
     }
-    request.end();
+    series.end();
   }
 
   private void conclude(Verdict verdict) {
-    request.end();
+    series.end();
     client().verdict(verdict);
   }
 
@@ -118,8 +115,8 @@ public final class SlicedPortfolio implements Queries.Admitted {
     if (isCancelled) {
       return;
     }
-    request
-        .admit(planner.range(), soFar.versions(), pause)
+    series
+        .admit(sliceText.apply(planner.range()), soFar.versions(), pause)
         .whenComplete(
             (admission, _) -> {
               switch (admission) {
@@ -247,7 +244,7 @@ public final class SlicedPortfolio implements Queries.Admitted {
       }
       room.close();
       if (isFirst) {
-        request.end();
+        series.end();
         client().refused(busy);
       } else {
         askNext(busy.retryAfter());

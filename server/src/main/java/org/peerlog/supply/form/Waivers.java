@@ -1,13 +1,17 @@
 package org.peerlog.supply.form;
 
-import static java.util.Comparator.comparing;
 import static java.util.stream.Collectors.joining;
+import static org.peerlog.supply.form.Evidence.BLANK;
 
+import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.collection.RowSet;
+import org.peerlog.datalog.language.Program;
+import org.peerlog.datalog.language.ast.Export;
+import org.peerlog.datalog.language.ast.Relation;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.value.Date;
 import org.peerlog.datalog.value.Int;
@@ -21,44 +25,78 @@ import org.peerlog.datalog.value.Value;
  */
 final class Waivers {
   static final int COLUMNS = 7;
-  static final int COLUMNS_WITHOUT_SCOPE = 5;
 
-  private final RowSet parts;
-  private final RowGroups byPart;
+  /** The standard rules of 0.3.0 give a waiver no product and no reasons. */
+  static final int UNSCOPED_COLUMNS = 5;
+
+  /** Numbers each part, maker and product. */
+  private final RowSet scopes;
+
+  private final RowGroups byScope;
+  private final RowSet partNames;
+  private final RowGroups productsByPart;
   private long size;
   private long count = -1;
+  private int columns = COLUMNS;
 
-  record Waiver(Value part, Value maker, Value reason, Value by, Date until, int columns) {
-    String note() {
-      return "waived by %.200s until %s: %.1000s".formatted(by, until, reason);
+  /**
+   * @param reason in a person's words
+   * @param product the only one in whose audit it counts, or blank
+   * @param reasons the codes of all that it accepts, between spaces, or blank
+   */
+  record Waiver(
+      Value part, Value maker, Value reason, Value by, Date until, Value product, Value reasons) {
+    /**
+     * Nobody can have meant a revocation or an unseen part without saying so. But no audit sees
+     * inside a non-member's part, which has {@link Reason#UNKNOWN_CONTENTS} with no other doubt.
+     */
+    boolean accepts(Set<Reason> found) {
+      String listed = reasons.toString().strip();
+      if (listed.isEmpty()) {
+        return found.stream().noneMatch(each -> each == Reason.REVOKED || each.isGapInBills());
+      }
+      List<String> codes = List.of(listed.split("\\s+"));
+      return found.stream().map(Reason::code).allMatch(codes::contains);
     }
 
-    /** As a query states it. */
-    String atom() {
-      return Stream.of(part, maker, reason, by, until)
-          .map(Form::constant)
-          .collect(joining(", ", "waived(", noScope(columns) + ")"));
+    String note() {
+      String scope = product.equals(BLANK) ? "" : " for " + Outcome.shortened(product);
+      return "waived by %.200s until %s%s: %.1000s".formatted(by, until, scope, reason);
     }
   }
 
   Waivers(MemoryAccount memory) {
-    parts = new RowSet(memory);
-    byPart = new RowGroups(memory);
+    scopes = new RowSet(memory);
+    byScope = new RowGroups(memory);
+    partNames = new RowSet(memory);
+    productsByPart = new RowGroups(memory);
   }
 
-  /** The last arguments of a {@code waived} that names no product and no reasons. */
-  static String noScope(int columns) {
-    return columns == COLUMNS ? ", \"\", \"\"" : "";
+  /** How many columns the waivers have that these rules offer to auditors, or 0 for none. */
+  static int columnsIn(Program program) {
+    return program.relation("waived") instanceof Relation waived
+            && (waived.arity() == COLUMNS || waived.arity() == UNSCOPED_COLUMNS)
+            && !(waived.export() instanceof Export.Private)
+        ? waived.arity()
+        : 0;
   }
 
+  /** Takes a part, a maker and a product, and then the reasons, the words, who and until when. */
   void add(Row waiver) {
-    byPart.add(RowSet.numberOf(parts.add(0, waiver.columns(0, 2))), waiver.columns(2, 4));
+    byScope.add(RowSet.numberOf(scopes.add(0, waiver.columns(0, 3))), waiver.columns(3, 4));
+    if (!waiver.columns(2, 1).equals(Row.of(BLANK))) {
+      productsByPart.add(
+          RowSet.numberOf(partNames.add(0, waiver.columns(0, 1))), waiver.columns(2, 1));
+    }
     size++;
   }
 
+  /** Takes how many waivers there are, and how many columns the origin's rules give them. */
   void setCount(Row row) {
-    long claimed = row.reader().getValue() instanceof Int number ? number.value() : 0;
+    Value[] both = row.values(2);
+    long claimed = both[0] instanceof Int number ? number.value() : 0;
     count = count < 0 ? claimed : Math.min(count, claimed);
+    columns = both[1].equals(Value.of(UNSCOPED_COLUMNS)) ? UNSCOPED_COLUMNS : COLUMNS;
   }
 
   /** An origin whose rules have no waivers sends no count either. */
@@ -67,32 +105,42 @@ final class Waivers {
   }
 
   /**
-   * The one that lasts longest. It may name either the part's buyer or the non-member.
+   * Those that count in an audit of the product. Each may name the part's buyer or the non-member.
    *
-   * @param lastDay on which a waiver counts
+   * @param product blank for only those that count in every audit
    */
-  @Nullable Waiver find(
-      Value part, Value maker, @Nullable Value nonMember, Function<Waiver, Date> lastDay) {
+  Stream<Waiver> find(Value part, Value maker, @Nullable Value nonMember, Value product) {
     if (size == 0 || size != count) {
-      return null;
+      return Stream.empty();
     }
     return Stream.of(maker, nonMember)
         .filter(Objects::nonNull)
-        .flatMap(name -> of(part, name))
-        .max(comparing(lastDay).thenComparing(Waiver::until).thenComparing(Waiver::atom))
-        .orElse(null);
+        .flatMap(name -> Stream.of(BLANK, product).distinct().flatMap(in -> of(part, name, in)));
   }
 
-  private Stream<Waiver> of(Value part, Value maker) {
-    int group = parts.find(0, Row.of(part, maker));
+  /** The products that are named by waivers of this number, whoever makes it. */
+  List<Value> productsFor(Value part) {
+    int group = partNames.size() == 0 ? -1 : partNames.find(0, Row.of(part));
+    return group < 0
+        ? List.of()
+        : productsByPart.of(group).stream().map(row -> row.values(1)[0]).toList();
+  }
+
+  /** As a query states it. */
+  String atom(Waiver of) {
+    return Stream.of(of.part, of.maker, of.reason, of.by, of.until, of.product, of.reasons)
+        .limit(columns)
+        .map(QueryText::constant)
+        .collect(joining(", ", "waived(", ")"));
+  }
+
+  private Stream<Waiver> of(Value part, Value maker, Value product) {
+    int group = scopes.find(0, Row.of(part, maker, product));
     return group < 0
         ? Stream.empty()
-        : byPart.of(group).stream()
+        : byScope.of(group).stream()
             .map(row -> row.values(4))
-            .filter(row -> row[2] instanceof Date)
-            .map(
-                row ->
-                    new Waiver(
-                        part, maker, row[0], row[1], (Date) row[2], (int) ((Int) row[3]).value()));
+            .filter(row -> row[3] instanceof Date)
+            .map(row -> new Waiver(part, maker, row[1], row[2], (Date) row[3], product, row[0]));
   }
 }

@@ -84,6 +84,11 @@ final class WhereUsed implements Findings {
     return List.of("Assembly", "Maker", "Status", "Kind", "Through", Result.COLUMN, COVERS);
   }
 
+  /** Whether a client's row is of the part itself, or of something that is known to contain it. */
+  static boolean isCertain(List<?> row) {
+    return row.get(2).equals(CONTAINS.toString()) || row.get(3).equals(PART.toString());
+  }
+
   @Override
   public boolean isOrdered() {
     return true;
@@ -135,7 +140,8 @@ final class WhereUsed implements Findings {
     }
     int assembly = parts.find(row[0], row[1]);
     String named =
-        "?- Assembly = %s, Maker = %s".formatted(Form.constant(row[0]), Form.constant(row[1]));
+        "?- Assembly = %s, Maker = %s"
+            .formatted(QueryText.constant(row[0]), QueryText.constant(row[1]));
     if (assembly < 0) {
       return named + "."; // A non-member's part, which the asker named.
     }
@@ -145,7 +151,8 @@ final class WhereUsed implements Findings {
     int cause = causes[assembly];
     return named
         + ", source@Maker(Assembly, %s, %s)."
-            .formatted(Form.constant(parts.nameOf(cause)), Form.constant(parts.makerOf(cause)));
+            .formatted(
+                QueryText.constant(parts.nameOf(cause)), QueryText.constant(parts.makerOf(cause)));
   }
 
   private void findCauses(int sought) {

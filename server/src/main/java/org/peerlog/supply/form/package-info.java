@@ -1,7 +1,9 @@
 /**
  * Forms: the saved queries that a client asks by name. The origin fills in a form's query, and may
  * work out other rows from its answer, as it does for {@code order by}. Start with {@link
- * org.peerlog.supply.form.Form}. It depends on the engine's API, and knows nothing of HTTP.
+ * org.peerlog.supply.form.Form}. Each kind of form has a class that implements it, and {@code
+ * FormKinds} chooses among them. The package depends on the engine's API, and knows nothing of
+ * HTTP.
  *
  * <p>Each entry in the {@code queries} of {@code saved-queries.json} has these fields. Only {@code
  * id}, {@code title} and {@code query} are needed.
@@ -46,6 +48,7 @@
  * </ul>
  *
  * <p>The form {@code NAME.query} is that saved query as it is written, with nothing worked out from
- * it.
+ * it, and {@code NAME.edges} is the query for the links of its picture. {@code NAME.findings} is
+ * the audit of its {@code root} in the rows of a portfolio.
  */
 package org.peerlog.supply.form;

@@ -75,6 +75,23 @@ class FindingTest {
     assertThat(Finding.of(record, record.comparable(again)).exitCode()).isEqualTo(exitCode);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "waived by me,still open for A; B; waived by me,0",
+    "still open for A; waived by me,still open for A; waived by me,0",
+    "still open for B; waived by me,still open for A; waived by me,5",
+    "waived by you,still open for A; waived by me,5",
+    "'',still open for A; waived by me,5"
+  })
+  void aRecordNeedNotSayForWhichSuppliersAFindingIsOpen(String then, String now, int exitCode) {
+    Outcome complete = answer("").outcome();
+    List<String> columns = List.of("Note", "Reasons");
+    var recorded = new Answer(columns, List.of(List.of(then, "non_member")), complete);
+    var record = record(Query.ofForm("upstream"), Instant.EPOCH, recorded);
+    var again = new Answer(columns, List.of(List.of(now, "non_member")), complete);
+    assertThat(Finding.of(record, record.comparable(again)).exitCode()).isEqualTo(exitCode);
+  }
+
   private static AuditRecord record(Query query, Instant askedAt, Answer answer) {
     ((ObjectNode) Verdicts.require(answer.outcome()).json()).put("asked_at", askedAt.toString());
     return AuditRecord.of("acme", query, answer);

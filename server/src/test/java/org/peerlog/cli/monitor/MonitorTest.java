@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -57,6 +58,7 @@ class MonitorTest {
       "part(panel). certificate(panel, \"AS9100\", 2099-01-01, 2020-01-01)."
           + " bom(jet, panel, acme, 1). bom(panel, gasket, seal, 1).";
   private static final String BOUGHT_PANEL = "outside(tesa). bom(jet, panel, tesa, 1).";
+  private static final String CART = "cart, \"B\"";
   private static final String VALID = "2099-01-01";
   private static final byte[] SECRET = "a secret that is long enough".getBytes(UTF_8);
 
@@ -200,6 +202,31 @@ class MonitorTest {
   }
 
   @Test
+  void eachProductsOwnWaiverIsToldWhenItBeginsNearsItsEndAndEnds() throws IOException {
+    LocalDate soon = LocalDate.now(ZoneOffset.UTC).plusDays(20);
+    String forJet = "waiver(seal, seal, stock, dana, %s, jet, expired).".formatted(soon);
+    String forCart =
+        "waiver(seal, seal, trial, kim, %s, %s, \"\")."
+            .formatted(soon.plusDays(1), new TextNode(CART));
+    certify("seal", "2020-01-01");
+    assertThat(monitor().expect(0).out()).contains(": 1 new\n", "in " + CART + ", jet");
+    acmeHas(forJet);
+    assertThat(monitor().expect(0).out())
+        .contains("1 changed", "for jet: stock", "its last good day is " + soon, "1 finding")
+        .doesNotContain("in " + CART + ", jet");
+    assertThat(monitor().expect(0).out()).contains("no change", "1 expiring");
+    acmeHas(forJet + forCart);
+    assertThat(monitor().expect(0).out())
+        .contains(
+            "1 expiring, 1 accepted", "its last good day is " + soon.plusDays(1), "0 findings");
+    assertThat(monitor().expect(0).out()).contains("no change", "2 expiring");
+    acmeHas(forCart);
+    assertThat(monitor().expect(0).out()).contains(": 1 new\n", "1 finding");
+    acmeHas("");
+    assertThat(monitor().expect(0).out()).contains(": 1 changed\n", "in " + CART + ", jet");
+  }
+
+  @Test
   void anOutageDoesNotMakeAnUnneededWaiverExpire() throws IOException {
     acmeHas(
         "waiver(wheel, wheel, stock, dana, %s, \"\", \"\")."
@@ -210,7 +237,9 @@ class MonitorTest {
 
   @Test
   void aLostBillResolvesNothingInsideItButARepairElsewhereIsTold() throws IOException {
-    acmeHas("waiver(pump, pump, stock, dana, 2099-01-01, \"\", \"\"). bom(jet, wheel, wheel, 1).");
+    acmeHas(
+        "waiver(pump, pump, stock, dana, 2099-01-01, \"\", \"expired no_bill unknown_contents\")."
+            + " bom(jet, wheel, wheel, 1).");
     certify("wheel", "2020-01-01");
     certify("pump", "2020-01-01", "bom(pump, gasket, seal, 1).");
     assertThat(monitor().expect(0).out()).contains("2 new, 1 accepted");

@@ -200,7 +200,9 @@ class AcceptedFindingsTest {
   @Test
   void aWaivedPartShowsThatItsBillIsMissing() {
     String buyer =
-        assembly("door", "pin", "b") + "waiver(pin, b, stock, dana, 2030-01-01, \"\", \"\").";
+        assembly("door", "pin", "b")
+            + "waiver(pin, b, stock, dana, 2030-01-01, \"\", \"expired no_bill"
+            + " unknown_contents\").";
     Forms.Result audit = door(buyer, EXPIRED.replace("raw(pin).", ""));
     assertThat(audit.of("pin"))
         .startsWith("expired on 2026-01-01; no bill of materials, and not listed as raw")
@@ -219,7 +221,7 @@ class AcceptedFindingsTest {
   @Test
   void noWaiverHidesAComingChangeOfBill() {
     String buyer =
-        assembly("door", "latch", "b") + "waiver(latch, b, old, dana, 2030-01-01, \"\", \"\").";
+        assembly("door", "latch", "b") + "waiver(latch, b, old, dana, 2030-01-01, \"\", revoked).";
     String maker = assembly("latch", "pin", "b") + raw("pin");
     for (String change :
         List.of(

@@ -1,5 +1,7 @@
 package org.peerlog.datalog.engine;
 
+import static java.util.stream.Collectors.joining;
+
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,8 +13,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.client.StandardRules;
+import org.peerlog.supply.form.Reason;
 
 /**
  * A random consortium, and what the manual says of it, worked out with no code of the forms. Member
@@ -158,11 +162,25 @@ final class ConsortiumModel {
         && (supplier.equals("y") ? acceptsIsoUntil >= day : own.revoked > day)) {
       return "accepted";
     }
-    int waived =
-        Math.max(
-            waivers.getOrDefault(part, -1),
-            waivers.getOrDefault(new Part(part.name, supplier), -1));
-    return waived >= day ? "accepted" : "finding";
+    boolean showsRevocation =
+        !withOlderRules.contains(part.maker) || (!isBought(part) && own.revoked <= own.expires);
+    boolean mustBeNamed =
+        (own.revoked <= day && showsRevocation)
+            || own.gainsALineByFile <= day
+            || !leadsToAnEnd
+            || (supplier.isEmpty() && !own.isRaw && !hasBill(part));
+    boolean isWaived =
+        Stream.of(part, new Part(part.name, supplier))
+            .anyMatch(
+                each ->
+                    waivers.getOrDefault(each, -1) >= day
+                        && (listsEveryReason(each) || !mustBeNamed));
+    return isWaived ? "accepted" : "finding";
+  }
+
+  /** The other waivers list none. */
+  private boolean listsEveryReason(Part waived) {
+    return !withOlderRules.contains("a") && !waived.maker.equals("b") && !waived.name.equals("s");
   }
 
   boolean isCertified(Part part, int day) {
@@ -243,13 +261,19 @@ final class ConsortiumModel {
                 "site_certificate(%s, %s, n, i, 2020-01-01, %s)."
                     .formatted(
                         site.name, site.name.equals("y") ? "iso" : "\"AS9100\"", date(until))));
-    String scope = withOlderRules.contains("a") ? "" : ", \"\", \"\"";
-    String waiver =
-        waivesByRule
-            ? "waiver(%s, %s, why, who, 2030-01-01" + scope + ") :- today <= %s."
-            : "waiver(%s, %s, why, who, %s" + scope + ").";
+    String every = Stream.of(Reason.values()).map(Reason::code).collect(joining(" "));
     waivers.forEach(
-        (part, until) -> add(programs, "a", waiver.formatted(part.name, part.maker, date(until))));
+        (part, until) -> {
+          String scope =
+              withOlderRules.contains("a")
+                  ? ""
+                  : ", \"\", \"%s\"".formatted(listsEveryReason(part) ? every : "");
+          String waiver =
+              waivesByRule
+                  ? "waiver(%s, %s, why, who, 2030-01-01" + scope + ") :- today <= %s."
+                  : "waiver(%s, %s, why, who, %s" + scope + ").";
+          add(programs, "a", waiver.formatted(part.name, part.maker, date(until)));
+        });
     add(
         programs,
         "a",

@@ -114,7 +114,7 @@ final class Forms {
     for (int i = 0; i < parameters.length; i += 2) {
       values.put(parameters[i], Value.of(parameters[i + 1]));
     }
-    return new Form(saved, name, values, members);
+    return Form.of(saved, name, values, members);
   }
 
   /** A summary that has taken all the rows of its query. */

@@ -3,6 +3,7 @@ package org.peerlog.datalog.engine;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,19 +21,20 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.datalog.engine.api.Missing;
 import org.peerlog.datalog.engine.api.Missing.Reason;
 import org.peerlog.datalog.engine.api.Queries;
 import org.peerlog.datalog.engine.api.Verdict;
 import org.peerlog.datalog.fairness.Asker;
+import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.memory.MemoryBudget;
 import org.peerlog.datalog.value.Dates;
 import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.supply.form.Form;
-import org.peerlog.supply.form.ProductRange;
-import org.peerlog.supply.form.SlicedPortfolio;
+import org.peerlog.supply.form.FormRequest;
 import org.peerlog.supply.form.Summary;
 import org.peerlog.supply.form.SummaryAnswer;
 
@@ -48,10 +50,21 @@ class SlicedPortfolioTest {
   @MethodSource("seeds")
   void slicesGiveTheRowsOfTheWholePortfolioDespiteRefusals(int seed) throws Exception {
     var random = new SplittableRandom(seed);
-    Forms forms = drawn(random);
+    checkSlices(drawn(random), random, 5);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+  void slicesKeepEachProductsOwnWaivers(int seed) throws Exception {
+    var random = new SplittableRandom(seed);
+    checkSlices(new WaiverModel(random).forms(), random, WaiverModel.PRODUCTS.size());
+  }
+
+  private static void checkSlices(Forms forms, SplittableRandom random, int allProducts)
+      throws Exception {
     String name = random.nextBoolean() ? "portfolio" : "portfolio-expiring";
     String[] days = name.equals("portfolio") ? new String[0] : new String[] {"days", "2000"};
-    int most = random.nextInt(1, 5);
+    int most = random.nextInt(1, allProducts);
     var run =
         new Run(
             forms,
@@ -89,6 +102,19 @@ class SlicedPortfolioTest {
         .containsExactlyInAnyOrderElementsOf(forms.ask("portfolio").rows());
   }
 
+  @Test
+  void aQueryThatWasGivenUpIsNotKeptWhileItsSlicesRun() throws Exception {
+    var forms = new Forms(Forms.RULES + "product(p). product(q).");
+    var run =
+        new Run(forms, forms.form("portfolio"), products -> products > 1 ? Reason.LIMIT : null);
+    assertThat(run.finish().missing()).isEmpty();
+    for (int i = 0; i < 10 && !run.first.refersTo(null); i++) {
+      System.gc();
+    }
+    assertThat(run.first.get()).isNull();
+    assertThat(run.portfolio).as("keeps it reachable until here").isNotNull();
+  }
+
   private static Forms drawn(SplittableRandom random) {
     return new Forms(
         Stream.of("a", "b", "c")
@@ -96,11 +122,15 @@ class SlicedPortfolioTest {
             .toArray(String[]::new));
   }
 
-  private static final class Run implements SlicedPortfolio.Request, Queries.Client {
+  private static final class Run implements FormRequest, FormRequest.Series, Queries.Client {
     final List<List<String>> rows = new ArrayList<>();
     final List<Map<String, Long>> pins = new ArrayList<>();
     final List<Map<String, Long>> versionsAtRows = new ArrayList<>();
     boolean firstGivesNoRows;
+    WeakReference<Queries.Admitted> first = new WeakReference<>(null);
+    Queries.@Nullable Admitted portfolio;
+    private final MemoryBudget budget = new MemoryBudget(1 << 28);
+    private final MemoryAccount account = budget.open(new Asker(0, "auditor"));
 
     private Supplier<Verdict> soFar = () -> Verdict.EMPTY;
     private volatile boolean isEnded;
@@ -119,10 +149,11 @@ class SlicedPortfolioTest {
     }
 
     Verdict finish() throws Exception {
-      var budget = new MemoryBudget(1 << 28);
-      try (MemoryAccount memory = budget.open(new Asker(0, "auditor"))) {
+      try (account) {
         Queries.Admitted whole = query(form.queryFor(forms.originsRules));
-        new SlicedPortfolio(whole, this, "a", memory).start(this);
+        first = new WeakReference<>(whole);
+        portfolio = form.answer(whole, summary(account), this);
+        portfolio.start(this);
         end.get(5, TimeUnit.MINUTES);
       }
       assertThat(budget.heldBytes()).isZero();
@@ -162,12 +193,30 @@ class SlicedPortfolioTest {
 
     @Override
     public CompletionStage<Queries.Admission> admit(
-        ProductRange range, Map<String, Long> versions, Duration pause) {
+        String text, Map<String, Long> versions, Duration pause) {
       pins.add(versions);
       return CompletableFuture.completedStage(
-          pins.size() % 3 == 0
-              ? Queries.Busy.FOR_A_SECOND
-              : query(form.sliceFor(forms.originsRules, range)));
+          pins.size() % 3 == 0 ? Queries.Busy.FOR_A_SECOND : query(text));
+    }
+
+    @Override
+    public String origin() {
+      return "a";
+    }
+
+    @Override
+    public Program program() {
+      return forms.originsRules;
+    }
+
+    @Override
+    public MemoryAccount memory() {
+      return account;
+    }
+
+    @Override
+    public Series beginSeries(Queries.Admitted query) {
+      return this;
     }
 
     @Override

@@ -242,7 +242,7 @@ class JudgementTest {
   }
 
   private static Audit judgement(@Nullable Long days, long bytes) {
-    var query = new EvidenceQuery("", "", "Part", "Maker", null, null, null, days);
+    var query = new EvidenceQuery("", "", "Part", "Maker", null, "", null, null, days);
     Date today = requireNonNull(Date.parse("2027-01-04"));
     MemoryAccount memory = memory(bytes);
     return new Audit(new Judgement(query, Value.of("a"), today, _ -> true, memory), memory);

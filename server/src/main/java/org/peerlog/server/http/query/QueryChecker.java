@@ -49,7 +49,7 @@ public final class QueryChecker {
   private final JsonNode savedQueries;
   private final Supplier<Directory> directory;
 
-  /** By name, so there are at most three for each saved query. */
+  /** By name, so there are at most four for each saved query. */
   private final Map<String, Form> lastForms = new ConcurrentHashMap<>();
 
   /**
@@ -86,7 +86,7 @@ public final class QueryChecker {
       return form;
     }
     try {
-      var form = new Form(savedQueries, name, values, directory.get());
+      Form form = Form.of(savedQueries, name, values, directory.get());
       lastForms.put(name, form);
       return form;
     } catch (IllegalArgumentException e) {

@@ -1,7 +1,5 @@
 package org.peerlog.server.http.query;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -22,7 +20,6 @@ import org.peerlog.server.http.exchange.HttpLimits;
 import org.peerlog.server.http.exchange.Json;
 import org.peerlog.server.http.exchange.Refusal;
 import org.peerlog.supply.form.Form;
-import org.peerlog.supply.form.SlicedPortfolio;
 import org.peerlog.supply.form.Summary;
 
 /** Streams a query's answer, proves a row of it, or explains it. */
@@ -108,14 +105,9 @@ public final class QueryRoutes {
 
   private Queries.Admitted summed(
       Call call, CheckedQuery.Sound checked, @Nullable Summary summary, Queries.Admitted query) {
-    if (checked.request().form() instanceof Form form && form.isPortfolio()) {
-      var request = new PortfolioRequest(queries.beginSeries(query), call, checked, form);
-      return new SlicedPortfolio(
-          query, request, call.peer().name().toString(), call.exchange().memory());
-    }
-    return summary == null
-        ? query
-        : checked.summed(call, summary, () -> requireNonNull(checked.summary(call)), query);
+    return summary != null && checked.request().form() instanceof Form form
+        ? form.answer(query, summary, new FormCall(queries, call, checked, form))
+        : query;
   }
 
   private Future<?> prove(Call call, CheckedQuery.Sound checked) {

@@ -117,8 +117,8 @@ public final class QueryWarmUp {
     Value part = Value.of("P0");
     for (Form form :
         List.of(
-            new Form(forms, "upstream", Map.of("part", part), warmUp.directory),
-            new Form(
+            Form.of(forms, "upstream", Map.of("part", part), warmUp.directory),
+            Form.of(
                 forms,
                 "where-used",
                 Map.of("part", part, "maker", ASKED.name()),

@@ -122,7 +122,7 @@ class KeptShapesTest {
       JsonNode saved = JSON.readTree(in);
       return QueryRequest.read(
           JSON.writeValueAsString(body).getBytes(UTF_8),
-          (name, values) -> new Form(saved, name, values, NOBODY));
+          (name, values) -> Form.of(saved, name, values, NOBODY));
     }
   }
 }
