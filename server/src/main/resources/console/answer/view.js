@@ -1,4 +1,5 @@
 import { Picture } from "../picture/picture.js";
+import { settledFindings } from "../portfolio/findings.js";
 import { ProofPanel } from "../proof/panel.js";
 import { toCsv } from "../record/csv.js";
 import { download } from "../record/download.js";
@@ -104,10 +105,11 @@ export class AnswerView {
   #summaryOfRecall() {
     const { state, rows, verdict } = this.#answer;
     const [part, , status] = rows[0];
-    const affected = `${state === "complete" ? "" : "at least "}${count(verdict.findings, "finding")}: the part itself, and ${number(verdict.findings - 1)} affected`;
+    const findings = this.#certainFindings();
+    const affected = `${state === "complete" ? "" : "at least "}${count(findings, "finding")}: the part itself, and ${number(findings - 1)} affected`;
     const covered = (verdict.covers ?? []).map(visible).join(", ") || "nobody";
     const finding = [
-      h("strong.flag", {}, affected),
+      h("strong.flag", {}, affected, this.#doubtful()),
       h("p", {}, `${visible(part)} itself: ${visible(status)}. This covers the products of ${covered}.`),
     ];
     return { finding, outcome: "findings" };
@@ -120,14 +122,14 @@ export class AnswerView {
     if (!columns.length) return { finding: h("strong", {}, `the query is ${truth}`) };
     const complete = state === "complete";
     // Only rows that the node has not judged are counted here.
-    const findings = verdict.findings ?? this.#table.flagged;
+    const findings = verdict.findings === undefined ? this.#table.flagged : this.#certainFindings();
     if (findings || verdict.expiring) {
       const counts = [
         findings && `${number(findings)} ${flagLabel(flag)}`,
         verdict.expiring && `${number(verdict.expiring)} expiring`,
       ];
       const text = `${complete ? "" : "at least "}${counts.filter(Boolean).join(", and ")}`;
-      return { finding: h("strong.flag", {}, text), outcome: findings ? "findings" : "expiring" };
+      return { finding: h("strong.flag", {}, text, this.#doubtful()), outcome: findings ? "findings" : "expiring" };
     }
     if (!complete) return {};
     if (!this.#answer.question.form)
@@ -136,6 +138,17 @@ export class AnswerView {
     // Only a form that says what no rows mean can pass with none. For another, it is a misspelling.
     if (!rows.length) return { ...this.#nothingFound(), outcome: this.#inquiry.empty && outcome };
     return outcome ? { finding: h("strong", {}, this.#noFindings()), outcome } : {};
+  }
+
+  #certainFindings() {
+    const { state, verdict } = this.#answer;
+    return state === "complete" ? verdict.findings : settledFindings(this.#answer);
+  }
+
+  #doubtful() {
+    const { findings } = this.#answer.verdict;
+    const more = findings === undefined ? 0 : findings - this.#certainFindings();
+    return more > 0 && `; ${number(more)} more in doubt`;
   }
 
   #nothingFound() {

@@ -5,13 +5,17 @@
  * `productsHash` stands for the products where their list is not kept.
  *
  * @typedef {{part: string, maker: string, status: string, result: string, products: string[],
- *     supplier?: string, reasons?: string, note?: string, productsHash?: number}} Finding
+ *     supplier?: string, reasons?: string, note?: string, productsHash?: number,
+ *     isSettled?: boolean}} Finding
  * @typedef {Finding & {kind: "new" | "changed" | "out of sight" | "accepted" | "resolved"}} Change
  * @typedef {{columns: string[] | null, rows: unknown[][]}} Rows
  */
 
 /** A name with a comma or a quote in it is written as in JSON. */
 const PRODUCT = /("(?:[^"\\]|\\.)*"|[^,]+)(?:, |$)/gy;
+
+/** Ends the note of each row of a finding whose products need several. */
+const LIST_NUMBER = /(?:^|; )list \d+ of \d+ of its products$/;
 
 /**
  * @param {Rows} answer
@@ -28,13 +32,13 @@ export function columnsOf({ columns, rows }, names) {
  * @returns {Finding[]}
  */
 export function findingsOf(answer) {
-  return columnsOf(answer, ["Part", "Maker", "Status", "Result", "Products", "Supplier", "Reasons", "Note"]).map(
-    ([part, maker, status, result, listed, supplier, reasons, note]) => {
+  return columnsOf(answer, ["Part", "Maker", "Status", "Result", "Products", "Supplier", "Reasons", "Note", "Settled"]).map(
+    ([part, maker, status, result, listed, supplier, reasons, note, settled]) => {
       const products = Array.from(listed.matchAll(PRODUCT), ([, name]) =>
         name.startsWith('"') ? JSON.parse(name) : name,
       );
       const productsHash = products.reduce((sum, name) => sum + hashOf(name), 0);
-      return { part, maker, status, result, products, supplier, reasons, note, productsHash };
+      return { part, maker, status, result, products, supplier, reasons, note: note.replace(LIST_NUMBER, ""), productsHash, isSettled: settled !== "no" };
     },
   );
 }
@@ -62,19 +66,33 @@ export function recordedFindings({ columns, rows }) {
   return new Set(found.map((row) => JSON.stringify(row.filter((_, i) => !varies[i]).map(String)))).size;
 }
 
+/**
+ * In an incomplete answer, a part whose maker could not be read is a finding too, for now.
+ *
+ * @param {Rows} answer of a form that judges its rows
+ * @returns {number} the findings that stand whatever the missing peers would say
+ */
+export function settledFindings({ columns, rows }) {
+  const names = columns ?? [];
+  const [settled, status, kind] = ["Settled", "Status", "Kind"].map((name) => names.indexOf(name));
+  const stands = (/** @type {unknown[]} */ row) =>
+    settled >= 0 ? row[settled] === "yes" : row[kind] === "part" || row[status] === "contains the part";
+  return recordedFindings({ columns: names, rows: rows.filter(stands) });
+}
+
 export const PRODUCT_COLUMNS = ["Product", "Result", "Findings", "Accepted"];
 
 /**
  * @param {string[]} products
  * @param {Finding[]} findings
- * @param {boolean} isComplete if not, no product has a result
+ * @param {boolean} isComplete if not, no product has a result, and only settled rows count
  * @returns {[string, string, number, number][]} those with most findings first
  */
 export function productRows(products, findings, isComplete) {
   /** @type {Map<string, {open: number, accepted: number}>} */
   const counts = new Map(products.map((product) => [product, { open: 0, accepted: 0 }]));
   // A part from several non-members has several rows here, and one in a product's own audit.
-  for (const rows of Map.groupBy(findings, partKey).values()) {
+  for (const rows of Map.groupBy(findings.filter((row) => row.isSettled), partKey).values()) {
     const open = new Set(rows.flatMap((row) => (row.result === "finding" ? row.products : [])));
     for (const product of new Set(rows.flatMap((row) => row.products))) {
       const count = counts.get(product) ?? { open: 0, accepted: 0 };
@@ -153,16 +171,19 @@ export function partKey({ part, maker }) {
 /**
  * @param {Finding[]} rows
  * @param {boolean} hasSuppliers
- * @returns {Map<string, Finding>} the worst row for each part and non-member
+ * @returns {Map<string, Finding>} the worst row for each part and non-member, with the products of
+ *     all that are as bad
  */
 function byKey(rows, hasSuppliers) {
   const worst = new Map();
   for (const row of rows.toSorted((a, b) => (a.status < b.status ? -1 : 1))) {
     const key = partKey(row) + (hasSuppliers ? row.supplier : "");
     const other = worst.get(key);
-    if (other?.result === row.result && row.productsHash !== undefined)
-      worst.set(key, { ...other, productsHash: other.productsHash + row.productsHash });
-    else if (other?.result !== "finding") worst.set(key, row);
+    if (other?.result === row.result) {
+      const productsHash = row.productsHash === undefined ? undefined : other.productsHash + row.productsHash;
+      const products = [...new Set([...other.products, ...row.products])];
+      worst.set(key, { ...other, products, productsHash });
+    } else if (other?.result !== "finding") worst.set(key, row);
   }
   return worst;
 }

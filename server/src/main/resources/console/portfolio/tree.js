@@ -6,7 +6,7 @@ import { askedTime, missingList, waitingList } from "../answer/verdict.js";
 import { button, fill, h } from "../ui/dom.js";
 import { notice } from "../ui/notice.js";
 import { count, number, sentence, visible } from "../ui/text.js";
-import { partKey } from "./findings.js";
+import { columnsOf, findingsOf, partKey, settledFindings } from "./findings.js";
 import { partGraph, wayTo } from "./part-graph.js";
 
 /** @import {Part} from "./part-graph.js" */
@@ -15,6 +15,8 @@ const PARTS_AT_ONCE = 200;
 const PROGRESS_MILLIS = 500;
 /** For the lines of an incomplete audit, which has already waited for its missing peers. */
 const SHORT_DEADLINE_MILLIS = 5_000;
+const LINES_WITH_SUPPLIERS =
+  "?- source($part, Assembly, Builder), component@Builder(Assembly, Part, Builder, _, Supplier).";
 
 /**
  * Each tree is a new audit, and says when it was asked: the table beside it may be older.
@@ -62,11 +64,21 @@ export function treePane(client) {
       return;
     }
     const deadline = audit.state === "complete" ? {} : { deadline_ms: SHORT_DEADLINE_MILLIS };
-    const edges = { ...audit.repetition, ...deadline, form: "upstream.edges" };
-    const lines = await ask(edges, [h("p", {}, `${headline(audit)} The tree is still to come.`)]);
+    /** @param {object} question */
+    const askMore = (question) =>
+      ask({ ...audit.repetition, ...deadline, ...question }, [h("p", {}, `${headline(audit)} The tree is still to come.`)]);
+    const lines = await askMore({ form: "upstream.edges" });
     if (!lines) return;
+    let supplies;
+    if (lines.verdict && mayBePartlyAccepted(audit)) {
+      const bySupplier = await askMore({ form: "upstream.findings" });
+      const bought = bySupplier && (await askMore({ form: undefined, query: LINES_WITH_SUPPLIERS }));
+      if (!bought) return;
+      if (bySupplier.state === "complete" && bought.state === "complete")
+        supplies = { findings: findingsOf(bySupplier), lines: bought.rows };
+    }
     const rootKey = partKey({ part: product, maker: client.peer });
-    const parts = partGraph(audit, lines.rows, rootKey);
+    const parts = partGraph(audit, lines.rows, rootKey, supplies);
     const root = parts.get(rootKey);
     const tree = h("ul.tree");
     fill(body, verdictNotice(audit, lines, again), tree);
@@ -86,10 +98,23 @@ export function treePane(client) {
  * @param {Answer} audit one with a verdict
  * @returns {string}
  */
-function headline({ state, verdict }) {
-  const findings = count(verdict.findings, "finding");
-  if (state === "complete") return `Complete, with ${verdict.findings ? findings : "no findings"}.`;
-  return verdict.findings ? `Incomplete, with at least ${findings}.` : "Incomplete.";
+function headline(audit) {
+  const found = audit.state === "complete" ? audit.verdict.findings : settledFindings(audit);
+  if (audit.state === "complete") return `Complete, with ${found ? count(found, "finding") : "no findings"}.`;
+  return found ? `Incomplete, with at least ${count(found, "finding")}.` : "Incomplete.";
+}
+
+/**
+ * @param {Answer} audit
+ * @returns {boolean} whether a finding may be open for only some of its part's suppliers
+ */
+function mayBePartlyAccepted(audit) {
+  return (
+    audit.state === "complete" &&
+    columnsOf(audit, ["Result", "Reasons", "Note"]).some(
+      ([result, reasons, note]) => result === "finding" && reasons.split(" ").includes("non_member") && note !== "",
+    )
+  );
 }
 
 /**
@@ -137,13 +162,15 @@ function findingMenu(parts, wanted, reveal) {
 function branch(part, way, above) {
   const isOnWay = way[0] === part;
   const isLoop = above.includes(part);
+  const isAcceptedHere = above.length > 0 && part.acceptedIn.has(above[above.length - 1]);
+  const words = label(isAcceptedHere ? { ...part, result: "accepted", note: "accepted for this assembly's suppliers" } : part);
   const attributes = { class: isOnWay && way.length === 1 && above.length > 0 && "chosen" };
   if (isLoop || !part.children.length) {
     const loop = isLoop && h("span.hint", {}, " a loop: see above");
-    return h("li", {}, h("div", attributes, label(part), loop));
+    return h("li", {}, h("div", attributes, words, loop));
   }
   const list = h("ul");
-  const details = h("details", { open: isOnWay }, h("summary", attributes, label(part)), list);
+  const details = h("details", { open: isOnWay }, h("summary", attributes, words), list);
   const onward = isOnWay ? way.slice(1) : [];
 
   /** @param {number} from */

@@ -1,9 +1,10 @@
-// Uploads CSV files as one version. Nothing can be saved until its dry run has been shown.
+// Uploads CSV files as one version. Nothing can be saved until its dry run has been shown,
+// and no row is removed but those that it showed, once they have been called meant.
 
 import { Refusal } from "../api/client.js";
 import { button, field, fill, form, h } from "../ui/dom.js";
 import { notice } from "../ui/notice.js";
-import { count, number } from "../ui/text.js";
+import { count, number, sentence } from "../ui/text.js";
 import { withMakersWarnings } from "./makers.js";
 import { located, reportDetails } from "./report.js";
 
@@ -27,35 +28,42 @@ export function uploadView(client) {
   );
   const allowRemovals = h("input", { type: "checkbox" });
   const removals = h("label.check", { hidden: true }, allowRemovals, "These removals are meant");
+  const allowWithdrawals = h("input", { type: "checkbox" });
+  const withdrawals = h("label.check", { hidden: true }, allowWithdrawals, "These revocations are withdrawn");
+  /** @type {Report | undefined} the dry run that Save would carry out */
+  let shown;
   const saveButton = button("Save", () => upload(false), { class: "primary", disabled: true });
   const controls = h(
     "fieldset.upload",
-    { onchange: forgetDryRun },
+    { onchange: reconsider },
     field("CSV files", files),
     field("Mapping file (optional)", mapping),
     field("Its tables (optional)", tables),
     field("Mode", mode),
     removals,
+    withdrawals,
     h("button", {}, "Dry run"),
     saveButton,
   );
   const outcome = h("div.upload-report");
 
   /** @param {Event} event */
-  function forgetDryRun({ target }) {
-    saveButton.disabled = true;
-    if (target === allowRemovals) return;
-    allowRemovals.checked = false;
-    removals.hidden = true;
-    fill(outcome);
+  function reconsider({ target }) {
+    if (target !== allowRemovals) shown = undefined;
+    if (target !== allowRemovals && target !== allowWithdrawals) {
+      allowRemovals.checked = allowWithdrawals.checked = false;
+      removals.hidden = withdrawals.hidden = true;
+      fill(outcome);
+    }
+    offerSave();
+  }
+
+  function offerSave() {
+    saveButton.disabled = !shown || (Boolean(shown.removed) && !allowRemovals.checked);
   }
 
   /** @param {boolean} isDryRun */
   async function upload(isDryRun) {
-    const body = new FormData();
-    for (const file of mapping.files) body.append("map", file);
-    for (const file of tables.files) body.append("table", file);
-    for (const file of files.files) body.append("file", file);
     const id = crypto.randomUUID();
     const options = new URLSearchParams({
       mode: mode.value,
@@ -63,19 +71,31 @@ export function uploadView(client) {
       allow_removals: String(allowRemovals.checked),
       id,
     });
+    if (allowWithdrawals.checked) options.set("allow_withdrawals", "true");
+    // A sync would remove whatever has been added since.
+    if (!isDryRun && (mode.value === "sync" || shown?.removed)) options.set("if_version", String(shown?.version));
+    const earlier = shown;
+    shown = undefined;
     controls.disabled = saveButton.disabled = true;
     const stopWatching = watchProgress(client, id, outcome);
     try {
       /** @type {Report} */
-      const report = await client.change("POST", `/files?${options}`, body).finally(stopWatching);
+      const report = await formData({ map: mapping, table: tables, file: files })
+        .then((body) => client.change("POST", `/files?${options}`, body))
+        .finally(stopWatching);
       fill(outcome, success(report, isDryRun), reportDetails(await withMakersWarnings(client, report)));
-      saveButton.disabled = !isDryRun;
+      if (isDryRun) shown = report;
+      if (!isDryRun || (earlier && earlier.version !== report.version)) allowRemovals.checked = false;
+      removals.hidden = !shown?.removed;
     } catch (error) {
       const details = detailsOf(error);
       if (details.needs === "allow_removals") removals.hidden = false;
+      if (details.needs === "allow_withdrawals") withdrawals.hidden = false;
+      if (!isDryRun) allowRemovals.checked = allowWithdrawals.checked = false;
       fill(outcome, failure(/** @type {Error} */ (error), isDryRun), reportDetails(details));
     }
     controls.disabled = false;
+    offerSave();
   }
 
   return {
@@ -95,11 +115,38 @@ export function uploadView(client) {
 }
 
 /**
+ * A browser reads a file only as it was when it was chosen.
+ *
+ * @param {Record<string, HTMLInputElement>} inputs by the name of their parts
+ * @returns {Promise<FormData>}
+ */
+async function formData(inputs) {
+  const body = new FormData();
+  for (const [name, input] of Object.entries(inputs)) {
+    for (const file of input.files ?? []) {
+      await file.slice(0, 1).arrayBuffer().catch((cause) => {
+        input.value = "";
+        throw new Error(`${file.name} has changed since it was chosen. Choose it again.`, { cause });
+      });
+      body.append(name, file);
+    }
+  }
+  return body;
+}
+
+/**
  * @param {Report} report
  * @param {boolean} isDryRun
  */
 function success({ version, added = 0, removed = 0 }, isDryRun) {
   const change = `${count(added, "row")} added, ${number(removed)} removed`;
+  if (isDryRun && removed > 0) {
+    return notice(
+      "warning",
+      "Nothing is saved yet.",
+      `If you save: ${change}. To keep those rows, choose the mode Load. To remove them, tick “These removals are meant”.`,
+    );
+  }
   return isDryRun
     ? notice("plain", "Nothing is saved yet.", `If you save: ${change}.`)
     : notice("good", "Saved", `on both copies, as version ${version}: ${change}.`);
@@ -123,8 +170,18 @@ function failure(error, isDryRun) {
     return notice(
       "bad",
       "Nothing was changed.",
-      "A file may have been cut short, or a revocation would be lifted: see below. If all of that is meant, tick “These removals are meant”.",
+      "A file may have been cut short: see below. If it is whole, tick “These removals are meant”, and repeat the dry run.",
     );
+  }
+  if (details.needs === "allow_withdrawals") {
+    return notice(
+      "bad",
+      "Nothing was changed.",
+      "A revocation would be lifted: see below. If that is meant, tick “These revocations are withdrawn”, and repeat the dry run.",
+    );
+  }
+  if (error instanceof Refusal && error.status === 409 && !isDryRun) {
+    return notice("bad", "Nothing was changed.", `${sentence(error.message)} Repeat the dry run, to see what would be removed now.`);
   }
   const isRefused = error instanceof Refusal && error.status < 500;
   return notice(

@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.peerlog.client.Changes;
 import org.peerlog.client.PeerClient;
 import org.peerlog.keelworks.demo.Demo;
 
@@ -67,7 +69,6 @@ class ConsoleUploadIT extends ConsoleFixture {
     choose("CSV files", waivers(50));
     console.button("Dry run").click();
     assertThat(console.find(".upload-report")).containsText("may have been cut short");
-    assertThat(console.find(".upload-report")).containsText("or a revocation would be lifted");
     assertThat(console.button("Save")).isDisabled();
     console.page().getByLabel("These removals are meant").check();
     console.button("Dry run").click();
@@ -75,6 +76,42 @@ class ConsoleUploadIT extends ConsoleFixture {
 
     assertThat(console.find(".notice.good")).containsText("150 removed");
     assertThat(rowsOf("?- waiver(P, _, _, _, _, _, _).")).hasSize(50);
+  }
+
+  @Test
+  void noRowIsRemovedUnlessItWasShownAndCalledMeant() throws IOException {
+    owner().write(new Changes().add("sharer", "smelt"));
+    choose("CSV files", file("sharer.csv", "member\nreclaim\n"));
+    console.button("Dry run").click();
+    assertThat(console.find(".upload-report")).containsText("1 row added, 1 removed");
+    assertThat(console.button("Save")).isDisabled();
+
+    console.page().getByLabel("These removals are meant").check();
+    owner().write(new Changes().add("sharer", "northforge"));
+    console.button("Save").click();
+    assertThat(console.find(".upload-report")).containsText("Repeat the dry run");
+    assertThat(rowsOf("?- sharer(M).")).hasSize(2);
+
+    console.button("Dry run").click();
+    assertThat(console.find(".upload-report")).containsText("1 row added, 2 removed");
+    assertThat(console.button("Save")).isDisabled();
+    console.page().getByLabel("These removals are meant").check();
+    console.button("Save").click();
+    assertThat(console.find(".notice.good")).containsText("2 removed");
+    assertThat(rowsOf("?- sharer(M).")).containsExactly(List.of("reclaim"));
+  }
+
+  @Test
+  void aFileThatWasEditedSinceItWasChosenIsNamed() throws IOException {
+    Path file = file("outside.csv", "supplier\nAlpha\n");
+    dryRunOfLoad(file);
+    assertThat(console.find(".upload-report")).containsText("1 row added");
+    Files.writeString(file, "supplier\nAlpha\nBeta\n");
+    Files.setLastModifiedTime(file, FileTime.fromMillis(1_000_000));
+    console.button("Dry run").click();
+    assertThat(console.find(".upload-report")).containsText("outside.csv has changed");
+    dryRunOfLoad(file);
+    assertThat(console.find(".upload-report")).containsText("2 rows added");
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.cli.audit.RecordCounts;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Screen;
 import org.peerlog.cli.output.Verdicts;
@@ -71,7 +72,8 @@ record Form(JsonNode saved, Map<String, String> values) {
       }
     }
     JsonNode flag = saved.path("flag");
-    long findings = verdict.findings() instanceof Long judged ? judged : flagged(flag, answer);
+    long rows = verdict.findings() instanceof Long judged ? judged : flagged(flag, answer);
+    long findings = isComplete || verdict.findings() == null ? rows : settled(answer);
     String atLeast = isComplete ? "" : "at least ";
     var words = new StringJoiner(" ");
     if (findings > 0 && saved.has("recall")) {
@@ -86,7 +88,7 @@ record Form(JsonNode saved, Map<String, String> values) {
       String label = flag.path("label").asText(flag.path("equals").asText("flagged"));
       words.add("FINDINGS: %s%s %s.".formatted(atLeast, Screen.count(findings, "row"), label));
     }
-    long expiring = expiring(verdict, answer, findings);
+    long expiring = expiring(verdict, answer, rows);
     if (expiring > 0) {
       words.add("EXPIRING: %s%s, good today.".formatted(atLeast, Screen.count(expiring, "row")));
     }
@@ -96,6 +98,17 @@ record Form(JsonNode saved, Map<String, String> values) {
     return isComplete && answer.rows().isEmpty() && !answer.columns().isEmpty()
         ? "No rows: " + saved.path("empty").asText("check what you typed") + "."
         : null;
+  }
+
+  /** The findings of an incomplete answer that the complete one would have too. */
+  private static long settled(Answer answer) {
+    List<String> columns = answer.columns();
+    return RecordCounts.count(
+        columns,
+        answer.rows().stream()
+            .filter(row -> row.get(columns.indexOf(AuditResult.RESULT_COLUMN)).equals("finding"))
+            .filter(row -> Findings.isSettled(columns, row))
+            .toList());
   }
 
   /** A node of 0.2.0 gives no count. Each of its rows that looks ahead is a finding, or expires. */
