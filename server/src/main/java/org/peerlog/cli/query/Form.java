@@ -78,11 +78,12 @@ record Form(JsonNode saved, Map<String, String> values) {
     var words = new StringJoiner(" ");
     if (findings > 0 && saved.has("recall")) {
       words.add(
-          "FINDINGS: %s%,d, the part itself and %s affected. This covers the products of %s."
+          "FINDINGS: %s%,d%s the part itself and %s affected. This covers the products of %s."
               .formatted(
                   atLeast,
                   findings,
-                  Screen.count(findings - 1, "row"),
+                  findings == rows ? "," : ", of %,d so far:".formatted(rows),
+                  Screen.count(rows - 1, "row"),
                   verdict.covers().isEmpty() ? "nobody" : String.join(", ", verdict.covers())));
     } else if (findings > 0) {
       String label = flag.path("label").asText(flag.path("equals").asText("flagged"));
