@@ -325,6 +325,9 @@ final class Peers {
     return this;
   }
 
+  /** For the versions that later queries name. */
+  Map<Question.Version, Long> namedEpochs = Map.of();
+
   Answer asAuditor(String text) {
     return finish(start(text, false, false));
   }
@@ -349,6 +352,7 @@ final class Peers {
         isOwner,
         Query.parse(text, programs.getFirst(), isOwner),
         asOf,
+        namedEpochs,
         Map.of(),
         Dates.TODAY,
         Duration.ofMinutes(1),
