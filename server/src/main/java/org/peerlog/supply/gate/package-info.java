@@ -11,6 +11,7 @@
  *       space or an invisible character. It matches nothing.
  *   <li>{@code names}: A name such as {@code 4.71203E+12}, {@code 3-Oct} or {@code #N/A}. A
  *       spreadsheet has damaged it.
+ *   <li>{@code names}: A standard that is only like an accepted one. It would count for nothing.
  *   <li>{@code quantities}: Two equal lines of a bill, without {@code repeated}. They would count
  *       once.
  *   <li>{@code quantities}: A second quantity for one part in one assembly. Both would count.
@@ -29,8 +30,12 @@
  *       part or the standard, or by a rule that does not heed it.
  *   <li>{@code revocations}: A further certificate with no {@code issued}, for a part and standard
  *       that have a revocation. The revocation would end it too.
+ *   <li>{@code revocations}: A certificate that a mapping leaves out, if its part would still pass.
  *   <li>{@code outside}: A member in {@code outside}, however it is spelt. Audits would not ask it.
  * </ul>
+ *
+ * <p>{@code WithdrawalCheck} keeps a revocation from being dropped or lifted by any series of
+ * writes. Only {@code allow_withdrawals} lets that pass.
  *
  * <p>A member's first files may come in any order. No audit passes until it lists parts, so bills
  * that came earlier are checked when the first parts come.
