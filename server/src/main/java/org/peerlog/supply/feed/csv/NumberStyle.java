@@ -56,7 +56,10 @@ final class NumberStyle {
     if (isDigits(field)) {
       return Value.of(Long.parseLong(field));
     }
-    String signed = field.endsWith("-") ? TRAILING_MINUS.matcher(field).replaceFirst("-$1") : field;
+    String signed = field.replace('−', '-'); // Unicode's own minus sign.
+    if (signed.endsWith("-")) {
+      signed = TRAILING_MINUS.matcher(signed).replaceFirst("-$1");
+    }
     String plain = signed;
     if (written != null) {
       plain =
