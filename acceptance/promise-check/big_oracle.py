@@ -42,31 +42,29 @@ def judged_by_maker(papers: Papers, today: str) -> tuple[str, Rows]:
         alike = AEROSPACE if standard in AEROSPACE else {standard}
         return min((on for name, on in papers.revocations if name in alike and on >= since), default="9999-12-31")
 
+    def revoked_at_all(since: str) -> str:
+        return min((on for _, on in papers.revocations if on >= since), default="9999-12-31")
+
     def eve(date: str) -> str:
         return str(datetime.date.fromisoformat(date) - datetime.timedelta(1))
 
     covers = [(name, first, last, revoked(name, first)) for name, last, first in papers.own]
     if papers.is_listed and not papers.non_member:
-        covers += [(name, first, last, revoked(name, ALWAYS)) for name, _, _, first, last in papers.site]
+        covers += [(name, first, last, revoked_at_all(ALWAYS)) for name, _, _, first, last in papers.site]
     covers += [("AS9100", ALWAYS, last, "9999-12-31") for (last,) in papers.approvals]
     shown = {(name, first, min(last, eve(ended))) for name, first, last, ended in covers if ended > first}
     shown |= {("AS9100", ALWAYS, last) for (last,) in papers.concessions if last >= today}
     counted = [cover[1:] for cover in covers if cover[0] in papers.accepted]
     # A later certificate of the part itself lifts a revocation, even if it has run out since.
     renewed = max((first for name, _, first in papers.own if name in papers.accepted and first <= today), default="")
-    revocable = [(name, first, last) for name, last, first in papers.own]
-    revocable += [(name, ALWAYS, last) for name, *_, last in papers.site]
-    standing = [
-        (last, revoked(name, max(first, renewed))) for name, first, last in revocable if name in papers.accepted
-    ]
     if papers.non_member:
         status = f"bought from non-member {papers.non_member}"
+    elif papers.is_listed and any(name in papers.accepted and first <= today <= last for name, first, last in shown):
+        status = "certified"
+    elif (day := revoked_at_all(renewed)) <= today:
+        status = f"revoked on {day}"
     elif not papers.is_listed:
         status = "not listed by its maker"
-    elif any(name in papers.accepted and first <= today <= last for name, first, last in shown):
-        status = "certified"
-    elif days := [ended for last, ended in standing if ended <= min(last, today)]:
-        status = f"revoked on {max(days)}"
     elif days := [first for first, _, _ in counted if first > today]:
         status = f"not valid before {min(days)}"
     elif counted:
@@ -168,6 +166,14 @@ class Walk:
     def is_raw(self, part: Part) -> bool:
         return any(part[0] in state.relations["raw"] for state in self.states[part[1]])
 
+    def is_revoked(self, part: Part, today: str) -> bool:
+        """Whether it has a revocation that no later certificate has lifted."""
+        return any(
+            on <= today and not any(name in papers.accepted and on < first <= today for name, _, first in papers.own)
+            for papers in (state.papers(part[0], None) for state in self.states[part[1]])
+            for _, on in papers.revocations
+        )
+
     def grounded(self) -> set[Part]:
         return self.above(part for part in self.parts if not self.inputs[part] or self.is_raw(part))
 
@@ -185,6 +191,9 @@ class Walk:
         grounded, waivers = self.grounded() | self.roots, self.states[self.origin][0].relations["waiver"]
         waived = {(part, maker) for part, rows in waivers.items() for maker, _, _, last in rows if last >= today}
         passing = {p for p in grounded if (self.inputs[p] or self.is_raw(p)) and self.holding(p, today)}
+        # These waivers list no reasons, so they accept neither unknown contents nor a revocation.
+        known = {p for p in waived & grounded & self.parts if self.inputs[p] or self.is_raw(p) or p[0].startswith("X-")}
+        waived = {p for p in known if not self.is_revoked(p, today)}
         return {p: "pass" if p in passing else "accepted" if p in waived else "finding" for p in self.parts}
 
     def rows(self, kind: str) -> set[Row]:

@@ -18,6 +18,7 @@ class AskOptions(TypedDict, total=False):
     deadline: float
     today: date | str
     as_of: Mapping[str, int]
+    epochs: Mapping[str, str]
     allow_incomplete: bool
 
 
@@ -26,6 +27,7 @@ class LoadOptions(TypedDict, total=False):
     tables: Iterable[File]
     dry_run: bool
     allow_removals: bool
+    allow_withdrawals: bool
     force: bool
     skip_checks: Iterable[str]
     timeout: float
@@ -84,9 +86,12 @@ class Peer:
         deadline: float = 30,
         today: date | str | None = None,
         as_of: Mapping[str, int] | None = None,
+        epochs: Mapping[str, str] | None = None,
         allow_incomplete: bool = False,
     ) -> Answer:
         question |= {"deadline_ms": round(deadline * 1000), "as_of": as_of or {}}
+        if epochs:
+            question["epochs"] = epochs
         if today is not None:
             question["today"] = plain_text(today)
         answer = read_answer(self._copies.read("/query", encode(question), deadline + GRACE_SECONDS))
@@ -103,11 +108,17 @@ class Peer:
         tables: Iterable[File] = (),
         dry_run: bool = False,
         allow_removals: bool = False,
+        allow_withdrawals: bool = False,
         force: bool = False,
         skip_checks: Iterable[str] = (),
         timeout: float = 3600,
     ) -> LoadReport:
-        flags = {"dry_run": dry_run, "allow_removals": allow_removals, "force": force}
+        flags = {
+            "dry_run": dry_run,
+            "allow_removals": allow_removals,
+            "allow_withdrawals": allow_withdrawals,
+            "force": force,
+        }
         address = {"mode": mode} | {flag: "true" for flag, is_set in flags.items() if is_set}
         if skipped := skip_checks if isinstance(skip_checks, str) else ",".join(skip_checks):
             address["skip_check"] = skipped

@@ -13,6 +13,7 @@ import org.peerlog.cli.output.Failure;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.ast.Export;
 import org.peerlog.datalog.language.ast.Relation;
+import org.peerlog.datalog.language.error.InvalidException;
 import org.peerlog.datalog.language.parser.Statement;
 import org.peerlog.supply.install.ProgramText;
 import org.peerlog.supply.install.Widening;
@@ -60,7 +61,11 @@ final class StandardUpgrade {
     }
     refuse(Stream.concat(changedByBoth(), clashingNames()));
     String merged = newest.rewritten(this::standardStatement) + ownPart();
-    refuse(mistakesIn(new ProgramText(merged), Program.parse(merged)));
+    try {
+      refuse(mistakesIn(new ProgramText(merged), Program.parse(merged)));
+    } catch (InvalidException e) { // As when a relation that the member's rules name gains columns.
+      refuse(Stream.of("under the new rules, " + e.getMessage()));
+    }
     return merged;
   }
 

@@ -32,7 +32,10 @@ public interface ReplicatorHost {
   void save(CopyRecord record);
 
   /** Notes, outside the data folder, a place that is on two disks. */
-  void noteReached(Reached reached, boolean isSynced);
+  void noteReached(Reached reached);
+
+  /** Makes that note outlive a power cut. */
+  void syncReached();
 
   /** What {@link #noteReached} last noted, or {@link Reached#NOTHING}. */
   Reached reached();
@@ -118,6 +121,12 @@ public interface ReplicatorHost {
    * A message authentication code for a place in this peer's log, which only this node can make.
    */
   long mac(long version, long epoch);
+
+  /**
+   * What this node can open of the placement's {@link org.peerlog.datalog.directory.CodeKeys}: its
+   * own key, and then any former primaries'.
+   */
+  List<CodeKey> ownersKeys();
 
   long random();
 }

@@ -167,7 +167,7 @@ final class ImportedListings {
   private void forget(String list, String number) {
     forgetSource(list, number);
     if (list.equals(PART)) {
-      provenance.retract(number, Provenance.HAS_STATEMENTS);
+      provenance.forgetDocument(number);
     }
     if (list.equals(RAW) || list.equals(PART)) {
       provenance.retract(number, EMPTY);
@@ -176,7 +176,7 @@ final class ImportedListings {
 
   private RowCursor givenByDocuments(String list) {
     RowSorter given = merged.newSorter();
-    int width = LineUnits.KEY + 1;
+    int width = UploadedUnits.KEY + 1;
     var lines = new KeyGroups(merged.after(BOM), width);
     Value last = null;
     for (RowCursor entries = merged.after(Provenance.RELATION); entries.next(); ) {

@@ -85,6 +85,14 @@ class RulesUpgradeTest {
   }
 
   @Test
+  void anOwnRuleWithTooFewColumnsIsToldWhatToAdd() {
+    String own = "excused(P) :- waiver(P, _, _, _, _).";
+    assertThatThrownBy(() -> new StandardUpgrade(StandardRules.releases().get(1) + own).text())
+        .hasMessageContainingAll(
+            "nothing was installed", "`waiver` has 7 columns, not 5", "`_` fills");
+  }
+
+  @Test
   void installingTheBareStandardRulesKeepsNarrowedExportsAndOwnRules() throws Exception {
     String bill = "component@narrow(\"K\", P, _, _, _)";
     PeerClient narrow = member("narrow", narrowed(OLD) + OWN);

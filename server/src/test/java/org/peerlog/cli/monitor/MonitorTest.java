@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -37,7 +38,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.peerlog.KnownBug;
 import org.peerlog.cli.InProcessCluster;
 import org.peerlog.cli.InProcessCluster.Result;
 import org.peerlog.cli.output.Failure;
@@ -57,6 +57,7 @@ class MonitorTest {
       "part(panel). certificate(panel, \"AS9100\", 2099-01-01, 2020-01-01)."
           + " bom(jet, panel, acme, 1). bom(panel, gasket, seal, 1).";
   private static final String BOUGHT_PANEL = "outside(tesa). bom(jet, panel, tesa, 1).";
+  private static final String CART = "cart, \"B\"";
   private static final String VALID = "2099-01-01";
   private static final byte[] SECRET = "a secret that is long enough".getBytes(UTF_8);
 
@@ -200,6 +201,31 @@ class MonitorTest {
   }
 
   @Test
+  void eachProductsOwnWaiverIsToldWhenItBeginsNearsItsEndAndEnds() throws IOException {
+    LocalDate soon = LocalDate.now(ZoneOffset.UTC).plusDays(20);
+    String forJet = "waiver(seal, seal, stock, dana, %s, jet, expired).".formatted(soon);
+    String forCart =
+        "waiver(seal, seal, trial, kim, %s, %s, \"\")."
+            .formatted(soon.plusDays(1), new TextNode(CART));
+    certify("seal", "2020-01-01");
+    assertThat(monitor().expect(0).out()).contains(": 1 new\n", "in " + CART + ", jet");
+    acmeHas(forJet);
+    assertThat(monitor().expect(0).out())
+        .contains("1 changed", "for jet: stock", "its last good day is " + soon, "1 finding")
+        .doesNotContain("in " + CART + ", jet");
+    assertThat(monitor().expect(0).out()).contains("no change", "1 expiring");
+    acmeHas(forJet + forCart);
+    assertThat(monitor().expect(0).out())
+        .contains(
+            "1 expiring, 1 accepted", "its last good day is " + soon.plusDays(1), "0 findings");
+    assertThat(monitor().expect(0).out()).contains("no change", "2 expiring");
+    acmeHas(forCart);
+    assertThat(monitor().expect(0).out()).contains(": 1 new\n", "1 finding");
+    acmeHas("");
+    assertThat(monitor().expect(0).out()).contains(": 1 changed\n", "in " + CART + ", jet");
+  }
+
+  @Test
   void anOutageDoesNotMakeAnUnneededWaiverExpire() throws IOException {
     acmeHas(
         "waiver(wheel, wheel, stock, dana, %s, \"\", \"\")."
@@ -210,7 +236,9 @@ class MonitorTest {
 
   @Test
   void aLostBillResolvesNothingInsideItButARepairElsewhereIsTold() throws IOException {
-    acmeHas("waiver(pump, pump, stock, dana, 2099-01-01, \"\", \"\"). bom(jet, wheel, wheel, 1).");
+    acmeHas(
+        "waiver(pump, pump, stock, dana, 2099-01-01, \"\", \"expired no_bill unknown_contents\")."
+            + " bom(jet, wheel, wheel, 1).");
     certify("wheel", "2020-01-01");
     certify("pump", "2020-01-01", "bom(pump, gasket, seal, 1).");
     assertThat(monitor().expect(0).out()).contains("2 new, 1 accepted");
@@ -403,8 +431,10 @@ class MonitorTest {
   void theRevocationOfANonMembersPartIsToldWithItsDay() throws IOException {
     acmeHas(BOUGHT_PANEL);
     monitor().expect(0);
-    for (String day : List.of("2021-01-01", "2020-01-01")) {
-      acmeHas(BOUGHT_PANEL + "revoked(panel, \"AS9100\", %s).".formatted(day));
+    String revocations = "";
+    for (String day : List.of("2020-01-01", "2021-01-01")) {
+      revocations += "revoked(panel, \"AS9100\", %s).".formatted(day);
+      acmeHas(BOUGHT_PANEL + revocations);
       assertThat(monitor().expect(0).out()).contains(": 1 changed\n", "revoked on " + day);
     }
   }
@@ -447,7 +477,7 @@ class MonitorTest {
   @CsvSource({
     "'',true,true,true",
     "'bom(panel, gasket, seal, 1).',true,true,false",
-    "'',false,true,false",
+    "'',false,true,true",
     "'',true,false,false"
   })
   void aStateOfTheFirstFormatResolvesAFindingOnlyBesideAPartKnownToHaveHadNoBill(
@@ -478,15 +508,40 @@ class MonitorTest {
     assertThat(monitor().expect(0).out().contains("1 resolved")).isEqualTo(isResolved);
   }
 
-  @Test
-  @KnownBug(id = "B1954", cause = "a state of the first format has no reasons")
-  void aStateOfTheFirstFormatResolvesAFindingBesideAPartThatInALastingLoop() throws IOException {
-    String loop = "part(a). part(b). bom(jet, a, acme, 1). bom(a, b, acme, 1). bom(b, a, acme, 1).";
-    acmeHas(loop + " bom(jet, gasket, seal, 1).");
+  @ParameterizedTest
+  @CsvSource({"true,true,true", "false,true,false", "true,false,false"})
+  void aStateOfTheFirstFormatResolvesAFindingOnlyBesideALoopKnownToHaveBeenThere(
+      boolean wasThere, boolean keepsVersions, boolean isResolved) throws IOException {
+    String loop = "part(a). part(b). bom(jet, a, acme, 1). bom(a, b, acme, 1).";
+    String back = " bom(b, a, acme, 1).";
+    acmeHas(loop + (wasThere ? back : " raw(b).") + " bom(jet, gasket, seal, 1).");
     monitor().expect(0);
     leaveAsFirstFormat(true);
-    acmeHas(loop);
-    assertThat(monitor().expect(0).out()).contains("1 resolved");
+    if (!keepsVersions) {
+      Path file = folder.resolve("records/00001.json");
+      var record = (ObjectNode) MonitorJson.MAPPER.readTree(file.toFile());
+      record.withObjectProperty("versions").put("acme", 1_000_000).put("departed", 1);
+      Files.writeString(file, record.toString());
+    }
+    acmeHas(loop + back);
+    assertThat(monitor().expect(0).out().contains("1 resolved")).isEqualTo(isResolved);
+  }
+
+  @Test
+  void aStateOfTheFirstFormatKeepsWhatOnlyAnIncompleteAuditFoundInsideADoubt() throws IOException {
+    String panel = "bom(jet, panel, acme, 1).";
+    acmeHas(panel + " bom(jet, shim, seal, 1).");
+    monitor().expect(0);
+    acmeHas(panel + " bom(panel, gasket, seal, 1).");
+    breakRulesOf("wheel");
+    monitor().expect(3);
+    leaveAsFirstFormat(false);
+    certify("wheel", VALID);
+    acmeHas(panel);
+    monitor().expect(0);
+    JsonNode digest = MonitorJson.MAPPER.readTree(folder.resolve("digests/00003.json").toFile());
+    assertThat(digest.path("out_of_sight").findValuesAsText("part")).containsOnly("gasket");
+    assertThat(digest.path("text").asText()).contains("1 resolved");
   }
 
   private void leaveAsFirstFormat(boolean wasComplete) throws IOException {
