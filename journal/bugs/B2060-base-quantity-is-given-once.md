@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A trial with the shapes of real exports found it at 9c8c6f1b. An indented bill gave its base quantity only on the product's own line, and a total was ten times too large. B684 had mended one layout.
+A trial with the shapes of real exports found it at 9c8c6f1b. An indented bill gave its base quantity only on the product's own line, and a total was ten times too large. B684 had mended one layout. The trial's file was not at hand, so every layout that fits its description is tested.
 
 ## Fix
 

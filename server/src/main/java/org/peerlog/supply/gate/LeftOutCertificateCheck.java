@@ -8,6 +8,7 @@ import org.peerlog.client.Check;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.store.load.Origin;
 import org.peerlog.peer.store.load.Section;
+import org.peerlog.supply.feed.SectionOptions;
 
 /**
  * Refuses a register of which the mapping leaves out a part's only unexpired certificate, if that
@@ -29,7 +30,7 @@ final class LeftOutCertificateCheck implements GateCheck {
     List<Section> sections = write.request.sections();
     for (int place = 0; place < sections.size(); place++) {
       for (String name :
-          sections.get(place).options().getOrDefault("left_out", "").split("\t", -1)) {
+          sections.get(place).options().getOrDefault(SectionOptions.LEFT_OUT, "").split("\t", -1)) {
         if (!name.isEmpty() && staysCovered(write, Value.of(name))) {
           notes.problem(
               new Origin(place, 0),

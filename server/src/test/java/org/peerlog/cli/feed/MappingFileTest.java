@@ -225,6 +225,8 @@ class MappingFileTest {
         """;
     String valid =
         "certificate { file = register.csv, only.Status = Valid, skip.Status = Gesperrt }";
+    assertThat(acme.file("register.csv", register).map(valid).refusal("sync"))
+        .contains("the certificate of HINGE", "a section for revoked");
     acme.file("register.csv", register);
     acme.map(
         valid
