@@ -28,8 +28,8 @@ import org.peerlog.datalog.value.Type;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.disclosure.DisclosureLog;
 import org.peerlog.server.http.format.AnswerLines;
-import org.peerlog.server.http.format.CsvRows;
 import org.peerlog.server.http.format.QueryRequest;
+import org.peerlog.supply.feed.csv.Feed;
 
 /**
  * What each piece of the edge costs on one thread, in CPU time, so that a busy machine matters
@@ -132,8 +132,7 @@ final class EdgeBenchmark {
         "CSV row in",
         ROWS,
         () -> {
-          var rows = new CsvRows(new ByteArrayInputStream(file), columns);
-          while (rows.nextRow() != null) {}
+          Feed.readExact(new ByteArrayInputStream(file), "r", columns, (_, _, _) -> (_, _) -> {});
         });
   }
 

@@ -94,19 +94,22 @@ final class FileLoad implements LoadRoutes.BodyReader {
   }
 
   private boolean stage(Feed feed, FeedFiles files, Staging staging, LongConsumer onProgress) {
-    Feed.Output output =
-        (relation, file, options) -> {
-          staging.begin(new Section(relation, mode, Map.of(), file, options));
-          return (line, row) -> {
-            staging.add(row, line);
-            onProgress.accept(staging.rows());
-          };
-        };
+    Feed.Output output = into(staging, mode, onProgress);
     try {
       return feed.read(files, isDryRun ? bought.watching(staging.program(), output) : output);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  static Feed.Output into(Staging staging, Section.Mode mode, LongConsumer onProgress) {
+    return (relation, file, options) -> {
+      staging.begin(new Section(relation, mode, Map.of(), file, options));
+      return (line, row) -> {
+        staging.add(row, line);
+        onProgress.accept(staging.rows());
+      };
+    };
   }
 
   private Refusal refusal(Notes mistakes) {

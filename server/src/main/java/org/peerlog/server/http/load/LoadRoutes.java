@@ -12,7 +12,6 @@ import java.nio.charset.CharacterCodingException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,7 +24,6 @@ import org.peerlog.datalog.language.ast.Declaration;
 import org.peerlog.datalog.language.error.InvalidException;
 import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.store.entry.FactRows;
-import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.store.load.LoadLimits;
 import org.peerlog.peer.store.load.Section;
 import org.peerlog.peer.store.load.Staging;
@@ -37,10 +35,9 @@ import org.peerlog.server.http.exchange.HttpLimits;
 import org.peerlog.server.http.exchange.Json;
 import org.peerlog.server.http.exchange.Refusal;
 import org.peerlog.server.http.exchange.TextBody;
-import org.peerlog.server.http.format.CsvRows;
 import org.peerlog.server.http.format.LoadLines;
 import org.peerlog.supply.feed.Identifiers;
-import org.peerlog.supply.feed.SectionOptions;
+import org.peerlog.supply.feed.csv.Feed;
 import org.peerlog.supply.gate.LoadOptions;
 import org.peerlog.supply.gate.LoadRequest;
 import org.peerlog.supply.gate.StandardTables;
@@ -127,20 +124,12 @@ public final class LoadRoutes {
     }
     var text = new TextBody(call.exchange());
     BodyReader reader =
-        (body, staging, onProgress) -> {
-          staging.begin(new Section(name, mode));
-          var csv = new CsvRows(text.asUtf8(body), declaration.columns());
-          Value[] last = null;
-          while (csv.nextRow() instanceof Value[] row) {
-            staging.add(row, csv.line());
-            onProgress.accept(staging.rows());
-            last = row;
-          }
-          if (last != null && csv.lacksLineEnd() && name.equals(StandardTables.BOM)) {
-            var options = Map.of(SectionOptions.ENDS_INSIDE, last[0].toString());
-            staging.begin(new Section(name, mode, Map.of(), "", options));
-          }
-        };
+        (body, staging, onProgress) ->
+            Feed.readExact(
+                text.asUtf8(body),
+                name,
+                declaration.columns(),
+                FileLoad.into(staging, mode, onProgress));
     return start(call, optionsOf(call).by(WayIn.CSV), () -> rules, reader);
   }
 

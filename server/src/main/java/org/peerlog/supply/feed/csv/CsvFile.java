@@ -17,7 +17,9 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.peerlog.datalog.language.error.Diagnostic;
 import org.peerlog.datalog.language.error.InvalidException;
+import org.peerlog.datalog.language.error.Span;
 import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.supply.feed.ColumnNames;
 import org.peerlog.supply.feed.Identifiers;
@@ -45,6 +47,7 @@ final class CsvFile implements Closeable {
   private final Layout layout;
   private final InputStream in;
   private final char separator;
+  private final boolean isExact;
   private final CsvScanner scanner;
   private final BitSet quoted = new BitSet();
 
@@ -58,6 +61,7 @@ final class CsvFile implements Closeable {
   private List<String> header = List.of();
   private List<String> names = List.of();
   private int headerLine;
+  private boolean blankIsRow;
 
   /** One of the file's first lines, and one of its fields. */
   record Glimpse(int line, String key, boolean isBelowHeader) {}
@@ -73,11 +77,27 @@ final class CsvFile implements Closeable {
   }
 
   private CsvFile(Input input, Layout layout, char separator) throws IOException {
+    this(input, layout, separator, input.openAsUtf8(layout.encoding()), /* isExact= */ false);
+  }
+
+  private CsvFile(Input input, Layout layout, char separator, InputStream in, boolean isExact) {
     this.input = input;
     this.layout = layout;
-    this.in = input.openAsUtf8(layout.encoding());
+    this.in = in;
     this.separator = separator;
-    this.scanner = new CsvScanner(in, separator, /* isLenient= */ true);
+    this.isExact = isExact;
+    this.scanner = new CsvScanner(in, separator, /* isLenient= */ !isExact);
+  }
+
+  /** A stream in the {@link ExactFormat}, which is read once, and is past its header. */
+  static CsvFile exact(Sheet sheet, InputStream in) throws IOException {
+    var file = new CsvFile(sheet.input(), sheet.layout(), ',', in, /* isExact= */ true);
+    if (!file.nextLine()) {
+      throw file.invalid(0, "the file is empty", "it needs a header, even if it has no rows");
+    }
+    file.setHeader(file.fields.stream().map(name -> new String(name, UTF_8)).toList());
+    file.blankIsRow = ExactFormat.checkHeader(file, file.header, sheet.columns());
+    return file;
   }
 
   /**
@@ -113,15 +133,30 @@ final class CsvFile implements Closeable {
                           .formatted(layout.encoding())));
     }
     var file = new CsvFile(input, layout, best.separator);
-    file.header = header;
-    file.names = namesOf(header);
-    for (int place = 0; place < header.size(); place++) {
-      String name = ColumnNames.canonical(file.nameOf(place));
-      file.places.putIfAbsent(name, place);
-      file.sketches.set(sketch(file.nameOf(place).getBytes(UTF_8)));
-    }
+    file.setHeader(header);
     file.headerLine = layout.header().isEmpty() ? best.line : 0;
     return file;
+  }
+
+  private void setHeader(List<String> written) {
+    header = written;
+    names = namesOf(header);
+    for (int place = 0; place < header.size(); place++) {
+      places.putIfAbsent(ColumnNames.canonical(nameOf(place)), place);
+      sketches.set(sketch(nameOf(place).getBytes(UTF_8)));
+    }
+  }
+
+  boolean isExact() {
+    return isExact;
+  }
+
+  Span span(int place) {
+    return new Span(line(), place + 1);
+  }
+
+  InvalidException invalid(int place, String problem, String fix) {
+    return new InvalidException(new Diagnostic("bad_csv", span(place), problem, fix));
   }
 
   List<String> header() {
@@ -186,29 +221,42 @@ final class CsvFile implements Closeable {
    * @throws InvalidException if its quotes are wrong, so that the rest can't be read either
    */
   boolean next() throws IOException {
-    while (scanner.nextRow()) {
-      fields.clear();
-      boolean isEmpty = true;
-      boolean hasMore = true;
-      long bytes = 0;
-      while (hasMore) {
-        hasMore = scanner.nextField();
-        byte[] field = Arrays.copyOf(scanner.field(), scanner.length());
-        isEmpty = isEmpty && isBlank(field);
-        quoted.set(fields.size(), scanner.isQuoted());
-        fields.add(field);
-        bytes += FIELD_BYTES + field.length;
-        if (bytes > MOST_ROW_BYTES) {
-          throw scanner.invalid(
-              "the line is too long", "leave out the columns that are not needed");
+    while (nextLine()) {
+      if (isExact && (blankIsRow || !fields.isEmpty())) {
+        if (fields.isEmpty() && !header.isEmpty()) {
+          fields.add(EMPTY);
         }
-      }
-      Fuel.spend(fields.size(), 0);
-      if (!isEmpty) {
+        ExactFormat.checkWidth(this);
         return true;
+      }
+      for (byte[] field : fields) {
+        if (!isBlank(field)) {
+          return true;
+        }
       }
     }
     return false;
+  }
+
+  /** A blank line has no fields. */
+  private boolean nextLine() throws IOException {
+    if (!scanner.nextRow()) {
+      return false;
+    }
+    fields.clear();
+    long bytes = 0;
+    for (boolean hasMore = !scanner.skipBlankLine(); hasMore; ) {
+      hasMore = scanner.nextField();
+      byte[] field = Arrays.copyOf(scanner.field(), scanner.length());
+      quoted.set(fields.size(), scanner.isQuoted());
+      fields.add(field);
+      bytes += FIELD_BYTES + field.length;
+      if (bytes > MOST_ROW_BYTES) {
+        throw scanner.invalid("the line is too long", "leave out the columns that are not needed");
+      }
+    }
+    Fuel.spend(1 + fields.size(), 0);
+    return true;
   }
 
   int line() {

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -105,6 +107,34 @@ public final class Feed {
     }
     unknown.report(mapping, mistakes);
     return mistakes.first().isEmpty();
+  }
+
+  /**
+   * Reads a stream in the {@link ExactFormat}, in one pass. No name in it stands for another, not
+   * even {@code self}.
+   *
+   * @throws InvalidException if a line is wrong
+   */
+  public static void readExact(InputStream in, String relation, List<Column> columns, Output output)
+      throws IOException {
+    var input = new Input("", Path.of(""), /* isFrame= */ true);
+    var sheet =
+        new Sheet(
+            input,
+            relation,
+            columns,
+            Mapping.none().layout(relation, input),
+            /* hasContract= */ false);
+    CsvFile csv = CsvFile.exact(sheet, in);
+    var reader = new RowReader(csv, sheet, Date.of(LocalDate.EPOCH));
+    var tables = new CrossReference(CrossReference.SELF, Set.of());
+    var divisors = new DivisorRows(sheet, Map.of());
+    new SheetReader(sheet, reader, output, Map.of(), tables, null, divisors, new SummedLines())
+        .readAll(
+            e -> {
+              throw csv.invalid(0, String.valueOf(e.getMessage()), "send it again");
+            },
+            new ComingLines(sheet, Map.of()));
   }
 
   private Set<Path> readTables(FeedFiles files, Mapping mapping) throws IOException {
@@ -299,7 +329,9 @@ public final class Feed {
     var coming = new ComingLines(sheet, declared);
     var divisors = new DivisorRows(sheet, declared);
     new SheetReader(sheet, reader, output, options, tables, bills, divisors, summed)
-        .readAll(mistakes, coming);
+        .readAll(
+            e -> mistakes.add(sheet.input().name(), reader.line(), String.valueOf(e.getMessage())),
+            coming);
     coming.sendTo(output);
     List<String> ignored = reader.contract().passedOver();
     if (!ignored.isEmpty()) {

@@ -76,14 +76,17 @@ final class NumberStyle {
       plain = signed.replace(',', '.');
     }
     Numeric number = Numeric.parse(plain);
-    // In a whole number, an exponent means that a spreadsheet has rounded it.
-    if (number == null
-        || (type == Type.INT && (!(number instanceof Int) || plain.matches(".*[eE].*")))) {
+    if (number == null || (type == Type.INT && !isWhole(number, plain))) {
       throw new BadFieldException(
           "%s is \"%s\"; write %s, or give the file's style in the mapping file, as in numbers = \"1.234,5\""
               .formatted(column, field, type.description()));
     }
     return number;
+  }
+
+  /** In a whole number, an exponent means that a spreadsheet has rounded it. */
+  static boolean isWhole(Value number, String written) {
+    return number instanceof Int && written.indexOf('e') < 0 && written.indexOf('E') < 0;
   }
 
   private static boolean isDigits(String field) {

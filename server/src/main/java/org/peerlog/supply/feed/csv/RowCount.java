@@ -2,7 +2,6 @@ package org.peerlog.supply.feed.csv;
 
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
-import org.peerlog.client.StandardRules;
 
 /**
  * Counts a file's rows as its exporter would: the lines below the header that have something in
@@ -26,9 +25,7 @@ final class RowCount {
     this.csv = csv;
     this.file = sheet.input().name();
     this.closing = sheet.layout().closingLine();
-    this.knowsColumns =
-        StandardRules.RELATIONS.contains(sheet.relation())
-            || Mapping.TABLES.containsKey(sheet.relation());
+    this.knowsColumns = sheet.hasContract();
   }
 
   /** Counts the current line, unless it is the closing line, or dashes that underline a header. */

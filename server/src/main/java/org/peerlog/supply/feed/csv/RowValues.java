@@ -196,6 +196,9 @@ final class RowValues {
   }
 
   private @Nullable Value value(int i, byte[] field) {
+    if (csv.isExact()) {
+      return places[i] < 0 ? null : ExactFormat.value(csv, places[i], columns.get(i));
+    }
     boolean isAscii = Utf8.isAscii(field);
     if (!isAscii && !Utf8.isValid(field)) {
       throw BadFieldException.notUtf8(nameOf(i));

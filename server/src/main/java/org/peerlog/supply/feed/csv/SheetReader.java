@@ -13,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.client.StandardRules;
@@ -101,7 +102,7 @@ final class SheetReader {
     this.sink = new UnitSections(output, sheet, options, divisors);
   }
 
-  void readAll(Notes mistakes, ComingLines coming) throws IOException {
+  void readAll(Consumer<BadFieldException> mistakes, ComingLines coming) throws IOException {
     if (bills != null) {
       bills.startFile(sheet.input().name(), sink);
     }
@@ -113,7 +114,7 @@ final class SheetReader {
           readIndented(bills, coming);
         }
       } catch (BadFieldException e) {
-        mistakes.add(sheet.input().name(), reader.line(), String.valueOf(e.getMessage()));
+        mistakes.accept(e);
       }
     }
     if (bills != null) {

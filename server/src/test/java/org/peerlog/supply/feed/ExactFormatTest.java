@@ -1,4 +1,4 @@
-package org.peerlog.server.http.format;
+package org.peerlog.supply.feed;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -19,8 +19,9 @@ import org.peerlog.datalog.language.error.InvalidException;
 import org.peerlog.datalog.value.SizeLimits;
 import org.peerlog.datalog.value.Type;
 import org.peerlog.datalog.value.Value;
+import org.peerlog.supply.feed.csv.Feed;
 
-class CsvRowsTest {
+class ExactFormatTest {
   private static final Declaration.Column N = new Declaration.Column("n", Type.INT);
   private static final Declaration.Column T = new Declaration.Column("t", Type.TEXT);
 
@@ -126,11 +127,12 @@ class CsvRowsTest {
   }
 
   static List<List<Value>> read(byte[] csv, List<Declaration.Column> columns) throws IOException {
-    var reader = new CsvRows(new ByteArrayInputStream(csv), columns);
     var rows = new ArrayList<List<Value>>();
-    while (reader.nextRow() instanceof Value[] row) {
-      rows.add(List.of(row));
-    }
+    Feed.readExact(
+        new ByteArrayInputStream(csv),
+        "r",
+        columns,
+        (_, _, _) -> (_, row) -> rows.add(List.of(row)));
     return rows;
   }
 }

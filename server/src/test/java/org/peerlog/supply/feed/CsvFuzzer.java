@@ -1,4 +1,4 @@
-package org.peerlog.server.http.format;
+package org.peerlog.supply.feed;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -34,7 +34,7 @@ public final class CsvFuzzer {
     file.writeBytes(rest);
     List<List<Value>> rows;
     try {
-      rows = CsvRowsTest.read(file.toByteArray(), COLUMNS);
+      rows = ExactFormatTest.read(file.toByteArray(), COLUMNS);
     } catch (InvalidException refused) {
       return;
     }
