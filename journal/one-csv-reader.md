@@ -6,7 +6,7 @@
 
 ## What was tried
 
-It was built, on the branch `files-one-reader` (5de917ae). It reads the stream in one pass, through `CsvFile`, `RowReader` and `SheetReader`, and passes the strict reader's tests as they were.
+It was built, in commit 5de917ae. It reads the stream in one pass, through `CsvFile`, `RowReader` and `SheetReader`, and passes the strict reader's tests as they were.
 
 | | two readers | one |
 |---|---|---|
