@@ -7,6 +7,7 @@ import org.peerlog.datalog.directory.Moves;
 import org.peerlog.datalog.directory.Roster;
 import org.peerlog.datalog.store.Contents;
 import org.peerlog.datalog.store.Entry;
+import org.peerlog.datalog.store.SkipEpochs;
 import org.peerlog.datalog.value.MalformedException;
 
 /**
@@ -78,13 +79,25 @@ record RebuildCheck(Primary primary, Reconciliation with) {
     Position end = with.partnersLog.end();
     return ("the replica claims versions up to %d, with no proof that %s wrote them%s, and"
             + " this copy is at version %d. Neither has been changed. Keep both folders, and see"
-            + " the runbook. To believe the replica, the owner signs %s")
+            + " the runbook. %sTo believe the replica, and give up any write after version %d, the"
+            + " owner signs %s")
         .formatted(
             end.version(),
             needsCode() && !madeLastWrite() ? "a primary" : "this node",
             with.partner.hasSentOtherFacts ? " (its facts or rules are not those written)" : "",
             primary.store.lastVersion(),
+            describeLoss(end),
+            end.version(),
             Wait.command(primary.peer.toString(), primary.host.assignment(), false, end));
+  }
+
+  /** One signature both believes the replica and gives up what it lacks, so the owner is told. */
+  private String describeLoss(Position end) {
+    Position reached = primary.memory.reached().place();
+    return reached.version() > end.version()
+            && !SkipEpochs.isEndAfter(reached.epoch(), end.version(), end.epoch())
+        ? "The peer had reached version %d, which the replica lacks. ".formatted(reached.version())
+        : "";
   }
 
   boolean isSignedFor() {

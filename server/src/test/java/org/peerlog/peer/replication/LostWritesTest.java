@@ -514,6 +514,47 @@ class LostWritesTest {
     assertThat(peer.node(0).status().reason()).contains("with no proof");
   }
 
+  @ParameterizedTest(name = "a write followed the backup: {0}")
+  @ValueSource(booleans = {true, false})
+  void theOwnerIsToldWhatItGivesUpByBelievingABackupAtTheReplica(boolean lacksAWrite) {
+    var peer = new PlacedPeer(new SplittableRandom(1), 1000, List.of(0, 1));
+    assertThat(peer.heal()).isTrue();
+    var _ = peer.write(0, 0);
+    peer.deliverAll();
+    Image backup = peer.node(0).disk().asBackup();
+    peer.place(List.of(2, 1), false);
+    assertThat(peer.heal()).isTrue();
+    if (lacksAWrite) {
+      var _ = peer.write(2, 0);
+      peer.deliverAll();
+    } else {
+      peer.goOnFrom = Position.endOf(peer.node(2).store()).place();
+      restore(peer, backup, Image.EMPTY);
+      peer.place(List.of(2, 1), true);
+      assertThat(peer.heal()).isTrue();
+      peer.goOnFrom = null;
+      peer.place(List.of(2, 1), false);
+      assertThat(peer.heal()).isTrue();
+    }
+
+    restore(peer, Image.EMPTY, backup);
+    assertThat(peer.heal()).isFalse();
+    String reason = peer.node(2).status().reason();
+    assertThat(reason).contains("with no proof", "give up any write after version 1,");
+    if (lacksAWrite) {
+      assertThat(reason).contains("had reached version 2,");
+    } else {
+      assertThat(reason).doesNotContain("had reached");
+    }
+  }
+
+  private static void restore(PlacedPeer peer, Image... disks) {
+    peer.placement().forEach(peer::kill);
+    for (int i = 0; i < disks.length; i++) {
+      peer.node(peer.placement().get(i)).replaceDisk(disks[i]);
+    }
+  }
+
   @Test
   void anEmptiedPrimaryTakesNoWriteThatItsReplicasHostHasAltered() {
     pair.save("true");
