@@ -266,7 +266,7 @@ class ConfirmedProofTest {
     ConfirmedProof.Next next = proof.next();
     for (; next instanceof ConfirmedProof.Ask(ClaimQuery claims); next = proof.next()) {
       asked.add(claims);
-      for (List<Value> row : peers.finish(peers.start(question.about(claims, Map.of()))).cells) {
+      for (List<Value> row : peers.finish(peers.start(question.about(claims))).cells) {
         proof.add((Text) row.getLast());
       }
     }

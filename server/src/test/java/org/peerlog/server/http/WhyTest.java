@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.datalog.engine.api.Missing;
 import org.peerlog.datalog.engine.api.Queries;
+import org.peerlog.datalog.engine.api.Question;
 import org.peerlog.datalog.engine.api.Verdict;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.proof.Proof;
@@ -56,11 +57,17 @@ class WhyTest {
       Text draft = restingOn(step("forge", "sound", step("smelt", "passed")));
       Queries.Client first = api.asked().listener();
       first.began(
-          () -> new Verdict(List.of(), Map.of("smelt", 4L), TestApi.COMPLETE.stats(), Map.of()));
+          () ->
+              new Verdict(
+                  List.of(),
+                  Map.of("smelt", 4L),
+                  TestApi.COMPLETE.stats(),
+                  Map.of("smelt", new Verdict.Work(0, 0, 0, 77))));
       first.rows(List.of(Row.of(draft)));
 
       TestApi.Asked again = api.asked();
       assertThat(again.question().asOf()).containsEntry("smelt", 4L);
+      assertThat(again.question().epochs()).containsEntry(new Question.Version("smelt", 4), 77L);
       again.listener().verdict(TestApi.COMPLETE);
       assertThat(reply.get().status()).isEqualTo(503);
       assertThat(reply.get().json().at("/error/message").asText())

@@ -1,6 +1,7 @@
 package org.peerlog.datalog.engine.api;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Peer;
@@ -124,6 +125,34 @@ public record Question(
         readBy);
   }
 
+  /** The same question, of the very states that an earlier answer has read. */
+  public Question pinnedTo(Verdict earlier) {
+    Map<String, Long> versions = new HashMap<>(asOf);
+    versions.putAll(earlier.versions());
+    Map<Version, Long> allEpochs = new HashMap<>(epochs);
+    earlier
+        .versions()
+        .forEach(
+            (peer, version) -> {
+              if (earlier.work().get(peer) instanceof Verdict.Work work) {
+                allEpochs.putIfAbsent(new Version(peer, version), work.epoch());
+              }
+            });
+    return new Question(
+        origin,
+        token,
+        isOwner,
+        query,
+        versions,
+        allEpochs,
+        notBefore,
+        today,
+        timeLeft,
+        Duration.ZERO,
+        evidence,
+        readBy);
+  }
+
   /** Another question from the same asker. */
   public Question about(Query other, Map<String, Long> versions, boolean proof) {
     return new Question(
@@ -145,13 +174,13 @@ public record Question(
    * Asks for proofs of what other members have claimed. They chose the claims, so the owner's
    * rights are not used. A relayed step is public, and is asked as such.
    */
-  public Question about(ClaimQuery claims, Map<String, Long> versions) {
+  public Question about(ClaimQuery claims) {
     return new Question(
         origin,
         token,
         /* isOwner= */ false,
         claims.query(),
-        versions,
+        asOf,
         epochs,
         notBefore,
         today,

@@ -7,9 +7,7 @@ import io.vertx.core.buffer.Buffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -215,9 +213,7 @@ final class Prover {
     return firstRow(question.sooner(kept), until, isWanted)
         .compose(
             found -> {
-              Map<String, Long> versions = new HashMap<>(question.asOf());
-              versions.putAll(found.verdict.versions());
-              Question pinned = question.about(question.query(), versions, false);
+              Question pinned = question.pinnedTo(found.verdict);
               return next.apply(pinned.after(Duration.ofNanos(System.nanoTime() - started)), found);
             });
   }
@@ -293,9 +289,7 @@ final class Prover {
                   case ConfirmedProof.Ask(ClaimQuery claims) -> {
                     List<Value> more = new ArrayList<>();
                     yield findThen(
-                        question
-                            .about(claims, question.asOf())
-                            .after(Duration.ofNanos(System.nanoTime() - started)),
+                        question.about(claims).after(Duration.ofNanos(System.nanoTime() - started)),
                         Until.ROW_OR_NONE,
                         row -> more.add(row[1]) && more.size() == claims.size(),
                         (pinned, found) -> confirm(proof, more, pinned, found.verdict));
