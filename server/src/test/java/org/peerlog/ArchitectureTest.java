@@ -31,15 +31,6 @@ class ArchitectureTest {
   private static final List<String> LAYERS = List.of("datalog", "peer", "supply", "server", "cli");
   private static final String[] LIBRARIES = {"org.peerlog.client..", "org.peerlog.keelworks.."};
 
-  /** Add none. */
-  private static final Set<String> USERS_OF_A_HIGHER_LAYER =
-      Set.of(
-          "org.peerlog.supply.gate.LoadNotes",
-          "org.peerlog.supply.gate.LoadOptions",
-          "org.peerlog.supply.gate.LoadRequest",
-          "org.peerlog.supply.gate.Proposal",
-          "org.peerlog.supply.gate.RepeatedLines");
-
   private static final JavaClasses PEERLOG =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
@@ -61,7 +52,7 @@ class ArchitectureTest {
           .filter(used -> layerOf(used) > layerOf(each))
           .forEach(_ -> upwardUses.add(outermost(each)));
     }
-    assertThat(upwardUses).isSubsetOf(USERS_OF_A_HIGHER_LAYER);
+    assertThat(upwardUses).isEmpty();
   }
 
   @Test

@@ -75,9 +75,9 @@ class FileUploadTest {
             send("PUT", "facts/revoked", "text/csv", Workshop.REVOKED, 400)
                 .at("/error/needs")
                 .asText())
-        .isEqualTo("allow_removals");
+        .isEqualTo("allow_withdrawals");
     assertThat(
-            send("PUT", "facts/revoked?allow_removals=true", "text/csv", Workshop.REVOKED, 200)
+            send("PUT", "facts/revoked?allow_withdrawals=true", "text/csv", Workshop.REVOKED, 200)
                 .path("removed")
                 .asInt())
         .isOne();
