@@ -30,7 +30,7 @@ They are read by key, for the numbers that a write adds. Only an upload with a t
 - **Let the kept rows end certificates in the rules.** No refusal would be needed, but a part would be revoked by a row that its owner had removed and can't see in any file.
 - **Refuse to drop a revoked certificate** (B1876), which needs no history. A register that exports only valid certificates would be refused on the night after every revocation.
 - **Keep letting a revocation go once its certificate has expired or gone.** The status would turn from `revoked` to `expired`, which a buyer's waiver may accept.
-- **Read `AS9100D` as `AS9100`** (B2045). In the rules it costs every audit a test for each certificate. In the load it guesses from a value, and `sync` would not store what the file has. So it is refused, with the name that may be meant.
+- **Read `AS9100D` as `AS9100`** (B2045). In the rules it costs every audit a test for each certificate. In the load it guesses from a value, and `sync` would not store what the file has. So the load names it, with the standard that may be meant. It was first refused. That stopped nights which 0.3.0 takes, with their revocations, for a row that passes nothing, and the case of B1522 showed a sound use: the certificates come before the rules that accept them.
 - **Checks as Datalog rules with no rows.** They compare two states, and a rule sees one. Not built.
 - **Delete `LeftBehindRevocationCheck`,** and rely on `former_number`. A peer that keeps the rules of 0.3.0 has no such table, and one that has just upgraded has it empty, so both would lose a guard.
 

@@ -14,4 +14,4 @@ Names must match exactly.
 
 ## Fix
 
-A load refuses a new, unexpired certificate whose standard is not accepted but is like one that is. See [the design](../revocations-always-bite.md).
+A load names a new, unexpired certificate whose standard is not accepted but is like one that is. See [the design](../revocations-always-bite.md).

@@ -8,25 +8,20 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.client.Check;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.store.load.RowCursor;
 import org.peerlog.supply.feed.Spelling;
 
 /**
- * Refuses a new certificate whose standard is not accepted but is like one that is, as AS9100D is
- * like AS9100. Audits match names exactly, so it would count for nothing.
+ * Warns of a new certificate whose standard is not accepted but is like one that is, as AS9100D is
+ * like AS9100. Audits match names exactly, so it counts for nothing. That passes no part, and a
+ * refusal would hold up the revocations in the same load.
  */
 final class StandardNameCheck implements GateCheck {
   private static final int STANDARD = 1;
 
   /** So many judged names are kept at once. */
   private static final int MOST_NAMES = 100;
-
-  @Override
-  public Check name() {
-    return Check.NAMES;
-  }
 
   @Override
   public List<String> tables() {
@@ -47,10 +42,10 @@ final class StandardNameCheck implements GateCheck {
             && seen.add(row[STANDARD])
             && !write.after.has(Coverage.ACCEPTED, row[STANDARD])
             && acceptedLike(write.after, row[STANDARD]) instanceof Value meant) {
-          notes.unmatched(
+          notes.warning(
               added.origin(),
-              ("standard \"%s\" is not accepted, so its certificates would count for nothing. If it"
-                   + " is %s, write that. Otherwise list it in `standard`, as your buyers must too")
+              ("standard \"%s\" is not accepted, so its certificates count for nothing. If it is"
+                   + " %s, write that. Otherwise list it in `standard`, as your buyers must too")
                   .formatted(row[STANDARD], write.quote(meant)));
         }
       }

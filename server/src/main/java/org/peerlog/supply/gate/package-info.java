@@ -11,7 +11,6 @@
  *       space or an invisible character. It matches nothing.
  *   <li>{@code names}: A name such as {@code 4.71203E+12}, {@code 3-Oct} or {@code #N/A}. A
  *       spreadsheet has damaged it.
- *   <li>{@code names}: A standard that is only like an accepted one. It would count for nothing.
  *   <li>{@code quantities}: Two equal lines of a bill, without {@code repeated}. They would count
  *       once.
  *   <li>{@code quantities}: A second quantity for one part in one assembly. Both would count.

@@ -380,14 +380,19 @@ class LoadChecksTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"AS9100D", "AS 9100", "AS9100 Rev D", "EN9100:2018"})
-  void aStandardThatIsOnlyLikeAnAcceptedOneIsRefused(String standard) throws IOException {
+  void aStandardThatIsOnlyLikeAnAcceptedOneIsNamed(String standard) throws IOException {
     assertThat(
-            acme.file("certificate.csv", CERTIFICATES.replace("AS9100", standard)).refusal("sync"))
-        .contains("certificate.csv:", "\"" + standard + "\" is not accepted", "1 mistake");
+            acme.file("certificate.csv", CERTIFICATES.replace("AS9100", standard))
+                .run("sync")
+                .expect(0)
+                .err())
+        .contains("certificate.csv:", "\"" + standard + "\" is not accepted");
+    assertThat(acme.audit("DOOR")).containsEntry("HINGE", "standard not accepted: " + standard);
     acme.file(
         "site_certificate.csv",
         Workshop.SITES + "acme," + standard + ",7,BSI,2024-01-01,2099-01-01");
-    assertThat(acme.refusal("load")).contains("site_certificate.csv:2:", "is not accepted");
+    assertThat(acme.run("load").expect(0).err())
+        .contains("site_certificate.csv:2:", "is not accepted");
   }
 
   @Test

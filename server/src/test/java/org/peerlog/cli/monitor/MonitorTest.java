@@ -432,7 +432,7 @@ class MonitorTest {
     acmeHas(BOUGHT_PANEL);
     monitor().expect(0);
     String revocations = "";
-    for (String day : List.of("2020-01-01", "2021-01-01")) {
+    for (String day : List.of("2021-01-01", "2020-01-01")) {
       revocations += "revoked(panel, \"AS9100\", %s).".formatted(day);
       acmeHas(BOUGHT_PANEL + revocations);
       assertThat(monitor().expect(0).out()).contains(": 1 changed\n", "revoked on " + day);
