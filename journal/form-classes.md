@@ -7,3 +7,8 @@
 `FormKinds` still reads the flags, in one place, so operators' files work unchanged. A field `kind` would be plainer, but every such file would need an edit. A `ServiceLoader` would spare a new form its one line there, and hide the order in which the flags are tried.
 
 The first new kind was `NAME.findings`, for the console's tree. It took one class and that one line.
+
+## Rules older than 0.3.0
+
+A form that works out its own rows refuses them at the asked peer. It still answers for a past version, or no record made under those rules could be verified.
+The branches for units could not simply go. They run at each supplier, whose rules the asker does not choose, and without them a total would lose its unit unnoticed. They became one test: a rule is derived if the supplier has its table.

@@ -17,6 +17,7 @@ def case(trigger: bool) -> str | None:
         revocation = {"add": {"revoked": [[part, "AS9100", "2020-01-01"]]}}
         for path in ("/facts", "/facts?skip_check=revocations"):
             print(w.http("n0", "x", "POST", path, revocation))
+        w.at("rules", "upgrade")
         return None if w.show("audit", "--all").returncode == 6 else "the revoked part passes"
 
 

@@ -12,6 +12,7 @@ import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.value.Date;
 import org.peerlog.datalog.value.Text;
 import org.peerlog.datalog.value.Value;
+import org.peerlog.supply.rules.StandardRelease;
 
 /**
  * A {@link SavedQuery} that is ready to be asked: it writes the engine's query, and works out its
@@ -49,6 +50,11 @@ public interface Form {
    */
   default Queries.Admitted answer(Queries.Admitted query, Summary summary, FormRequest request) {
     return request.summed(summary, () -> request.summary(request.memory()), query);
+  }
+
+  /** False if the asked peer's rules are too old for what the form works out. */
+  default boolean fits(Program program) {
+    return !StandardRelease.isTooOldForForms(program);
   }
 
   default String name() {

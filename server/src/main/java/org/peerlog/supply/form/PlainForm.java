@@ -2,6 +2,7 @@ package org.peerlog.supply.form;
 
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.value.Date;
 import org.peerlog.datalog.value.Text;
@@ -16,5 +17,10 @@ record PlainForm(SavedQuery saved) implements Form {
   @Override
   public @Nullable Summary summary(Text origin, Date today, MemoryAccount memory) {
     return null;
+  }
+
+  @Override
+  public boolean fits(Program program) {
+    return true;
   }
 }

@@ -153,9 +153,9 @@ final class DossierRules {
           .mode form__bill(+, ?, ?, ?, ?, ?, ?, ?).
           .mode form__packed_lines(+, ?, ?).
           .decl source(a: text, p: text, m: text).
-          .decl bom_unit(a: text, p: text, s: text, u: text).
-          .decl bill_unit(p: text, u: text).
-          .decl bom_divisor(a: text, p: text, d: decimal).
+          .decl bom_unit(assembly: text, part: text, supplier: text, unit: text).
+          .decl bill_unit(part: text, unit: text).
+          .decl bom_divisor(assembly: text, part: text, divisor: decimal).
           .decl makes(p: text).
           .decl evidence(p: text, s: text, b: text, n: int, c: text, f: date, u: date).
           .decl component(a: text, p: text, m: text, q: decimal, s: text).
@@ -218,12 +218,8 @@ final class DossierRules {
   }
 
   private static List<Rule> rulesOf(Relation derived, Program program) {
-    if (derived.name().equals(UNIT) && !StandardRelease.storesDivisors(program)) {
-      int tables =
-          StandardRelease.storesUnitsOfBills(program)
-              ? 2
-              : StandardRelease.storesUnits(program) ? 1 : 0;
-      return derived.rules().subList(0, tables);
+    if (derived.name().equals(UNIT)) {
+      return derived.rules().stream().filter(rule -> storesTableOf(rule, program)).toList();
     }
     if (derived.name().equals(ADDED_SOURCE)
         && standard("source", program) instanceof Relation source
@@ -235,6 +231,14 @@ final class DossierRules {
       }
     }
     return derived.rules().stream().map(DossierRules::packing).toList();
+  }
+
+  /** A supplier's rules are its own, and need not have the table that the rule reads first. */
+  private static boolean storesTableOf(Rule rule, Program program) {
+    String table = ((Literal.Atom) rule.body().getFirst()).relation();
+    var declared = requireNonNull(requireNonNull(RULES.relation(table)).declaration());
+    return StandardRelease.storesUnits(program)
+        && StandardRelease.declares(program, table, declared.columns().toString());
   }
 
   /** The peer's relation of that name, if it has as many columns as the standard one. */

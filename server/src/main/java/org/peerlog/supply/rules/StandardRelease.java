@@ -23,15 +23,6 @@ public final class StandardRelease {
     return declares(program, UNITS, "[assembly: text, part: text, supplier: text, unit: text]");
   }
 
-  static boolean storesUnitsOfBills(Program program) {
-    return storesUnits(program) && declares(program, "bill_unit", "[part: text, unit: text]");
-  }
-
-  static boolean storesDivisors(Program program) {
-    return storesUnitsOfBills(program)
-        && declares(program, DIVISORS, "[assembly: text, part: text, divisor: decimal]");
-  }
-
   /** Whether it is the standard rules' {@code bom(part, supplier)}. */
   public static boolean leadsToSuppliers(Index index) {
     return index.columns().indexOf(1) == 0
@@ -39,7 +30,7 @@ public final class StandardRelease {
         && index.relation().equals("bom");
   }
 
-  private static boolean declares(Program program, String name, String columns) {
+  static boolean declares(Program program, String name, String columns) {
     return program.relation(name) instanceof Relation relation
         && relation.declaration() instanceof Declaration declaration
         && declaration.columns().toString().equals(columns);
@@ -48,6 +39,13 @@ public final class StandardRelease {
   public static boolean underlies(Program program) {
     return Stream.of("bom", "certificate", "outside", "component", "evidence")
         .allMatch(name -> program.relation(name) != null);
+  }
+
+  /** Whether the program is built on standard rules from before 0.3.0. */
+  public static boolean isTooOldForForms(Program program) {
+    return program.relation("coming_line") == null
+        && program.relation("finding") != null
+        && underlies(program);
   }
 
   /** What the owner of a peer with these rules must be told, if they are outdated. */

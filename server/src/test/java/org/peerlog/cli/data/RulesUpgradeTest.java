@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -41,7 +42,7 @@ class RulesUpgradeTest {
             scratch.resolve("cluster"),
             List.of(
                 "old", "narrow", "own", "rival", "kept", "edited", "deleted", "closed", "busy",
-                "waiving"));
+                "waiving", "early"));
     cluster.owner("rival").installRules(NEW);
   }
 
@@ -66,6 +67,19 @@ class RulesUpgradeTest {
     assertThat(old.get("/status").path("warnings")).isEmpty();
     assertThat(rivalReads("uses@old(bolt, rival, A)")).isEmpty();
     assertThat(rivalReads("status@old(\"K\", S)")).contains(List.of("recalled"));
+  }
+
+  @Test
+  void aFormRefusesRulesFromBeforeTheLastReleaseUnlessItAsksOfThePast() throws Exception {
+    PeerClient early = member("early", StandardRules.releases().get(3));
+    Query audit = Query.ofForm("upstream").with("part", "K");
+    assertThat(cluster.run("early", "audit", "K").expect(2).err())
+        .contains("peerlog rules upgrade");
+    assertThat(early.ask(Query.ofForm("upstream.query").with("part", "K")).rows()).hasSize(1);
+    assertThat(early.ask(audit.asOf(Map.of("early", early.status().version()))).rows()).hasSize(2);
+
+    cluster.run("early", "rules", "upgrade", "--widen").expect(0);
+    cluster.run("early", "audit", "K").expect(6);
   }
 
   @Test

@@ -167,6 +167,14 @@ public final class QueryChecker {
 
   private static CheckedQuery sound(
       Call call, QueryRequest request, Snapshot snapshot, Function<Program, @Nullable Query> kept) {
+    // A past version's rules can't be upgraded, and its records must stay verifiable.
+    if (request.form() instanceof Form form
+        && !form.fits(snapshot.program())
+        && !request.asOf().containsKey(call.peer().name().toString())) {
+      throw Refusal.invalid(
+          "the standard rules of %s are older than 0.3.0, so the form `%s` could miss a finding; its owner must run `peerlog rules upgrade`"
+              .formatted(call.peer().name(), form.name()));
+    }
     call.exchange().memory().reserve(snapshot.oldProgramBytes());
     snapshot.holdPrograms(call.exchange().memory(), call.peer().id());
     Query planned = kept.apply(snapshot.program());
