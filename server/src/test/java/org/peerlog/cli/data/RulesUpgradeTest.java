@@ -78,13 +78,14 @@ class RulesUpgradeTest {
     assertThat(early.ask(Query.ofForm("upstream.query").with("part", "K")).rows()).hasSize(1);
     assertThat(early.ask(audit.asOf(Map.of("early", early.status().version()))).rows()).hasSize(2);
 
-    cluster.run("early", "rules", "upgrade", "--widen").expect(0);
+    cluster.run("early", "rules", "upgrade").expect(0);
     cluster.run("early", "audit", "K").expect(6);
   }
 
   @Test
   void storedWaiversCountBeforeAndAfterTheyGainAScope() throws Exception {
     PeerClient waiving = member("waiving", StandardRules.releases().get(1));
+    cluster.owner("rival").write(new Changes().add("raw", "bolt"));
     waiving.write(new Changes().add("waiver", "bolt", "rival", "stock", "Dana", "2099-01-01"));
     assertThat(cluster.run("waiving", "audit", "K").out()).contains("waived by Dana");
 
