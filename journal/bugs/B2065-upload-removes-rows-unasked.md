@@ -1,7 +1,7 @@
 # B2065: the console's Upload removes rows unasked
 
 - Status: mended
-- Promises: P141
+- Promises: P215
 - Tests: ConsoleUploadIT
 
 ## How it showed

@@ -1,7 +1,7 @@
 # B2066: a file that is edited after its dry run reads as a node that is down
 
 - Status: mended
-- Promises: P141
+- Promises: P215
 - Tests: ConsoleUploadIT
 
 ## Cause
