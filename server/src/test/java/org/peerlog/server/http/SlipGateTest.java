@@ -151,7 +151,7 @@ class SlipGateTest {
         assertThat(needs(reply)).as("%s: %s", example, messages(reply)).isEqualTo(example.needs);
         assertThat(messages(reply)).as("%s", example).contains(example.words);
         assertThat(acme.facts())
-            .filteredOn(fact -> !fact.startsWith("former_"))
+            .filteredOn(fact -> reply.status() != 200 || !fact.startsWith("former_"))
             .containsExactlyElementsOf(
                 reply.status() == 200 ? change.appliedTo(before) : new TreeSet<>(before));
       }

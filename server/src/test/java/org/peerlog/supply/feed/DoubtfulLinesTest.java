@@ -122,6 +122,17 @@ class DoubtfulLinesTest {
           certificate | '' | 1 | CERT,Description,Remarks~A,ROW,Suspended clip,Renewal pending
           product | multiline = true | 1 | id,name~DOOR,"Cargo door~Steel, painted"
           product | multiline = true | 1 | "Acme Ltd~1 Main St, Springfield"~~id~DOOR
+          product | multiline = true | 1 | id,name,note~DOOR,"Cargo door, left~Steel",x
+          product | multiline = true | 1 | name,id~"Cargo door~Steel",DOOR
+          product | multiline = true | 1 | id,name~DOOR,"CARGO DOOR~STAINLESS STEEL, PAINTED"
+          product | multiline = true, ignore = No | 1 | No,id,name~1,DOOR,"CARGO DOOR~STEEL, PAINTED"
+          bom | multiline = true | 1 | BILL,Name~A,P,acme,1,"BOLT~M6, ZINC"
+          bom | multiline = true | 1 | Name,BILL~"Bolt M6x1,5~steel",A,P,acme,1
+          product | '' | 1 | Parts list~id~DOOR
+          product | '' | 2 | Exported on 5 January~id~DOOR~WING
+          product | '' | 0 | Exported on 5 January~id
+          product | ignore = Plant | 2 | Exported on 5 January~id,Plant~DOOR,Wichita~WING,Wichita
+          certificate | ignore = Country | 3 | CERT,Country~A,ROW,NO~B,ROW,SI~C,ROW,DE
           bom | multiline = true | 1 | assembly,part,Name,supplier,quantity~A,P,"Bolt~steel, zinc, plated",acme,1
           """)
   void anOrdinaryFileGivesItsRows(String relation, String keys, int count, String text)

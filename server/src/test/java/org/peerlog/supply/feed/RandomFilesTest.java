@@ -74,11 +74,25 @@ class RandomFilesTest {
   @ParameterizedTest
   @EnumSource
   void noDamageLosesALineInSilence(Damage damage, @TempDir Path folder) throws IOException {
+    checkDamaged(damage, false, folder);
+  }
+
+  /** With {@code multiline}, two stray quotes are by definition one field. */
+  @ParameterizedTest
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"DITTO_MARKS", "STRAY_QUOTES"})
+  void norBesideFieldsOfSeveralLines(Damage damage, @TempDir Path folder) throws IOException {
+    checkDamaged(damage, true, folder);
+  }
+
+  private static void checkDamaged(Damage damage, boolean isMultiline, Path folder)
+      throws IOException {
     for (int seed = 0; seed < SEEDS; seed++) {
-      var file = new RandomFile(seed, false);
+      var file = new RandomFile(seed, isMultiline);
       file.suffer(damage);
       String text = file.text();
-      Reading reading = read(folder, text, false);
+      Reading reading = read(folder, text, isMultiline);
 
       if (reading.isTaken) {
         assertThat(reading.rows).as("seed %d:%n%s", seed, text).isEqualTo(file.wanted);
