@@ -153,7 +153,7 @@ record Foresight(
         found.add(fault.reason());
       }
     }
-    boolean isRevoked = Evidence.revocationBy(day, then) != null;
+    Date revoked = Evidence.revocationBy(day, then);
     boolean makerCertifies =
         isMakerDated
             ? then.stream().anyMatch(each -> each.status().equals(CERTIFIED))
@@ -164,13 +164,22 @@ record Foresight(
       }
     } else if (makerCertifies
         ? then.stream().noneMatch(each -> countsOn(day, each))
-        : !isMakerDated && !isRevoked) { // Otherwise the maker's status is known.
+        : !isMakerDated
+            && (revoked == null
+                || isLiftedBy(
+                    day, revoked, part, then))) { // Otherwise the maker's status is known.
       then.forEach(each -> addReasonsOfCertificate(day, each, found));
     }
-    if (isRevoked) {
+    if (revoked != null) {
       found.add(Reason.REVOKED);
     }
     return found;
+  }
+
+  private boolean isLiftedBy(Date day, Date revoked, int part, List<Evidence> all) {
+    return all.stream()
+        .filter(each -> each.startsBy(day.epochDay()) && !each.startsBy(revoked.epochDay()))
+        .anyMatch(each -> makerAcceptsOn((Date) each.from(), part, List.of(each)));
   }
 
   /** For a day on which none of the part's certificates counts. */

@@ -6,6 +6,7 @@ import static org.peerlog.supply.gate.StandardTables.BOM;
 import static org.peerlog.supply.gate.StandardTables.OUTSIDE;
 import static org.peerlog.supply.gate.StandardTables.PART;
 import static org.peerlog.supply.gate.StandardTables.PRODUCT;
+import static org.peerlog.supply.gate.StandardTables.RAW;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,6 @@ import org.peerlog.supply.bills.Provenance.Entry;
  * a component is empty counts only while the files neither list that part nor give it a bill.
  */
 final class ImportedListings {
-  private static final String RAW = "raw";
   static final List<String> LISTS = List.of(PART, RAW, PRODUCT, OUTSIDE);
 
   private final ImportedRows rows;

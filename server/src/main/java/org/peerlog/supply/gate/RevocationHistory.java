@@ -5,6 +5,7 @@ import static org.peerlog.supply.gate.StandardTables.REVOKED;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.store.load.RowCursor;
 import org.peerlog.peer.store.load.RowSorter;
@@ -30,6 +31,12 @@ record RevocationHistory(Proposal write) {
 
   boolean hasAbsentParts() {
     return exists() && (write.before.all(REVOCATIONS).next() || write.before.all(NUMBERS).next());
+  }
+
+  void forEachAbsentPart(Consumer<Value> action) {
+    for (RowCursor rows = write.before.all(REVOCATIONS); rows.next(); ) {
+      action.accept(rows.row()[0]);
+    }
   }
 
   /** Those that left together with the part. */

@@ -22,6 +22,7 @@ public final class StandardTables {
   static final String CERTIFICATE = "certificate";
   static final String SITE_CERTIFICATE = "site_certificate";
   static final String REVOKED = "revoked";
+  static final String RAW = "raw";
   static final String OUTSIDE = "outside";
 
   static final String WAIVER = "waiver";

@@ -3,6 +3,7 @@ package org.peerlog.supply.gate;
 import static org.peerlog.supply.gate.StandardTables.BOM;
 import static org.peerlog.supply.gate.StandardTables.CERTIFICATE;
 import static org.peerlog.supply.gate.StandardTables.PART;
+import static org.peerlog.supply.gate.StandardTables.RAW;
 import static org.peerlog.supply.gate.StandardTables.REVOKED;
 
 import java.util.LinkedHashSet;
@@ -13,6 +14,7 @@ import org.peerlog.client.Check;
 import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.store.load.Origin;
+import org.peerlog.peer.store.load.RowCursor;
 import org.peerlog.peer.store.load.RowSorter;
 import org.peerlog.peer.store.load.StagedRow;
 import org.peerlog.supply.gate.Coverage.Certificate;
@@ -47,7 +49,8 @@ final class WithdrawalCheck implements GateCheck {
       }
     }
     run.history.keepNumbers();
-    if (write.touched.isEmpty() || !StandardTables.fits(write.before.rules(), REVOKED)) {
+    if ((write.touched.isEmpty() && !write.staged.changes(RAW))
+        || !StandardTables.fits(write.before.rules(), REVOKED)) {
       return;
     }
     try {
@@ -85,17 +88,31 @@ final class WithdrawalCheck implements GateCheck {
       }
     }
 
-    /** Only the numbers that the write adds are looked up. */
+    /** A part may come back in another spelling. */
     void checkReturningParts() {
       if (!history.hasAbsentParts()) {
         return;
       }
       RowSorter numbers = write.staged.newSorter();
       write.touched.forEachAdded(number -> numbers.add(new Value[] {number}, null));
+      for (RowCursor raw = write.staged.added(RAW); raw.next(); ) {
+        numbers.add(new Value[] {raw.row()[0]}, null);
+      }
+      var added = LookAlikes.bySkeleton(write.staged);
       for (var each = new KeyGroups(numbers.sorted()); each.hasNext(); ) {
         Value number = each.takeFirst().row()[0];
-        checkReturn(number);
+        checkReturn(number, number);
         history.partsNumbered(number).forEach(part -> checkFormerNumber(number, part));
+        added.add(number, null);
+      }
+      if (!added.isEmpty()) {
+        history.forEachAbsentPart(added::offer);
+        var pairs =
+            added.pairs((one, other) -> !one.equals(other) && TouchedParts.mayBeOne(one, other));
+        for (var each = new KeyGroups(pairs.sorted(), 2); each.hasNext(); ) {
+          Value[] pair = each.takeFirst().row();
+          checkReturn(pair[1], pair[0]);
+        }
       }
     }
 
@@ -119,12 +136,12 @@ final class WithdrawalCheck implements GateCheck {
       }
     }
 
-    private void checkReturn(Value part) {
+    private void checkReturn(Value part, Value number) {
       for (Revocation former : history.revocationsOf(part)) {
         checkRegister(part, Set.of(former));
-        if (escapes(former, part)) {
+        if (escapes(former, number)) {
           refuse(
-              originOf(part),
+              originOf(number),
               "this would bring back a part without %s; give that too".formatted(describe(former)));
         }
         if (isPresent(write.after, part)) {
@@ -154,7 +171,7 @@ final class WithdrawalCheck implements GateCheck {
         return new Coverage(write.after, gone.part())
             .wouldEnd(List.of(gone)).stream().anyMatch(this::lasts);
       }
-      return isPresent(write.after, gone.part());
+      return isPresent(write.after, gone.part()) || write.after.has(RAW, gone.part());
     }
 
     /** Whether the revoked part arrives under a number that has no such revocation. */
@@ -162,6 +179,7 @@ final class WithdrawalCheck implements GateCheck {
       Value part = revocation.part();
       boolean arrives =
           (write.after.isInUse(number) && !write.before.isInUse(number))
+              || (number.equals(part) && write.after.has(RAW, part) && !write.before.has(RAW, part))
               || (isPresent(write.after, number)
                   && !isPresent(write.before, number)
                   && !write.after.isInUse(part))
@@ -194,11 +212,14 @@ final class WithdrawalCheck implements GateCheck {
 
     private boolean isLifted(Revocation revocation, Value part) {
       return Coverage.registered(write.after, write.after.facts(), part).stream()
-          .filter(
-              each ->
-                  each.from().compareTo(revocation.day()) > 0
-                      && each.from().compareTo(write.today) <= 0)
-          .anyMatch(each -> write.after.has(Coverage.ACCEPTED, each.standard()));
+          .anyMatch(each -> lifts(each, revocation));
+    }
+
+    private boolean lifts(Certificate certificate, Revocation revocation) {
+      return certificate.from().compareTo(revocation.day()) > 0
+          && certificate.from().compareTo(write.today) <= 0
+          && certificate.lastsTo(certificate.from())
+          && write.after.has(Coverage.ACCEPTED, certificate.standard());
     }
 
     /** A member's own rules may cease to heed a revocation. */
@@ -222,7 +243,11 @@ final class WithdrawalCheck implements GateCheck {
       known.addAll(history.certificatesOf(part));
       for (Revocation revocation : revocations) {
         for (Certificate old : known) {
-          if (!old.isNamedBy(revocation) || !lasts(old) || old.from().equals(Coverage.UNDATED)) {
+          // Even an expired one would lift the revocation, unless another has.
+          boolean matters =
+              lasts(old)
+                  || now.stream().noneMatch(each -> !isLike(each, old) && lifts(each, revocation));
+          if (!old.isNamedBy(revocation) || !matters || old.from().equals(Coverage.UNDATED)) {
             continue;
           }
           if (was.contains(old) && !now.contains(old) && !isAllowed()) {

@@ -74,7 +74,16 @@ class RulesUpgradeTest {
     waiving.write(new Changes().add("waiver", "bolt", "rival", "stock", "Dana", "2099-01-01"));
     assertThat(cluster.run("waiving", "audit", "K").out()).contains("waived by Dana");
 
+    Path scoped =
+        Files.writeString(
+            scratch.resolve("waiver.csv"),
+            "part,maker,reason,by,until,Product\nbolt,rival,stock,Dana,2099-01-01,K\n");
+    assertThat(cluster.run("waiving", "sync", scoped).expect(2).err())
+        .contains("peerlog rules upgrade")
+        .doesNotContain("ignore");
+
     cluster.run("waiving", "rules", "upgrade").expect(0);
+    cluster.run("waiving", "sync", "--dry-run", scoped).expect(0);
     assertThat(waiving.rules()).isEqualTo(NEW);
     assertThat(cluster.run("waiving", "audit", "K").out()).contains("waived by Dana");
     assertThat(

@@ -200,10 +200,46 @@ class RevocationNightsTest {
         .expect(0);
     assertThat(acme.file("part.csv", PARTS + "SHIM-01\n").refusal("sync"))
         .contains("bring back a part without the revocation of SHIM-01");
+    assertThat(acme.file("part.csv", PARTS + "shim 01\n").refusal("sync"))
+        .contains("bring back a part without the revocation of SHIM-01");
+    acme.file("part.csv", PARTS + "SHIM-02\n").run("sync").expect(0);
     assertThat(acme.file("former_revocation.csv", REVOKED).refusal("sync"))
         .contains("--allow-withdrawals");
     acme.file("part.csv", PARTS + "SHIM-01\n").run("sync", "--allow-withdrawals").expect(0);
     assertThat(acme.rows("?- former_revocation(P, _, _).")).isEmpty();
+  }
+
+  @Test
+  void aRevocationStaysWhileItsPartIsListedAsRaw() throws IOException {
+    String raw = "part\n00417\n";
+    acme.file("raw.csv", raw + "SHIM-01\n");
+    revokeShim("acme", "2099");
+    acme.file("part.csv", PARTS).file("bom.csv", DOOR).run("sync").expect(0);
+    assertThat(acme.file("revoked.csv", REVOKED).refusal("sync"))
+        .contains("remove the revocation of SHIM-01");
+    acme.file("revoked.csv", REVOKED).file("raw.csv", raw).run("sync").expect(0);
+    assertThat(acme.file("raw.csv", raw + "SHIM-01\n").refusal("sync"))
+        .contains("bring back a part without the revocation of SHIM-01");
+  }
+
+  @Test
+  void aRevokedCertificateIsNotRedatedOnceItHasExpired() throws IOException {
+    String renewal = "2099-01-01,2025-07-01";
+    acme.file("part.csv", PARTS + "SHIM\n").file("revoked.csv", REVOKED + "SHIM,AS9100,2025-03-01");
+    shimCertificates("2025-06-01,2024-01-01").run("sync").expect(0);
+    assertThat(shimCertificates("2025-06-01,2025-03-02").refusal("sync"))
+        .contains("lift the revocation of SHIM");
+    shimCertificates("2025-06-01,2025-03-02", renewal).run("sync").expect(0);
+  }
+
+  @Test
+  void aCertificateThatNeverHeldLiftsNothing() throws IOException {
+    acme.file("part.csv", PARTS + "SHIM\n").file("revoked.csv", REVOKED + "SHIM,AS9100,2025-03-01");
+    shimCertificates("2025-01-01,2024-01-01").run("sync").expect(0);
+    shimCertificates("2025-01-01,2025-04-01").run("sync").expect(0);
+    assertThat(acme.rows("?- status(\"SHIM\", S).")).containsOnly("revoked on 2025-03-01");
+    assertThat(acme.file("revoked.csv", REVOKED).refusal("sync"))
+        .contains("remove the revocation of SHIM");
   }
 
   private void revokeACertificate() throws IOException {

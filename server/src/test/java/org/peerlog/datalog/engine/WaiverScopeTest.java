@@ -88,6 +88,13 @@ class WaiverScopeTest {
   }
 
   @Test
+  void aWaiverOfARevocationEndsWithTheCertificateThatWillLiftIt() {
+    String maker = RULES + PIN + REVOKED + "certificate(pin, \"AS9100\", 2027-03-01, 2027-02-01).";
+    Forms.Result due = ask("expiring part door days 90", DOOR + waiver("", "revoked"), maker);
+    assertThat(daysLeft(due.rows(), "pin", 3, 5)).containsExactly("accepted 56");
+  }
+
+  @Test
   void twoWaiversDoNotAddUp() {
     String maker = RULES + "part(pin)." + EXPIRED;
     String two = waiver("", "expired") + waiver("door", "no_bill unknown_contents");

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.peerlog.client.LoadReport.Note;
+import org.peerlog.supply.feed.ColumnNames;
 import org.peerlog.supply.feed.csv.ColumnContract.Breach;
 
 /**
@@ -34,6 +35,14 @@ final class UnknownColumns {
       var _ = namesOf(sheet);
     }
     for (Breach breach : breaches) {
+      if (isScopeOfAWaiver(breach, sheet)) {
+        throw new BadFileException(
+            sheet.input().name(),
+            breach.line(),
+            ("%s limits a waiver, but this peer's rules can't store it; run `peerlog rules upgrade`"
+                    + " with the owner's token, and give the file again")
+                .formatted(breach.column()));
+      }
       if (shown.size() < MOST_SHOWN) {
         shown.add(new Note(sheet.input().name(), breach.line(), describe(breach, sheet)));
         namesOf(sheet).add(breach.column());
@@ -54,6 +63,14 @@ final class UnknownColumns {
           advice.add("%s.ignore = [%s]".formatted(relation, quoted(List.copyOf(names))));
         });
     mistakes.addWhole(shown, advice);
+  }
+
+  /** With such a column ignored, a waiver would accept more than it says. */
+  private static boolean isScopeOfAWaiver(Breach breach, Sheet sheet) {
+    String name = ColumnNames.canonical(breach.column());
+    return sheet.relation().equals("waiver")
+        && List.of("product", "reasons").contains(name)
+        && sheet.columns().stream().noneMatch(column -> column.name().equals(name));
   }
 
   private Set<String> namesOf(Sheet sheet) {
