@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -41,7 +42,7 @@ class RulesUpgradeTest {
             scratch.resolve("cluster"),
             List.of(
                 "old", "narrow", "own", "rival", "kept", "edited", "deleted", "closed", "busy",
-                "waiving"));
+                "waiving", "early"));
     cluster.owner("rival").installRules(NEW);
   }
 
@@ -69,8 +70,22 @@ class RulesUpgradeTest {
   }
 
   @Test
+  void aFormRefusesRulesFromBeforeTheLastReleaseUnlessItAsksOfThePast() throws Exception {
+    PeerClient early = member("early", StandardRules.releases().get(3));
+    Query audit = Query.ofForm("upstream").with("part", "K");
+    assertThat(cluster.run("early", "audit", "K").expect(2).err())
+        .contains("peerlog rules upgrade");
+    assertThat(early.ask(Query.ofForm("upstream.query").with("part", "K")).rows()).hasSize(1);
+    assertThat(early.ask(audit.asOf(Map.of("early", early.status().version()))).rows()).hasSize(2);
+
+    cluster.run("early", "rules", "upgrade").expect(0);
+    cluster.run("early", "audit", "K").expect(6);
+  }
+
+  @Test
   void storedWaiversCountBeforeAndAfterTheyGainAScope() throws Exception {
     PeerClient waiving = member("waiving", StandardRules.releases().get(1));
+    cluster.owner("rival").write(new Changes().add("raw", "bolt"));
     waiving.write(new Changes().add("waiver", "bolt", "rival", "stock", "Dana", "2099-01-01"));
     assertThat(cluster.run("waiving", "audit", "K").out()).contains("waived by Dana");
 
