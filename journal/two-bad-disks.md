@@ -35,6 +35,14 @@ At first no note was synced, so a power cut at both nodes took their last half m
 | Sync it at both nodes | Not built. The primary hears a confirmation on the links' thread, which must not block. |
 | **The replica confirms, syncs its note, and only then says that it shows the write** | Chosen. It is one sync for each batch, and overlaps a round trip. |
 
+`CostIT` counts three syncs for a write, where it counted two, and the same four frames. Syncing such a file alone took 0.07 ms, as the median of 500.
+`WriteBenchmark` ran alternately without and with that sync, on cores that were overloaded ninefold by other work, so these figures mostly show waits for a core:
+
+| writes a second | without | with |
+|---|---|---|
+| from one writer | 141, 127, 153 | 120, 118, 96 |
+| from 64 | 5,983, 4,790, 5,404 | 4,060, 5,043, 3,024 |
+
 ## What can't be detected
 
 - Every node that had the write loses its own folder too, or goes back with it, and [no witness](witnesses.md) has read it. A node whose key is out of the directory is not asked for its note.
