@@ -225,10 +225,11 @@ class NoninterferenceTest {
         .asText();
   }
 
-  /** The reply to a rival's auditor, less what depends on timing. */
+  /** The reply to a rival's auditor, less what depends on timing, and the epochs' random names. */
   private static String ask(LocalConsortium at, String path, String request) throws Exception {
     return at.send("rival", at.cluster.peer("rival").auditorToken(), "POST " + path, request)
-        .replaceAll("\"(query_id|today|elapsed_ms|messages|bytes|frames|hops|rounds)\":[^,}]+", "");
+        .replaceAll("\"(query_id|today|elapsed_ms|messages|bytes|frames|hops|rounds)\":[^,}]+", "")
+        .replaceAll("(\"(?:acme|bolts|rival)\":)\"\\p{XDigit}{16}\"", "$1");
   }
 
   private static LocalConsortium consortium(Path folder, Changes hidden) throws Exception {
