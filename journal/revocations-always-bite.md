@@ -38,6 +38,8 @@ They are read by key, for the numbers that a write adds. Only an upload with a t
 
 "A revocation that ends something is no slip" stopped being true once any standard ends a site's cover: `AS9010` ends that, and leaves the part's own certificate. It must end one to its own standard, or all that hold on its day.
 
+The history first outlived even a `POST /facts` that removed every row. A conformance check then could not install other rules, since `former_revocation` "still has facts" that nobody had written. Such a write now clears it. Empty files do not, since a failed export looks the same.
+
 ## What it did not do
 
 It did not shrink the code for revocations. The history costs more lines than the simpler checks save. The checks of spelling (`EscapedRevocations`, `LookAlikes`) answer another question, and stay.

@@ -105,6 +105,15 @@ record RevocationHistory(Proposal write) {
     }
   }
 
+  void clear() {
+    for (String table :
+        exists() ? List.of(REVOCATIONS, CERTIFICATES, NUMBERS) : List.<String>of()) {
+      for (RowCursor rows = write.after.all(table); rows.next(); ) {
+        write.history.remove(table, rows.row());
+      }
+    }
+  }
+
   void forget(Revocation former) {
     write.history.remove(REVOCATIONS, former.part(), former.standard(), former.day());
   }

@@ -9,6 +9,7 @@ import static org.peerlog.supply.gate.StandardTables.REVOKED;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.client.Check;
 import org.peerlog.datalog.store.Snapshot;
@@ -22,7 +23,8 @@ import org.peerlog.supply.gate.Coverage.Revocation;
 
 /**
  * Invariant: unless withdrawals are allowed, no series of writes frees a part of a revocation that
- * still counts, under any of its numbers, except by a really new certificate.
+ * still counts, under any of its numbers, except by a really new certificate, or by erasing all of
+ * the peer's parts row by row.
  *
  * <p>A revocation <i>counts</i> until a later certificate lifts it, and after that while it ends
  * one that would hold. It may leave with its part, and is then kept in the {@link
@@ -43,6 +45,10 @@ final class WithdrawalCheck implements GateCheck {
   @Override
   public void check(Proposal write, LoadNotes notes) {
     var run = new Run(write, new RevocationHistory(write), notes);
+    if (erasesThePeer(write)) {
+      run.history.clear();
+      return;
+    }
     for (String table : ONLY_GROWING) {
       if (write.staged.removed(table).next()) {
         run.refuse(write.request.firstSectionOf(table), "this would remove rows of " + table);
@@ -60,6 +66,17 @@ final class WithdrawalCheck implements GateCheck {
     } catch (PeerState.UnansweredException e) {
       run.refuse(null, String.valueOf(e.getMessage()));
     }
+  }
+
+  /** By naming each row. Empty files may be an export that failed, so they do not count. */
+  private static boolean erasesThePeer(Proposal write) {
+    return write.request.options().way() == WayIn.FACTS
+        && Stream.of(PART, BOM).noneMatch(write.after::hasRules)
+        && Stream.of(PART, RAW, BOM, CERTIFICATE, REVOKED)
+            .allMatch(
+                table ->
+                    StandardTables.fits(write.after.rules(), table)
+                        && !write.after.all(table).next());
   }
 
   private record Run(Proposal write, RevocationHistory history, LoadNotes notes) {

@@ -262,6 +262,19 @@ class SlipGateTest {
   }
 
   @Test
+  void aPeerThatIsErasedRowByRowKeepsNoHistoryButEmptyFilesDo() throws Exception {
+    String stored = "part,PIN certificate,PIN,AS9100,@500,@-900 revoked,PIN,AS9100,@-20";
+    String erased = "-" + stored.replace(" ", " -");
+    assertThat(needs(sync(RULES, stored, erased))).isEmpty();
+    assertThat(needs(acme.post("", FactChange.of("part,PIN")))).isEqualTo("allow_withdrawals");
+
+    assertThat(needs(acme.post("", FactChange.of(stored)))).isEmpty();
+    assertThat(needs(acme.post("", FactChange.of(erased)))).isEmpty();
+    assertThat(acme.facts()).isEmpty();
+    assertThat(needs(acme.post("", FactChange.of("part,PIN")))).isEmpty();
+  }
+
+  @Test
   void aRevocationMayGoOnceALaterCertificateHasLiftedIt() throws Exception {
     String stored = "part,PIN certificate,PIN,AS9100,@-1,@-900 revoked,PIN,AS9100,@-20";
     String gone = "-revoked,PIN,AS9100,@-20";
