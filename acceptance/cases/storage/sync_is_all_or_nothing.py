@@ -109,7 +109,8 @@ class Check:
 
     def revoke(self):
         row = [f"GONE-{time.monotonic_ns()}", "AS9100", "2021-01-01"]
-        self.cluster.write(SUPPLIER, add={"revoked": [row]})
+        body = json.dumps({"add": {"revoked": [row]}}).encode()
+        self.cluster.call(SUPPLIER, "POST", "/facts?skip_check=revocations", body, timeout=60)  # No such part is listed.
         self.revoked.append(row[0])
 
     def repeat(self, action):
