@@ -14,4 +14,4 @@ The gate did not count `raw` among the lists that a part must leave. A part that
 
 ## Fix
 
-A revocation counts while its part is in `raw`, and the part can't return there without it. Another way is to show `former_revocation` in `evidence`. That would also stop a waiver that names `not_listed no_bill unknown_contents`, but adds a lookup to every part of every audit. It was not built.
+A revocation counts while its part is in `raw`, and the part can't return there, or with only a bill, without it. Another way is to show `former_revocation` in `evidence`. That would also stop a waiver that names `not_listed no_bill unknown_contents`, but adds a lookup to every part of every audit. It was not built.

@@ -95,8 +95,10 @@ final class WithdrawalCheck implements GateCheck {
       }
       RowSorter numbers = write.staged.newSorter();
       write.touched.forEachAdded(number -> numbers.add(new Value[] {number}, null));
-      for (RowCursor raw = write.staged.added(RAW); raw.next(); ) {
-        numbers.add(new Value[] {raw.row()[0]}, null);
+      for (String basis : List.of(RAW, BOM)) {
+        for (RowCursor rows = write.staged.added(basis); rows.next(); ) {
+          numbers.add(new Value[] {rows.row()[0]}, null);
+        }
       }
       var added = LookAlikes.bySkeleton(write.staged);
       for (var each = new KeyGroups(numbers.sorted()); each.hasNext(); ) {

@@ -220,6 +220,9 @@ class RevocationNightsTest {
     acme.file("revoked.csv", REVOKED).file("raw.csv", raw).run("sync").expect(0);
     assertThat(acme.file("raw.csv", raw + "SHIM-01\n").refusal("sync"))
         .contains("bring back a part without the revocation of SHIM-01");
+    var bill = new Changes().add("bom", "SHIM-01", "00417", "acme", 1);
+    assertThatThrownBy(() -> acme.owner("acme").write(bill))
+        .hasMessageContaining("bring back a part without the revocation of SHIM-01");
   }
 
   @Test
