@@ -32,7 +32,8 @@ public final class StandardRules {
           "imported",
           "former_revocation",
           "former_certificate",
-          "former_number");
+          "former_number",
+          "left_out_certificate");
 
   private StandardRules() {}
 

@@ -82,6 +82,19 @@ public final class Identifiers {
     return value;
   }
 
+  /** Without what can't be seen at its ends. */
+  public static String visible(String text) {
+    int start = 0;
+    int end = text.length();
+    while (start < end && isInvisible(text.codePointAt(start))) {
+      start = text.offsetByCodePoints(start, 1);
+    }
+    while (start < end && isInvisible(text.codePointBefore(end))) {
+      end = text.offsetByCodePoints(end, -1);
+    }
+    return text.substring(start, end);
+  }
+
   /** Whether audits match this column's values against others. */
   public static boolean isIdentifier(String relation, String column) {
     return StandardRules.RELATIONS.contains(relation) && COLUMNS.contains(column);

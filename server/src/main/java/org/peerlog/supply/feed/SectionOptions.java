@@ -29,7 +29,10 @@ public final class SectionOptions {
    */
   public static final String RENUMBERED = "renumbered";
 
-  /** The parts whose unexpired certificates a file has left out, with tabs between them. */
+  /**
+   * The certificates that a file has left out and that may have been revoked, with tabs between
+   * them. Each has a line for its part, its standard and its last day, which may be blank.
+   */
   public static final String LEFT_OUT = "left_out";
 
   /** The lines above a header that were taken for titles, but could be products, between tabs. */

@@ -45,7 +45,7 @@ final class StandardNameCheck implements GateCheck {
           notes.warning(
               added.origin(),
               ("standard \"%s\" is not accepted, so its certificates count for nothing. If it is"
-                   + " %s, write that. Otherwise list it in `standard`, as your buyers must too")
+                      + " %s, write that. Otherwise list it in `standard`, as your buyers must too")
                   .formatted(row[STANDARD], write.quote(meant)));
         }
       }

@@ -34,7 +34,7 @@ final class TouchedParts {
   }
 
   /** As when a site certificate changes. */
-  private boolean isEveryPart() {
+  boolean isEveryPart() {
     return write.changesRules()
         || inputs().stream()
             .anyMatch(

@@ -150,6 +150,22 @@ class ColumnContractTest {
     assertThat(sync(mapping + linesToPaste(first), files).mistakes()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "manifest, 'file,rows,MD5|product.csv,1,9e1'",
+    "vendors, 'vendor,supplier,City|7,acme,Ulm'"
+  })
+  void theLinesCanBePastedBelowATableThatIsOnlyNamed(String table, String text) throws IOException {
+    String mapping = table + " = list.csv|";
+    Reading first =
+        new Export(folder, mapping).table("list.csv", text).file("product.csv", "id|A").sync();
+    assertThat(linesToPaste(first)).startsWith(table + ".ignore");
+    var export = new Export(folder, mapping + linesToPaste(first) + "|trim = true");
+    Reading second = export.table("list.csv", text).file("product.csv", "id|A").sync();
+    assertThat(second.mistakes()).isEmpty();
+    assertThat(second.rows()).containsExactly("product A");
+  }
+
   /** A slash ends a line. The outcome is the number of rows, or words of the refusal. */
   @ParameterizedTest
   @CsvSource(
@@ -166,6 +182,8 @@ class ColumnContractTest {
           bom | '' | BILL,Note/A,P,acme,2,x,/A,Q,acme,1,y, | 2
           bom | blank = NULL | BILL,Deleted/A,P,acme,1,NULL | 1
           certificate | '' | CERT,Remarks/A,ROW,Replaces expired certificate 4411 | 1
+          certificate | '' | CERT,Remarks/A,ROW,Suspended\u00A0 | does more than describe
+          certificate | '' | CERT,Remarks/A,ROW,\u200Brevoked | does more than describe
           certificate | skip.Note = old | CERT,Note/A,ROW,fine/B,ROW,old | 1
           certificate | skip.Note = old | CERT,Note/A,ROW,Withdrawn | does not list
           bom | only.Use = P, skip.Use = T | BILL,Use/A,P,acme,1,P/A,Q,acme,1,T | 1
@@ -179,6 +197,10 @@ class ColumnContractTest {
           revoked | only.Kind = final | part,standard,day,Kind/A,AS9100,2026-01-01,interim | does not list
           certificate | skip.Status = Withdrawn | CERT,Status/A,ROW,Gesperrt | does not list
           certificate | only.Status = Valid, skip.Status = Old | CERT,Status/A,ROW,Gesperrt | does not list
+          site_certificate | only.Status = Valid | SITES,Status/SITE,Valid/SITE,Lapsed | line 2 has the same row
+          site_certificate | only.Plant = 1, ignore = Plant | SITES,Plant/SITE,1/SITE,2 | 1
+          waiver | only.State = OK | part,maker,reason,by,until,State/A,acme,r,QA,2099-01-01,Void/A,acme,r,QA,2099-01-01,OK | line 2 has the same row
+          waiver | only.State = OK | part,maker,reason,by,until,State/B,acme,r,QA,2099-01-01,Void/A,acme,r,QA,2099-01-01,OK | 1
           raw | only.Type = single | part,Type/A,single/B,assembly | 1
           bom | repeated = sum, only.Alt = [1, 2] | BILL,Alt/A,P,acme,1,1/A,P,acme,1,2 | whose Alt is not "2"
           bom | repeated = sum, only.Alt = [1, 2], ignore = Alt | BILL,Alt/A,P,acme,1,1/A,P,acme,1,2 | 2
@@ -203,6 +225,8 @@ class ColumnContractTest {
             .replace("BILL", BOM)
             .replace("TREE", "Level,part,supplier,quantity")
             .replace("CERT", CERTIFICATE)
+            .replace("SITES", "holder,standard,number,issuer,issued,expires")
+            .replace("SITE", "acme,AS9100,1,BSI,2024-01-01,2099-01-01")
             .replace("ROW", "AS9100,2099-01-01");
     String mapping =
         "%s { %s }".formatted(relation, keys.replace("LEVELS", "columns.level = Level"));

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.supply.feed.ColumnNames;
+import org.peerlog.supply.feed.Identifiers;
 
 /**
  * Accounts for the columns of one sheet that are not read.
@@ -73,7 +74,7 @@ final class ColumnContract {
 
   /** Whether a whole value says that its row has been taken back. */
   static boolean isWithdrawal(String value) {
-    return WITHDRAWALS.contains(value.toLowerCase(Locale.ROOT));
+    return WITHDRAWALS.contains(Identifiers.visible(value).toLowerCase(Locale.ROOT));
   }
 
   /** Whether the mapping file's {@code ignore} names a column, which may be beyond the header. */

@@ -80,7 +80,9 @@ final class Mapping {
    */
   static Mapping read(Input file, Map<String, List<Column>> relations) throws IOException {
     try {
-      var mapping = new Mapping(withTableSections(MappingSyntax.parse(file), relations.keySet()));
+      var mapping =
+          new Mapping(
+              MappingSyntax.parse(file, written -> withTableSections(written, relations.keySet())));
       Map<String, List<Column>> sections = new TreeMap<>(relations);
       TABLES.forEach(sections::putIfAbsent);
       allow(mapping.config, keys(DEFAULTS), sections.keySet());

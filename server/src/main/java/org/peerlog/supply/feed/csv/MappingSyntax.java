@@ -1,5 +1,7 @@
 package org.peerlog.supply.feed.csv;
 
+import static java.util.stream.Collectors.joining;
+
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigException;
 import com.typesafe.config.ConfigFactory;
@@ -16,6 +18,8 @@ import java.net.URL;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.util.ArrayDeque;
+import java.util.function.UnaryOperator;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.peerlog.datalog.memory.Fuel;
@@ -43,6 +47,11 @@ final class MappingSyntax
               + "]*|\n"
               + "|(?<assignment>[=:])(?!\\s*+\\{)");
 
+  /** A line that {@link UnknownColumns} gives to paste, for one of the mapping file's tables. */
+  private static final Pattern TABLES_IGNORE =
+      Pattern.compile(
+          "(?m)^(?:%s)\\.ignore = \\[.*]$".formatted(String.join("|", Mapping.TABLES.keySet())));
+
   private final String name;
 
   private MappingSyntax(String name) {
@@ -50,9 +59,11 @@ final class MappingSyntax
   }
 
   /**
+   * @param withTableSections turns {@code manifest = NAME} into a section. A table's {@code ignore}
+   *     is added only then, since HOCON would let it take the name's place
    * @throws ConfigException if it is not HOCON
    */
-  static Config parse(Input file) throws IOException {
+  static Config parse(Input file, UnaryOperator<Config> withTableSections) throws IOException {
     var syntax = new MappingSyntax(file.name());
     if (Files.size(file.path()) > MOST_BYTES) {
       throw syntax.refusal("a mapping file may have at most 64 KiB");
@@ -67,12 +78,19 @@ final class MappingSyntax
       throw syntax.refusal("a mapping file may have at most 500 of {, [ and . together");
     }
     Fuel.spend(text.length(), (long) PARSED_BYTES_PER_BYTE * text.length());
-    var options = ConfigParseOptions.defaults().setOriginDescription(file.name());
-    Config config = ConfigFactory.parseString(text, options.setIncluder(syntax));
+    Matcher pasted = TABLES_IGNORE.matcher(text);
+    String ignores = pasted.results().map(MatchResult::group).collect(joining("\n"));
+    Config rest = withTableSections.apply(syntax.parse(pasted.replaceAll("")));
+    return syntax.parse(ignores).withFallback(rest);
+  }
+
+  private Config parse(String text) {
+    var options = ConfigParseOptions.defaults().setOriginDescription(name);
+    Config config = ConfigFactory.parseString(text, options.setIncluder(this));
     if (!config.isResolved()) {
-      throw syntax.refusal("a mapping file can't have ${...} or +=; write the value out");
+      throw refusal("a mapping file can't have ${...} or +=; write the value out");
     }
-    refuseRepeatedKey(file.name(), text, config);
+    refuseRepeatedKey(name, text, config);
     return config;
   }
 

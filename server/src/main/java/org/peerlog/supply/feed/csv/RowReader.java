@@ -41,6 +41,9 @@ final class RowReader {
   private final TitleLines titles;
   private final boolean isStandard;
 
+  /** The node checks a part's certificates, since it knows their revocations. */
+  private final @Nullable ApprovalStates states;
+
   /** For each of the relation's columns, its place in the file, or -1. */
   private final int[] places;
 
@@ -88,6 +91,8 @@ final class RowReader {
     this.shape = new LineShape(csv, sheet, contract, needed, !tested.isEmpty());
     this.values = new RowValues(csv, sheet, places, perPlace, unitPlaces);
     int keyPlace = IntStream.of(places).filter(place -> place >= 0).findFirst().orElse(0);
+    boolean hasStates = sheet.hasContract() && sheet.hasApprovals() && !filters.isEmpty();
+    this.states = hasStates && !isRegister() ? new ApprovalStates(csv, used) : null;
     this.titles = new TitleLines(csv, sheet, keyPlace, used.length());
   }
 
@@ -202,21 +207,29 @@ final class RowReader {
     return mayBeRevoked;
   }
 
-  /** To name a filter's column in {@code ignore} says that its values withdraw nothing. */
+  /**
+   * To name a filter's column in {@code ignore} says that its values withdraw nothing. A register
+   * may give the day of a revocation as the last day, so an expiry does not outweigh that word.
+   */
   private boolean mayWithdraw(RowFilter filter) {
     String field = csv.value(filter.place);
     return filter.leavesOut(field)
         && (ColumnContract.isWithdrawal(field)
-            || !(contract.isIgnored(filter.place) || used.get(filter.place)));
+            || !(contract.isIgnored(filter.place) || used.get(filter.place) || hasExpired()));
   }
 
-  private boolean isCurrentCertificate() {
-    if (!sheet.hasContract() || !sheet.relation().equals("certificate")) {
-      return false;
-    }
+  private boolean isRegister() {
+    return sheet.hasContract() && sheet.relation().equals("certificate");
+  }
+
+  private boolean hasExpired() {
+    return isRegister() && lastDay() instanceof Date last && last.compareTo(today) < 0;
+  }
+
+  /** Of a certificate, if it can be read. */
+  @Nullable Date lastDay() {
     int expires = places[columns.stream().map(Column::name).toList().indexOf("expires")];
-    return !(layout.dates().tryToRead(csv.value(expires)) instanceof Date last)
-        || last.compareTo(today) >= 0;
+    return layout.dates().tryToRead(csv.value(expires));
   }
 
   /** Whether the mapping file leaves this row out, by a value or by its dates. */
@@ -236,7 +249,10 @@ final class RowReader {
                 + " is \""
                 + field.substring(0, Math.min(40, field.length()))
                 + '"');
-        mayBeRevoked = isCurrentCertificate() && filters.stream().anyMatch(this::mayWithdraw);
+        mayBeRevoked = isRegister() && filters.stream().anyMatch(this::mayWithdraw);
+        if (states != null && filters.stream().anyMatch(this::mayWithdraw)) {
+          states.note(/* isTaken= */ false);
+        }
         return true;
       }
     }
@@ -246,7 +262,11 @@ final class RowReader {
       comingStart = validity.comingStart();
       return true;
     }
-    return !filters.stream().allMatch(filter -> filter.takes(csv.value(filter.place)));
+    boolean isTaken = filters.stream().allMatch(filter -> filter.takes(csv.value(filter.place)));
+    if (isTaken && states != null) {
+      states.note(/* isTaken= */ true);
+    }
+    return !isTaken;
   }
 
   /** The place of one of the relation's columns, or -1. */

@@ -21,6 +21,7 @@ import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.datalog.value.Date;
 import org.peerlog.datalog.value.SizeLimits;
 import org.peerlog.datalog.value.Value;
+import org.peerlog.supply.feed.Identifiers;
 import org.peerlog.supply.feed.SectionOptions;
 import org.peerlog.supply.feed.UnitNames;
 import org.peerlog.supply.feed.csv.CrossReference.Source;
@@ -68,7 +69,7 @@ final class SheetReader {
   private final Set<String> renumbered = new TreeSet<>();
 
   /** See {@link SectionOptions#LEFT_OUT}. */
-  private final Set<String> leftOutParts = new TreeSet<>();
+  private final Set<String> leftOutCertificates = new TreeSet<>();
 
   private boolean hasProductLine;
   private BigDecimal productsBase = BigDecimal.ONE;
@@ -126,8 +127,8 @@ final class SheetReader {
     if (!reader.titles().phrases().isEmpty()) {
       sink.sendNames(SectionOptions.TITLES, reader.titles().phrases());
     }
-    if (!leftOutParts.isEmpty()) {
-      sink.sendNames(SectionOptions.LEFT_OUT, leftOutParts);
+    if (!leftOutCertificates.isEmpty()) {
+      sink.sendNames(SectionOptions.LEFT_OUT, leftOutCertificates);
     }
     if (reader.lacksLineEnd() && sheet.relation().equals("bom")) {
       for (Value number : unfinished.values()) {
@@ -141,8 +142,7 @@ final class SheetReader {
       values.passPer();
       noteIfComing(() -> tables.number(values.valueOf(assembly)), reader.comingStart(), coming);
       if (reader.mayBeRevoked()) {
-        String number = tables.ownNumber(values.valueOf(part)).toString().strip();
-        Fuel.spend(0, leftOutParts.add(number) ? ALIAS_BYTES + 2L * number.length() : 0);
+        noteLeftOutCertificate();
       }
       return;
     }
@@ -156,6 +156,17 @@ final class SheetReader {
       checkSum(whole, 0);
       sink.accept(reader.line(), whole, unit());
     }
+  }
+
+  private void noteLeftOutCertificate() {
+    int standard = sheet.columns().stream().map(Column::name).toList().indexOf("standard");
+    String entry =
+        String.join(
+            "\n",
+            Identifiers.visible(tables.ownNumber(values.valueOf(part)).toString()),
+            Identifiers.visible(values.valueOf(standard).toString()),
+            reader.lastDay() instanceof Date last ? last.toString() : "");
+    Fuel.spend(0, leftOutCertificates.add(entry) ? ALIAS_BYTES + 2L * entry.length() : 0);
   }
 
   /**
