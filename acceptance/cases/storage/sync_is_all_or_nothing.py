@@ -108,9 +108,9 @@ class Check:
             self.audits += 1
 
     def revoke(self):
-        row = [f"GONE-{time.monotonic_ns()}", "AS9100", "2021-01-01"]
+        row = [f"GONE-{time.monotonic_ns()}", "AS9100", "2021-01-01"]  # No such part is listed.
         body = json.dumps({"add": {"revoked": [row]}}).encode()
-        self.cluster.call(SUPPLIER, "POST", "/facts?skip_check=revocations", body, timeout=60)  # No such part is listed.
+        self.cluster.call(SUPPLIER, "POST", "/facts?skip_check=revocations", body, timeout=60)
         self.revoked.append(row[0])
 
     def repeat(self, action):
