@@ -32,7 +32,18 @@ None was found. These were tried on ten empty nodes that shared two cores, with 
 So neither is enough there, and the quick compiler alone [costs half as much CPU again](../restart.md) for ever. The promise holds while the starts that share a core need well under 20 s of it together, which is about two on that machine.
 
 The training now includes a restart of a node that has data, and a node [uses only the cache's classes](../jvm.md#the-caches-profiles-are-turned-off). With a core each and 66 copies, trained nodes listened after 8 to 9 s, and others after 10 to 13 s.
-With half a core each, under a crowd, a round of `restart` still takes over 30 s. In that start the compilers had two fifths of the CPU, and parsing each copy's rules a fifth. Parsing equal rules once is the next thing to try.
+With half a core each, under a crowd, a round of `restart` still takes over 30 s. In that start the compilers had two fifths of the CPU, and parsing each copy's rules a fifth.
+
+The release's Bouncy Castle jars have lost their signatures. Java had kept their classes out of the cache, and checked two signatures at every start, which took 0.55 s of CPU.
+That was found when `crash` with seed 5201 went over its cap of ten slow recoveries in two runs, with 11 and 12, on a machine with other work. These runs had five at a time on 32 cores, and all were within the caps:
+
+| build | `P48 recovery`, at most 10 | `P34 missed`, at most 10 |
+|---|---|---|
+| 0.3.0 | 7, 8, 9 | 4, 7, 8 |
+| before the change | 8, 10 | 7, 10 |
+| after it | 6, 7, 7, 8, 8 | 4, 5, 7, 10, 10 |
+
+So that part has little room on a full machine. The misses come just after all ten nodes have restarted on four cores. Equal rules are already parsed once.
 
 ## Test
 
