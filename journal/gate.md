@@ -132,3 +132,21 @@ Ordering the parts by the first run's times gained nothing in the model, so `.ci
 | 75514049 | 20.0 | FAILED: readme upgrade-across-a-break |
 | 4b0d6b22 | 17.8 | passed |
 | 61fd170d | 18.9 | passed |
+
+## A gate and a long run
+
+At 9c8c6f1b the gate had 485 parts, and took 35 minutes. The aim was 25, and it was missed.
+
+| change | effect |
+|---|---|
+| The cases of open bugs that can't fail the build moved to `.ci/run --long` | 44 cases |
+| So did the cases of mended bugs with a JUnit test that was seen to fail without the fix | 33 bugs. A review put 12 more back, since their tests had been deleted |
+| Dependencies are fetched before any test starts | No test waits for a registry |
+| Every part's time is recorded | The longest start first |
+
+No fault suite, simulation or conformance check moved. The upgrade parts now start from 0.3.0, and the long run gained `storm`, the hostile scenarios and new seeds.
+
+A fresh clone of 0f3ad9b4 passed all 411 parts in 33.7 minutes on 32 otherwise quiet cores. They held 1,024 core-minutes, and kept them busy for 694.
+The estimate from the earlier times had been 866. But in a run beside other work, the 57 parts that could be compared took a quarter longer than those times, at the median.
+Nearly every core is held throughout, so only holding fewer can help. Sharing a cluster between the cases that cause no fault was not built.
+The scenarios of the promise check are the place to look next: about twenty parts hold four to eight cores for three minutes each.
