@@ -497,8 +497,13 @@ public final class Engine {
 
     @Override
     public MemoryAccount openAccount(long query, Question question) {
-      return Engine.this.openAccount(
-          query, question.asker(), loss -> advance(query, coordinator -> coordinator.shed(loss)));
+      MemoryAccount account =
+          Engine.this.openAccount(
+              query,
+              question.asker(),
+              loss -> advance(query, coordinator -> coordinator.shed(loss)));
+      account.allowPaging();
+      return account;
     }
 
     @Override

@@ -60,6 +60,9 @@ public final class MemoryAccount implements AutoCloseable {
 
   final MemoryBudget budget;
 
+  /** Null unless paging is allowed. */
+  @Nullable Pager pager;
+
   private volatile @Nullable Runnable whenRevoked;
 
   private SpillSpace.@Nullable Area spilled;
@@ -155,6 +158,21 @@ public final class MemoryAccount implements AutoCloseable {
   /** Whether the node is over half full, so that work which can do with less memory should. */
   public boolean isMemoryShort() {
     return budget.heldBytes() > budget.limitBytes() / 2;
+  }
+
+  /**
+   * Lets its {@link Pages} wait on disk once it holds much. From now on, only one thread at a time
+   * may use any of them, since the use of one may evict another. No event loop may.
+   */
+  public void allowPaging() {
+    if (pager == null) {
+      pager = new Pager(this);
+    }
+  }
+
+  /** Whether an array of that size should be one piece of the heap, and not {@link Pages}. */
+  public boolean allowsWhole(long bytes) {
+    return pager == null || pager.allowsWhole(bytes);
   }
 
   /** Whether it holds so much that what can spill to disk should begin to. */

@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.collection.Chains;
+import org.peerlog.datalog.engine.collection.Ints;
 import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.value.Row;

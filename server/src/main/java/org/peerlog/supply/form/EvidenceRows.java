@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.peerlog.datalog.engine.collection.Chains;
+import org.peerlog.datalog.engine.collection.Ints;
 import org.peerlog.datalog.engine.collection.RowSet;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.memory.MemoryLimitException;

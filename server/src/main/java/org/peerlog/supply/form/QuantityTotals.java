@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.api.KeyedRows;
 import org.peerlog.datalog.engine.api.Missing;
 import org.peerlog.datalog.engine.collection.Chains;
+import org.peerlog.datalog.engine.collection.Ints;
 import org.peerlog.datalog.engine.collection.RowSet;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.value.Numeric;

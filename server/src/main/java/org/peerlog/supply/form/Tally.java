@@ -1,6 +1,7 @@
 package org.peerlog.supply.form;
 
 import java.util.BitSet;
+import org.peerlog.datalog.engine.collection.Ints;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.value.Int;
 import org.peerlog.datalog.value.Value;

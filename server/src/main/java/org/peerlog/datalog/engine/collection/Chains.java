@@ -1,6 +1,5 @@
 package org.peerlog.datalog.engine.collection;
 
-import java.util.Arrays;
 import org.peerlog.datalog.memory.MemoryAccount;
 
 /**
@@ -10,41 +9,28 @@ import org.peerlog.datalog.memory.MemoryAccount;
 public final class Chains {
   public static final int END = -1;
 
-  private static final int[] NONE = {};
-
-  private final MemoryAccount memory;
-
   // Both hold an item's number plus one, so that 0 is the end.
-  private int[] newest = NONE;
-  private int[] older = NONE;
+  private final Ints newest;
+  private final Ints older;
   private int items;
 
   public Chains(MemoryAccount memory) {
-    this.memory = memory;
+    newest = new Ints(memory);
+    older = new Ints(memory);
   }
 
   /** Adds the next item. */
   public void add(int key) {
-    newest = withRoomFor(key, newest);
-    older = withRoomFor(items, older);
-    older[items] = newest[key];
-    newest[key] = ++items;
+    older.set(items, newest.get(key));
+    newest.set(key, items + 1);
+    items++;
   }
 
   public int newest(int key) {
-    return key < newest.length ? newest[key] - 1 : END;
+    return newest.get(key) - 1;
   }
 
   public int older(int item) {
-    return older[item] - 1;
-  }
-
-  private int[] withRoomFor(int index, int[] array) {
-    if (index < array.length) {
-      return array;
-    }
-    int length = Math.max(8, 2 * index);
-    memory.reserve((long) Integer.BYTES * (length - array.length));
-    return Arrays.copyOf(array, length);
+    return older.get(item) - 1;
   }
 }

@@ -100,9 +100,11 @@ sealed interface CheckedQuery {
 
     /** Null unless it is a form whose rows are worked out from its query's. */
     @Nullable Summary summary(Call call) {
-      return request.form() instanceof Form form
-          ? form.summary(call.peer().name(), request.today(), call.exchange().memory())
-          : null;
+      if (!(request.form() instanceof Form form)) {
+        return null;
+      }
+      call.exchange().memory().allowPaging();
+      return form.summary(call.peer().name(), request.today(), call.exchange().memory());
     }
 
     List<String> columns() {

@@ -1,0 +1,55 @@
+package org.peerlog.datalog.memory;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * Chooses which of an account's {@link Pages} leave the heap, by the clock algorithm.
+ *
+ * <p>Invariant: a page leaves only once the disk has it. If the disk is full, pages stay, and the
+ * work ends as any does that outgrows its memory.
+ */
+final class Pager {
+  /** An account may hold this share of the node's memory for requests before its pages leave. */
+  private static final double USUAL_SHARE = 0.4;
+
+  /** Pages may always hold this share, since work that has none can't get on. */
+  private static final double LEAST_SHARE = 0.05;
+
+  private final MemoryAccount memory;
+  private final Queue<Pages.Page> onHeap = new ArrayDeque<>(0);
+  private long heapBytes;
+
+  Pager(MemoryAccount memory) {
+    this.memory = memory;
+  }
+
+  /** Whether an array of that size may lie on the heap in one piece, where it must then stay. */
+  boolean allowsWhole(long bytes) {
+    return bytes <= (memory.isMemoryShort() ? LEAST_SHARE : USUAL_SHARE / 2) * limitBytes();
+  }
+
+  void add(Pages.Page page) {
+    onHeap.add(page);
+    heapBytes += page.length;
+  }
+
+  /** Frees up to twice the room that is wanted, so that an account shrinks when others grow. */
+  void makeRoom(int wantedBytes) {
+    long least = Math.max(heapBytes - 2L * wantedBytes, (long) (LEAST_SHARE * limitBytes()));
+    while (heapBytes > least && (memory.share() > USUAL_SHARE || memory.isMemoryShort())) {
+      Pages.Page oldest = onHeap.element();
+      if (oldest.wasUsed()) {
+        onHeap.add(onHeap.remove());
+      } else if (oldest.evict()) {
+        heapBytes -= onHeap.remove().length;
+      } else {
+        return;
+      }
+    }
+  }
+
+  private long limitBytes() {
+    return memory.budget.limitBytes();
+  }
+}
