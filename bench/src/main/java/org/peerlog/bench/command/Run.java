@@ -16,6 +16,11 @@ public final class Run extends ShardedScenario {
   @Option(names = "--seconds", description = "Default: 30.")
   double seconds = 30;
 
+  @Option(
+      names = "--skip",
+      description = "Leaves out so many audits first, as for a second --fresh.")
+  int skip;
+
   @Mixin Workload.Options workload = new Workload.Options();
   @Mixin TimelineOptions timeline = new TimelineOptions();
 
@@ -24,7 +29,11 @@ public final class Run extends ShardedScenario {
     if (rate < 0) {
       throw new IllegalArgumentException("--rate can't be negative");
     }
-    var schedule = session.steady(workload.chosen(), rate, seconds(seconds));
+    var asks = session.asks(workload.chosen());
+    for (int i = 0; i < skip; i++) {
+      var _ = asks.get();
+    }
+    var schedule = session.steady(asks, rate, seconds(seconds));
     Result result = run(session, schedule);
     long distinct =
         schedule.questions().stream().map(due -> due.ask().subject()).distinct().count();

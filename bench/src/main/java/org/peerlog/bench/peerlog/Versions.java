@@ -13,24 +13,37 @@ import org.peerlog.bench.report.Json;
 import org.peerlog.client.Cluster;
 
 /**
- * Asks a peer's primary for its versions. The Java client is not used, since it sends a read-only
- * form of its token, which the older nodes that the benchmark must also measure do not know.
+ * Asks a peer for its versions. The Java client is not used, since it sends a read-only form of its
+ * token, which the older nodes that the benchmark must also measure do not know.
  */
 record Versions(Connections connections) {
   private static final Duration TIMEOUT = Duration.ofSeconds(35);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
 
   long latest(Cluster.Peer peer) throws IOException {
-    return send(peer, HttpMethod.GET, "/status", new byte[0]).getFirst().path("version").asLong();
+    return latest(peer, peer.primary());
   }
 
-  /** The version at which the initial load ended, if it has. */
+  /** The version at which the initial load ended, if it has. Either copy can tell. */
   OptionalLong loaded(Cluster.Peer peer) throws IOException {
-    if (latest(peer) == 0) {
+    try {
+      return loaded(peer, peer.primary());
+    } catch (IOException _) {
+      return loaded(peer, peer.replica());
+    }
+  }
+
+  private long latest(Cluster.Peer peer, Cluster.Node node) throws IOException {
+    List<JsonNode> status = send(peer, node, HttpMethod.GET, "/status", new byte[0]);
+    return status.getFirst().path("version").asLong();
+  }
+
+  private OptionalLong loaded(Cluster.Peer peer, Cluster.Node node) throws IOException {
+    if (latest(peer, node) == 0) {
       return OptionalLong.empty();
     }
     byte[] query = Json.MAPPER.writeValueAsBytes(Map.of("query", "?- loaded(Version)."));
-    List<JsonNode> lines = send(peer, HttpMethod.POST, "/query", query);
+    List<JsonNode> lines = send(peer, node, HttpMethod.POST, "/query", query);
     if (!lines.getLast().path("status").asText().equals("complete")) {
       throw new IOException(peer.name() + " could not say if it is loaded: " + lines.getLast());
     }
@@ -40,15 +53,12 @@ record Versions(Connections connections) {
         .max();
   }
 
-  private List<JsonNode> send(Cluster.Peer peer, HttpMethod method, String path, byte[] json)
+  private List<JsonNode> send(
+      Cluster.Peer peer, Cluster.Node node, HttpMethod method, String path, byte[] json)
       throws IOException {
     var request =
         new Connections.Request(
-            method,
-            peer.primary().url(),
-            "/v1/peers/" + peer.name() + path,
-            peer.ownerToken(),
-            json);
+            method, node.url(), "/v1/peers/" + peer.name() + path, peer.ownerToken(), json);
     long giveUpAt = System.nanoTime() + TIMEOUT.toNanos();
     while (true) {
       var body = new ByteArrayOutputStream();

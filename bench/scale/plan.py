@@ -1,0 +1,66 @@
+#!/usr/bin/env python3
+"""Runs a plan of benchmark scenarios by the clock, so that drivers on several machines stay in step.
+
+Each line of a plan has a step's name, the seconds until the next step begins, and the arguments of `tools/bench`.
+A step's files are saved as it ends, and one that fails holds up no other.
+"""
+
+import argparse
+import shlex
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+BENCH = Path(__file__).resolve().parents[2] / "tools/bench"
+
+
+@dataclass(frozen=True)
+class Step:
+    name: str
+    starts_at: int
+    arguments: list[str]
+
+
+def read_steps(plan: Path, starts_at: int) -> Iterator[Step]:
+    for line in plan.read_text().splitlines():
+        if words := shlex.split(line, comments=True):
+            yield Step(words[0], starts_at, words[2:])
+            starts_at += int(words[1])
+
+
+def start_driver(step: Step, shard: int, options: argparse.Namespace) -> subprocess.Popen[bytes]:
+    stem = options.out / f"{step.starts_at}.{step.name}.{shard}"
+    command = [str(BENCH), *step.arguments, f"--in={options.system}", "--warm-up=0", f"--start-at={step.starts_at}"]
+    command += [f"--shard={shard}/{options.drivers}", f"--out={stem}.result"]
+    with open(f"{stem}.txt", "w") as log:
+        return subprocess.Popen(command, stdout=log, stderr=subprocess.STDOUT)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("plan", type=Path)
+    parser.add_argument("system", type=Path, help="the folder that `bench init` or `bench up` made")
+    parser.add_argument("out", type=Path, help="the folder for the results")
+    parser.add_argument("--drivers", type=int, default=1, help="how many share the load")
+    parser.add_argument("--driver", type=int, help="the one that runs here, from 0; by default, all do")
+    parser.add_argument("--start-at", type=int, help="in seconds since 1970; by default, as soon as drivers are ready")
+    parser.add_argument("--lead", type=int, default=30, metavar="SECONDS", help="for a driver to get ready")
+    options = parser.parse_args()
+    if options.driver is not None and options.start_at is None:
+        parser.error("drivers on several machines need a common --start-at")
+    options.out.mkdir(parents=True, exist_ok=True)
+    shards = range(options.drivers) if options.driver is None else [options.driver]
+    drivers = []
+    for step in read_steps(options.plan, options.start_at or int(time.time()) + options.lead):
+        time.sleep(max(0, step.starts_at - options.lead - time.time()))
+        drivers += [(step, start_driver(step, shard, options)) for shard in shards]
+    failed = [step.name for step, driver in drivers if driver.wait() != 0]
+    print(f"Failed, or had a wrong answer: {' '.join(dict.fromkeys(failed))}" if failed else "Every step has run.")
+    return 1 if failed else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
