@@ -3,8 +3,6 @@ package org.peerlog.datalog.engine;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
@@ -20,7 +18,6 @@ import org.peerlog.datalog.engine.origin.CoordinatorContext;
 import org.peerlog.datalog.engine.origin.NodeHealth;
 import org.peerlog.datalog.engine.origin.PullPolicy;
 import org.peerlog.datalog.engine.origin.QueryCoordinator;
-import org.peerlog.datalog.engine.origin.Readings;
 import org.peerlog.datalog.engine.schedule.Scheduler;
 import org.peerlog.datalog.engine.schedule.SiteScheduler;
 import org.peerlog.datalog.engine.schedule.TimerQueue;
@@ -67,7 +64,6 @@ public final class Engine {
   private final PullPolicy pullPolicy;
   private final Codec codec = new Codec();
   private final Long2ObjectMap<OwnQuery> ownQueries = new Long2ObjectLinkedOpenHashMap<>();
-  private final Map<Long, Readings> series = new HashMap<>();
 
   /** Messages from this node to itself. They wait here so that no handler runs inside another. */
   private final ArrayDeque<Message> loopback = new ArrayDeque<>();
@@ -107,37 +103,11 @@ public final class Engine {
    * @param query fresh and random
    */
   public void ask(long query, Question question, AnswerListener listener, LoadListener load) {
-    Readings readings =
-        series.get(query) instanceof Readings shared
-            ? shared
-            : new Readings(/* isOfSeries= */ false);
-    advance(query, QueryCoordinator::cancel); // The last of its series may not have been yet.
-    var coordinator =
-        new QueryCoordinator(coordinatorContext, query, question, listener, load, readings);
+    var coordinator = new QueryCoordinator(coordinatorContext, query, question, listener, load);
     long deadline = host.nowMillis() + question.timeLeft().toMillis();
     ownQueries.put(query, new OwnQuery(coordinator, timers.newTimer(() -> wake(query)), deadline));
     advance(query, QueryCoordinator::start);
     drainLoopback();
-  }
-
-  /** Until {@link #endSeries}, the copies keep the versions that queries with this id have read. */
-  public void beginSeries(long query) {
-    series.put(query, new Readings(/* isOfSeries= */ true));
-  }
-
-  public void endSeries(long query) {
-    advance(query, QueryCoordinator::cancel);
-    if (series.remove(query) instanceof Readings readings) {
-      readings.release(coordinatorContext, query, _ -> {});
-    }
-    drainLoopback();
-  }
-
-  /** It spares a later query of the same series. */
-  public void cancel(long query, AnswerListener listener) {
-    if (ownQueries.get(query) instanceof OwnQuery own && own.coordinator.answersTo(listener)) {
-      cancel(query);
-    }
   }
 
   public void cancel(long query) {
@@ -358,13 +328,8 @@ public final class Engine {
     OwnQuery own = ownQueries.get(query);
     if (own != null) {
       own.coordinator.addKeeper(node);
-    } else if (series.get(query) instanceof Readings readings) {
-      readings.addKeeper(node);
     }
-    coordinatorContext.send(
-        node,
-        new Message.Finish(
-            query, attempt, /* mayRetry= */ own != null || series.containsKey(query)));
+    coordinatorContext.send(node, new Message.Finish(query, attempt, /* mayRetry= */ own != null));
   }
 
   /** While reports wait, a round would be part empty and a stall is no fault. A verdict is due. */

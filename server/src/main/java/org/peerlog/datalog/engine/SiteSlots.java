@@ -204,6 +204,9 @@ final class SiteSlots {
     if (sender != context.node()) {
       slot.memory.causedBy(sender, slot.originNode);
     }
+    if (slot.originNode == context.node()) {
+      slot.memory.allowPaging(); // Other members' queries must not fill this node's disk.
+    }
     leases.startTicking();
     slot.expiry = timers.newTimer(() -> remove(slot));
     slot.expiry.runNoLaterThan(deadline + GRACE_MILLIS);

@@ -36,9 +36,6 @@ public final class MemoryAccount implements AutoCloseable {
   /** Bytes that have been taken from the budget, which alone changes this. */
   volatile long taken;
 
-  /** It is too large if it needs more. */
-  volatile long mostBytes;
-
   volatile State state = State.OPEN;
 
   /** Tells apart accounts of one size. The budget sets it when bytes are first taken. */
@@ -77,7 +74,6 @@ public final class MemoryAccount implements AutoCloseable {
   MemoryAccount(MemoryBudget budget, Asker asker) {
     this.budget = budget;
     this.asker = asker;
-    mostBytes = budget.limitBytes();
   }
 
   /** Another account of the same asker, for a part of the work that ends sooner. */
@@ -85,13 +81,8 @@ public final class MemoryAccount implements AutoCloseable {
     return budget.open(asker);
   }
 
-  /** Holds it to this share of the node's memory for requests. */
-  public void limitTo(double share) {
-    mostBytes = (long) (share * budget.limitBytes());
-  }
-
-  /** The share of that memory which it holds. */
-  public double share() {
+  /** The share of the node's memory for requests that it holds. */
+  double share() {
     return (double) taken / budget.limitBytes();
   }
 

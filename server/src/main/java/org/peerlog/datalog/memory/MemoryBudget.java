@@ -146,7 +146,7 @@ public final class MemoryBudget {
     if (deficit <= 0) {
       return; // Another thread has covered it.
     }
-    if (deficit > account.mostBytes - account.taken) {
+    if (deficit > limitBytes - account.taken) {
       account.isTooLarge = true;
       throw account.loss();
     }

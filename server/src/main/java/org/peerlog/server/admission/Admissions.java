@@ -167,28 +167,7 @@ public final class Admissions implements Queries {
 
   @Override
   public CompletionStage<Admission> admit(Question question) {
-    return admitAs(question, host.randomLong());
-  }
-
-  @Override
-  public Series beginSeries(Admitted first) {
-    long id = first.queryId();
-    host.submit(id, engine -> engine.beginSeries(id));
-    return new Series() {
-      @Override
-      public CompletionStage<Admission> admit(Question next) {
-        return admitAs(next, id);
-      }
-
-      @Override
-      public void end() {
-        host.submit(id, engine -> engine.endSeries(id));
-      }
-    };
-  }
-
-  private CompletionStage<Admission> admitAs(Question question, long id) {
-    var query = new RunningQuery(this, host, id, question, host.nowMillis());
+    var query = new RunningQuery(this, host, host.randomLong(), question, host.nowMillis());
     update(now -> arrive(query, now));
     return query.admission;
   }

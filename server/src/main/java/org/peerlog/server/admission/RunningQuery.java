@@ -139,7 +139,7 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
 
   @Override
   public void cancel() {
-    host.submit(id, engine -> engine.cancel(id, this));
+    host.submit(id, engine -> engine.cancel(id));
     admissions.leave(this);
   }
 

@@ -1,7 +1,5 @@
 package org.peerlog.supply.form;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -172,21 +170,6 @@ record EvidenceQuery(
     String rule = "form_root(%s, self, product).\n".formatted(rootTerm);
     return new EvidenceQuery(
         rules + rule, body, part, maker, null, "", "form_root", covered, withinDays);
-  }
-
-  /** The same query, with only some of its many roots. */
-  EvidenceQuery within(ProductRange range) {
-    String some = "form_some_" + roots;
-    return new EvidenceQuery(
-        rules + "%s(P, M, Kind) :- %s(P, M, Kind)%s.\n".formatted(some, roots, range.testsOf("P")),
-        QueryText.prefixed("form_some_", requireNonNull(roots)::equals, body),
-        part,
-        maker,
-        root,
-        rootTerm,
-        some,
-        covered,
-        withinDays);
   }
 
   /** Whether each part's bill is fetched and checked. */

@@ -6,7 +6,6 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
-import org.peerlog.datalog.engine.api.Queries;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.value.Date;
@@ -42,15 +41,6 @@ public interface Form {
 
   /** Null if the form's rows are those of its query. */
   @Nullable Summary summary(Text origin, Date today, MemoryAccount memory);
-
-  /**
-   * The admitted query, with the form's rows in place of its own.
-   *
-   * @param summary a new one of this form
-   */
-  default Queries.Admitted answer(Queries.Admitted query, Summary summary, FormRequest request) {
-    return request.summed(summary, () -> request.summary(request.memory()), query);
-  }
 
   /** False if the asked peer's rules are too old for what the form works out. */
   default boolean fits(Program program) {

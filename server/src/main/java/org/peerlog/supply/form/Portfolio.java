@@ -125,14 +125,6 @@ final class Portfolio implements Findings {
         .orElse(null);
   }
 
-  /** In place of {@link #rows}, for one slice of the products. */
-  void addTo(MergedFindings merged, List<Missing> missing) {
-    Products products = conclude(missing);
-    merged.beginSlice(products.names());
-    allFindings(products)
-        .forEach(each -> merged.add(finding(each.part, each.outcome), each.affected.get()));
-  }
-
   private Products conclude(List<Missing> missing) {
     judgement.conclude(missing);
     return new Products(

@@ -86,11 +86,6 @@ final class Products {
     return containment.productsWith(holders.of(part));
   }
 
-  /** By place. */
-  List<byte[]> names() {
-    return Arrays.asList(names);
-  }
-
   List<byte[]> namesOf(BitSet some) {
     return some.stream().mapToObj(place -> names[place]).toList();
   }

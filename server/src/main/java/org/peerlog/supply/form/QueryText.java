@@ -38,7 +38,7 @@ final class QueryText {
   }
 
   /** Puts the prefix before the names of some local relations. */
-  static String prefixed(String prefix, Predicate<String> isChosen, String text) {
+  private static String prefixed(String prefix, Predicate<String> isChosen, String text) {
     return TOKEN
         .matcher(text)
         .replaceAll(

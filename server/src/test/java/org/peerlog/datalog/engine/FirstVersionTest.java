@@ -45,23 +45,6 @@ class FirstVersionTest {
   }
 
   @Test
-  void aLaterQueryOfASeriesReadsTheVersionThatAnEarlierOneReadUnheard() {
-    peers.beginSeries();
-    long query = askUnheard().query;
-    peers.origin().cancel(query);
-    peers.release();
-    peers.pass(100);
-    peers.write();
-    Peers.Answer next = peers.finish(peers.start(BOTH, true, false));
-    assertThat(next.verdict().versions()).containsEntry("b", 1L);
-    assertThat(next.verdict().isComplete()).isTrue();
-
-    peers.origin().endSeries(query);
-    peers.pass(100);
-    assertThat(peers.memory(2).heldBytes()).isZero();
-  }
-
-  @Test
   void aKeptVersionIsNotReadFromAnotherHistory() {
     Peers.Answer answer = askUnheard();
     peers.restore('b', ".export p. p(2).");

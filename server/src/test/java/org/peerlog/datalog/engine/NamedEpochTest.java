@@ -2,7 +2,6 @@ package org.peerlog.datalog.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,23 +33,8 @@ class NamedEpochTest {
     assertThat(verdict.stats().rows()).isZero();
   }
 
-  @Test
-  void twoQueriesOfOneAnswerMustHaveReadOneHistory() {
-    assertThat(readIn(1).followedBy(readIn(1)).isComplete()).isTrue();
-    assertThat(readIn(1).followedBy(readIn(3)).missing())
-        .containsExactly(Missing.otherHistory("c"));
-  }
-
   private Verdict askAt(String peer, long epoch) {
     peers.namedEpochs = Map.of(new Question.Version(peer, 1), epoch);
     return peers.finish(peers.start("?- p(X).", false, false, Map.of(peer, 1L))).verdict();
-  }
-
-  private static Verdict readIn(long epoch) {
-    return new Verdict(
-        List.of(),
-        Map.of("c", 1L),
-        Verdict.EMPTY.stats(),
-        Map.of("c", new Verdict.Work(0, 0, 0, epoch)));
   }
 }

@@ -88,7 +88,6 @@ final class Peers {
   private UnaryOperator<Message> tamper = UnaryOperator.identity();
   private long nowMillis;
   private long latestVersion = 1;
-  private long series;
   private long oldestVersion = 1;
   private final VersionAges versionAges = new VersionAges(() -> nowMillis);
   private final Map<Integer, Long> epochs = new HashMap<>();
@@ -363,15 +362,9 @@ final class Peers {
 
   Answer start(Question question) {
     var answer = new Answer();
-    answer.query = series != 0 ? series : random.nextLong();
+    answer.query = random.nextLong();
     origin().ask(answer.query, question, answer, answer);
     return answer;
-  }
-
-  /** The queries from now on have one id. */
-  void beginSeries() {
-    series = random.nextLong() | 1;
-    origin().beginSeries(series);
   }
 
   Answer finish(Answer answer) {

@@ -15,22 +15,6 @@ public interface Queries {
   /** A restarted node is refusing a crowd unread, so the queries that get here are under load. */
   default void noteColdCrowd() {}
 
-  /** Makes a query that has not been started the first of a series. */
-  default Series beginSeries(Admitted first) {
-    throw new UnsupportedOperationException();
-  }
-
-  /**
-   * Queries that make up one answer, and run one at a time. They have one id, and read each peer at
-   * the version that it had when the first of them reached it.
-   */
-  interface Series {
-    CompletionStage<Admission> admit(Question next);
-
-    /** It must be called, and may be called again. */
-    void end();
-  }
-
   sealed interface Admission {}
 
   /** A place among the running queries. It is held until the verdict, or until it is cancelled. */

@@ -5,9 +5,6 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,46 +44,6 @@ public record Verdict(
 
   public Verdict withMissing(List<Missing> others) {
     return new Verdict(others, versions, stats, work, isOrdered, judged);
-  }
-
-  /** Of an answer that rests on this query and a later one, which gives all its rows. */
-  public Verdict followedBy(Verdict next) {
-    var allVersions = new TreeMap<>(versions);
-    allVersions.putAll(next.versions);
-    var allWork = new TreeMap<>(work);
-    next.work.forEach((peer, more) -> allWork.merge(peer, more, Work::plus));
-    return new Verdict(
-        Stream.of(missing, next.missing, otherStatesIn(next))
-            .flatMap(List::stream)
-            .distinct()
-            .toList(),
-        allVersions,
-        new Stats(
-            next.stats.rows,
-            Math.max(next.stats.peers, allVersions.size()),
-            stats.messages + next.stats.messages,
-            stats.bytes + next.stats.bytes,
-            stats.factsRead + next.stats.factsRead,
-            stats.tuplesShipped + next.stats.tuplesShipped,
-            stats.hops + next.stats.hops,
-            Math.max(stats.attempts, next.stats.attempts),
-            stats.queuedMillis + next.stats.queuedMillis,
-            stats.elapsedMillis + next.stats.elapsedMillis),
-        allWork,
-        next.isOrdered,
-        next.judged);
-  }
-
-  private List<Missing> otherStatesIn(Verdict next) {
-    return work.entrySet().stream()
-        .filter(
-            each ->
-                next.work.get(each.getKey()) instanceof Work later
-                    && later.epoch != each.getValue().epoch
-                    && Objects.equals(
-                        versions.get(each.getKey()), next.versions.get(each.getKey())))
-        .map(each -> Missing.otherHistory(each.getKey()))
-        .toList();
   }
 
   /** This verdict, for an answer whose origin had sent only so many of its rows by the deadline. */
@@ -153,14 +110,6 @@ public record Verdict(
   public record Work(long factsRead, long tuplesShipped, long writtenSeconds, long epoch) {
     public Work(long factsRead, long tuplesShipped) {
       this(factsRead, tuplesShipped, 0, 0);
-    }
-
-    Work plus(Work other) {
-      return new Work(
-          factsRead + other.factsRead,
-          tuplesShipped + other.tuplesShipped,
-          Math.max(writtenSeconds, other.writtenSeconds),
-          other.epoch);
     }
   }
 }

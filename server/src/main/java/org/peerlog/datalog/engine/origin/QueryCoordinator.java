@@ -55,7 +55,6 @@ public final class QueryCoordinator {
   private final LoadListener load;
   private final long startedAt;
   private final long deadline;
-  private final boolean isOfSeries;
   private final ResultCollector results;
   private final RoutePlanner routePlanner;
   private final Blame blame;
@@ -65,7 +64,7 @@ public final class QueryCoordinator {
   private final FaultHistory faults;
   private final SuspectWatch suspects;
   private final AttemptFactory factory;
-  private final TriedRoutes triedRoutes;
+  private final TriedRoutes triedRoutes = new TriedRoutes();
 
   /** The listener may outlive the query, so at the end this lets go of all but the verdict. */
   private final AtomicReference<Supplier<Verdict>> soFar =
@@ -92,10 +91,7 @@ public final class QueryCoordinator {
       long query,
       Question question,
       AnswerListener listener,
-      LoadListener load,
-      Readings readings) {
-    this.triedRoutes = readings.triedRoutes;
-    this.isOfSeries = readings.isOfSeries;
+      LoadListener load) {
     this.context = context;
     this.query = query;
     this.question = question;
@@ -112,7 +108,7 @@ public final class QueryCoordinator {
     routePlanner = new RoutePlanner(context.node(), question.origin().id(), context.health());
     blame = new Blame(context, query, question.origin(), routePlanner);
     waits = new PeerWatch(context, query, routePlanner, blame, results, listener, startedAt);
-    keepers = new VersionKeepers(context, query, question, deadline, readings, results);
+    keepers = new VersionKeepers(context, query, question, deadline, triedRoutes, results);
     names = new ReportedNames(context);
     faults = new FaultHistory(context, question.origin(), routePlanner, blame);
     state = new Retrying(startedAt);
@@ -152,10 +148,6 @@ public final class QueryCoordinator {
     triedRoutes.began(attempt.route, factory.pinnedUnder(), now);
     keepers.holdVersionsBehindReplicas(attempt.route, factory.pinnedUnder());
     attempt.start(question, next.pinning());
-  }
-
-  public boolean answersTo(AnswerListener other) {
-    return listener.equals(other);
   }
 
   public boolean isDone() {
@@ -429,7 +421,7 @@ public final class QueryCoordinator {
         fruitlessAttempts = 0;
         suspects.hedging.reset();
       }
-      keepers.finish(attempt, /* mayRetry= */ isOfSeries || !(next instanceof Done));
+      keepers.finish(attempt, /* mayRetry= */ !(next instanceof Done));
       memory.release(attemptBytes);
       attemptBytes = 0;
       if (!(next instanceof Done)) {

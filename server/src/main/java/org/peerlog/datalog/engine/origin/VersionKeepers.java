@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,8 +26,8 @@ final class VersionKeepers {
   private final TriedRoutes triedRoutes;
   private final ResultCollector results;
 
-  private final Readings readings;
-  private final IntSet keepers;
+  /** The nodes that keep those versions for a later attempt, until told that it is over. */
+  private final IntSet keepers = new IntLinkedOpenHashSet(0);
 
   /** Those that {@link #holdVersionsAt} has asked since they were last lost. */
   private final IntSet startingNodes = new IntArraySet(0);
@@ -36,15 +37,13 @@ final class VersionKeepers {
       long query,
       Question question,
       long deadline,
-      Readings readings,
+      TriedRoutes triedRoutes,
       ResultCollector results) {
     this.context = context;
     this.query = query;
     this.question = question;
     this.deadline = deadline;
-    this.readings = readings;
-    this.triedRoutes = readings.triedRoutes;
-    this.keepers = readings.keepers;
+    this.triedRoutes = triedRoutes;
     this.results = results;
   }
 
@@ -105,8 +104,10 @@ final class VersionKeepers {
 
   /** The query is over. */
   void release() {
-    if (!readings.isOfSeries) {
-      readings.release(context, query, results::addFrame);
+    for (int node : keepers) {
+      if (!context.health().isLost(node)) {
+        results.addFrame(context.send(node, new Message.Finish(query, /* attempt= */ 0)));
+      }
     }
   }
 

@@ -1,5 +1,7 @@
 package org.peerlog.server.http.query;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -19,7 +21,6 @@ import org.peerlog.server.http.exchange.DeadlineException;
 import org.peerlog.server.http.exchange.HttpLimits;
 import org.peerlog.server.http.exchange.Json;
 import org.peerlog.server.http.exchange.Refusal;
-import org.peerlog.supply.form.Form;
 import org.peerlog.supply.form.Summary;
 
 /** Streams a query's answer, proves a row of it, or explains it. */
@@ -103,11 +104,11 @@ public final class QueryRoutes {
                 });
   }
 
-  private Queries.Admitted summed(
+  private static Queries.Admitted summed(
       Call call, CheckedQuery.Sound checked, @Nullable Summary summary, Queries.Admitted query) {
-    return summary != null && checked.request().form() instanceof Form form
-        ? form.answer(query, summary, new FormCall(queries, call, checked, form))
-        : query;
+    return summary == null
+        ? query
+        : checked.summed(call, summary, () -> requireNonNull(checked.summary(call)), query);
   }
 
   private Future<?> prove(Call call, CheckedQuery.Sound checked) {

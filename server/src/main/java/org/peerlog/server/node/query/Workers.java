@@ -140,11 +140,6 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
   }
 
   @Override
-  public Series beginSeries(Admitted first) {
-    return admissions.beginSeries(first);
-  }
-
-  @Override
   public void noteColdCrowd() {
     admissions.noteColdCrowd();
   }
