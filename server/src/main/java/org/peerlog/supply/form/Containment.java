@@ -1,132 +1,148 @@
 package org.peerlog.supply.form;
 
-import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.Arrays;
 import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntConsumer;
+import java.util.function.IntUnaryOperator;
 import org.peerlog.datalog.engine.collection.Chains;
+import org.peerlog.datalog.engine.collection.IntStack;
+import org.peerlog.datalog.engine.collection.Ints;
 import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.datalog.memory.MemoryAccount;
 
 /**
- * Finds the products that contain some assemblies, by one climb of the bills from them all. Many
- * findings lie below the same loops and sub-assemblies. So after a long climb, about as much work
- * again goes into keeping the products of parts that climbs share, and later climbs stop there.
+ * Finds the products that contain a part, by climbing the bills. They are those of its assemblies,
+ * so one depth-first search settles all that it passes. The parts of a loop have the same products,
+ * and are settled together, by Gabow's algorithm for strongly connected components.
+ *
+ * <p>Invariant: each line is climbed at most once, however many findings lie below it.
  */
 final class Containment {
-  private static final int LONG_CLIMB = 32;
-
-  /** The results that are kept take at most this much for each part of the portfolio. */
-  private static final int KEPT_BYTES_PER_PART = 128;
-
-  private static final long SET_BYTES = 48;
+  private static final int UNMET = 0;
+  private static final int MARK = -1;
 
   private final Bills bills;
   private final Holders holders;
-  private final int[] places;
-  private final MemoryAccount memory;
-  private final @Nullable BitSet[] kept;
-  private long room;
+  private final ProductSets sets;
+  private final IntUnaryOperator placeOf;
 
-  /** By part: the number of the last climb that met it. */
-  private final int[] met;
+  /** By part: its set plus one once it is settled, and before that ~ its index in {@link #open}. */
+  private final Ints states;
 
-  private final int[] waiting;
-  private int climbs;
+  /** The parts that have been met and are not settled. */
+  private final IntStack open;
 
-  /** How many parts the last climb met. They are the first in {@link #waiting}. */
-  private int count;
+  /** For each group of open parts that are known to be one loop: where it begins in that list. */
+  private final IntStack groups;
 
-  /** The parts that some long climb has met. */
-  private final BitSet visited = new BitSet();
+  /** The parts to climb to. Below those above an open part lies ~ its index. */
+  private final IntStack toClimb;
+
+  /** For each open part, a {@link #MARK} and then the sets that have been found above it. */
+  private final IntStack found;
 
   /**
-   * @param places by part, its place among the products, or -1
+   * @param placeOf a part's place among the products, or -1
    */
-  Containment(Bills bills, Holders holders, int[] places, MemoryAccount memory) {
+  Containment(
+      Bills bills,
+      Holders holders,
+      ProductSets sets,
+      IntUnaryOperator placeOf,
+      MemoryAccount memory) {
     this.bills = bills;
     this.holders = holders;
-    this.places = places;
-    this.memory = memory;
-    memory.reserve(5L * Integer.BYTES * places.length);
-    kept = new BitSet[places.length];
-    met = new int[places.length];
-    waiting = new int[places.length];
-    room = (long) KEPT_BYTES_PER_PART * places.length;
+    this.sets = sets;
+    this.placeOf = placeOf;
+    states = new Ints(memory);
+    open = new IntStack(memory);
+    groups = new IntStack(memory);
+    toClimb = new IntStack(memory);
+    found = new IntStack(memory);
   }
 
-  /** The places of the products that are one of these assemblies, or contain one. */
-  BitSet productsWith(IntList assemblies) {
-    BitSet products = climb(assemblies);
-    if (count >= LONG_CLIMB && bytesOf(products) <= room) {
-      keepSomeOf(Arrays.copyOf(waiting, count));
+  /** The set of the products that are this part, or contain it. */
+  int productsWith(int start) {
+    if (states.get(start) == UNMET) {
+      toClimb.push(start);
     }
-    return products;
-  }
-
-  /**
-   * The part halfway up shortens the climbs from above the start, and the nearest ones the others.
-   */
-  private void keepSomeOf(int[] climbed) {
-    int halfway = climbed[climbed.length / 2];
-    if (visited.get(halfway)) {
-      var _ = keep(halfway);
-    }
-    int work = 0;
-    for (int part : climbed) {
-      if (work < climbed.length && visited.get(part)) {
-        work += keep(part);
+    while (!toClimb.isEmpty()) {
+      int next = toClimb.pop();
+      if (next < 0) {
+        leave(~next);
+      } else {
+        arriveAt(next);
       }
-      visited.set(part);
     }
+    return states.get(start) - 1;
   }
 
-  /** Returns how many parts it met. */
-  private int keep(int part) {
-    if (kept[part] != null) {
-      return 0;
-    }
-    BitSet products = climb(IntList.of(part));
-    if ((count >= LONG_CLIMB || bytesOf(products) <= KEPT_BYTES_PER_PART)
-        && bytesOf(products) <= room) {
-      memory.reserve(bytesOf(products));
-      room -= bytesOf(products);
-      kept[part] = products;
-    }
-    return count;
-  }
-
-  private static long bytesOf(BitSet products) {
-    return SET_BYTES + products.size() / Byte.SIZE;
-  }
-
-  private BitSet climb(IntList starts) {
-    var products = new BitSet();
-    climbs++;
-    count = 0;
-    starts.forEach(this::meet);
-    for (int next = 0; next < count; next++) {
-      int part = waiting[next];
-      if (kept[part] instanceof BitSet known) {
-        products.or(known);
-        continue;
+  private void arriveAt(int part) {
+    Fuel.spend(1, 0);
+    int state = states.get(part);
+    if (state > 0) {
+      note(state - 1);
+    } else if (state < 0) {
+      while (groups.top() > ~state) {
+        groups.pop();
       }
-      if (places[part] >= 0) {
-        products.set(places[part]);
-      }
-      for (int use = bills.newestUse(part); use != Chains.END; use = bills.olderUse(use)) {
-        meet(bills.assemblyOf(use));
-      }
-      holders.of(part).forEach(this::meet);
+    } else {
+      states.set(part, ~open.size());
+      groups.push(open.size());
+      toClimb.push(~open.size());
+      open.push(part);
+      found.push(MARK);
+      forEachAbove(part, toClimb::push);
     }
-    Fuel.spend(count, 0);
-    return products;
   }
 
-  private void meet(int assembly) {
-    if (met[assembly] != climbs) {
-      met[assembly] = climbs;
-      waiting[count++] = assembly;
+  /** All above the open part with that index has been climbed. */
+  private void leave(int index) {
+    if (groups.top() != index) {
+      return; // It is on a loop with an earlier part, which will settle it.
     }
+    groups.pop();
+    for (int member = open.size() - 1; member >= index; member--) {
+      for (int set = found.pop(); set != MARK; set = found.pop()) {
+        sets.add(set);
+      }
+      int place = placeOf.applyAsInt(open.get(member));
+      if (place >= 0) {
+        sets.addProduct(place);
+      }
+    }
+    int products = sets.finish();
+    while (open.size() > index) {
+      states.set(open.pop(), products + 1);
+    }
+    note(products);
+  }
+
+  private void note(int set) {
+    if (!found.isEmpty() && found.top() != set) {
+      found.push(set);
+    }
+  }
+
+  /** Adds to these parts all that contain one of them. */
+  void addAllAbove(BitSet parts) {
+    parts.stream().forEach(toClimb::push);
+    while (!toClimb.isEmpty()) {
+      Fuel.spend(1, 0);
+      forEachAbove(
+          toClimb.pop(),
+          above -> {
+            if (!parts.get(above)) {
+              parts.set(above);
+              toClimb.push(above);
+            }
+          });
+    }
+  }
+
+  private void forEachAbove(int part, IntConsumer action) {
+    for (int use = bills.newestUse(part); use != Chains.END; use = bills.olderUse(use)) {
+      action.accept(bills.assemblyOf(use));
+    }
+    holders.of(part).forEach(action);
   }
 }

@@ -204,6 +204,6 @@ final class Dossiers extends PartRows {
 
   /** Whether the part is one of the query's many roots, and of that kind. */
   boolean isRoot(int part, Value kind) {
-    return roots.size() > 0 && roots.find(part, Row.of(kind)) >= 0;
+    return isRoot(part) && roots.find(part, Row.of(kind)) >= 0;
   }
 }

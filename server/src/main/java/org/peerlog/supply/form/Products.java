@@ -2,51 +2,59 @@ package org.peerlog.supply.form;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntPredicate;
-import org.peerlog.datalog.memory.Fuel;
+import java.util.function.IntUnaryOperator;
+import org.peerlog.datalog.engine.collection.Ints;
+import org.peerlog.datalog.engine.collection.Longs;
+import org.peerlog.datalog.engine.collection.RowLog;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.value.ByteWriter;
+import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.SizeLimits;
 import org.peerlog.datalog.value.Text;
 import org.peerlog.datalog.value.Value;
 
 /** A portfolio's products, each known by its place in the order of their names. */
 final class Products {
-  private static final int PRODUCT_BYTES = 64;
   private static final byte[] SEPARATOR = {',', ' '};
 
-  /** As they are listed. */
-  private final byte[][] names;
-
-  /** By part, or -1. */
-  private final int[] places;
+  final ProductSets sets;
 
   private final Bills bills;
   private final Holders holders;
   private final Containment containment;
 
-  Products(
-      Parts parts, Bills bills, Holders holders, IntPredicate isProduct, MemoryAccount memory) {
-    this.bills = bills;
-    this.holders = holders;
-    memory.reserve((long) Integer.BYTES * parts.size());
-    int[] sorted = parts.listed().filter(isProduct).toArray();
-    IntArrays.mergeSort(sorted, parts::compare);
-    places = new int[parts.size()];
-    Arrays.fill(places, -1);
-    names = new byte[sorted.length][];
-    for (int place = 0; place < sorted.length; place++) {
-      places[sorted[place]] = place;
-      names[place] = listed(parts.nameOf(sorted[place]));
-      memory.reserve((long) PRODUCT_BYTES + names[place].length);
+  /** By place. */
+  private final int[] parts;
+
+  /** By part: its place plus one, or 0. */
+  private final Ints places;
+
+  /** As they are listed. */
+  private final RowLog names;
+
+  private final Longs locationsOfNames;
+
+  Products(Judgement judgement, MemoryAccount memory) {
+    bills = judgement.bills();
+    holders = judgement.holders();
+    Parts all = judgement.parts();
+    parts = all.listed().filter(part -> judgement.isRoot(part, Portfolio.PRODUCT)).toArray();
+    memory.reserve(2L * Integer.BYTES * parts.length);
+    IntArrays.mergeSort(parts, all::compare);
+    places = new Ints(memory);
+    names = new RowLog(memory);
+    locationsOfNames = new Longs(memory);
+    for (int place = 0; place < parts.length; place++) {
+      places.set(parts[place], place + 1);
+      byte[] name = listed(all.nameOf(parts[place]));
+      locationsOfNames.set(place, names.add(new Row(name, 0, name.length)));
     }
-    containment = new Containment(bills, holders, places, memory);
+    sets = new ProductSets(parts.length, memory);
+    containment = new Containment(bills, holders, sets, this::placeOf, memory);
   }
 
   /** In quotes if it could otherwise be taken for two, and shortened if it then fits no text. */
@@ -60,53 +68,80 @@ final class Products {
         : listed(Value.of(Outcome.shortened(product) + "…"));
   }
 
-  boolean isEmpty() {
-    return names.length == 0;
+  int count() {
+    return parts.length;
+  }
+
+  int partAt(int place) {
+    return parts[place];
   }
 
   /** -1 if the part is no product, or is itself -1. */
   int placeOf(int part) {
-    return part < 0 ? -1 : places[part];
+    return part < 0 ? -1 : places.get(part) - 1;
   }
 
-  /** The products that have the part by one of these supplies, at any depth, or are that part. */
-  BitSet with(int part, List<Bills.Supply> supplies) {
-    var assemblies = new IntArrayList();
-    supplies.forEach(
-        each -> each.uses().forEach((int use) -> assemblies.add(bills.assemblyOf(use))));
-    BitSet found = containment.productsWith(assemblies);
-    if (places[part] >= 0 && supplies.stream().anyMatch(each -> each.nonMember() == null)) {
-      found.set(places[part]);
-    }
-    return found;
+  Containment containment() {
+    return containment;
+  }
+
+  /** The products that have the part by this supply, at any depth, or are that part. */
+  int with(int part, Bills.Supply supply) {
+    int above = withAny(supply.uses(), bills::assemblyOf);
+    return placeOf(part) >= 0 && supply.nonMember() == null
+        ? sets.union(above, sets.only(placeOf(part)))
+        : above;
   }
 
   /** The products that contain one of the part's {@link Holders}. */
-  BitSet aboveHoldersOf(int part) {
-    return containment.productsWith(holders.of(part));
+  int aboveHoldersOf(int part) {
+    return withAny(holders.of(part), holder -> holder);
   }
 
-  List<byte[]> namesOf(BitSet some) {
-    return some.stream().mapToObj(place -> names[place]).toList();
-  }
-
-  /** The names with commas between, in as few texts as hold them, and at least one. */
-  static List<Text> lists(List<byte[]> some) {
-    Fuel.spend(some.size(), 0);
-    List<Text> lists = new ArrayList<>(1);
-    var list = new ByteWriter(64);
-    boolean isFirst = true;
-    for (byte[] name : some) {
-      if (!isFirst && list.size() + SEPARATOR.length + name.length > SizeLimits.TEXT_BYTES) {
-        lists.add(new Text(list.toArray()));
-        list.clear();
-      } else if (!isFirst) {
-        list.putRaw(SEPARATOR, 0, SEPARATOR.length);
-      }
-      list.putRaw(name, 0, name.length);
-      isFirst = false;
+  /** Climbs first, since a climb makes sets of its own. */
+  private int withAny(IntList some, IntUnaryOperator assemblyOf) {
+    for (int i = 0; i < some.size(); i++) {
+      var _ = containment.productsWith(assemblyOf.applyAsInt(some.getInt(i)));
     }
-    lists.add(new Text(list.toArray()));
-    return lists;
+    for (int i = 0; i < some.size(); i++) {
+      sets.add(containment.productsWith(assemblyOf.applyAsInt(some.getInt(i))));
+    }
+    return sets.finish();
+  }
+
+  /**
+   * The names of so many products with commas between, in as few texts as hold them, and at least
+   * one.
+   */
+  record Listing(int count, List<Text> texts) {}
+
+  Listing list(int set) {
+    var lister = new Lister();
+    sets.forEach(set, lister::add);
+    lister.endText();
+    return new Listing(lister.count, lister.texts);
+  }
+
+  private final class Lister {
+    final List<Text> texts = new ArrayList<>(1);
+    int count;
+    private final ByteWriter text = new ByteWriter(64);
+    private final Row name = new Row();
+
+    void add(int place) {
+      names.get(locationsOfNames.get(place), name);
+      if (count > 0 && text.size() + SEPARATOR.length + name.length() > SizeLimits.TEXT_BYTES) {
+        endText();
+      } else if (count > 0) {
+        text.putRaw(SEPARATOR, 0, SEPARATOR.length);
+      }
+      text.putRaw(name);
+      count++;
+    }
+
+    void endText() {
+      texts.add(new Text(text.toArray()));
+      text.clear();
+    }
   }
 }
