@@ -175,7 +175,6 @@ final class Audit implements Findings {
   }
 
   private IntStream due(long days) {
-    memory.reserve(3L * Long.BYTES * parts.size()); // For the sort.
     var passing = new BitSet();
     var places = new LongArrayList();
     for (int part = parts.nextListed(0); part >= 0; part = parts.nextListed(part + 1)) {
@@ -193,6 +192,7 @@ final class Audit implements Findings {
         }
       }
       if (isFinding || day - judgement.today() <= days) {
+        memory.reserve(3L * Long.BYTES); // For the sort.
         places.add(day << Integer.SIZE | part);
       }
     }

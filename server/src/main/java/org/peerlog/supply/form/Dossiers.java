@@ -198,6 +198,11 @@ final class Dossiers extends PartRows {
     return row.columns(column, 1).reader().getValue();
   }
 
+  /** Whether its maker has given a dossier that has only the evidence. */
+  boolean isSparse(int part) {
+    return sparse.get(part);
+  }
+
   boolean isRoot(int part) {
     return rootParts.get(part);
   }

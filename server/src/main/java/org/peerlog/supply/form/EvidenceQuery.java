@@ -182,6 +182,13 @@ record EvidenceQuery(
    * @param isRecall whether the form is where-used
    */
   String text(int waiverColumns, boolean isRecall) {
+    return text(waiverColumns, isRecall, "");
+  }
+
+  /**
+   * @param moreRules see {@link #walk}
+   */
+  String text(int waiverColumns, boolean isRecall, String moreRules) {
     boolean climbsBills = roots != null || isRecall;
     String rows =
         ACCEPTED_RULE
@@ -189,7 +196,8 @@ record EvidenceQuery(
             + (followsBills() ? LINE_RULES : "")
             + (withinDays == null ? "" : STANDARD_RULES + LATER_RULES)
             + (withinDays == null || !followsBills() ? "" : LATER_LINE_RULES)
-            + (climbsBills ? ADDED_SOURCE_RULES : "");
+            + (climbsBills ? ADDED_SOURCE_RULES : "")
+            + moreRules;
     String usual = climbsBills ? "form__recall" : "form__dossier";
     String dossier = withinDays == null ? usual : "form__outlook";
     return rules

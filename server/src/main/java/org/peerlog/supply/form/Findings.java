@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.api.Missing;
 import org.peerlog.datalog.value.Value;
 
-/** A summary whose rows begin with a part and its maker, and each have a {@link Result}. */
+/** A summary whose rows each have a {@link Result}. */
 public interface Findings extends Summary {
   // The last columns say for programs and records what a person is told in words.
   String REASONS = "Reasons";
@@ -21,6 +21,9 @@ public interface Findings extends Summary {
    * Only a form that looks ahead has this column. Each of its rows is a finding, or soon will be.
    */
   String DAYS_LEFT = "DaysLeft";
+
+  /** Only the form that gives each product its own result has this column. */
+  String WAITING_FOR = "WaitingFor";
 
   /** In the note of a part that is accepted from only some suppliers, before the others' names. */
   String STILL_OPEN = "still open for ";

@@ -16,6 +16,9 @@ final class FormKinds {
     if (saved.has("judge") && saved.has("recall")) {
       return new WhereUsedForm(saved);
     }
+    if (saved.at("/judge/results").asBoolean()) {
+      return new ProductsForm(saved);
+    }
     if (saved.has("judge")) {
       return saved.at("/judge").path("roots").isTextual()
           ? new PortfolioForm(saved)

@@ -5,6 +5,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.function.IntUnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.peerlog.datalog.value.Value;
 
@@ -12,8 +15,9 @@ import org.peerlog.datalog.value.Value;
  * Writes the query whose proof shows what a part's outcome rests on.
  *
  * @param product the number of the audit's one root, or -1
+ * @param rootAbove of many roots, one that contains a part, or -1. The proof then walks only that.
  */
-record Grounds(EvidenceQuery query, Dossiers dossiers, int product) {
+record Grounds(EvidenceQuery query, Dossiers dossiers, int product, IntUnaryOperator rootAbove) {
   private static final int MOST_ROWS = 4;
 
   /**
@@ -27,7 +31,7 @@ record Grounds(EvidenceQuery query, Dossiers dossiers, int product) {
     if (use >= 0) {
       addWayThrough(use, body);
     } else if (isReached) {
-      body.add(query.body());
+      body.add(bodyReaching(part));
     }
     var rows = new LinkedHashSet<>(evidenceOf(part, outcome));
     if (outcome.has(Reason.REVOKED)) {
@@ -60,6 +64,20 @@ record Grounds(EvidenceQuery query, Dossiers dossiers, int product) {
     return body.toString();
   }
 
+  private String bodyReaching(int part) {
+    int root = rootAbove.applyAsInt(part);
+    if (root < 0 || query.roots() == null) {
+      return query.body();
+    }
+    Matcher atom =
+        Pattern.compile("\\A\\s*" + Pattern.quote(query.roots()) + "\\((_?[A-Z]\\w*),")
+            .matcher(query.body());
+    return atom.find()
+        ? "%s = %s, %s"
+            .formatted(atom.group(1), QueryText.constant(dossiers.parts.nameOf(root)), query.body())
+        : query.body();
+  }
+
   /** If the part has several suppliers: a line that names the outcome's. Otherwise -1. */
   private int lineOf(int part, Outcome outcome) {
     Bills bills = dossiers.bills;
@@ -79,7 +97,8 @@ record Grounds(EvidenceQuery query, Dossiers dossiers, int product) {
     if (assembly != product && !dossiers.isRoot(assembly)) {
       body.add(
           QueryText.renamed(
-              Map.of(query.part(), "_Assembly", query.maker(), "_Assembler"), query.body()));
+              Map.of(query.part(), "_Assembly", query.maker(), "_Assembler"),
+              bodyReaching(assembly)));
     }
     String supplier =
         dossiers.bills.nonMemberOf(use) instanceof Value name

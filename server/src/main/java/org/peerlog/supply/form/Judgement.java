@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.api.KeyedRows;
@@ -93,6 +94,7 @@ final class Judgement {
 
   /** Call it once all rows have come, and before any part is judged. */
   void conclude(List<Missing> missing) {
+    reasons.clear();
     missing.forEach(each -> reasons.merge(Value.of(each.peer()), each.reason().code(), this::min));
     if (query.root() instanceof Value root) {
       product = parts.reach(Row.of(root, origin)); // Even if the query ended before any row came.
@@ -168,8 +170,16 @@ final class Judgement {
    * @param isReached whether to prove that the query's body gives the part
    */
   @Nullable String grounds(int part, Outcome outcome, boolean isReached) {
+    return grounds(part, outcome, isReached, _ -> -1);
+  }
+
+  /**
+   * @param rootAbove see {@link Grounds}
+   */
+  @Nullable String grounds(
+      int part, Outcome outcome, boolean isReached, IntUnaryOperator rootAbove) {
     return outcome.isSettled()
-        ? new Grounds(query, dossiers, product).of(part, outcome, isReached)
+        ? new Grounds(query, dossiers, product, rootAbove).of(part, outcome, isReached)
         : null;
   }
 
@@ -207,6 +217,24 @@ final class Judgement {
   /** As days since 1970, for a part that has a {@link #likeness}. */
   int lastDayOfOnlyCertificate(int part) {
     return evidence.lastDayOfFirstRow(part);
+  }
+
+  /** The outcome of one of many roots in its own audit, by one supply. */
+  Outcome judgeAsRoot(int part, Bills.Supply supply) {
+    int usualProduct = product;
+    BillFaults usualFaults = billFaults;
+    product = part;
+    billFaults = new BillFaults(bills, part, isComplete());
+    Outcome own = judgeEvidence(part);
+    Outcome outcome =
+        own.result() == Result.PASS ? own : judge(part, own, supply, parts.nameOf(part));
+    product = usualProduct;
+    billFaults = usualFaults;
+    return outcome;
+  }
+
+  boolean isSparse(int part) {
+    return dossiers.isSparse(part);
   }
 
   List<Bills.Supply> supplies(int part) {
@@ -436,7 +464,7 @@ final class Judgement {
   }
 
   /** Whether no more can come of the part's evidence, or of what the origin accepts and waives. */
-  private boolean hasAllCome(int part) {
+  boolean hasAllCome(int part) {
     if (isComplete()) {
       return true;
     }

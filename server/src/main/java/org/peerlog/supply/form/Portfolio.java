@@ -122,7 +122,13 @@ final class Portfolio implements Findings {
             .filter(
                 each -> rowsOf(each, products).stream().anyMatch(given -> isNamedBy(given, row)))
             .findFirst()
-            .map(each -> judgement.grounds(part, each.outcome(), products.placeOf(part) < 0))
+            .map(
+                each ->
+                    judgement.grounds(
+                        part,
+                        each.outcome(),
+                        products.placeOf(part) < 0,
+                        inside -> products.firstWith(inside, each.products())))
             .orElse(null);
   }
 

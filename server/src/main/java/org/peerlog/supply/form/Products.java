@@ -2,6 +2,7 @@ package org.peerlog.supply.form;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -96,6 +97,15 @@ final class Products {
   /** The products that contain one of the part's {@link Holders}. */
   int aboveHoldersOf(int part) {
     return withAny(holders.of(part), holder -> holder);
+  }
+
+  /** The first product that contains the part, if possible among some. It is a part, or -1. */
+  int firstWith(int part, int some) {
+    int all = containment.productsWith(part);
+    int both = sets.minus(all, sets.minus(all, some));
+    var places = new IntArrayList();
+    sets.forEach(both == ProductSets.EMPTY ? all : both, places::add);
+    return places.isEmpty() ? -1 : parts[places.getInt(0)];
   }
 
   /** Climbs first, since a climb makes sets of its own. */

@@ -11,7 +11,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -23,6 +22,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.api.KeyedRows;
 import org.peerlog.datalog.engine.api.Missing;
+import org.peerlog.datalog.engine.collection.IntStack;
+import org.peerlog.datalog.engine.collection.Ints;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.Text;
@@ -42,8 +43,8 @@ final class WhereUsed implements Findings {
   private static final String RESOLD = "it has that number, and may have been resold";
   private static final int NONE = -1;
 
-  /** For each part and each use: a few ints, and a place in the sort. */
-  private static final int PART_BYTES = 64;
+  /** For an entry in a map, or a place in a sort. */
+  private static final int ENTRY_BYTES = 64;
 
   private static final int MEMBER_BYTES = 96;
 
@@ -64,10 +65,27 @@ final class WhereUsed implements Findings {
   private final Int2ObjectMap<String> doubts = new Int2ObjectOpenHashMap<>();
 
   /** For each assembly, the use in its own bill that leads down to its cause. */
-  private int[] through = {};
+  private final Numbers through;
 
   /** For each assembly, the sought part or one whose contents are unknown. Otherwise NONE. */
-  private int[] causes = {};
+  private final Numbers causes;
+
+  /** The assemblies that have been climbed to, level after level. */
+  private final IntStack found;
+
+  /** The parts that have the sought number, whoever makes them. */
+  private final BitSet namesakes = new BitSet();
+
+  /** A number for each part, which is NONE until it is set. */
+  private record Numbers(Ints plusOne) {
+    int of(int part) {
+      return plusOne.get(part) - 1;
+    }
+
+    void set(int part, int number) {
+      plusOne.set(part, number + 1);
+    }
+  }
 
   WhereUsed(Judgement judgement, Value part, Value maker, MemoryAccount memory) {
     this.judgement = judgement;
@@ -77,6 +95,9 @@ final class WhereUsed implements Findings {
     this.part = part;
     this.maker = maker;
     this.memory = memory;
+    through = new Numbers(new Ints(memory));
+    causes = new Numbers(new Ints(memory));
+    found = new IntStack(memory);
   }
 
   @Override
@@ -120,11 +141,15 @@ final class WhereUsed implements Findings {
     missing.forEach(each -> covered.remove(each.peer()));
     int sought = parts.find(part, maker);
     findCauses(sought);
+    var shown = new BitSet();
+    parts
+        .listed()
+        .filter(each -> each != sought && causes.of(each) != NONE && kindOf(each) != null)
+        .forEach(shown::set);
+    memory.reserve((long) ENTRY_BYTES * shown.cardinality());
     return Stream.concat(
         Stream.<Value[]>of(ownRow(sought)),
-        parts
-            .listed()
-            .filter(each -> each != sought && causes[each] != NONE && kindOf(each) != null)
+        shown.stream()
             .boxed()
             .sorted(
                 comparing((Integer each) -> !contains.get(each))
@@ -145,10 +170,10 @@ final class WhereUsed implements Findings {
     if (assembly < 0) {
       return named + "."; // A non-member's part, which the asker named.
     }
-    if (row[3].equals(PART) || through[assembly] == NONE) {
+    if (row[3].equals(PART) || through.of(assembly) == NONE) {
       return judgement.grounds(assembly, judgement.judgeEvidence(assembly), false);
     }
-    int cause = causes[assembly];
+    int cause = causes.of(assembly);
     return named
         + ", source@Maker(Assembly, %s, %s)."
             .formatted(
@@ -156,26 +181,39 @@ final class WhereUsed implements Findings {
   }
 
   private void findCauses(int sought) {
-    memory.reserve((long) PART_BYTES * (parts.size() + bills.uses().count()));
-    through = new int[parts.size()];
-    causes = new int[parts.size()];
-    Arrays.fill(through, NONE);
-    Arrays.fill(causes, NONE);
+    Row name = Row.of(part);
+    var view = new Row();
+    for (int each = 0; each < parts.size(); each++) {
+      namesakes.set(each, parts.row(each, view).hasAt(0, name));
+    }
     spread(bills.uses().filter(use -> isOfSought(use, sought)), contains::set);
     var unknown = new BitSet();
+    var sure = new BitSet();
     for (int each = 0; each < parts.size(); each++) {
-      if (parts.isListed(each)
-          && each != sought
-          && !contains.get(each)
-          && doubtAbout(each) != null) {
+      if (parts.isListed(each) && each != sought && !contains.get(each) && isInDoubt(each, sure)) {
         unknown.set(each);
-        causes[each] = each;
+        causes.set(each, each);
       }
     }
     spread(
         bills.uses().filter(use -> unknown.get(bills.componentOf(use)) || mayBeResold(use)),
         _ -> {});
     climbAddedSources();
+  }
+
+  /**
+   * @param sure each {@link Judgement#likeness} with which a part's contents have been known
+   */
+  private boolean isInDoubt(int each, BitSet sure) {
+    int likeness = bills.isBoughtOutside(each) ? NONE : judgement.likeness(each);
+    if (likeness != NONE && sure.get(likeness)) {
+      return false;
+    }
+    boolean isInDoubt = doubtAbout(each) != null;
+    if (likeness != NONE && !isInDoubt) {
+      sure.set(likeness);
+    }
+    return isInDoubt;
   }
 
   /** Each round goes up by one rule for {@code source}, and then by the bills. */
@@ -185,14 +223,14 @@ final class WhereUsed implements Findings {
             holders
                 .heldParts()
                 .filter(
-                    held -> causes[held] != NONE || !parts.isListed(held) || mayBeSought(held)));
+                    held -> causes.of(held) != NONE || !parts.isListed(held) || mayBeSought(held)));
     while (!level.isEmpty()) {
       level.sort(parts::compare);
       var next = new IntArrayList();
       for (int held : level.toIntArray()) {
         for (int holder : holders.of(held).toIntArray()) {
-          if (causes[holder] == NONE) {
-            causes[holder] = holder;
+          if (causes.of(holder) == NONE) {
+            causes.set(holder, holder);
             doubtfulSources.put(holder, held);
             next.add(holder);
           }
@@ -206,7 +244,7 @@ final class WhereUsed implements Findings {
   }
 
   private boolean mayBeSought(int held) {
-    return part.equals(parts.nameOf(held))
+    return namesakes.get(held)
         && (maker.equals(parts.makerOf(held))
             || !judgement.isMember(maker)
             || !bills.hasLines(held));
@@ -227,13 +265,13 @@ final class WhereUsed implements Findings {
 
   private String wordsFor(int cause) {
     String words = requireNonNullElse(doubtAbout(cause), RESOLD);
-    memory.reserve(PART_BYTES + 2L * words.length());
+    memory.reserve(ENTRY_BYTES + 2L * words.length());
     return words;
   }
 
   private boolean mayBeResold(int use) {
     int component = bills.componentOf(use);
-    return part.equals(parts.nameOf(component))
+    return namesakes.get(component)
         && (bills.nonMemberOf(use) != null
             || (!bills.hasLines(component) && bills.assemblyOf(use) != component));
   }
@@ -241,7 +279,7 @@ final class WhereUsed implements Findings {
   private boolean isOfSought(int use, int sought) {
     int component = bills.componentOf(use);
     return component == sought
-        || (maker.equals(bills.nonMemberOf(use)) && part.equals(parts.nameOf(component)));
+        || (namesakes.get(component) && maker.equals(bills.nonMemberOf(use)));
   }
 
   /**
@@ -254,26 +292,30 @@ final class WhereUsed implements Findings {
         comparing((Integer use) -> parts.nameOf(bills.componentOf(use)))
             .thenComparing(this::supplierOf)
             .thenComparing(use -> parts.makerOf(bills.componentOf(use)));
-    boolean isFirst = true;
-    for (IntList level = IntArrayList.toList(uses); !level.isEmpty(); isFirst = false) {
-      var found = new IntArrayList();
-      for (int use : level.toIntArray()) {
-        int assembly = bills.assemblyOf(use);
-        if (causes[assembly] == NONE) {
-          if (through[assembly] == NONE) {
-            found.add(assembly);
-            through[assembly] = use;
-          } else if (byName.compare(use, through[assembly]) < 0) {
-            through[assembly] = use;
+    IntConsumer climb =
+        use -> {
+          int assembly = bills.assemblyOf(use);
+          if (causes.of(assembly) == NONE) {
+            if (through.of(assembly) == NONE) {
+              found.push(assembly);
+              through.set(assembly, use);
+            } else if (byName.compare(use, through.of(assembly)) < 0) {
+              through.set(assembly, use);
+            }
           }
-        }
-      }
-      level = new IntArrayList();
-      for (int assembly : found.toIntArray()) {
-        int component = bills.componentOf(through[assembly]);
-        causes[assembly] = isFirst ? component : causes[component];
+        };
+    int from = found.size();
+    uses.forEach(climb);
+    for (boolean isFirst = true; from < found.size(); isFirst = false) {
+      int to = found.size();
+      for (int at = from; at < to; at++) {
+        int assembly = found.get(at);
+        int component = bills.componentOf(through.of(assembly));
+        causes.set(assembly, isFirst ? component : causes.of(component));
         mark.accept(assembly);
-        level.addAll(bills.usesOf(assembly));
+      }
+      for (; from < to; from++) {
+        bills.usesOf(found.get(from)).forEach(climb);
       }
     }
   }
@@ -309,7 +351,7 @@ final class WhereUsed implements Findings {
   }
 
   private Value[] row(int assembly) {
-    int cause = causes[assembly];
+    int cause = causes.of(assembly);
     Value status =
         contains.get(assembly)
             ? CONTAINS
@@ -319,7 +361,7 @@ final class WhereUsed implements Findings {
                         parts.nameOf(cause),
                         parts.makerOf(cause),
                         doubts.computeIfAbsent(cause, this::wordsFor)));
-    int use = through[assembly];
+    int use = through.of(assembly);
     Value line =
         use == NONE
             ? BLANK

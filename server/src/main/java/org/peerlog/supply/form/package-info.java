@@ -24,8 +24,9 @@
  *       checked against each maker's bill. With {@code days}, only the findings are given, and what
  *       expires within that parameter's number of days. {@code roots}, in place of {@code root},
  *       names a relation of the query's own, whose rows are parts, makers and kinds; the rows are
- *       then the findings, each with the roots of the kind {@code product} that it affects. The
- *       query's {@code ?-} must begin a line.
+ *       then the findings, each with the roots of the kind {@code product} that it affects. With
+ *       {@code "results": true} too, there is a row for each of those roots instead. The query's
+ *       {@code ?-} must begin a line.
  *   <li>{@code recall}: With {@code roots}: the rows are the roots that contain the part that the
  *       parameters {@code part} and {@code maker} name, or might. {@code covers} names a relation
  *       whose rows are the members covered.

@@ -111,6 +111,7 @@ class FormWorkTest {
             "expiring part top days 3650",
             "quantities part top",
             "portfolio",
+            "products",
             "portfolio-expiring days 3650")
         .flatMap(
             form ->

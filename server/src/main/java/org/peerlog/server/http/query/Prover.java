@@ -16,6 +16,7 @@ import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.engine.api.KeyedRows;
 import org.peerlog.datalog.engine.api.Missing;
 import org.peerlog.datalog.engine.api.Queries;
 import org.peerlog.datalog.engine.api.Question;
@@ -91,6 +92,9 @@ final class Prover {
     if (!(summary instanceof Findings first)) {
       throw Refusal.invalid(
           "a total has no proof; add `.query` to the form's name to prove a line");
+    }
+    if (first.columns().contains(Findings.WAITING_FOR)) {
+      throw Refusal.invalid("a product's result has no proof; prove a row of its `upstream`");
     }
     var evidence = new Judge(first);
     return findThen(
@@ -233,6 +237,11 @@ final class Prover {
     VERDICT,
     COMPLETE;
 
+    /** A form's rows may all have gone straight to its judge. */
+    boolean needsRow() {
+      return this != ROW_OR_NONE && this != VERDICT;
+    }
+
     boolean isMetBy(Verdict verdict) {
       return switch (this) {
         case ROW -> true;
@@ -371,6 +380,16 @@ final class Prover {
                     }
 
                     @Override
+                    public @Nullable KeyedRows keyedRows() {
+                      return isWanted instanceof Judge judge ? judge.judgement.keyedRows() : null;
+                    }
+
+                    @Override
+                    public boolean needsEveryOwnRow() {
+                      return keyedRows() == null;
+                    }
+
+                    @Override
                     public boolean discardRows() {
                       if (isWanted instanceof Judge judge) {
                         judge.discardRows();
@@ -394,7 +413,7 @@ final class Prover {
 
                     @Override
                     public void verdict(Verdict verdict) {
-                      if ((first != null || until == Until.ROW_OR_NONE) && until.isMetBy(verdict)) {
+                      if ((first != null || !until.needsRow()) && until.isMetBy(verdict)) {
                         result.complete(new Found(first == null ? new Value[0] : first, verdict));
                       } else {
                         result.completeExceptionally(refusal(verdict));
