@@ -1,11 +1,16 @@
 # B2300: `POST /facts` saves a stray line of a bill with only a warning
 
-- Status: open
+- Status: mended
 - Promises: P160
-- Tests: none
-- Kind: false-pass
-- Symptom: `POST /facts` only warns of a bill's line whose assembly is not listed and resembles no part. The assembly that was meant passes without that line.
-- Workaround: Read the reply's `warnings`, or send bills with `load` or `sync`, which refuse such a line.
+- Tests: HiddenWithdrawalsTest
 
-It is what the fix of [B1899](B1899-stray-revocation-is-only-warned-of.md) leaves. Facts may come in any order, and two conformance checks save such lines, so the write can't be refused.
-A fix that is left to try is a problem in the peer's status for as long as the assembly is unknown.
+`POST /facts` only warned, once, of a bill's line whose assembly is not listed and resembles no part. The assembly that was meant passed without that line.
+It is what the fix of [B1899](B1899-stray-revocation-is-only-warned-of.md) left.
+
+## Fix
+
+The node notes the assembly in `stray_assembly`, in the same write. The peer's status has the problem `stray_bill` for as long as that has lines, and is neither listed nor used. No write and no status scans the bills for it.
+
+## What has no fix
+
+The write can't be refused, since facts may come in any order, and two conformance checks save such lines. No audit can fail for it, since nothing says which assembly was meant: see [the limits](../../docs/limits.md#what-only-the-author-knows).

@@ -1,20 +1,22 @@
 # B2301: a few files withdraw a certificate or change a bill in ways that no check sees
 
-- Status: open
+- Status: mended
 - Promises: P157, P140
-- Tests: none
-- Kind: false-pass
-- Symptom: A part can pass if its left-out revoked row is misspelt, if a note says `="revoked"`, or if `load` leaves out a site certificate that is now withdrawn. `31-DEC-12` for "no end" drops a line. A base quantity above the header, and an SBOM's unknown properties, are not read.
-- Workaround: Read withdrawn rows as revocations, send site certificates with `sync`, list such a day under `blank`, and give quantities in columns.
+- Tests: HiddenWithdrawalsTest, MisreadDocumentTest
 
-An independent test saw each on real nodes, after [the contract](../../docs/loading.md#every-column-is-accounted-for) was built. No fix has been tried.
+An independent test saw each on real nodes, after [the contract](../../docs/loading.md#every-column-is-accounted-for) was built.
 
-| file | what happens |
-|---|---|
-| A register's `Revoked` row is left out by `only`, and has `hinge` for `HINGE` | The part passes on its site's certificate |
-| `load` of site certificates, with the stored one now `Withdrawn` and left out | `load` removes nothing, so the stored one counts |
-| `only."Revoked on" = ""`, with that column in `ignore` too | The site's certificate still covers the part |
-| `="revoked"` in a describing column | It is not taken for that word |
-| A title row `Base quantity,100`, or a short or unparsable row above the header | It is passed over |
-| `31-DEC-12`, Oracle's day for "no end", on a line with no first day | It is read as 2012, and the line is dropped |
-| An SBOM's properties `Menge`, `count` or `erp:alternate` | They are not read |
+| file | what happened | now |
+|---|---|---|
+| A register's `Revoked` row is left out by `only`, and has `hinge` for `HINGE` | The part passed on its site's certificate | Refused, as for the right spelling, also if the cover or the part comes later |
+| `load` of site certificates, with the stored one now `Withdrawn` and left out | The stored one counted | Refused. So is a waiver |
+| `="revoked"` in a describing column | It was not taken for that word | Refused |
+| A short or unparsable row above the header | It was passed over | Refused, if it begins with one of the peer's parts |
+| `31-DEC-12`, Oracle's day for "no end", on a line with no first day | The line was dropped | Refused, as the other days for "no end" are |
+| `only."Revoked on" = ""`, with that column in `ignore` too | The site's certificate covers the part | The same: the mapping says that such rows withdraw nothing |
+| A title row `Base quantity,100` | It is passed over | The same. Only its words tell it from `Plant,1000`, and a title must be taken |
+| An SBOM's properties `Menge`, `count` or `erp:alternate` | They were not read | They are still not read, and the import names them |
+
+The last three are in [the limits](../../docs/limits.md#what-only-the-author-knows).
+To refuse every unknown property, as the contract does with columns, would stop the imports of 0.3.0's users, since generators write their own on every component.
+A left-out row that is one slip of the hand from a part is not refused: drafts are left out too, and a new part's number is usually one digit from an old one's.

@@ -33,7 +33,8 @@ public final class StandardRules {
           "former_revocation",
           "former_certificate",
           "former_number",
-          "left_out_certificate");
+          "left_out_certificate",
+          "stray_assembly");
 
   private StandardRules() {}
 

@@ -30,12 +30,13 @@ public final class SectionOptions {
   public static final String RENUMBERED = "renumbered";
 
   /**
-   * The certificates that a file has left out and that may have been revoked, with tabs between
-   * them. Each has a line for its part, its standard and its last day, which may be blank.
+   * The certificates or waivers that a file has left out and that may have been withdrawn, with
+   * tabs between them. Each has a line for each of its first two columns, and one for its last day,
+   * which may be blank.
    */
   public static final String LEFT_OUT = "left_out";
 
-  /** The lines above a header that were taken for titles, but could be products, between tabs. */
+  /** The first fields of the lines that were taken for titles, but could be rows, between tabs. */
   public static final String TITLES = "titles";
 
   private SectionOptions() {}

@@ -46,6 +46,7 @@ final class AssemblyCheck implements GateCheck {
 
   @Override
   public void check(Proposal write, LoadNotes notes) {
+    StrayBills.forgetListed(write);
     if (write.changesRules() || SlipGate.guards(write.after.rules(), write.staged.relations())) {
       new Run(write, notes).checkAll();
     }
@@ -159,6 +160,7 @@ final class AssemblyCheck implements GateCheck {
       }
       if (hasList && !isRefusedAsDamaged(line)) {
         unlisted.add(assembly, line.origin());
+        StrayBills.note(write, assembly);
       } else {
         unlisted.addIfNear(assembly, line.origin());
       }

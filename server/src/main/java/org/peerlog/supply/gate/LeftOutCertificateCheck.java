@@ -2,11 +2,14 @@ package org.peerlog.supply.gate;
 
 import static org.peerlog.supply.gate.StandardTables.CERTIFICATE;
 import static org.peerlog.supply.gate.StandardTables.REVOKED;
+import static org.peerlog.supply.gate.StandardTables.SITE_CERTIFICATE;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.peerlog.client.Check;
 import org.peerlog.datalog.language.ast.Declaration;
 import org.peerlog.datalog.store.entry.FactRows;
@@ -14,15 +17,20 @@ import org.peerlog.datalog.value.SizeLimits;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.store.load.Origin;
 import org.peerlog.peer.store.load.RowCursor;
+import org.peerlog.peer.store.load.RowSorter;
 import org.peerlog.peer.store.load.Section;
+import org.peerlog.peer.store.load.StagedRow;
 import org.peerlog.supply.feed.SectionOptions;
+import org.peerlog.supply.feed.Spelling;
 import org.peerlog.supply.gate.Coverage.Certificate;
 
 /**
  * A row that a mapping leaves out of the register revokes nothing, though it may be meant to.
  *
  * <p>Invariant: such a row's part is covered only if another certificate of its own holds. The node
- * keeps the rows until the register is replaced, so that no later write brings other cover.
+ * keeps the rows until the register is replaced, so that no later write brings other cover. A
+ * part's number counts in any spelling. A site certificate or a waiver that is left out may not
+ * stay because it was stored earlier.
  */
 final class LeftOutCertificateCheck implements GateCheck {
   private static final String KEPT = "left_out_certificate";
@@ -48,26 +56,99 @@ final class LeftOutCertificateCheck implements GateCheck {
       if (write.request.sections().stream().anyMatch(LeftOutCertificateCheck::replacesRegister)) {
         forEachKept(write, row -> write.history.remove(KEPT, row));
       } else if (write.touched.isEveryPart()) {
-        forEachKept(write, row -> checkKept(write, row, notes));
+        List<Value[]> kept = new ArrayList<>();
+        forEachKept(write, kept::add);
+        kept.forEach(row -> checkKept(write, row, notes));
+        forEachRespelt(
+            write, kept, write.touched::forEachKnown, row -> checkKept(write, row, notes));
       } else {
         write.touched.forEachAdded(
             part ->
                 write.before.forEach(KEPT, 0, part, kept -> checkKept(write, kept.row(), notes)));
+        if (write.staged.changes(StandardTables.PART) && write.after.all(SITE_CERTIFICATE).next()) {
+          List<Value[]> kept = new ArrayList<>();
+          forEachKept(write, kept::add);
+          forEachRespelt(
+              write, kept, write.touched::forEachAdded, row -> checkKept(write, row, notes));
+        }
       }
     }
     List<Section> sections = write.request.sections();
     for (int place = 0; place < sections.size(); place++) {
-      for (Value[] row : leftOutOf(sections.get(place))) {
-        if (isCovered(write, write.after, row, own -> write.staged.given(CERTIFICATE).finds(own))) {
-          notes.problem(
-              new Origin(place, 0),
-              "the mapping leaves out the certificate of %s, but that part would still pass. %s"
-                  .formatted(row[0], ADVICE));
-        }
+      var file = new Origin(place, 0);
+      String relation = sections.get(place).relation();
+      List<Value[]> rows = leftOutOf(sections.get(place));
+      if (!relation.equals(CERTIFICATE)) {
+        rows.forEach(row -> checkNotStored(write, relation, row, file, notes));
+        continue;
+      }
+      forEachRespelt(
+          write, rows, write.touched::forEachKnown, row -> checkNew(write, row, file, notes));
+      for (Value[] row : rows) {
+        checkNew(write, row, file, notes);
         if (keeps && SizeLimits.textBytes(row, row.length) <= SizeLimits.ROW_TEXT_BYTES) {
           write.history.add(KEPT, row);
         }
       }
+    }
+  }
+
+  private static void checkNew(Proposal write, Value[] row, Origin file, LoadNotes notes) {
+    if (isCovered(write, write.after, row, own -> write.staged.given(CERTIFICATE).finds(own))) {
+      notes.problem(
+          file,
+          "the mapping leaves out the certificate of %s, but that part would still pass. %s"
+              .formatted(row[0], ADVICE));
+    }
+  }
+
+  /**
+   * Gives each row whose part is not listed, with each of those parts that is spelt much like it.
+   */
+  private static void forEachRespelt(
+      Proposal write,
+      List<Value[]> rows,
+      Consumer<Consumer<Value>> parts,
+      Consumer<Value[]> action) {
+    Map<Value, List<Value[]>> unlisted =
+        rows.stream()
+            .filter(row -> !write.after.has(StandardTables.PART, row[0]))
+            .collect(Collectors.groupingBy(row -> row[0]));
+    if (unlisted.isEmpty()) {
+      return;
+    }
+    var names = LookAlikes.bySkeleton(write.staged);
+    unlisted.keySet().forEach(name -> names.add(name, null));
+    parts.accept(names::offer);
+    RowSorter pairs =
+        names.pairs((one, other) -> !one.equals(other) && TouchedParts.mayBeOne(one, other));
+    for (var each = new KeyGroups(pairs.sorted(), 2); each.hasNext(); ) {
+      Value[] pair = each.takeFirst().row();
+      for (Value[] row : unlisted.getOrDefault(pair[0], List.of())) {
+        action.accept(new Value[] {pair[1], row[1], row[2]});
+      }
+    }
+  }
+
+  /** A load removes nothing, so the site certificate or the waiver would go on counting. */
+  private static void checkNotStored(
+      Proposal write, String relation, Value[] leftOut, Origin file, LoadNotes notes) {
+    int lastDay = relation.equals(SITE_CERTIFICATE) ? 5 : 4;
+    Predicate<StagedRow> stays =
+        stored ->
+            stored.row().length > lastDay
+                && stored.row()[lastDay].compareTo(write.today) >= 0
+                && (relation.equals(SITE_CERTIFICATE)
+                    ? Spelling.mayBeOneStandard(stored.row()[1].toString(), leftOut[1].toString())
+                    : stored.row()[1].equals(leftOut[1]))
+                && !write.staged.given(relation).finds(stored.row());
+    if (write.after.find(relation, 0, leftOut[0], stays) != null) {
+      notes.problem(
+          file,
+          ("the mapping leaves out the %s of %s, %s, but a stored one would go on counting. Send"
+               + " the whole table with sync, or if such rows withdraw nothing, name their column"
+               + " in ignore too")
+              .formatted(relation.replace('_', ' '), leftOut[0], leftOut[1]));
     }
   }
 

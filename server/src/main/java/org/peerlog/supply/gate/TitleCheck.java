@@ -7,12 +7,11 @@ import static org.peerlog.supply.gate.StandardTables.PRODUCT;
 import java.util.List;
 import java.util.stream.Stream;
 import org.peerlog.datalog.value.Value;
+import org.peerlog.peer.store.load.Origin;
 import org.peerlog.peer.store.load.Section;
 import org.peerlog.supply.feed.SectionOptions;
 
-/**
- * Refuses a list of products whose title is a part's name, as when it was sorted with its header.
- */
+/** Refuses a file whose title begins with a part's name, as when it was sorted with its header. */
 final class TitleCheck implements GateCheck {
   @Override
   public List<String> tables() {
@@ -21,15 +20,17 @@ final class TitleCheck implements GateCheck {
 
   @Override
   public void check(Proposal write, LoadNotes notes) {
-    for (Section section : write.request.sections()) {
-      if (section.options().get(SectionOptions.TITLES) instanceof String titles) {
+    List<Section> sections = write.request.sections();
+    for (int place = 0; place < sections.size(); place++) {
+      if (sections.get(place).options().get(SectionOptions.TITLES) instanceof String titles) {
+        var file = new Origin(place, 0);
         Stream.of(titles.split("\t", -1))
             .filter(title -> isKnown(write, Value.of(title)))
             .forEach(
                 title ->
                     notes.problem(
-                        write.request.firstSectionOf(PRODUCT),
-                        "\"%s\" is one of your parts, but the header is below it; put the header first"
+                        file,
+                        "\"%s\" is one of your parts, but the header is below it; put the header first, or delete that line if it is a title"
                             .formatted(title)));
       }
     }

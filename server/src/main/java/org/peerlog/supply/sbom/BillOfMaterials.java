@@ -136,6 +136,10 @@ public final class BillOfMaterials {
         "The maker of these is blank, NOASSERTION, or in doubt since they are nested in others'"
             + " parts, and a site certificate could pass them: %s. Name their makers.",
         numbers(unattributed));
+    remarks.note(
+        "These properties are not read: %s. If one is a quantity, give --quantity. If one names"
+            + " another part that may be fitted, list that as a component.",
+        document.unreadProperties());
     remarkOn(graph);
   }
 

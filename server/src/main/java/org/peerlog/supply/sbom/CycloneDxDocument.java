@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +82,7 @@ final class CycloneDxDocument {
   private final Set<String> nonParts = new HashSet<>();
   private final Set<String> onlyInsideExcluded = new HashSet<>();
   private final List<Component> excluded = new ArrayList<>();
+  private final Set<String> unreadProperties = new TreeSet<>();
   private final List<Entry> entries;
   private final List<Composition> compositions;
 
@@ -134,7 +136,8 @@ final class CycloneDxDocument {
         dependencies,
         excluded,
         listedWhole,
-        completeness());
+        completeness(),
+        unreadProperties);
   }
 
   private Edition edition() {
@@ -267,6 +270,11 @@ final class CycloneDxDocument {
       throw new BadDocumentException(
           "%s: two components have the bom-ref '%s'; give each its own".formatted(name, reference));
     }
+    list(node, "properties")
+        .map(this::nameOf)
+        .filter(each -> !quantities.mayBeOne(each))
+        .filter(each -> UnitNames.candidates(List.of(each.replaceFirst(".*:", ""))).isEmpty())
+        .forEach(unreadProperties::add);
     String company = manufacturer != null ? manufacturer : company(node, "supplier");
     return new Component(
         tidy(text(node, "name")),

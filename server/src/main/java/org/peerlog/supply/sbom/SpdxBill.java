@@ -151,7 +151,8 @@ final class SpdxBill {
         dependencies,
         packages.values().stream().filter(each -> notShipped.contains(each.reference())).toList(),
         statedEmpty,
-        new Completeness(Set.of(), doubted, false, false));
+        new Completeness(Set.of(), doubted, false, false),
+        Set.of());
   }
 
   /** SPDX allows them, but the library can't hold them. */

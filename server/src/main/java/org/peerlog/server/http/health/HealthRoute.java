@@ -23,14 +23,17 @@ import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.transport.LinkState;
 import org.peerlog.datalog.transport.Releases;
 import org.peerlog.datalog.value.Text;
+import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.access.Keyring;
 import org.peerlog.peer.access.Keyrings;
+import org.peerlog.peer.access.Role;
 import org.peerlog.peer.disclosure.GuessBudgets;
 import org.peerlog.peer.replication.Status;
 import org.peerlog.server.http.exchange.Call;
 import org.peerlog.server.http.exchange.FairSemaphore;
 import org.peerlog.server.http.exchange.Json;
 import org.peerlog.server.http.exchange.Refusal;
+import org.peerlog.supply.gate.StrayBills;
 import org.peerlog.supply.rules.StandardRelease;
 
 /** {@code GET /health}: all that needs an operator at one copy. */
@@ -106,6 +109,10 @@ public final class HealthRoute {
     guesses.sweepersAt(call.peer()).forEach(member -> problems.add(sweepBy(member)));
     if (call.copy().open(new Pin.Latest()) instanceof Reading.Ready(Snapshot latest)) {
       stoppedFeed(latest, now.minus(silence)).ifPresent(problems::add);
+      StrayBills.in(latest).stream()
+          .map(name -> strayBill(name, call))
+          .distinct()
+          .forEach(problems::add);
       StandardRelease.warning(latest.program())
           .map(
               warning ->
@@ -149,6 +156,15 @@ public final class HealthRoute {
         .filter(other -> other != node.id() && !call.peer().livesOn(other))
         .map(state.linkTo()::apply)
         .toList();
+  }
+
+  private static Problem strayBill(Value assembly, Call call) {
+    return new Problem(
+        "stray_bill",
+        "%s has lines in bom, but is not listed and goes into nothing, so no audit reads them"
+            .formatted(call.caller().role() == Role.OWNER ? "\"" + assembly + "\"" : "an assembly"),
+        "If its name is a mistake, move the lines to the assembly that was meant. Otherwise list it"
+            + " in part.");
   }
 
   private static Problem sweepBy(Text member) {

@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.supply.feed.ColumnNames;
@@ -26,6 +27,10 @@ final class ColumnContract {
   private static final Set<String> DESCRIBING =
       Set.of("description", "name", "note", "notes", "comment", "remarks", "position", "price");
   private static final Set<String> WITHDRAWALS = Set.of("revoked", "withdrawn", "suspended");
+
+  /** How an export keeps a spreadsheet from changing a text. */
+  private static final Pattern TEXT_FORMULA = Pattern.compile("^=\"(.*)\"$");
+
   private static final int MOST_VALUES = 5;
   private static final int BREACH_BYTES = 2_000;
 
@@ -74,7 +79,8 @@ final class ColumnContract {
 
   /** Whether a whole value says that its row has been taken back. */
   static boolean isWithdrawal(String value) {
-    return WITHDRAWALS.contains(Identifiers.visible(value).toLowerCase(Locale.ROOT));
+    String shown = TEXT_FORMULA.matcher(Identifiers.visible(value)).replaceFirst("$1");
+    return WITHDRAWALS.contains(Identifiers.visible(shown).toLowerCase(Locale.ROOT));
   }
 
   /** Whether the mapping file's {@code ignore} names a column, which may be beyond the header. */

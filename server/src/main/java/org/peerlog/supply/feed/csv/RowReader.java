@@ -91,7 +91,7 @@ final class RowReader {
     this.shape = new LineShape(csv, sheet, contract, needed, !tested.isEmpty());
     this.values = new RowValues(csv, sheet, places, perPlace, unitPlaces);
     int keyPlace = IntStream.of(places).filter(place -> place >= 0).findFirst().orElse(0);
-    boolean hasStates = sheet.hasContract() && sheet.hasApprovals() && !filters.isEmpty();
+    boolean hasStates = hasApprovals() && !filters.isEmpty();
     this.states = hasStates && !isRegister() ? new ApprovalStates(csv, used) : null;
     this.titles = new TitleLines(csv, sheet, keyPlace, used.length());
   }
@@ -202,7 +202,7 @@ final class RowReader {
     return fields;
   }
 
-  /** For a row that {@link #isLeftOut}: whether it is a certificate that may have been revoked. */
+  /** For a row that {@link #isLeftOut}: whether it is an approval that may have been withdrawn. */
   boolean mayBeRevoked() {
     return mayBeRevoked;
   }
@@ -222,14 +222,17 @@ final class RowReader {
     return sheet.hasContract() && sheet.relation().equals("certificate");
   }
 
-  private boolean hasExpired() {
-    return isRegister() && lastDay() instanceof Date last && last.compareTo(today) < 0;
+  private boolean hasApprovals() {
+    return sheet.hasContract() && sheet.hasApprovals();
   }
 
-  /** Of a certificate, if it can be read. */
+  private boolean hasExpired() {
+    return lastDay() instanceof Date last && last.compareTo(today) < 0;
+  }
+
+  /** Of a certificate or a waiver, if it can be read. */
   @Nullable Date lastDay() {
-    int expires = places[columns.stream().map(Column::name).toList().indexOf("expires")];
-    return layout.dates().tryToRead(csv.value(expires));
+    return layout.dates().tryToRead(csv.value(places[sheet.lastDayColumn()]));
   }
 
   /** Whether the mapping file leaves this row out, by a value or by its dates. */
@@ -249,8 +252,8 @@ final class RowReader {
                 + " is \""
                 + field.substring(0, Math.min(40, field.length()))
                 + '"');
-        mayBeRevoked = isRegister() && filters.stream().anyMatch(this::mayWithdraw);
-        if (states != null && filters.stream().anyMatch(this::mayWithdraw)) {
+        mayBeRevoked = hasApprovals() && filters.stream().anyMatch(this::mayWithdraw);
+        if (states != null && mayBeRevoked) {
           states.note(/* isTaken= */ false);
         }
         return true;

@@ -55,6 +55,12 @@ record Sheet(
         && (hasApprovals() || List.of("part", "raw", "outside", "standard").contains(relation));
   }
 
+  /** The column with an approval's last day, or -1. */
+  int lastDayColumn() {
+    List<String> names = columns.stream().map(Column::name).toList();
+    return hasApprovals() ? Math.max(names.indexOf("expires"), names.indexOf("until")) : -1;
+  }
+
   /** Whether its rows are certificates or waivers. */
   boolean hasApprovals() {
     return List.of("certificate", "site_certificate", "waiver").contains(relation);

@@ -160,11 +160,17 @@ final class SheetReader {
 
   private void noteLeftOutCertificate() {
     int standard = sheet.columns().stream().map(Column::name).toList().indexOf("standard");
+    Value name = supplier < 0 ? CrossReference.BLANK : tables.supplier(values.valueOf(supplier));
+    Value first = name;
+    if (part >= 0) {
+      Value number = values.valueOf(part);
+      first = supplier < 0 ? tables.ownNumber(number) : tables.numberAt(name, number);
+    }
     String entry =
         String.join(
             "\n",
-            Identifiers.visible(tables.ownNumber(values.valueOf(part)).toString()),
-            Identifiers.visible(values.valueOf(standard).toString()),
+            Identifiers.visible(first.toString()),
+            Identifiers.visible((standard < 0 ? name : values.valueOf(standard)).toString()),
             reader.lastDay() instanceof Date last ? last.toString() : "");
     Fuel.spend(0, leftOutCertificates.add(entry) ? ALIAS_BYTES + 2L * entry.length() : 0);
   }

@@ -50,6 +50,12 @@ final class TitleLines {
     }
     boolean isTooShort = csv.width() < rowWidth && !sheet.layout().isRagged();
     boolean isBanner = csv.filled() == 1 && (likeness == Likeness.BAD_ROW || !sheet.isList());
+    if (csv.filled() > 1
+        && sheet.hasContract()
+        && !sheet.isLossSafe()
+        && !sheet.layout().isIndented()) {
+      phrases.add(csv.value(keyPlace)); // It may be a row that is short, or has a bad value.
+    }
     if (isTooShort || isBanner || (likeness == Likeness.NO_ROW && !csv.isAsFullAsHeader())) {
       return true;
     }
@@ -68,7 +74,7 @@ final class TitleLines {
         && phrases.add(csv.value(keyPlace));
   }
 
-  /** The titles that could be products, and are taken only if the peer knows no such part. */
+  /** The first fields of the titles that could be rows, and must name none of the peer's parts. */
   List<String> phrases() {
     return phrases;
   }

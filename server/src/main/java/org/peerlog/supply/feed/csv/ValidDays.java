@@ -4,7 +4,6 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.datalog.language.ast.Declaration.Column;
 import org.peerlog.datalog.value.Date;
 import org.peerlog.datalog.value.Value;
 
@@ -35,9 +34,7 @@ final class ValidDays {
   ValidDays(CsvFile csv, Sheet sheet, Date today) {
     this.csv = csv;
     this.layout = sheet.layout();
-    List<String> names = sheet.columns().stream().map(Column::name).toList();
-    this.lastDay =
-        sheet.hasApprovals() ? Math.max(names.indexOf("expires"), names.indexOf("until")) : -1;
+    this.lastDay = sheet.lastDayColumn();
     this.today = today;
   }
 
@@ -57,7 +54,7 @@ final class ValidDays {
       if (bound.isStart()) {
         return column + " is still to come";
       }
-      if (isPlaceholder(day)) {
+      if (isPlaceholder(bound, day)) {
         throw new BadFieldException(
             ("%s is \"%s\", which often means that the line has no end; if so, say blank ="
                     + " [\"%2$s\"] in the mapping file, and otherwise skip { \"%1$s\" = \"%2$s\" }")
@@ -102,7 +99,9 @@ final class ValidDays {
       }
     }
     for (Bound bound : bounds) {
-      if (dayAt(bound) instanceof Date end && !bound.admits(end, first) && !isPlaceholder(end)) {
+      if (dayAt(bound) instanceof Date end
+          && !bound.admits(end, first)
+          && !isPlaceholder(bound, end)) {
         return null;
       }
     }
@@ -115,12 +114,14 @@ final class ValidDays {
 
   /**
    * For "no end", many programs write the first day of their calendar. Others write a year such as
-   * 40 or 99, which a spreadsheet puts in the last century.
+   * 40 or 99, which a spreadsheet puts in the last century. Oracle writes the last day of 4712.
    */
-  private boolean isPlaceholder(Date end) {
+  private boolean isPlaceholder(Bound bound, Date end) {
     LocalDate day = LocalDate.ofEpochDay(end.epochDay());
     boolean endsALongGoneYear = day.getYear() < 2000 && day.getDayOfYear() == day.lengthOfYear();
-    return end.epochDay() <= 0 || endsALongGoneYear || startsAfter(end);
+    boolean mayEnd4712 =
+        day.equals(LocalDate.of(2012, 12, 31)) && !csv.value(bound.place).contains("2012");
+    return end.epochDay() <= 0 || endsALongGoneYear || mayEnd4712 || startsAfter(end);
   }
 
   /** A line that never took effect may end on the eve of its start, but no sooner. */
