@@ -107,12 +107,12 @@ public interface Snapshot {
   }
 
   /**
-   * A relation's facts as sort keys, for a load to merge with. It goes past every cache.
+   * An index's facts as sort keys, for a load to merge with. It goes past every cache.
    *
    * @param from a sort key, before which facts are skipped; null for none
    * @throws UnreadableException rather than ever give a wrong or short page
    */
-  default SortedPage readSorted(String relation, byte @Nullable [] from, int mostFacts) {
+  default SortedPage readSorted(Index index, byte @Nullable [] from, int mostFacts) {
     throw new UnsupportedOperationException("only a store's own snapshots are sorted");
   }
 

@@ -24,7 +24,7 @@ public final class Spelling {
 
   private static final Pattern REVISION =
       Pattern.compile("(?i)[ ./_@-]+(rev\\.? ?|r|v)?[a-z0-9]{1,2}");
-  private static final int LONGEST_REVISION = " rev. A".length();
+  static final int LONGEST_REVISION = " rev. A".length();
   private static final int LONG_NAME = 64;
 
   private Spelling() {}

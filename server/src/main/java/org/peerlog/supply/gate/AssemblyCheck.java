@@ -100,7 +100,7 @@ final class AssemblyCheck implements GateCheck {
       addBillsThatLoseTheirUse();
       addComingBills();
       unlisted.report(
-          this::forEachKnown, this::hasKnownContents, notes, notes::unmatched, this::unreached);
+          this::searchKnown, this::hasKnownContents, notes, notes::unmatched, this::unreached);
       refuseTwinsOfUsedParts();
     }
 
@@ -199,16 +199,14 @@ final class AssemblyCheck implements GateCheck {
       }
     }
 
-    private void forEachListed(Consumer<Value> action) {
+    private void searchListed(Predicate<String> mayBegin, Consumer<Value> action) {
       for (String list : certifiesUnlisted ? List.of(PART, PRODUCT, CERTIFICATE) : List.of(PART)) {
-        for (RowCursor rows = after.all(list); rows.next(); ) {
-          action.accept(rows.row()[0]);
-        }
+        after.names(list, 0).search(mayBegin, action);
       }
     }
 
-    private void forEachKnown(Consumer<Value> action) {
-      forEachListed(action);
+    private void searchKnown(Predicate<String> mayBegin, Consumer<Value> action) {
+      searchListed(mayBegin, action);
       for (RowCursor lines = write.staged.given(BOM); lines.next(); ) {
         action.accept(lines.row()[1]);
       }
@@ -218,7 +216,7 @@ final class AssemblyCheck implements GateCheck {
       if (unused.isEmpty()) {
         return;
       }
-      forEachListed(unused::offer);
+      unused.offer(this::searchListed);
       RowSorter pairs =
           unused.pairs((one, other) -> !one.equals(other) && TouchedParts.mayBeOne(one, other));
       for (var twins = new KeyGroups(pairs.sorted(), 2); twins.hasNext(); ) {

@@ -32,7 +32,7 @@ public record EmptyPeer(Program program) implements Snapshot {
   }
 
   @Override
-  public SortedPage readSorted(String relation, byte @Nullable [] from, int mostFacts) {
+  public SortedPage readSorted(Index index, byte @Nullable [] from, int mostFacts) {
     return new SortedPage(List.of(), null);
   }
 

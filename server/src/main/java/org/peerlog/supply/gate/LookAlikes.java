@@ -6,7 +6,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
-import java.util.function.Function;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.datalog.value.Value;
@@ -15,6 +16,7 @@ import org.peerlog.peer.store.load.Origin;
 import org.peerlog.peer.store.load.RowCursor;
 import org.peerlog.peer.store.load.RowSorter;
 import org.peerlog.peer.store.load.StagedRow;
+import org.peerlog.supply.feed.NearPrefixes;
 import org.peerlog.supply.feed.Spelling;
 
 /**
@@ -23,11 +25,18 @@ import org.peerlog.supply.feed.Spelling;
  * {@link #offer} the others.
  */
 final class LookAlikes {
+  /** Some of a peer's names. */
+  interface Names {
+    /** Gives at least those that pass a test of {@link NearPrefixes}, perhaps many times. */
+    void search(Predicate<String> mayBegin, Consumer<Value> action);
+  }
+
   private static final int FILTER_BITS_PER_KEY = 256;
   private static final int MOST_FILTER_BITS = 1 << 23;
 
   private final Comparison staged;
-  private final Function<String, Set<String>> keysOf;
+  private final boolean meetsSlips;
+  private final NearPrefixes prefixes = new NearPrefixes();
   private final RowSorter names;
   private final RowSorter others;
   private long keys;
@@ -35,21 +44,21 @@ final class LookAlikes {
   /** A Bloom filter of the added names' keys. Only the others that pass it are sorted. */
   private @Nullable BitSet filter;
 
-  private LookAlikes(Comparison staged, Function<String, Set<String>> keysOf) {
+  private LookAlikes(Comparison staged, boolean meetsSlips) {
     this.staged = staged;
-    this.keysOf = keysOf;
+    this.meetsSlips = meetsSlips;
     this.names = staged.newSorter();
     this.others = staged.newSorter();
   }
 
   /** Names meet if they have one {@linkplain Spelling#skeleton skeleton}. */
   static LookAlikes bySkeleton(Comparison staged) {
-    return new LookAlikes(staged, name -> Set.of(Spelling.skeleton(name)));
+    return new LookAlikes(staged, /* meetsSlips= */ false);
   }
 
   /** Names meet at least if {@link #areNear}. */
   static LookAlikes bySlips(Comparison staged) {
-    return new LookAlikes(staged, Spelling::keys);
+    return new LookAlikes(staged, /* meetsSlips= */ true);
   }
 
   /** Whether two names differ, but only in their spelling or by one slip of the hand. */
@@ -60,7 +69,12 @@ final class LookAlikes {
   }
 
   void add(Value name, @Nullable Origin origin) {
-    for (String key : keysOf.apply(name.toString())) {
+    if (meetsSlips) {
+      prefixes.addSlips(name.toString());
+    } else {
+      prefixes.addSpellings(name.toString());
+    }
+    for (String key : keysOf(name)) {
       names.add(new Value[] {sortable(key), name}, origin);
       keys++;
     }
@@ -70,10 +84,21 @@ final class LookAlikes {
     return keys == 0;
   }
 
+  private Set<String> keysOf(Value name) {
+    return meetsSlips ? Spelling.keys(name.toString()) : Set.of(Spelling.skeleton(name.toString()));
+  }
+
+  /** It reads few of them, unless very many were added. */
+  void offer(Names known) {
+    if (!isEmpty()) {
+      known.search(prefixes::mayBegin, this::offer);
+    }
+  }
+
   void offer(Value other) {
     BitSet bits = filter == null ? newFilter() : filter;
     filter = bits;
-    for (String key : keysOf.apply(other.toString())) {
+    for (String key : keysOf(other)) {
       Value sortable = sortable(key);
       if (bits.get(Math.floorMod(sortable.hashCode(), bits.size()))) {
         others.add(new Value[] {sortable, other}, null);

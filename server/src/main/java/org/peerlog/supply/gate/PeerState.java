@@ -54,6 +54,11 @@ final class PeerState {
     return facts.all(relation);
   }
 
+  /** The values in a column of the stored rows. */
+  LookAlikes.Names names(String relation, int column) {
+    return (mayBegin, action) -> facts.search(relation, column, mayBegin, action);
+  }
+
   /** Among the stored rows. Those that the write adds come first. */
   @Nullable StagedRow find(String relation, int column, Value value, Predicate<StagedRow> test) {
     return facts.find(relation, column, value, test);

@@ -102,9 +102,9 @@ final class RevocationCheck implements GateCheck {
           checkPart(pair[0], unknown);
         }
       }
-      unknown.report(touched::forEachKnown, _ -> true, notes, notes::problem, this::endsNothing);
+      unknown.report(touched::searchKnown, _ -> true, notes, notes::problem, this::endsNothing);
       if (!unused.isEmpty()) {
-        touched.forEachKnown(unused::offer);
+        unused.offer(touched::searchKnown);
         for (RowCursor more = unused.pairs(TouchedParts::mayBeOne).sorted(); more.next(); ) {
           pairs.add(more.row(), null);
         }

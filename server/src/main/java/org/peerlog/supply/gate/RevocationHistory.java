@@ -5,7 +5,6 @@ import static org.peerlog.supply.gate.StandardTables.REVOKED;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.store.load.RowCursor;
 import org.peerlog.peer.store.load.RowSorter;
@@ -33,10 +32,8 @@ record RevocationHistory(Proposal write) {
     return exists() && (write.before.all(REVOCATIONS).next() || write.before.all(NUMBERS).next());
   }
 
-  void forEachAbsentPart(Consumer<Value> action) {
-    for (RowCursor rows = write.before.all(REVOCATIONS); rows.next(); ) {
-      action.accept(rows.row()[0]);
-    }
+  LookAlikes.Names absentParts() {
+    return write.before.names(REVOCATIONS, 0);
   }
 
   /** Those that left together with the part. */

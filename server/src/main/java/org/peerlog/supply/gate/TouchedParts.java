@@ -9,10 +9,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.store.load.RowCursor;
 import org.peerlog.peer.store.load.RowSorter;
+import org.peerlog.supply.feed.NearPrefixes;
 import org.peerlog.supply.feed.Spelling;
 
 /** The parts whose certificates or revocations a write may change. A part may come many times. */
@@ -62,10 +64,14 @@ final class TouchedParts {
   }
 
   /** All that could have a certificate after the write. */
-  void forEachKnown(Consumer<Value> action) {
+  void searchKnown(Predicate<String> mayBegin, Consumer<Value> action) {
     boolean mayVouch = write.after.all(SITE_CERTIFICATE).next() && write.after.all(OUTSIDE).next();
     Set<String> leftOut = mayVouch ? Set.of(REVOKED) : Set.of(REVOKED, BOM);
-    forEachIn(name -> leftOut.contains(name) ? RowCursor.empty() : write.after.all(name), action);
+    for (AuditInputs.Input input : inputs()) {
+      if (input.column() != AuditInputs.ANY_PART && !leftOut.contains(input.relation())) {
+        write.after.names(input.relation(), input.column()).search(mayBegin, action);
+      }
+    }
   }
 
   private void forEachIn(Function<String, RowCursor> rowsOf, Consumer<Value> action) {
@@ -91,21 +97,33 @@ final class TouchedParts {
 
   RowSorter besideRevoked(boolean isEveryPart) {
     var revoked = LookAlikes.bySkeleton(write.staged);
-    Consumer<Consumer<Value>> parts = isEveryPart ? this::forEachKnown : this::forEachNamed;
-    forEachRevoked(parts, part -> revoked.add(part, null));
-    if (!revoked.isEmpty()) {
-      if (isEveryPart) {
-        forEachRevoked(parts, revoked::offer);
-      }
-      parts.accept(revoked::offer);
+    if (isEveryPart) {
+      Consumer<Consumer<Value>> known = action -> searchKnown(_ -> true, action);
+      searchRevoked(_ -> true, known, part -> revoked.add(part, null));
+      revoked.offer((mayBegin, action) -> searchRevoked(mayBegin, known, action));
+      revoked.offer(this::searchKnown);
+    } else if (write.after.hasRules(REVOKED) || hasStoredRevocations()) {
+      var named = new NearPrefixes();
+      forEachNamed(part -> named.addSpellings(part.toString()));
+      searchRevoked(named::mayBegin, this::forEachNamed, part -> revoked.add(part, null));
+      revoked.offer((_, action) -> forEachNamed(action));
     }
     return revoked.pairs(TouchedParts::mayBeOne);
   }
 
-  private void forEachRevoked(Consumer<Consumer<Value>> parts, Consumer<Value> action) {
-    write.after.forEach(REVOKED, parts, row -> action.accept(row[0]));
-    if (write.changesRules() || write.before.hasRules(REVOKED)) {
-      write.before.forEach(REVOKED, parts, row -> action.accept(row[0]));
+  private boolean hasStoredRevocations() {
+    return write.staged.changes(REVOKED) || write.before.all(REVOKED).next();
+  }
+
+  private void searchRevoked(
+      Predicate<String> mayBegin, Consumer<Consumer<Value>> parts, Consumer<Value> action) {
+    boolean mayDiffer = write.changesRules() || write.before.hasRules(REVOKED);
+    for (PeerState peer : mayDiffer ? List.of(write.after, write.before) : List.of(write.after)) {
+      if (peer.hasRules(REVOKED)) {
+        peer.forEach(REVOKED, parts, row -> action.accept(row[0]));
+      } else {
+        peer.names(REVOKED, 0).search(mayBegin, action);
+      }
     }
     for (RowCursor gone = write.staged.removed(REVOKED); gone.next(); ) {
       action.accept(gone.row()[0]);

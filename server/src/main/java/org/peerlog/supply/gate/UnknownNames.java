@@ -2,7 +2,6 @@ package org.peerlog.supply.gate;
 
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.value.Value;
@@ -42,11 +41,10 @@ final class UnknownNames {
   }
 
   /**
-   * @param known gives each known name to its argument. It is run only if there is need
    * @param onUnlike is given the message for a name that is like no known one
    */
   void report(
-      Consumer<Consumer<Value>> known,
+      LookAlikes.Names known,
       Predicate<Value> couldPass,
       LoadNotes notes,
       BiConsumer<@Nullable Origin, String> onUnlike,
@@ -54,7 +52,7 @@ final class UnknownNames {
     if (lookAlikes.isEmpty()) {
       return;
     }
-    known.accept(lookAlikes::offer);
+    lookAlikes.offer(known);
     RowSorter pairs = lookAlikes.pairs(LookAlikes::areNear);
     for (var near = new KeyGroups(pairs.sorted()); near.hasNext(); ) {
       List<StagedRow> all = near.take(near.key());

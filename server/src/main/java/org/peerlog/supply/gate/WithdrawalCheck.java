@@ -125,7 +125,7 @@ final class WithdrawalCheck implements GateCheck {
         added.add(number, null);
       }
       if (!added.isEmpty()) {
-        history.forEachAbsentPart(added::offer);
+        added.offer(history.absentParts());
         var pairs =
             added.pairs((one, other) -> !one.equals(other) && TouchedParts.mayBeOne(one, other));
         for (var each = new KeyGroups(pairs.sorted(), 2); each.hasNext(); ) {

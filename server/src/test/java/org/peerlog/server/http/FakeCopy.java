@@ -131,7 +131,7 @@ final class FakeCopy implements Copy, Snapshot {
   }
 
   @Override
-  public SortedPage readSorted(String relation, byte @Nullable [] from, int mostFacts) {
+  public SortedPage readSorted(Index index, byte @Nullable [] from, int mostFacts) {
     byte[] fact = SortKeys.of(new Value[] {Value.of(1), Value.of("one")}, 0);
     boolean isPast = from != null && SortKeys.compareRows(fact, from) < 0;
     return new SortedPage(isPast ? List.of() : List.of(fact), null);

@@ -17,6 +17,8 @@ import java.util.NavigableSet;
 import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.peerlog.client.StandardRules;
 import org.peerlog.datalog.language.ast.Declaration;
@@ -25,6 +27,7 @@ import org.peerlog.datalog.store.Forgotten;
 import org.peerlog.datalog.store.Page;
 import org.peerlog.datalog.store.Reading;
 import org.peerlog.datalog.store.Snapshot;
+import org.peerlog.datalog.store.SortedPage;
 import org.peerlog.datalog.store.Store;
 import org.peerlog.datalog.store.StoreSettings;
 import org.peerlog.datalog.store.Write;
@@ -48,10 +51,15 @@ final class StoredPeer implements AutoCloseable {
       certificate(P, S, Expires, Issued) :- register(P, S, Expires, Issued).
       """;
 
+  private static final int FACTS_IN_A_WRITE = 50_000;
+
   final TestApi api;
 
   /** Runs before each read of the store by a load, and before its write. */
   volatile Runnable onStep = () -> {};
+
+  /** By the routes. */
+  final LongAdder factsRead = new LongAdder();
 
   private final RocksStores stores =
       new RocksStores(new StoreSettings(16 << 20, true, Duration.ofDays(1), 64 << 10));
@@ -99,11 +107,23 @@ final class StoredPeer implements AutoCloseable {
                 step();
               }
               try {
-                return method.invoke(latest, arguments);
+                return counted(method.invoke(latest, arguments));
               } catch (InvocationTargetException e) {
                 throw e.getCause();
               }
             });
+  }
+
+  private Object counted(Object result) {
+    if (result instanceof SortedPage page) {
+      factsRead.add(page.facts().size());
+    } else if (result instanceof Page page) {
+      factsRead.add(page.rows());
+      Supplier<Page> rest = page.rest();
+      return new Page(
+          page.cells(), page.rows(), rest == null ? null : () -> (Page) counted(rest.get()));
+    }
+    return result;
   }
 
   private synchronized Snapshot latest() {
@@ -118,7 +138,11 @@ final class StoredPeer implements AutoCloseable {
   void set(String rules, Collection<String> facts) {
     var _ = save(new Write.Facts(rowsOf(facts()), Map.of(), OptionalLong.empty()));
     var _ = save(new Write.Rules(rules));
-    var _ = save(new Write.Facts(Map.of(), rowsOf(facts), OptionalLong.empty()));
+    List<String> all = List.copyOf(facts);
+    for (int from = 0; from == 0 || from < all.size(); from += FACTS_IN_A_WRITE) {
+      List<String> some = all.subList(from, Math.min(all.size(), from + FACTS_IN_A_WRITE));
+      var _ = save(new Write.Facts(Map.of(), rowsOf(some), OptionalLong.empty()));
+    }
     api.copy.writes.clear();
   }
 

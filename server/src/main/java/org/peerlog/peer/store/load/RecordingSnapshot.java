@@ -56,9 +56,9 @@ final class RecordingSnapshot implements Snapshot {
   }
 
   @Override
-  public SortedPage readSorted(String relation, byte @Nullable [] from, int mostFacts) {
-    read.add(relation);
-    return stored.readSorted(relation, from, mostFacts);
+  public SortedPage readSorted(Index index, byte @Nullable [] from, int mostFacts) {
+    read.add(index.relation());
+    return stored.readSorted(index, from, mostFacts);
   }
 
   @Override

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -88,6 +89,54 @@ public final class StagedSnapshot implements Snapshot {
     }
   }
 
+  /**
+   * Gives the values in a column whose text passes a test, some perhaps many times.
+   *
+   * @param mayBegin see {@link PrefixSearch}
+   */
+  public void search(
+      String relation, int column, Predicate<String> mayBegin, Consumer<Value> action) {
+    if (!(FactRows.declaration(program, relation) instanceof Declaration declared)) {
+      return;
+    }
+    RowCursor unsearched = RowCursor.empty();
+    RelationDifference changes = differences.get(relation);
+    if (inStore(ledBy(column, relation, declared)) instanceof Index index) {
+      boolean losesRows = changes != null && changes.removed.count() > 0;
+      PrefixSearch.forEach(
+          stored,
+          index,
+          mayBegin,
+          space::pause,
+          value -> {
+            if (!losesRows || find(relation, column, value, _ -> true) != null) {
+              action.accept(value);
+            }
+          });
+      if (changes != null) {
+        unsearched = new RowCursor(changes.added.read(space::pause), index.columns().size());
+      }
+    } else {
+      unsearched = all(relation);
+    }
+    while (unsearched.next()) {
+      if (unsearched.row()[column] instanceof Value value && mayBegin.test(value.toString())) {
+        action.accept(value);
+      }
+    }
+  }
+
+  /** The same index of the stored facts, if they have one. */
+  private @Nullable Index inStore(Index index) {
+    return FactRows.declaration(stored.program(), index.relation()) instanceof Declaration then
+            && RowCheck.of(program, index.relation()).declaration().conflictWith(then) == null
+        ? then.indexes().stream()
+            .filter(each -> each.columns().equals(index.columns()))
+            .findFirst()
+            .orElse(null)
+        : null;
+  }
+
   private static Index ledBy(int column, String relation, Declaration declared) {
     for (Index index : declared.indexes()) {
       if (index.columns().getFirst() == column) {
@@ -134,14 +183,7 @@ public final class StagedSnapshot implements Snapshot {
     Overlay(Index index) {
       String relation = index.relation();
       columns = index.columns();
-      inStore =
-          FactRows.declaration(stored.program(), relation) instanceof Declaration then
-                  && RowCheck.of(program, relation).declaration().conflictWith(then) == null
-              ? then.indexes().stream()
-                  .filter(each -> each.columns().equals(columns))
-                  .findFirst()
-                  .orElse(null)
-              : null;
+      inStore = inStore(index);
       if (inStore != null && differences.get(relation) instanceof RelationDifference changes) {
         added = lookupIn(changes.added);
         removed = lookupIn(changes.removed);

@@ -2,8 +2,10 @@ package org.peerlog.peer.store.load;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.language.ast.Index;
 import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.store.SortedPage;
+import org.peerlog.datalog.store.entry.RowCheck;
 import org.peerlog.peer.store.rocks.facts.SortKeys;
 
 /**
@@ -14,8 +16,11 @@ final class StoredKeys implements SortedKeys {
   private static final int FEWEST_FACTS = 4;
   private static final int MOST_FACTS = 4096;
 
+  /** A seek costs about as much as reading so many facts. */
+  private static final int FACTS_PER_SEEK = 16;
+
   private final Snapshot snapshot;
-  private final String relation;
+  private final Index index;
   private final Runnable pause;
   private List<byte[]> page = List.of();
   private int position;
@@ -26,7 +31,7 @@ final class StoredKeys implements SortedKeys {
 
   StoredKeys(Snapshot snapshot, String relation, Runnable pause) {
     this.snapshot = snapshot;
-    this.relation = relation;
+    this.index = RowCheck.of(snapshot.program(), relation).declaration().indexes().getFirst();
     this.pause = pause;
   }
 
@@ -34,9 +39,9 @@ final class StoredKeys implements SortedKeys {
   public byte @Nullable [] peek() {
     while (position == page.size() && hasMore) {
       pause.run();
-      pageFacts =
-          Math.clamp(usesOfPage > 1 ? 2 * pageFacts : pageFacts / 2, FEWEST_FACTS, MOST_FACTS);
-      SortedPage next = snapshot.readSorted(relation, resume, pageFacts);
+      boolean wasWorthIt = usesOfPage > Math.max(1, pageFacts / FACTS_PER_SEEK);
+      pageFacts = Math.clamp(wasWorthIt ? 2 * pageFacts : pageFacts / 2, FEWEST_FACTS, MOST_FACTS);
+      SortedPage next = snapshot.readSorted(index, resume, pageFacts);
       page = next.facts();
       position = 0;
       usesOfPage = 0;

@@ -163,10 +163,10 @@ final class RocksSnapshot implements Snapshot {
   }
 
   @Override
-  public SortedPage readSorted(String relation, byte @Nullable [] from, int mostFacts) {
+  public SortedPage readSorted(Index index, byte @Nullable [] from, int mostFacts) {
     try {
-      StoredIndex index = schema.indexes(relation).getFirst();
-      SortedPage page = SortKeys.read(state.database(), index, from, mostFacts, version);
+      StoredIndex stored = schema.index(index.ordinal());
+      SortedPage page = SortKeys.read(state.database(), stored, from, mostFacts, version);
       state.checkReadable(version);
       return page;
     } catch (StoreFailedException e) {
