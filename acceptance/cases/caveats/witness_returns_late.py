@@ -18,7 +18,8 @@ def case(trigger):
         w.stop_all("n0", "n1", "n2", "n3")
         for note in need(list((w.dir("n2") / "witnessed").iterdir()), "z has no note") if not trigger else ():
             content = bytearray(note.read_bytes())
-            content[9] ^= 1  # The version.
+            for start in range(0, len(content), 36):  # The length of a note of x.
+                content[start + 9] ^= 1  # The version.
             note.write_bytes(content)
         for node in ("n0", "n1") if trigger else ():
             w.put_back(w.dir(node))

@@ -28,7 +28,7 @@ NOTE_BYTES = 12  # After the ids of the query and the attempt.
 KIND_AT = 16 + NOTE_BYTES
 FINISH_ATTEMPT, VISIT = 15, 22
 RENEW, LEASE_DUE = 20, 10  # An origin's reply to a fault with that cause.
-WITNESS_FRAMES = range(50, 53)  # They belong to no query.
+WITNESS_FRAMES = range(50, 54)  # They belong to no query.
 HAS_LOSSES, HAS_TWO_REPLICAS, IS_NARROWED, HAS_TIME = 1, 2, 4, 8  # The flags of a peer's work in a report.
 # What each frame that an attack sends is called in Java: Frame.Kind, and the classes of Message.
 KINDS = {DIRECTORY: "DIRECTORY", SERIAL: "SERIAL", DATA: "DATA"}

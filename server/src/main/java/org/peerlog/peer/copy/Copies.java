@@ -303,8 +303,8 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
   }
 
   /** A witness has handed back a note of this node's own. */
-  void recall(Text peer, int witness, Reached note) {
-    if (resources.returnedNotes().of(peer).put(witness, note) == null
+  void recall(Text peer, ReturnedNotes.Source source, Reached note) {
+    if (resources.returnedNotes().of(peer).put(source, note) == null
         && hosted(peer) instanceof HostedCopy copy) {
       copy.wake();
     }

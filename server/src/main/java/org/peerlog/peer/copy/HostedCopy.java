@@ -23,6 +23,7 @@ import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.store.Store;
 import org.peerlog.datalog.store.Write;
 import org.peerlog.datalog.transport.LinkNews;
+import org.peerlog.datalog.value.ByteReader;
 import org.peerlog.datalog.value.MalformedException;
 import org.peerlog.peer.process.Failures;
 import org.peerlog.peer.replication.Assignment;
@@ -74,6 +75,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
   private final Mailbox mailbox;
   private final CopyLifecycle lifecycle;
   private final HostedReadIndex readIndex;
+  private final CopyNotes notes;
   private final LinkNews<HostedCopy> news;
   private final WriteGate gate = new WriteGate(this::submit);
   private final AtomicInteger ticksToNextWork = new AtomicInteger(Integer.MAX_VALUE);
@@ -100,6 +102,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
     this.mailbox = new Mailbox(node.pool(), node.quickTurns(), this);
     this.lifecycle = new CopyLifecycle(this, node, mailbox, node.records().reachedFile(peer));
     this.readIndex = new HostedReadIndex(peer.name(), node);
+    this.notes = new CopyNotes(this, node);
     this.status = without(CopyState.WAITING_FOR_PARTNER, "opening its store");
     this.news = new LinkNews<>((_, place) -> mailbox.post(() -> place.accept(this)));
   }
@@ -160,6 +163,10 @@ final class HostedCopy implements Copy, Mailbox.Owner {
 
   VersionAges versionAges() {
     return versionAges;
+  }
+
+  CopyNotes notes() {
+    return notes;
   }
 
   Readers readers() {
@@ -291,6 +298,10 @@ final class HostedCopy implements Copy, Mailbox.Owner {
       readIndex.received(from, frame);
       return;
     }
+    if (FrameHeaders.noteIn(frame) instanceof ByteReader note) {
+      notes.received(from, note);
+      return;
+    }
     Runnable release = node.links().quota().of(from).hold(frame);
     news.separate(ANY_NODE);
     Runnable event =
@@ -327,6 +338,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
 
   void lost(int other) {
     readIndex.lost(other);
+    notes.lost(other);
     tell("lost " + other, copy -> copy.lost(other));
   }
 

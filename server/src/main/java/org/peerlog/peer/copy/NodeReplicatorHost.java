@@ -16,6 +16,7 @@ import org.peerlog.datalog.value.Text;
 import org.peerlog.peer.replication.Assignment;
 import org.peerlog.peer.replication.CodeKey;
 import org.peerlog.peer.replication.CopyRecord;
+import org.peerlog.peer.replication.FrameHeaders;
 import org.peerlog.peer.replication.Reached;
 import org.peerlog.peer.replication.ReadIndex;
 import org.peerlog.peer.replication.Replicator;
@@ -53,6 +54,9 @@ final class NodeReplicatorHost implements ReplicatorHost {
   @Override
   public void send(int other, byte[] frame) {
     node.meters().bytesSent.increment(frame.length);
+    if (FrameHeaders.needsNoSync(frame)) { // Among these are all that let a partner show a version.
+      copy.notes().sendTo(other);
+    }
     node.links().send(other, frame);
     node.links().flush();
   }

@@ -7,13 +7,15 @@ import org.peerlog.peer.replication.Reached;
 
 /** What {@link Witnesses} have handed back, until the copies have seen it. Any thread may call. */
 final class ReturnedNotes {
+  /** A witness may have several notes of one copy: its own, and those that partners carried. */
+  record Source(int witness, int place) {}
+
   /** See {@link org.peerlog.peer.replication.ReplicatorHost#awaitsWitnesses}. */
   volatile boolean areAwaited;
 
-  private final Map<Text, Map<Integer, Reached>> byPeer = new ConcurrentHashMap<>();
+  private final Map<Text, Map<Source, Reached>> byPeer = new ConcurrentHashMap<>();
 
-  /** By witness. */
-  Map<Integer, Reached> of(Text peer) {
+  Map<Source, Reached> of(Text peer) {
     return byPeer.computeIfAbsent(peer, _ -> new ConcurrentHashMap<>());
   }
 }

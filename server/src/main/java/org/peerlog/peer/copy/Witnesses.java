@@ -1,5 +1,6 @@
 package org.peerlog.peer.copy;
 
+import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.HashMap;
@@ -10,26 +11,24 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.NodeAddress;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.wire.WitnessFrame;
 import org.peerlog.datalog.engine.wire.WitnessFrame.Note;
 import org.peerlog.datalog.release.Release;
-import org.peerlog.datalog.store.Pin;
-import org.peerlog.datalog.store.Reading;
-import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.transport.Links;
 import org.peerlog.datalog.value.Text;
 import org.peerlog.peer.process.Failures;
 import org.peerlog.peer.replication.Position;
 import org.peerlog.peer.replication.Reached;
-import org.peerlog.peer.replication.Status;
 
 /**
  * Lets a node find out that its whole machine has gone back in time. When a query reads a peer,
  * each copy's node leaves a sealed note of what it has {@link Reached} with the query's origin.
- * That <em>witness</em> hands the note back whenever the two connect.
+ * That <em>witness</em> hands the note back whenever the two connect. The copy that is read carries
+ * its partners' {@link CopyNotes} too, in one frame that leaves with its reply.
  *
  * <p>Invariant: a node believes only its own seal. So a witness can show a loss but can't invent
  * one, and by its silence it can delay a start by {@link #PATIENCE_MILLIS} at most.
@@ -41,6 +40,9 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
 
   /** A node that the directory has forgotten can't be asked, but dials again within this time. */
   private static final long CALLERS_MILLIS = 2000;
+
+  /** Of one peer, from one witness: one from each copy. Of any more, the newest counts. */
+  private static final int MOST_OWN_NOTES = WitnessFrame.MOST_COPIES;
 
   private static final int ANY_CALLER = -1;
   private static final long TICK_MILLIS = 100;
@@ -55,6 +57,10 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
 
     boolean isHeard;
     boolean isTold;
+
+    long lastRead(Text peer) {
+      return versionsRead.getOrDefault(peer, 0L);
+    }
   }
 
   private final Copies.Identity self;
@@ -113,7 +119,9 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
     for (NodeAddress node : directory.get().nodes()) {
       if (links.wireVersion(node.id()) >= WitnessFrame.FIRST_WIRE_VERSION) {
         returnNotes(node.id());
-        deposit(node.id(), witness(node.id()));
+        if (deposit(node.id(), witness(node.id()))) {
+          links.flush();
+        }
       } else if (links.releases().of(node.id()) instanceof Release release
           && release.wire().newest() < WitnessFrame.FIRST_WIRE_VERSION) {
         stopAwaiting(node.id());
@@ -123,21 +131,15 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
 
   private synchronized void returnNotes(int node) {
     Witness witness = witness(node);
-    witness.isTold = witness.isTold || send(node, new WitnessFrame.Return(notesFor(node)));
+    if (!witness.isTold) {
+      witness.isTold = send(node, new WitnessFrame.Return(notesFor(node)));
+      links.flush();
+    }
   }
 
   /** Its own, and its partners', which show it the reads that it has missed. */
   private List<Note> notesFor(int node) {
-    Set<Integer> senders = new HashSet<>(List.of(node));
-    directory.get().peers().stream()
-        .filter(peer -> peer.livesOn(node))
-        .forEach(peer -> senders.addAll(peer.nodes()));
-    return senders.stream()
-        .flatMap(
-            sender ->
-                held.from(sender).stream()
-                    .filter(note -> sender == node || holds(node, note.peer())))
-        .toList();
+    return held.of(node, peer -> holds(node, peer));
   }
 
   private synchronized void stopAwaiting(int node) {
@@ -146,44 +148,63 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
     }
   }
 
+  /** On a query's worker, whose next flush sends these frames with its own. */
   private void noteRead(Peer peer, long version, int node) {
-    if (!peer.livesOn(node) && witness(node).versionsRead.getOrDefault(peer.name(), 0L) < version) {
-      owe(node, peer.name(), version);
+    long lastRead = peer.livesOn(node) ? version : witness(node).lastRead(peer.name());
+    if (lastRead < version) {
+      Map<Integer, Note> left = owe(node, peer.name(), version);
       // Each copy believes only its own seal, and may be the only one that the witness meets.
+      // It is told of a new reader in any case, so that it can renew a note that was lost.
       for (int other : peer.othersThan(self.node())) {
-        var _ = send(other, new WitnessFrame.ReadBy(peer.name(), node));
+        if (lastRead == 0 || !(left.get(other) instanceof Note note && note.version() >= version)) {
+          var _ = send(other, new WitnessFrame.ReadBy(peer.name(), node));
+        }
       }
     }
   }
 
-  private synchronized void owe(int node, Text peer, long version) {
+  /** Returns the notes that it has left at once, by their sealers. */
+  private synchronized Map<Integer, Note> owe(int node, Text peer, long version) {
     Witness witness = witness(node);
     witness.versionsRead.merge(peer, version, Math::max);
+    if (witness.isHeard && deposit(node, peer, 0) instanceof Map<Integer, Note> left) {
+      witness.owedNotes.remove(peer);
+      return left;
+    }
     witness.owedNotes.put(peer, 0L);
-    deposit(node, witness);
+    return Map.of();
   }
 
-  /** Only with a witness that has been heard, lest a note replace one that shows a loss. */
-  private synchronized void deposit(int node, Witness witness) {
-    if (witness.isHeard) {
-      witness.owedNotes.entrySet().removeIf(owed -> deposit(node, owed.getKey(), owed.getValue()));
-    }
+  /**
+   * Only with a witness that has been heard, lest a note replace one that shows a loss. Returns
+   * whether there is something to flush.
+   */
+  private synchronized boolean deposit(int node, Witness witness) {
+    return witness.isHeard
+        && witness
+            .owedNotes
+            .entrySet()
+            .removeIf(owed -> deposit(node, owed.getKey(), owed.getValue()) != null);
   }
 
-  private boolean deposit(int node, Text peer, long leastVersion) {
+  /** Null if the note is still owed. */
+  private @Nullable Map<Integer, Note> deposit(int node, Text peer, long leastVersion) {
     if (!(copies.hosted(peer) instanceof HostedCopy copy)) {
-      return true;
+      return Map.of();
     }
-    // A replica has secured a version before its primary serves it, but shows it only afterwards.
-    Status status = copy.status();
-    if (!status.serving()
-        || status.safeVersion() < leastVersion
-        || !(copy.open(new Pin.Served(status.safeVersion()))
-            instanceof Reading.Ready(Snapshot safe))) {
-      return false;
+    if (!(copy.notes().own() instanceof Note own) || own.version() < leastVersion) {
+      return null;
     }
-    var note = seal(peer, safe.version(), safe.epoch(), status.filledUnderMillis());
-    return send(node, new WitnessFrame.Deposit(note));
+    Map<Integer, Note> notes = new HashMap<>(Map.of(self.node(), own));
+    if (links.wireVersion(node) < WitnessFrame.FIRST_WITH_CARRIED_NOTES) {
+      return send(node, new WitnessFrame.Deposit(own)) ? notes : null;
+    }
+    for (int other : copy.peer().othersThan(self.node())) {
+      if (copy.notes().of(other) instanceof Note carried) {
+        notes.put(other, carried);
+      }
+    }
+    return send(node, new WitnessFrame.DepositAll(notes)) ? notes : null;
   }
 
   private Note seal(Text peer, long version, long epoch, long placedAtMillis) {
@@ -198,14 +219,17 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
     }
     Map<Text, Long> own = new HashMap<>();
     Map<Text, Long> partners = new HashMap<>();
-    for (Note note : notes) {
+    Map<Text, Integer> places = new HashMap<>();
+    for (Note note : notes.stream().sorted(comparingLong(Note::version)).toList()) {
       if (!holds(self.node(), note.peer())) {
         continue;
       }
       if (note.equals(seal(note.peer(), note.version(), note.epoch(), note.placedAtMillis()))) {
         var place = new Position(note.version(), note.epoch());
-        copies.recall(note.peer(), node, Reached.at(place, note.placedAtMillis()));
-        own.put(note.peer(), note.version());
+        int number = Math.min(places.merge(note.peer(), 1, Integer::sum), MOST_OWN_NOTES);
+        var source = new ReturnedNotes.Source(node, number);
+        copies.recall(note.peer(), source, Reached.at(place, note.placedAtMillis()));
+        own.merge(note.peer(), note.version(), Math::max);
       } else {
         partners.merge(note.peer(), note.version(), Math::max);
       }
@@ -218,15 +242,17 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
         });
     witness.isHeard = true;
     stopAwaiting(node);
-    deposit(node, witness);
+    if (deposit(node, witness)) {
+      links.flush();
+    }
   }
 
+  /** It leaves with the next flush. */
   private boolean send(int node, WitnessFrame frame) {
     if (links.wireVersion(node) < WitnessFrame.FIRST_WIRE_VERSION) {
       return false;
     }
     links.send(node, frame.encode());
-    links.flush();
     return true;
   }
 
@@ -248,15 +274,23 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
       }
       case WitnessFrame.Deposit(Note note) -> {
         if (holds(node, note.peer())) {
-          held.keep(node, note);
+          held.keep(node, node, note);
         }
       }
+      case WitnessFrame.DepositAll(Map<Integer, Note> bySealer) ->
+          bySealer.forEach(
+              (sealer, note) -> {
+                if (holds(node, note.peer()) && holds(sealer, note.peer())) {
+                  held.keep(node, sealer, note);
+                }
+              });
       case WitnessFrame.ReadBy(Text name, int reader) -> {
         if (holds(node, name)
             && directory.get().node(reader) != null
             && copies.hosted(name) instanceof HostedCopy copy
             && !copy.peer().livesOn(reader)) {
-          owe(reader, name, /* version= */ 0); // It has read none here.
+          var _ = owe(reader, name, /* version= */ 0); // It has read none here.
+          links.flush();
         }
       }
     }
@@ -287,12 +321,13 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
       if (peer.livesOn(self.node()) && peer.livesOn(partner)) {
         byNode.forEach(
             (reader, witness) -> {
-              if (witness.versionsRead.getOrDefault(peer.name(), 0L) > 0) {
+              if (witness.lastRead(peer.name()) > 0) {
                 var _ = send(partner, new WitnessFrame.ReadBy(peer.name(), reader));
               }
             });
       }
     }
+    links.flush();
   }
 
   @Override
@@ -310,5 +345,6 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
   public void close() {
     thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     thread.close();
+    held.close();
   }
 }

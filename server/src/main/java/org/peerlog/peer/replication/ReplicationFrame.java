@@ -90,6 +90,9 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
   private static final int AGES = 55;
   private static final int RESTORED = 56;
 
+  /** No replicator sees these; see {@link FrameHeaders#ofNote}. */
+  static final int NOTE = 57;
+
   // How a summary begins, if not with 0.
   private static final int WHOLE = 1;
   private static final int SKIPPABLE = 2;

@@ -165,7 +165,7 @@ public final class Node implements AutoCloseable {
     var identity =
         new Copies.Identity(
             id,
-            () -> folder.credentials().secret(),
+            new NodeSecret(folder::credentials),
             keys -> KeyWrapping.unwrap(folder.credentials().key(), keys),
             () -> Keys.fingerprint(folder.credentials().certificate().getPublicKey()),
             folder.root());

@@ -1,7 +1,9 @@
 package org.peerlog.datalog.engine.wire;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.value.ByteReader;
 import org.peerlog.datalog.value.ByteWriter;
@@ -14,10 +16,13 @@ import org.peerlog.datalog.value.Text;
  */
 public sealed interface WitnessFrame {
   int FIRST_WIRE_VERSION = 18;
+  int FIRST_WITH_CARRIED_NOTES = 19;
   int DEPOSIT = 50;
   int RETURN = 51;
   int READ_BY = 52;
+  int DEPOSIT_ALL = 53;
   int MOST_NOTES = 0xFFFF;
+  int MOST_COPIES = 3;
 
   /**
    * A place in a peer's log that is on two disks.
@@ -42,6 +47,9 @@ public sealed interface WitnessFrame {
   /** The receiver is to keep this, in place of the sender's last note of that peer. */
   record Deposit(Note note) implements WitnessFrame {}
 
+  /** The same for several copies of one peer, by the node that sealed each. */
+  record DepositAll(Map<Integer, Note> bySealer) implements WitnessFrame {}
+
   /** All that the sender keeps for the receiver. It is sent on each new connection. */
   record Return(List<Note> notes) implements WitnessFrame {}
 
@@ -52,6 +60,10 @@ public sealed interface WitnessFrame {
     ByteWriter out = new ByteWriter(128).putRaw(new byte[LoadNote.END], 0, LoadNote.END);
     switch (this) {
       case Deposit(Note note) -> note.writeTo(out.putByte(DEPOSIT));
+      case DepositAll(Map<Integer, Note> notes) -> {
+        out.putByte(DEPOSIT_ALL).putVarint(notes.size());
+        notes.forEach((sealer, note) -> note.writeTo(out.putVarint(sealer)));
+      }
       case Return(List<Note> notes) -> {
         out.putByte(RETURN).putVarint(notes.size());
         notes.forEach(note -> note.writeTo(out));
@@ -65,7 +77,7 @@ public sealed interface WitnessFrame {
   /** Null for any other frame. A malformed one is left to be counted and dropped with those. */
   static @Nullable WitnessFrame decode(byte[] frame) {
     int kind = LoadNote.isIn(frame) ? frame[LoadNote.END] : 0;
-    if (kind < DEPOSIT || kind > READ_BY) {
+    if (kind < DEPOSIT || kind > DEPOSIT_ALL) {
       return null;
     }
     try {
@@ -76,6 +88,13 @@ public sealed interface WitnessFrame {
   }
 
   private static WitnessFrame decode(int kind, ByteReader in) {
+    if (kind == DEPOSIT_ALL) {
+      Map<Integer, Note> bySealer = new HashMap<>();
+      for (int left = in.getInt(MOST_COPIES); left > 0; left--) {
+        bySealer.put(in.getInt(Codec.MAX_NODE), Note.read(in));
+      }
+      return new DepositAll(bySealer);
+    }
     if (kind != RETURN) {
       return kind == DEPOSIT
           ? new Deposit(Note.read(in))
