@@ -5,8 +5,10 @@ import static org.peerlog.supply.gate.StandardTables.REVOKED;
 import static org.peerlog.supply.gate.StandardTables.SITE_CERTIFICATE;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -20,6 +22,7 @@ import org.peerlog.peer.store.load.RowCursor;
 import org.peerlog.peer.store.load.RowSorter;
 import org.peerlog.peer.store.load.Section;
 import org.peerlog.peer.store.load.StagedRow;
+import org.peerlog.supply.feed.NearPrefixes;
 import org.peerlog.supply.feed.SectionOptions;
 import org.peerlog.supply.feed.Spelling;
 import org.peerlog.supply.gate.Coverage.Certificate;
@@ -60,16 +63,17 @@ final class LeftOutCertificateCheck implements GateCheck {
         forEachKept(write, kept::add);
         kept.forEach(row -> checkKept(write, row, notes));
         forEachRespelt(
-            write, kept, write.touched::forEachKnown, row -> checkKept(write, row, notes));
+            write, kept, write.touched::searchKnown, row -> checkKept(write, row, notes));
       } else {
         write.touched.forEachAdded(
             part ->
                 write.before.forEach(KEPT, 0, part, kept -> checkKept(write, kept.row(), notes)));
         if (write.staged.changes(StandardTables.PART) && write.after.all(SITE_CERTIFICATE).next()) {
-          List<Value[]> kept = new ArrayList<>();
-          forEachKept(write, kept::add);
           forEachRespelt(
-              write, kept, write.touched::forEachAdded, row -> checkKept(write, row, notes));
+              write,
+              keptNearAdded(write),
+              (_, action) -> write.touched.forEachAdded(action),
+              row -> checkKept(write, row, notes));
         }
       }
     }
@@ -83,7 +87,7 @@ final class LeftOutCertificateCheck implements GateCheck {
         continue;
       }
       forEachRespelt(
-          write, rows, write.touched::forEachKnown, row -> checkNew(write, row, file, notes));
+          write, rows, write.touched::searchKnown, row -> checkNew(write, row, file, notes));
       for (Value[] row : rows) {
         checkNew(write, row, file, notes);
         if (keeps && SizeLimits.textBytes(row, row.length) <= SizeLimits.ROW_TEXT_BYTES) {
@@ -91,6 +95,16 @@ final class LeftOutCertificateCheck implements GateCheck {
         }
       }
     }
+  }
+
+  private static List<Value[]> keptNearAdded(Proposal write) {
+    var added = new NearPrefixes();
+    write.touched.forEachAdded(part -> added.addSpellings(part.toString()));
+    Set<Value> names = new HashSet<>();
+    write.before.names(KEPT, 0).search(added::mayBegin, names::add);
+    List<Value[]> rows = new ArrayList<>();
+    names.forEach(name -> write.before.forEach(KEPT, 0, name, kept -> rows.add(kept.row())));
+    return rows;
   }
 
   private static void checkNew(Proposal write, Value[] row, Origin file, LoadNotes notes) {
@@ -106,10 +120,7 @@ final class LeftOutCertificateCheck implements GateCheck {
    * Gives each row whose part is not listed, with each of those parts that is spelt much like it.
    */
   private static void forEachRespelt(
-      Proposal write,
-      List<Value[]> rows,
-      Consumer<Consumer<Value>> parts,
-      Consumer<Value[]> action) {
+      Proposal write, List<Value[]> rows, LookAlikes.Names parts, Consumer<Value[]> action) {
     Map<Value, List<Value[]>> unlisted =
         rows.stream()
             .filter(row -> !write.after.has(StandardTables.PART, row[0]))
@@ -119,7 +130,7 @@ final class LeftOutCertificateCheck implements GateCheck {
     }
     var names = LookAlikes.bySkeleton(write.staged);
     unlisted.keySet().forEach(name -> names.add(name, null));
-    parts.accept(names::offer);
+    names.offer(parts);
     RowSorter pairs =
         names.pairs((one, other) -> !one.equals(other) && TouchedParts.mayBeOne(one, other));
     for (var each = new KeyGroups(pairs.sorted(), 2); each.hasNext(); ) {
